@@ -1,0 +1,9 @@
+//! The few words that all of mendlog's crates share: positions, hashes, heads, replicas and time.
+
+mod head;
+mod replicas;
+mod time;
+
+pub use head::{Hash, Head, Position};
+pub use replicas::{ReplicaId, ReplicaSet, View};
+pub use time::{Instant, Timestamp};
