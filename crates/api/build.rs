@@ -1,0 +1,24 @@
+//! Compiles the proto with `protox`, so that building mendlog needs no `protoc`.
+
+use std::{env, error::Error, fs, path::PathBuf};
+
+const ROOT: &str = "../../proto";
+const FILE: &str = "mendlog/v1/ledger.proto";
+
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo:rerun-if-changed={ROOT}");
+
+    let mut compiler = protox::Compiler::new([ROOT])?;
+    // Source info carries the proto's comments into the Rust docs, and to those who use reflection.
+    compiler.include_imports(true).include_source_info(true).open_file(FILE)?;
+    let descriptors = PathBuf::from(env::var("OUT_DIR")?).join("descriptors.bin");
+    fs::write(&descriptors, compiler.encode_file_descriptor_set())?;
+
+    connectrpc_build::Config::new()
+        .descriptor_set(descriptors)
+        .files(&[FILE])
+        .emit_rerun_directives(false)
+        .include_file("_connectrpc.rs")
+        .compile()?;
+    Ok(())
+}

@@ -1,0 +1,36 @@
+//! The `mendlog` binary: it runs replicas, looks after their disks, and makes everyday payments.
+//!
+//! Each command is a file under [`commands`], with an `Args` for its flags and a `run` that returns
+//! [`error::Result`]. This file only parses the command line and turns the result into an exit code.
+
+mod commands;
+mod error;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// A replicated ledger that keeps every committed entry, even when disks quietly lie.
+#[derive(Parser)]
+#[command(name = "mendlog", version, max_term_width = 110, after_help = error::EXIT_CODES)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    match Cli::parse().command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => error.report(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn the_flags_of_every_command_are_consistent() {
+        super::Cli::command().debug_assert();
+    }
+}
