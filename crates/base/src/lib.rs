@@ -3,6 +3,7 @@
 mod head;
 mod replicas;
 mod time;
+pub mod varint;
 
 pub use head::{Hash, Head, Position};
 pub use replicas::{ReplicaId, ReplicaSet, View};

@@ -1,4 +1,4 @@
-//! What an entry asks of the ledger, what comes of it, and the bytes that it is logged as.
+//! What an entry asks of the ledger, and what comes of it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -50,6 +50,16 @@ pub enum TransferKind {
     Post { hold: TransferId },
     Void { hold: TransferId },
     Expire { hold: TransferId },
+}
+
+impl TransferKind {
+    /// The hold that a transfer of this kind closes.
+    pub fn closes(self) -> Option<TransferId> {
+        match self {
+            Self::Immediate | Self::Hold { .. } => None,
+            Self::Post { hold } | Self::Void { hold } | Self::Expire { hold } => Some(hold),
+        }
+    }
 }
 
 /// The sender's own text.
@@ -113,4 +123,22 @@ pub enum Outcome {
     InsufficientFunds = 8,
     Overflow = 9,
     ChainFailed = 10,
+}
+
+impl Outcome {
+    pub fn from_number(number: u8) -> Option<Self> {
+        Some(match number {
+            1 => Self::Accepted,
+            2 => Self::DuplicateId,
+            3 => Self::AccountNotFound,
+            4 => Self::NotPermitted,
+            5 => Self::CurrencyMismatch,
+            6 => Self::HoldNotOpen,
+            7 => Self::HoldMismatch,
+            8 => Self::InsufficientFunds,
+            9 => Self::Overflow,
+            10 => Self::ChainFailed,
+            _ => return None,
+        })
+    }
 }

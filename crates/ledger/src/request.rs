@@ -1,9 +1,11 @@
 //! A client's write, checked once at the door and from then on carried as the bytes that will be logged.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Caller, Operation};
+use crate::{Caller, Operation, Transfer, TransferKind};
 
 /// The most items in one request or look-up.
 pub const MAX_ITEMS: usize = 10_000;
@@ -26,7 +28,7 @@ pub struct RequestId {
 pub struct Invalid(pub String);
 
 /// A well-formed write: all accounts, or all transfers.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Request {
     id: RequestId,
     count: u16,
@@ -36,8 +38,17 @@ pub struct Request {
 
 impl Request {
     /// Checks every rule of form in the API, and encodes the operations.
-    pub fn new(_id: RequestId, _operations: &[Operation]) -> Result<Self, Invalid> {
-        todo!()
+    pub fn new(id: RequestId, operations: &[Operation]) -> Result<Self, Invalid> {
+        check_heading(id, operations.len())?;
+        let mut items = Vec::with_capacity(operations.len() * USUAL_ITEM_SIZE);
+        for (index, operation) in operations.iter().enumerate() {
+            check_item(operation, &operations[0], index, operations.len())?;
+            let start = items.len();
+            items.push(0);
+            operation.encode(&mut items);
+            items[start] = (items.len() - start - 1) as u8;
+        }
+        Ok(Self { id, count: operations.len() as u16, items: items.into() })
     }
 
     pub fn id(&self) -> RequestId {
@@ -53,4 +64,73 @@ impl Request {
     pub fn size(&self) -> usize {
         self.items.len()
     }
+
+    /// Each operation's encoding.
+    pub fn items(&self) -> impl Iterator<Item = &[u8]> + Clone {
+        let mut rest = &self.items[..];
+        std::iter::from_fn(move || take_item(&mut rest))
+    }
+
+    pub fn operations(&self) -> impl Iterator<Item = Operation> + Clone {
+        self.items().map(|item| Operation::decode(item).expect("a request is checked when it is made"))
+    }
+
+    fn check(&self) -> Result<(), Invalid> {
+        check_heading(self.id, self.count())?;
+        let (mut rest, mut first) = (&self.items[..], None);
+        for index in 0..self.count() {
+            let Some(operation) = take_item(&mut rest).and_then(Operation::decode) else {
+                return Err(Invalid(format!("item {index} is not an operation")));
+            };
+            check_item(&operation, first.get_or_insert(operation), index, self.count())?;
+        }
+        if rest.is_empty() { Ok(()) } else { Err(Invalid("there are bytes after the last item".into())) }
+    }
+}
+
+/// A peer's word is no better than a client's: what it forwards is checked again.
+impl BorshDeserialize for Request {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, count, items): (_, _, Vec<u8>) = BorshDeserialize::deserialize_reader(reader)?;
+        let request = Self { id, count, items: items.into() };
+        request.check().map_err(|invalid| io::Error::new(io::ErrorKind::InvalidData, invalid))?;
+        Ok(request)
+    }
+}
+
+/// Room for a transfer with a short reference, so that most requests allocate once.
+const USUAL_ITEM_SIZE: usize = 64;
+
+fn take_item<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = *rest.split_off_first()?;
+    rest.split_off(..usize::from(length))
+}
+
+fn check_heading(id: RequestId, count: usize) -> Result<(), Invalid> {
+    if id.client.0 == 0 {
+        Err(Invalid("client_id must be a UUID other than nil".into()))
+    } else if id.number == 0 {
+        Err(Invalid("request_number must not be 0; number requests upward from 1".into()))
+    } else if !(1..=MAX_ITEMS).contains(&count) {
+        Err(Invalid(format!("a request must have from 1 to {MAX_ITEMS} accounts or transfers, not {count}")))
+    } else {
+        Ok(())
+    }
+}
+
+fn check_item(operation: &Operation, first: &Operation, index: usize, count: usize) -> Result<(), Invalid> {
+    let flaw = match (first, operation) {
+        (Operation::Account(_), Operation::Transfer(_)) | (Operation::Transfer(_), Operation::Account(_)) => {
+            return Err(Invalid("a request must have accounts or transfers, not both".into()));
+        }
+        (_, Operation::Transfer(Transfer { kind: TransferKind::Expire { .. }, .. })) => {
+            Some("kind must not be TRANSFER_KIND_EXPIRE, which only the cluster logs; void the hold instead")
+        }
+        (_, Operation::Transfer(Transfer { linked: true, .. })) if index + 1 == count => {
+            Some("linked must not be set on the last transfer, which has no next one to chain to")
+        }
+        _ => operation.flaw(),
+    };
+    let list = if matches!(operation, Operation::Account(_)) { "accounts" } else { "transfers" };
+    flaw.map_or(Ok(()), |flaw| Err(Invalid(format!("{list}[{index}].{flaw}"))))
 }

@@ -1,0 +1,130 @@
+//! The bytes that an operation is logged as.
+//!
+//! Bytes per transfer set the cluster's ceiling, on disk and on the wire, so nothing is written that the kind
+//! does not need, and the reference simply runs to the end. Each operation has exactly one encoding: a retry is
+//! told from a different request under the same name by comparing bytes.
+
+use mendlog_base::varint;
+
+use crate::{Account, AccountId, BankId, Currency, Operation, Reference, Transfer, TransferId, TransferKind};
+
+const IMMEDIATE: u8 = 0;
+const HOLD: u8 = 1;
+const POST: u8 = 2;
+const VOID: u8 = 3;
+const EXPIRE: u8 = 4;
+const ACCOUNT: u8 = 5;
+const LINKED: u8 = 8;
+
+impl Operation {
+    /// The size of the longest: a post of the largest amount, with the longest reference.
+    pub const MAX_SIZE: usize = 1 + 16 + 8 + 8 + 9 + 16 + Reference::MAX_LENGTH;
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Account(account) => {
+                out.push(ACCOUNT);
+                account.encode(out);
+            }
+            Self::Transfer(transfer) => transfer.encode(out),
+        }
+    }
+
+    /// `None` unless the bytes are exactly the encoding of a well-formed operation.
+    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let operation = match *bytes.split_off_first()? {
+            ACCOUNT => Self::Account(Account::take(&mut bytes).filter(|_| bytes.is_empty())?),
+            flags => Self::Transfer(Transfer::decode(flags, bytes)?),
+        };
+        operation.flaw().is_none().then_some(operation)
+    }
+}
+
+impl Account {
+    #[inline]
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.id.0.to_le_bytes());
+        out.extend_from_slice(&self.currency.0);
+        varint::put(out, self.bank.0.into());
+        varint::put(out, self.overdraft_limit);
+    }
+
+    #[inline]
+    pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self {
+            id: take_account_id(bytes)?,
+            currency: Currency(take_array(bytes)?),
+            bank: BankId(take_u32(bytes)?),
+            overdraft_limit: varint::take(bytes)?,
+        })
+    }
+}
+
+impl Transfer {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let kind = match self.kind {
+            TransferKind::Immediate => IMMEDIATE,
+            TransferKind::Hold { .. } => HOLD,
+            TransferKind::Post { .. } => POST,
+            TransferKind::Void { .. } => VOID,
+            TransferKind::Expire { .. } => EXPIRE,
+        };
+        out.push(if self.linked { kind | LINKED } else { kind });
+        if kind != EXPIRE {
+            out.extend_from_slice(&self.id.0.to_be_bytes());
+        }
+        out.extend_from_slice(&self.debit.0.to_le_bytes());
+        out.extend_from_slice(&self.credit.0.to_le_bytes());
+        varint::put(out, self.amount);
+        if let TransferKind::Hold { timeout_seconds } = self.kind {
+            varint::put(out, timeout_seconds.into());
+        }
+        if let Some(hold) = self.kind.closes() {
+            out.extend_from_slice(&hold.0.to_be_bytes());
+        }
+        out.extend_from_slice(self.reference.as_str().as_bytes());
+    }
+
+    fn decode(flags: u8, mut bytes: &[u8]) -> Option<Self> {
+        let (kind, bytes) = (flags & !LINKED, &mut bytes);
+        Some(Self {
+            id: if kind == EXPIRE { TransferId::NIL } else { take_transfer_id(bytes)? },
+            debit: take_account_id(bytes)?,
+            credit: take_account_id(bytes)?,
+            amount: varint::take(bytes)?,
+            kind: match kind {
+                IMMEDIATE => TransferKind::Immediate,
+                HOLD => TransferKind::Hold { timeout_seconds: take_u32(bytes)? },
+                POST => TransferKind::Post { hold: take_transfer_id(bytes)? },
+                VOID => TransferKind::Void { hold: take_transfer_id(bytes)? },
+                EXPIRE => TransferKind::Expire { hold: take_transfer_id(bytes)? },
+                _ => return None,
+            },
+            linked: flags & LINKED != 0,
+            reference: match *bytes {
+                [] => Reference::EMPTY,
+                text => Reference::new(str::from_utf8(text).ok()?)?,
+            },
+        })
+    }
+}
+
+#[inline]
+pub(crate) fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    let (array, rest) = bytes.split_first_chunk()?;
+    *bytes = rest;
+    Some(*array)
+}
+
+#[inline]
+pub(crate) fn take_u32(bytes: &mut &[u8]) -> Option<u32> {
+    varint::take(bytes)?.try_into().ok()
+}
+
+pub(crate) fn take_transfer_id(bytes: &mut &[u8]) -> Option<TransferId> {
+    take_array(bytes).map(u128::from_be_bytes).map(TransferId)
+}
+
+fn take_account_id(bytes: &mut &[u8]) -> Option<AccountId> {
+    take_array(bytes).map(u64::from_le_bytes).map(AccountId)
+}

@@ -1,0 +1,54 @@
+//! What applying an entry leaves behind: its outcome, and its place in its two accounts' statements.
+//!
+//! Each accepted transfer points back to the one before it on each of its accounts. Whoever stores those links
+//! can produce a statement by walking them, at a cost that follows the page's size and not the log's.
+
+use mendlog_base::Position;
+
+use crate::{AccountState, Outcome};
+
+/// Which of a transfer's two accounts is meant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    Debit,
+    Credit,
+}
+
+/// An accepted transfer on one account's statement. The side says which of its own two links leads on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link {
+    pub position: Position,
+    pub side: Side,
+}
+
+/// A transfer's place in one account's statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trail {
+    /// `None` for the account's first.
+    pub previous: Option<Link>,
+    /// How many accepted transfers have named the account, this one included.
+    pub ordinal: u64,
+}
+
+/// What came of one entry. An accepted transfer has both trails, and anything else has neither.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Posting {
+    pub outcome: Outcome,
+    pub debit: Option<Trail>,
+    pub credit: Option<Trail>,
+}
+
+impl From<Outcome> for Posting {
+    fn from(outcome: Outcome) -> Self {
+        Self { outcome, debit: None, credit: None }
+    }
+}
+
+/// An account as it stands, and where its statement starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standing {
+    pub state: AccountState,
+    pub newest: Option<Link>,
+    /// How many accepted transfers have named it, which is the ordinal of the newest.
+    pub count: u64,
+}
