@@ -8,7 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::Timestamp;
 
 /// The number of an entry. The first is 1, so `Position(0)` is "before everything".
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Position(pub u64);
 
 impl Add<u64> for Position {

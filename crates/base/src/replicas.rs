@@ -80,7 +80,9 @@ impl fmt::Debug for ReplicaSet {
 }
 
 /// One primary's term of office. View 0 is never started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct View(pub u64);
 
 impl fmt::Display for View {

@@ -10,7 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub struct Instant(pub u64);
 
 /// Nanoseconds since 1970.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Timestamp(pub u64);
 
 macro_rules! nanosecond_arithmetic {

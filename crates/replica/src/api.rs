@@ -1,0 +1,143 @@
+//! What a world says to a replica, and what it hears back.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Hash, Instant, Position, ReplicaId, Timestamp, View};
+use mendlog_books::{Answer, Query, Receipt};
+use mendlog_ledger::{Caller, Request};
+use mendlog_store::{Address, Damage, FileName};
+
+use crate::{Job, Message};
+
+/// Both clocks, read together. The wall clock may jump either way; the other only goes forward.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    pub instant: Instant,
+    pub wall: Timestamp,
+}
+
+/// The world's name for a call, never used twice in one boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Ticket(pub u64);
+
+/// Each call gets exactly one reply: within [`Tuning::patience`](crate::Tuning), but for the last two.
+#[derive(Clone, Debug)]
+pub enum Call {
+    Write(Request),
+    /// Linearizable.
+    Read(Caller, Query),
+    /// Waits until this replica has applied something past a position, or a second has gone by.
+    Await(Position),
+    StateHash,
+    Scrub,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    Written(Receipt),
+    Read(Answer),
+    Awaited,
+    StateHash(Position, Hash),
+    Scrubbed(ScrubReport),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ScrubReport {
+    pub checked: u64,
+    pub damaged: u64,
+    pub repaired: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Refusal {
+    /// ALREADY_EXISTS.
+    #[error("this client_id and request_number were used for other contents; nothing ran")]
+    NumberUsed,
+    /// RESOURCE_EXHAUSTED.
+    #[error("the cluster is overloaded; send the same request again later")]
+    Overloaded,
+    /// RESOURCE_EXHAUSTED.
+    #[error("the cluster's disks are full; send the same request again once there is room")]
+    DisksFull,
+    /// UNAVAILABLE.
+    #[error(
+        "no answer could be had in time, and a write may or may not have run; send the same request again, to any replica"
+    )]
+    Unavailable,
+    /// DATA_LOSS.
+    #[error(
+        "no replica in reach holds an intact copy of some committed data; the replicas' status says which"
+    )]
+    DataLoss,
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    /// It may be lost, delayed, repeated or overtaken.
+    Send(ReplicaId, Message),
+    /// The same message for several peers, so that it can be encoded once.
+    Broadcast(mendlog_base::ReplicaSet, Message),
+    Reply(Ticket, Result<Reply, Refusal>),
+    /// Run it, on any thread and in any order with others, and hand back what it gives.
+    Run(Job),
+    Note(Note),
+}
+
+/// Something that an operator would want in a log, and a test may want to have seen.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Note {
+    #[error("leading view {view}")]
+    Leading { view: View, cold_start: bool },
+    #[error("following replica {primary} in view {view}")]
+    Following { view: View, primary: ReplicaId },
+    #[error("no longer leading view {view}: {why}")]
+    Resigned { view: View, why: &'static str },
+    #[error("confirmed in view {0}: this replica now counts")]
+    Confirmed(View),
+    #[error("set aside replica {0}'s report, as no intact copy of its log could be had")]
+    SetAside(ReplicaId),
+    #[error("dropped the uncommitted entries after position {0}")]
+    Truncated(Position),
+    #[error("{0}")]
+    Damaged(Damage),
+    #[error("mended {0} from a peer")]
+    Mended(Address),
+    #[error("mended {0} by splicing entries from damaged copies")]
+    Spliced(Address),
+    #[error("no replica in reach has an intact copy of {0}")]
+    Lost(Address),
+    #[error("block {1} of {0} is damaged, and is being written anew")]
+    RecordDamaged(FileName, u64),
+    #[error("the newest record was lost, and has been rebuilt from the log")]
+    RecordRebuilt,
+    #[error("this disk is empty or cannot vouch for itself, and will not count until it has caught up")]
+    Empty,
+    #[error("made a checkpoint at position {0}")]
+    Checkpointed(Position),
+    #[error("taking the peers' checkpoint at position {0}")]
+    Adopting(Position),
+    #[error("recomputing the books from position {0}")]
+    Recomputing(Position),
+    #[error("the checkpoint at position {0} differs from the other replicas'; rebuilding")]
+    Diverged(Position),
+    #[error("all history has been fetched, after {0:.1?}")]
+    CaughtUp(Duration),
+    #[error("a write failed, and will be tried again: {0}")]
+    WriteFailed(String),
+    #[error("the disk is nearly full")]
+    DiskFull,
+    #[error("the disk has room again")]
+    DiskHasRoom,
+}
+
+impl Note {
+    /// Whether it tells of something wrong, rather than of ordinary life.
+    pub fn is_warning(&self) -> bool {
+        use Note::*;
+        !matches!(
+            self,
+            Leading { .. } | Following { .. } | Confirmed(_) | Checkpointed(_) | CaughtUp(_) | DiskHasRoom
+        )
+    }
+}

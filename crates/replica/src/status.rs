@@ -1,0 +1,72 @@
+//! A replica's own account of its condition.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Position, ReplicaId, View};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    Primary,
+    Backup,
+    ChangingView,
+    Recovering,
+}
+
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub view: View,
+    pub role: Role,
+    /// The end of this replica's log, as far as it is durable.
+    pub durable: Position,
+    pub commit: Position,
+    pub applied: Position,
+    pub checkpoint: Position,
+    pub damaged_blocks: u64,
+    pub missing_blocks: u64,
+    /// Why writes are refused and what would end that. Empty in good health.
+    pub trouble: String,
+    pub catch_up: Option<CatchUp>,
+    /// How far the background scrubber is through its round, from 0 to 1.
+    pub scrub_progress: f64,
+    pub stored_bytes: u64,
+    pub free_bytes: u64,
+    pub counters: Counters,
+    /// Every other replica that has been heard from since this one started.
+    pub peers: Vec<PeerStatus>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct CatchUp {
+    /// From 0 to 1.
+    pub progress: f64,
+    pub time_left: Option<Duration>,
+}
+
+/// Since this process started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
+    pub found_damaged_blocks: u64,
+    pub repaired_blocks: u64,
+    /// Fetched to mend damage.
+    pub repair_bytes: u64,
+    /// Fetched to fill a gap.
+    pub catch_up_bytes: u64,
+    pub scrubbed_blocks: u64,
+    pub views: u64,
+    pub batches: u64,
+    pub checkpoints: u64,
+}
+
+/// What a peer last said of itself.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerStatus {
+    pub replica: ReplicaId,
+    pub silent_for: Duration,
+    pub view: View,
+    pub role: Role,
+    pub applied: Position,
+    pub damaged_blocks: u64,
+    pub missing_blocks: u64,
+    pub full: bool,
+}

@@ -1,0 +1,114 @@
+//! The names of files and blocks. They are the same on every replica.
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+pub enum VolumeKind {
+    /// The hashes of a stretch of the log's blocks, and its entries' outcomes.
+    Chapter = 1,
+    /// A sorted part of the index.
+    Run = 2,
+    /// Accounts, holds and clients.
+    Snapshot = 3,
+    /// The list of the volumes that make up a checkpoint.
+    Manifest = 4,
+}
+
+impl VolumeKind {
+    pub(crate) const ALL: [Self; 4] = [Self::Chapter, Self::Run, Self::Snapshot, Self::Manifest];
+
+    fn word(self) -> &'static str {
+        match self {
+            Self::Chapter => "chapter",
+            Self::Run => "run",
+            Self::Snapshot => "snapshot",
+            Self::Manifest => "manifest",
+        }
+    }
+}
+
+/// A volume is a function of the log, so its kind and the chapters `first..end` that it covers name it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct VolumeName {
+    pub kind: VolumeKind,
+    pub first: u32,
+    pub end: u32,
+}
+
+/// Where a block belongs. Blocks are numbered from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Address {
+    Log(u64),
+    Volume(VolumeName, u64),
+}
+
+impl Address {
+    pub fn index(self) -> u64 {
+        let (Self::Log(index) | Self::Volume(_, index)) = self;
+        index
+    }
+
+    /// Another block of the same log or volume.
+    pub fn at(self, index: u64) -> Self {
+        match self {
+            Self::Log(_) => Self::Log(index),
+            Self::Volume(name, _) => Self::Volume(name, index),
+        }
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Self::Log(index) => write!(f, "block {index} of the log"),
+            Self::Volume(name, index) => write!(f, "block {index} of {}", FileName::Volume(name)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FileName {
+    /// The record, written after every append.
+    Record,
+    /// The record again, written when anything but the head changes.
+    SpareRecord,
+    Segment(u64),
+    Volume(VolumeName),
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Record => write!(f, "record"),
+            Self::SpareRecord => write!(f, "record-spare"),
+            Self::Segment(number) => write!(f, "log-{number:08}"),
+            Self::Volume(VolumeName { kind, first, end }) => write!(f, "{}-{first:08}-{end:08}", kind.word()),
+        }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("not the name of one of mendlog's files")]
+pub struct ForeignName;
+
+impl FromStr for FileName {
+    type Err = ForeignName;
+
+    fn from_str(text: &str) -> Result<Self, ForeignName> {
+        let parse = || match *text.split('-').collect::<Vec<_>>() {
+            ["record"] => Some(Self::Record),
+            ["record", "spare"] => Some(Self::SpareRecord),
+            ["log", number] => Some(Self::Segment(number.parse().ok()?)),
+            [word, first, end] => {
+                let kind = VolumeKind::ALL.into_iter().find(|kind| kind.word() == word)?;
+                Some(Self::Volume(VolumeName { kind, first: first.parse().ok()?, end: end.parse().ok()? }))
+            }
+            _ => None,
+        };
+        parse().filter(|name| name.to_string() == text).ok_or(ForeignName)
+    }
+}

@@ -1,0 +1,170 @@
+//! A batch: the blocks that a primary seals at one time. The log grows, is cut back and is committed
+//! only by whole batches, and a request is never split between two.
+
+use std::sync::Arc;
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Hash, Head, Position, Timestamp, View};
+
+use crate::entry::{Frame, chain_start};
+use crate::{Address, BODY_SIZE, Block, ClusterId, LogBlock, Stamp};
+
+/// The largest request fits with room to spare.
+pub const MAX_BATCH_BLOCKS: usize = 512;
+
+/// At least one block, each chained to the one before, of which only the last ends a batch.
+#[derive(Clone)]
+pub struct Batch(Arc<[LogBlock]>);
+
+impl Batch {
+    /// The whole batches at the start of some blocks, as far as those form a chain. The first block
+    /// must be known to start a batch, as it is when the result [`follows`](Self::follows) a head.
+    pub fn split(blocks: impl IntoIterator<Item = Block>) -> Vec<Self> {
+        let (mut batches, mut open) = (Vec::<Self>::new(), Vec::<LogBlock>::new());
+        for block in blocks.into_iter().map_while(LogBlock::parse) {
+            let before = open.last().or(batches.last().map(Self::last_block));
+            if open.len() == MAX_BATCH_BLOCKS
+                || before.is_some_and(|before| !continues(&block, head_at(before)))
+            {
+                break;
+            }
+            let ends_batch = block.ends_batch();
+            open.push(block);
+            if ends_batch {
+                batches.push(Self(std::mem::take(&mut open).into()));
+            }
+        }
+        batches
+    }
+
+    pub fn blocks(&self) -> &[LogBlock] {
+        &self.0
+    }
+
+    /// The index of its first block.
+    pub fn start(&self) -> u64 {
+        self.0[0].index()
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.0[0].stamp()
+    }
+
+    /// The log's head once this batch ends it.
+    pub fn head(&self) -> Head {
+        head_at(self.last_block())
+    }
+
+    pub fn follows(&self, head: Head) -> bool {
+        continues(&self.0[0], head)
+    }
+
+    fn last_block(&self) -> &LogBlock {
+        self.0.last().expect("a batch is never empty")
+    }
+}
+
+fn head_at(block: &LogBlock) -> Head {
+    Head {
+        blocks: block.index() + 1,
+        position: block.last(),
+        time: block.stamp().time,
+        hash: block.block().hash(),
+    }
+}
+
+fn continues(block: &LogBlock, head: Head) -> bool {
+    block.index() == head.blocks
+        && block.block().parent() == head.hash
+        && block.stamp().first == head.position + 1
+        && block.stamp().time >= head.time
+}
+
+impl fmt::Debug for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}b..{:?}", self.start(), self.head())
+    }
+}
+
+impl BorshSerialize for Batch {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.0.len() as u32).serialize(writer)?;
+        self.0.iter().try_for_each(|block| block.block().serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Batch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let blocks = Vec::<Block>::deserialize_reader(reader)?;
+        let count = blocks.len();
+        let batch = Self::split(blocks).pop().filter(|batch| batch.0.len() == count);
+        batch.ok_or_else(|| io::Error::other("the blocks are not one batch"))
+    }
+}
+
+/// Packs entries into the blocks of a new batch.
+pub struct BatchWriter {
+    cluster: ClusterId,
+    sealed: Vec<LogBlock>,
+    /// Of the open block.
+    index: u64,
+    parent: Hash,
+    stamp: Stamp,
+    body: Vec<u8>,
+    count: u16,
+    chain: u32,
+    /// Entries still to come.
+    left: usize,
+}
+
+impl BatchWriter {
+    /// Starts a batch of exactly `entries` entries. Its time is `now`, unless the log is already later.
+    pub fn new(cluster: ClusterId, parent: Head, view: View, now: Timestamp, entries: usize) -> Self {
+        assert!(entries > 0);
+        Self {
+            cluster,
+            sealed: Vec::new(),
+            index: parent.blocks,
+            parent: parent.hash,
+            stamp: Stamp { first: parent.position + 1, view, time: now.max(parent.time) },
+            body: Vec::with_capacity(BODY_SIZE),
+            count: 0,
+            chain: chain_start(cluster, parent.blocks),
+            left: entries,
+        }
+    }
+
+    /// Whether an entry with a payload of this size would be the first of its block.
+    pub fn would_start_block(&self, payload: usize) -> bool {
+        self.body.is_empty() || self.body.len() + Frame::size(self.body.len(), payload) > BODY_SIZE
+    }
+
+    /// Adds an entry whose payload, of at most 255 bytes, is these parts end to end.
+    pub fn push(&mut self, parts: &[&[u8]]) -> Position {
+        if !self.body.is_empty() && self.would_start_block(parts.iter().map(|part| part.len()).sum()) {
+            self.seal_block();
+        }
+        self.left = self.left.checked_sub(1).expect("more entries than were announced");
+        let position = self.stamp.first + u64::from(self.count);
+        self.chain = Frame::write(&mut self.body, self.stamp, (position, parts), self.left == 0, self.chain);
+        self.count += 1;
+        position
+    }
+
+    pub fn finish(mut self) -> Batch {
+        assert_eq!(self.left, 0, "fewer entries than were announced");
+        self.seal_block();
+        assert!(self.sealed.len() <= MAX_BATCH_BLOCKS);
+        Batch(self.sealed.into())
+    }
+
+    fn seal_block(&mut self) {
+        let block = Block::seal(self.cluster, Address::Log(self.index), self.parent, &self.body);
+        (self.index, self.parent) = (self.index + 1, block.hash());
+        self.sealed.push(LogBlock::written(block, self.stamp, self.count, self.left == 0));
+        self.stamp.first = self.stamp.first + u64::from(self.count);
+        (self.count, self.chain) = (0, chain_start(self.cluster, self.index));
+        self.body.clear();
+    }
+}

@@ -1,0 +1,206 @@
+//! The block: 4 KiB that name their cluster and their place, and carry their own hash and their parent's.
+//!
+//! Nothing in the header is original. It can all be worked out from the body and the block's
+//! surroundings, which is why an entry survives the loss of every copy of its block's header.
+
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use mendlog_base::Hash;
+
+use crate::{Address, ClusterId, VolumeKind, VolumeName};
+
+pub const FORMAT_VERSION: u8 = 1;
+pub const BLOCK_SIZE: usize = 4096;
+pub const BODY_SIZE: usize = BLOCK_SIZE - HEADER_SIZE;
+pub(crate) const HEADER_SIZE: usize = 64;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Header {
+    /// Of all the block's other bytes, padding included.
+    hash: Hash,
+    pub(crate) parent: Hash,
+    cluster: u64,
+    version: u8,
+    /// 0 for the log, or else a `VolumeKind`.
+    kind: u8,
+    used: u16,
+    reserved: u32,
+    first_chapter: u32,
+    end_chapter: u32,
+    index: u64,
+}
+
+impl Header {
+    /// What some bytes claim, unverified.
+    pub(crate) fn claimed(bytes: &[u8]) -> Option<Self> {
+        Self::try_from_slice(bytes.get(..HEADER_SIZE)?).ok()
+    }
+
+    fn address(&self) -> Option<Address> {
+        if self.kind == 0 {
+            return Some(Address::Log(self.index));
+        }
+        let kind = VolumeKind::ALL.into_iter().find(|&kind| kind as u8 == self.kind)?;
+        Some(Address::Volume(
+            VolumeName { kind, first: self.first_chapter, end: self.end_chapter },
+            self.index,
+        ))
+    }
+}
+
+/// A block that agrees with its own hash. That does not make it the *right* block: a lost write
+/// leaves one just as sound. Only a [`BlockRef`] from elsewhere can say that.
+#[derive(Clone)]
+pub struct Block {
+    name: BlockRef,
+    parent: Hash,
+    cluster: ClusterId,
+    used: u16,
+    bytes: Bytes,
+}
+
+impl Block {
+    /// Beyond any real block, and far enough from `u64::MAX` that arithmetic on indexes cannot overflow.
+    const INDEX_LIMIT: u64 = 1 << 48;
+
+    pub fn seal(cluster: ClusterId, address: Address, parent: Hash, body: &[u8]) -> Self {
+        assert!(body.len() <= BODY_SIZE);
+        let (kind, first_chapter, end_chapter) = match address {
+            Address::Log(_) => (0, 0, 0),
+            Address::Volume(name, _) => (name.kind as u8, name.first, name.end),
+        };
+        let used = body.len() as u16;
+        let header = Header {
+            hash: Hash::ZERO,
+            parent,
+            cluster: cluster.0,
+            version: FORMAT_VERSION,
+            kind,
+            used,
+            reserved: 0,
+            first_chapter,
+            end_chapter,
+            index: address.index(),
+        };
+        let mut bytes = Vec::with_capacity(BLOCK_SIZE);
+        header.serialize(&mut bytes).expect("a Vec takes any write");
+        bytes.extend_from_slice(body);
+        bytes.resize(BLOCK_SIZE, 0);
+        let hash = Hash::of(&bytes);
+        bytes[..Hash::SIZE].copy_from_slice(&hash.0);
+        Self { name: BlockRef { address, hash }, parent, cluster, used, bytes: bytes.into() }
+    }
+
+    /// The one place where bytes from a disk or a peer become a block.
+    pub fn verify(bytes: Bytes) -> Result<Self, Flaw> {
+        let mut unhashed: [u8; BLOCK_SIZE] = bytes[..].try_into().map_err(|_| Flaw::Absent)?;
+        let header = Header::claimed(&unhashed).ok_or(Flaw::Garbled)?;
+        unhashed[..Hash::SIZE].fill(0);
+        if header.hash == Hash::ZERO && unhashed == [0; BLOCK_SIZE] {
+            return Err(Flaw::Absent);
+        }
+        let sound = header.version == FORMAT_VERSION
+            && usize::from(header.used) <= BODY_SIZE
+            && header.index < Self::INDEX_LIMIT
+            && header.hash == Hash::of(&unhashed);
+        let address = header.address().filter(|_| sound).ok_or(Flaw::Garbled)?;
+        let (name, cluster) = (BlockRef { address, hash: header.hash }, ClusterId(header.cluster));
+        Ok(Self { name, parent: header.parent, cluster, used: header.used, bytes })
+    }
+
+    pub fn name(&self) -> BlockRef {
+        self.name
+    }
+
+    pub fn address(&self) -> Address {
+        self.name.address
+    }
+
+    pub fn hash(&self) -> Hash {
+        self.name.hash
+    }
+
+    /// The hash of the block before it in the log or its volume, or zero for the first.
+    pub fn parent(&self) -> Hash {
+        self.parent
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    pub fn body(&self) -> &[u8] {
+        &self.bytes[HEADER_SIZE..][..usize::from(self.used)]
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+impl fmt::Debug for Block {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.name.fmt(f)
+    }
+}
+
+impl BorshSerialize for Block {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.bytes)
+    }
+}
+
+impl BorshDeserialize for Block {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = vec![0; BLOCK_SIZE];
+        reader.read_exact(&mut bytes)?;
+        Self::verify(bytes.into()).map_err(io::Error::other)
+    }
+}
+
+/// Exactly one block: where it belongs, and the hash that it must have.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct BlockRef {
+    pub address: Address,
+    pub hash: Hash,
+}
+
+impl fmt::Debug for BlockRef {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} {:?}", self.address, self.hash)
+    }
+}
+
+/// What was found in a block's place instead of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Flaw {
+    #[error("nothing is there")]
+    Absent,
+    #[error("it cannot be read")]
+    Unreadable,
+    #[error("its bytes do not match their hash")]
+    Garbled,
+    #[error("a block that belongs elsewhere is in its place")]
+    Misplaced,
+    #[error("an older block is in its place")]
+    Stale,
+}
+
+/// A block that was needed and is not intact here. Mend it, and try again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{} is damaged: {flaw}", block.address)]
+pub struct Damage {
+    pub block: BlockRef,
+    pub flaw: Flaw,
+}
+
+/// Why work that both reads and writes could not go on. In either case it can be tried again.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    #[error(transparent)]
+    Damage(#[from] Damage),
+    #[error("a write failed: {0}")]
+    Write(#[from] io::Error),
+}

@@ -1,0 +1,31 @@
+//! The little that mendlog asks of a disk.
+
+use std::io;
+
+use bytes::Bytes;
+
+use crate::FileName;
+
+/// One directory of files, read and written in whole blocks. Any call may fail, and any may lie.
+pub trait Disk: Send + Sync {
+    /// Reads from the medium, not from a cache. The result is short where the file ends, and empty if
+    /// there is no such file. Space that was never written reads as zeros.
+    fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes>;
+
+    /// Writes consecutive blocks, making or extending the file if need be. Until a flush, a crash may
+    /// keep any of their sectors and lose the rest.
+    fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()>;
+
+    /// Makes the file's contents durable, and its name in the directory too. After a failure, the
+    /// writes that it covered must be made again.
+    fn flush(&self, file: FileName) -> io::Result<()>;
+
+    /// Removes a file if it is there. A crash may bring it back.
+    fn remove(&self, file: FileName) -> io::Result<()>;
+
+    /// The files whose names are mendlog's, in order.
+    fn list(&self) -> io::Result<Vec<FileName>>;
+
+    /// How many more bytes could be written.
+    fn free_bytes(&self) -> io::Result<u64>;
+}

@@ -1,0 +1,167 @@
+//! Entries inside a log block. Each is tagged with its position, and has a checksum chained to the
+//! entry before, so that it can be recognized in a block that is otherwise ruined.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Position, Timestamp, View};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::block::HEADER_SIZE;
+use crate::{Address, Block, ClusterId};
+
+const PREFIX_SIZE: usize = 3;
+const STAMP_SIZE: usize = 24;
+const CHECKSUM_SIZE: usize = 4;
+const ENDS_BATCH: u16 = 1 << 15;
+
+/// What all the entries of a block share. It is part of the first entry's own bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    pub first: Position,
+    /// The view whose primary ordered them.
+    pub view: View,
+    pub time: Timestamp,
+}
+
+/// An entry as the store knows it.
+#[derive(Clone, Debug)]
+pub struct RawEntry<'a> {
+    pub position: Position,
+    pub payload: &'a [u8],
+    /// All its own bytes, counted from the start of the block.
+    pub span: Range<usize>,
+}
+
+/// One entry's bytes, taken apart but not checked.
+pub(crate) struct Frame<'a> {
+    tag: u16,
+    payload: &'a [u8],
+    pub(crate) bytes: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    pub(crate) const fn size(offset: usize, payload: usize) -> usize {
+        PREFIX_SIZE + if offset == 0 { STAMP_SIZE } else { 0 } + payload + CHECKSUM_SIZE
+    }
+
+    pub(crate) fn at(body: &'a [u8], offset: usize) -> Option<Self> {
+        let &[length, low, high] = body.get(offset..)?.first_chunk()?;
+        let bytes = body[offset..].get(..Self::size(offset, usize::from(length)))?;
+        let end = bytes.len() - CHECKSUM_SIZE;
+        Some(Self {
+            tag: u16::from_le_bytes([low, high]),
+            payload: &bytes[end - usize::from(length)..end],
+            bytes,
+        })
+    }
+
+    /// Appends an entry to a body, and gives its checksum, which the next is chained to.
+    pub(crate) fn write(
+        body: &mut Vec<u8>,
+        stamp: Stamp,
+        entry: (Position, &[&[u8]]),
+        last: bool,
+        chain: u32,
+    ) -> u32 {
+        let (start, (position, parts)) = (body.len(), entry);
+        body.push(
+            u8::try_from(parts.iter().map(|part| part.len()).sum::<usize>()).expect("entries are short"),
+        );
+        body.extend((position.0 as u16 & !ENDS_BATCH | if last { ENDS_BATCH } else { 0 }).to_le_bytes());
+        if start == 0 {
+            stamp.serialize(body).expect("a Vec takes any write");
+        }
+        parts.iter().for_each(|part| body.extend_from_slice(part));
+        let checksum = checksum(&body[start..], chain);
+        body.extend(checksum.to_le_bytes());
+        checksum
+    }
+
+    /// Its checksum, if it is intact and follows the entry whose checksum is `chain`.
+    pub(crate) fn follows(&self, chain: u32) -> Option<u32> {
+        let (covered, stored) = self.bytes.split_last_chunk()?;
+        Some(u32::from_le_bytes(*stored)).filter(|&stored| stored == checksum(covered, chain))
+    }
+}
+
+fn checksum(bytes: &[u8], chain: u32) -> u32 {
+    xxh3_64_with_seed(bytes, u64::from(chain)) as u32
+}
+
+/// What a block's first entry is chained to, which ties every entry to its cluster and its block.
+pub(crate) fn chain_start(cluster: ClusterId, index: u64) -> u32 {
+    xxh3_64_with_seed(&index.to_le_bytes(), cluster.0) as u32
+}
+
+/// A block of the log, whose body has been found to be a row of entries.
+#[derive(Clone, Debug)]
+pub struct LogBlock {
+    block: Block,
+    stamp: Stamp,
+    count: u16,
+    ends_batch: bool,
+}
+
+impl LogBlock {
+    /// Far beyond any real position, and small enough to pack into the outcomes and the index.
+    const POSITION_LIMIT: u64 = 1 << 45;
+
+    /// `None` if no primary could have written it.
+    pub fn parse(block: Block) -> Option<Self> {
+        let (Address::Log(_), body) = (block.address(), block.body()) else { return None };
+        let stamp = Stamp::try_from_slice(body.get(PREFIX_SIZE..PREFIX_SIZE + STAMP_SIZE)?).ok()?;
+        if !(1..Self::POSITION_LIMIT).contains(&stamp.first.0) {
+            return None;
+        }
+        let (mut offset, mut count, mut ends_batch) = (0, 0, false);
+        while offset < body.len() {
+            let frame = Frame::at(body, offset)?;
+            if ends_batch || (frame.tag ^ (stamp.first + u64::from(count)).0 as u16) & !ENDS_BATCH != 0 {
+                return None;
+            }
+            (offset, count, ends_batch) =
+                (offset + frame.bytes.len(), count + 1, frame.tag & ENDS_BATCH != 0);
+        }
+        Some(Self { block, stamp, count, ends_batch })
+    }
+
+    pub(crate) fn written(block: Block, stamp: Stamp, count: u16, ends_batch: bool) -> Self {
+        Self { block, stamp, count, ends_batch }
+    }
+
+    pub fn block(&self) -> &Block {
+        &self.block
+    }
+
+    pub fn index(&self) -> u64 {
+        self.block.address().index()
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.stamp
+    }
+
+    /// The position of its last entry. It has at least one.
+    pub fn last(&self) -> Position {
+        self.stamp.first + u64::from(self.count - 1)
+    }
+
+    pub fn ends_batch(&self) -> bool {
+        self.ends_batch
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = RawEntry<'_>> {
+        let (body, mut offset) = (self.block.body(), 0);
+        (0..u64::from(self.count)).map_while(move |nth| {
+            let frame = Frame::at(body, offset)?;
+            let start = HEADER_SIZE + offset;
+            offset += frame.bytes.len();
+            Some(RawEntry {
+                position: self.stamp.first + nth,
+                payload: frame.payload,
+                span: start..HEADER_SIZE + offset,
+            })
+        })
+    }
+}

@@ -1,0 +1,56 @@
+//! An honest disk in memory, for tests that do their own damage. The simulator has one that lies.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::{BLOCK_SIZE, Disk, FileName};
+
+#[derive(Default)]
+pub struct MemoryDisk {
+    files: Mutex<BTreeMap<FileName, Vec<u8>>>,
+}
+
+impl MemoryDisk {
+    /// Lets a test look at, or tamper with, a file's bytes.
+    pub fn edit<T>(&self, file: FileName, edit: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+        edit(self.files.lock().entry(file).or_default())
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
+        let files = self.files.lock();
+        let start = (first_block as usize).saturating_mul(BLOCK_SIZE);
+        let rest = files.get(&file).and_then(|bytes| bytes.get(start..)).unwrap_or_default();
+        Ok(Bytes::copy_from_slice(&rest[..rest.len().min(blocks * BLOCK_SIZE)]))
+    }
+
+    fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+        let (start, data) = (first_block as usize * BLOCK_SIZE, blocks.concat());
+        self.edit(file, |bytes| {
+            bytes.resize(bytes.len().max(start + data.len()), 0);
+            bytes[start..][..data.len()].copy_from_slice(&data);
+        });
+        Ok(())
+    }
+
+    fn flush(&self, _: FileName) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        self.files.lock().remove(&file);
+        Ok(())
+    }
+
+    fn list(&self) -> io::Result<Vec<FileName>> {
+        Ok(self.files.lock().keys().copied().collect())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+}

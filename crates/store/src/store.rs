@@ -1,0 +1,204 @@
+//! Reading and writing blocks by name.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mendlog_base::Hash;
+
+use crate::cache::Cache;
+use crate::{Address, BLOCK_SIZE, Block, BlockRef, ClusterId, Damage, Disk, Flaw, Geometry, splice};
+
+/// The most blocks in one call to the disk.
+const STRIDE: usize = 256;
+
+/// A handle on one replica's blocks. Clones share the disk and the cache.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    cluster: ClusterId,
+    geometry: Geometry,
+    cache: Cache,
+}
+
+impl Store {
+    pub fn new(disk: Arc<dyn Disk>, cluster: ClusterId, geometry: Geometry, cache_blocks: usize) -> Self {
+        Self(Arc::new(Shared { disk, cluster, geometry, cache: Cache::new(cache_blocks) }))
+    }
+
+    pub fn disk(&self) -> &dyn Disk {
+        &*self.0.disk
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.0.cluster
+    }
+
+    pub fn geometry(&self) -> Geometry {
+        self.0.geometry
+    }
+
+    /// Reads one block, and keeps it in the cache.
+    pub fn read(&self, name: BlockRef) -> Result<Block, Damage> {
+        if let Some(block) = self.cached(name) {
+            return Ok(block);
+        }
+        let block = self.check(&[name]).remove(0)?;
+        self.0.cache.insert(block.clone());
+        Ok(block)
+    }
+
+    /// Reads many blocks, neighbours together, without crowding others out of the cache.
+    pub fn read_each(&self, names: &[BlockRef]) -> Vec<Result<Block, Damage>> {
+        let cached: Vec<Option<Block>> = names.iter().map(|&name| self.cached(name)).collect();
+        let rest: Vec<BlockRef> =
+            names.iter().zip(&cached).filter(|(_, block)| block.is_none()).map(|(&name, _)| name).collect();
+        let mut read = self.check(&rest).into_iter();
+        cached.into_iter().filter_map(|block| block.map(Ok).or_else(|| read.next())).collect()
+    }
+
+    /// [`read_each`](Self::read_each), for callers that need them all.
+    pub fn read_all(&self, names: &[BlockRef]) -> Result<Vec<Block>, Damage> {
+        self.read_each(names).into_iter().collect()
+    }
+
+    /// Reads from the disk itself, whatever the cache holds.
+    pub fn check(&self, names: &[BlockRef]) -> Vec<Result<Block, Damage>> {
+        let mut results = Vec::with_capacity(names.len());
+        for run in names.chunk_by(|a, b| is_next(a.address, b.address)) {
+            results.extend(run.iter().zip(self.survey(run[0].address, run.len())).map(|(&name, found)| {
+                let right =
+                    found.and_then(|block| if block.name() == name { Ok(block) } else { Err(Flaw::Stale) });
+                right.map_err(|flaw| Damage { block: name, flaw })
+            }));
+        }
+        results
+    }
+
+    /// Reads whatever is at some consecutive addresses. The blocks are sound and in their own places,
+    /// but nothing has vouched for them.
+    pub fn survey(&self, first: Address, count: usize) -> Vec<Result<Block, Flaw>> {
+        let mut found = Vec::with_capacity(count);
+        while found.len() < count {
+            let address = first.at(first.index().saturating_add(found.len() as u64));
+            let (file, offset) = self.0.geometry.place(address);
+            let stride = (count - found.len()).min(self.stride_from(address));
+            let bytes = self.0.disk.read(file, offset, stride);
+            found.extend((0..stride).map(|nth| {
+                let address = address.at(address.index().saturating_add(nth as u64));
+                let block = bytes.as_ref().map_err(|_| Flaw::Unreadable).and_then(|bytes| {
+                    let whole = (nth + 1) * BLOCK_SIZE <= bytes.len();
+                    self.verify(
+                        address,
+                        if whole {
+                            bytes.slice(nth * BLOCK_SIZE..(nth + 1) * BLOCK_SIZE)
+                        } else {
+                            Bytes::new()
+                        },
+                    )
+                });
+                match block {
+                    Ok(_) | Err(Flaw::Absent) => block,
+                    // The read may have been at fault, or only a neighbour, so ask again for this one alone.
+                    Err(_) => self
+                        .remains(address)
+                        .ok_or(Flaw::Unreadable)
+                        .and_then(|bytes| self.verify(address, bytes)),
+                }
+            }));
+        }
+        found
+    }
+
+    /// The bytes in a block's place, whatever they are, for splicing.
+    pub fn remains(&self, address: Address) -> Option<Bytes> {
+        let (file, offset) = self.0.geometry.place(address);
+        let mut bytes = Vec::from(self.0.disk.read(file, offset, 1).ok()?);
+        bytes.resize(BLOCK_SIZE, 0);
+        Some(bytes.into())
+    }
+
+    /// What the hash of the log block before this one probably is, going by this disk alone. If that
+    /// block has lost its header too, its entries and the one before it may still give the answer.
+    pub fn presumed_parents(&self, index: u64) -> Vec<Hash> {
+        const REACH: u64 = 8;
+        let mut parents = vec![Hash::ZERO];
+        for index in index.saturating_sub(REACH)..index {
+            let (address, remains) =
+                (Address::Log(index), self.remains(Address::Log(index)).unwrap_or_default());
+            parents = match self.verify(address, remains.clone()) {
+                Ok(block) => vec![block.hash()],
+                Err(_) => splice::bodies(self.cluster(), index, &[remains])
+                    .iter()
+                    .flat_map(|body| {
+                        parents
+                            .iter()
+                            .map(|&parent| Block::seal(self.cluster(), address, parent, body).hash())
+                    })
+                    .collect(),
+            };
+        }
+        parents
+    }
+
+    /// Writes blocks in their places and flushes them.
+    pub fn write(&self, blocks: &[Block]) -> io::Result<()> {
+        self.write_unflushed(blocks)?;
+        let mut files: Vec<_> = blocks.iter().map(|block| self.0.geometry.place(block.address()).0).collect();
+        files.dedup();
+        files.into_iter().try_for_each(|file| self.0.disk.flush(file))
+    }
+
+    fn write_unflushed(&self, blocks: &[Block]) -> io::Result<()> {
+        for mut run in blocks.chunk_by(|a, b| is_next(a.address(), b.address())) {
+            while let Some(first) = run.first() {
+                let (file, offset) = self.0.geometry.place(first.address());
+                let (now, later) = run.split_at(run.len().min(self.stride_from(first.address())));
+                self.0.disk.write(
+                    file,
+                    offset,
+                    &now.iter().map(|block| block.bytes().clone()).collect::<Vec<_>>(),
+                )?;
+                run = later;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn cached(&self, name: BlockRef) -> Option<Block> {
+        self.0.cache.get(name.hash).filter(|block| block.name() == name)
+    }
+
+    /// Lets a block be read before it has reached the disk, until it is unpinned.
+    pub fn pin(&self, block: &Block) {
+        self.0.cache.pin(block.clone());
+    }
+
+    pub fn unpin(&self, block: &Block) {
+        self.0.cache.unpin(block);
+    }
+
+    fn verify(&self, address: Address, bytes: Bytes) -> Result<Block, Flaw> {
+        let block = Block::verify(bytes)?;
+        if block.address() == address && block.cluster() == self.0.cluster {
+            Ok(block)
+        } else {
+            Err(Flaw::Misplaced)
+        }
+    }
+
+    /// How many blocks one call may cover without leaving the file.
+    fn stride_from(&self, address: Address) -> usize {
+        let segment = u64::from(self.0.geometry.segment_blocks);
+        match address {
+            Address::Log(index) => STRIDE.min((segment - index % segment) as usize),
+            Address::Volume(..) => STRIDE,
+        }
+    }
+}
+
+fn is_next(first: Address, second: Address) -> bool {
+    first.index().checked_add(1).is_some_and(|next| first.at(next) == second)
+}

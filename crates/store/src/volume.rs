@@ -1,0 +1,145 @@
+//! A volume: an immutable file of blocks, all vouched for by one hash.
+//!
+//! The leaves come first, and hold whatever the writer gave. After them comes a tree, level by level,
+//! whose blocks hold the hashes of the level below; the last block is its root. So any block can be
+//! verified, or fetched from a peer, after a few reads that the cache usually answers.
+
+use std::io;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::Hash;
+
+use crate::{Address, BODY_SIZE, Block, BlockRef, Damage, Flaw, Store, VolumeName};
+
+const FAN_OUT: u64 = (BODY_SIZE / Hash::SIZE) as u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Volume {
+    pub name: VolumeName,
+    /// At least 1.
+    pub leaves: u32,
+    pub root: Hash,
+}
+
+impl Volume {
+    /// Leaves and tree together.
+    pub fn blocks(&self) -> u64 {
+        self.levels().last().map_or(0, |root| root.end)
+    }
+
+    /// The indexes of the blocks of each level, from the leaves up to the root.
+    fn levels(&self) -> impl Iterator<Item = Range<u64>> {
+        std::iter::successors(Some(0..u64::from(self.leaves.max(1))), |below| {
+            let width = below.end - below.start;
+            (width > 1).then(|| below.end..below.end + width.div_ceil(FAN_OUT))
+        })
+    }
+
+    /// Names some of its blocks, which may be leaves or part of the tree. Indexes past the end are left out.
+    pub fn names(&self, store: &Store, indexes: Range<u64>) -> Result<Vec<BlockRef>, Damage> {
+        let mut names = Vec::new();
+        for level in self.levels() {
+            let (mut index, end) = (indexes.start.max(level.start), indexes.end.min(level.end));
+            while index < end {
+                let address = |index| Address::Volume(self.name, index);
+                if level.end - level.start == 1 {
+                    names.push(BlockRef { address: address(index), hash: self.root });
+                    break;
+                }
+                let (parent, slot) = ((index - level.start) / FAN_OUT, (index - level.start) % FAN_OUT);
+                let parent = self.block(store, level.end + parent)?;
+                let count = (end - index).min(FAN_OUT - slot);
+                let hashes = parent.body().as_chunks().0.get(slot as usize..(slot + count) as usize);
+                let hashes = hashes.ok_or(Damage { block: parent.name(), flaw: Flaw::Garbled })?;
+                names.extend(
+                    hashes
+                        .iter()
+                        .zip(index..)
+                        .map(|(&hash, index)| BlockRef { address: address(index), hash: Hash(hash) }),
+                );
+                index += count;
+            }
+        }
+        Ok(names)
+    }
+
+    /// Reads one block, through the cache.
+    pub fn block(&self, store: &Store, index: u64) -> Result<Block, Damage> {
+        let root = BlockRef { address: Address::Volume(self.name, self.blocks() - 1), hash: self.root };
+        let name = self.names(store, index..index.saturating_add(1))?.pop();
+        store.read(name.ok_or(Damage { block: root, flaw: Flaw::Garbled })?)
+    }
+
+    /// Reads a row of leaves, past the cache. Indexes past the last leaf are left out.
+    pub fn read_leaves(&self, store: &Store, indexes: Range<u64>) -> Result<Vec<Block>, Damage> {
+        store.read_all(&self.names(store, indexes.start..indexes.end.min(u64::from(self.leaves)))?)
+    }
+}
+
+/// Writes a volume a piece at a time. The same leaves always give the same bytes, so writing over an
+/// earlier copy, whole or not, harms nothing.
+pub struct VolumeWriter {
+    store: Store,
+    name: VolumeName,
+    hashes: Vec<Hash>,
+    unwritten: Vec<Block>,
+    /// Set once the tree has been added.
+    volume: Option<Volume>,
+}
+
+impl VolumeWriter {
+    pub fn new(store: &Store, name: VolumeName) -> Self {
+        Self { store: store.clone(), name, hashes: Vec::new(), unwritten: Vec::new(), volume: None }
+    }
+
+    /// Adds a leaf of at most [`BODY_SIZE`] bytes. It stays in memory until the next `drain`.
+    pub fn push(&mut self, body: &[u8]) {
+        assert!(self.volume.is_none());
+        let (index, parent) = (self.hashes.len() as u64, self.hashes.last().copied().unwrap_or(Hash::ZERO));
+        let block = Block::seal(self.store.cluster(), Address::Volume(self.name, index), parent, body);
+        self.hashes.push(block.hash());
+        self.unwritten.push(block);
+    }
+
+    /// How many leaves have been added.
+    pub fn leaves(&self) -> u32 {
+        self.volume.map_or(self.hashes.len() as u32, |volume| volume.leaves)
+    }
+
+    /// How many of them are still only in memory.
+    pub fn buffered(&self) -> usize {
+        self.unwritten.len()
+    }
+
+    /// Writes and flushes what is in memory. It is kept until then, so a failure can be retried.
+    pub fn drain(&mut self) -> io::Result<()> {
+        self.store.write(&self.unwritten)?;
+        self.unwritten.clear();
+        Ok(())
+    }
+
+    /// Adds the tree, and makes it all durable. A failure can be retried.
+    pub fn finish(&mut self) -> io::Result<Volume> {
+        let volume = self.volume.unwrap_or_else(|| self.add_tree());
+        self.volume = Some(volume);
+        self.drain()?;
+        Ok(volume)
+    }
+
+    fn add_tree(&mut self) -> Volume {
+        if self.hashes.is_empty() {
+            self.push(&[]);
+        }
+        let mut volume = Volume { name: self.name, leaves: self.leaves(), root: Hash::ZERO };
+        for level in volume.levels().filter(|level| level.end - level.start > 1) {
+            for first in level.clone().step_by(FAN_OUT as usize) {
+                let children = &self.hashes[first as usize..level.end.min(first + FAN_OUT) as usize];
+                let body: Vec<u8> = children.iter().flat_map(|hash| hash.0).collect();
+                self.push(&body);
+            }
+        }
+        volume.root = *self.hashes.last().expect("there is a leaf");
+        volume
+    }
+}
