@@ -1,17 +1,32 @@
 //! Accounts, holds and transfers: the rules of money, and nothing else.
+//!
+//! A [`Request`] is a client's write, checked for form and encoded. A [`Ledger`] applies its operations and says
+//! what came of each, and [`Clients`] remembers which requests have run. Both live in memory, know nothing of
+//! disks or peers, and give the same answers and the same snapshot bytes on every replica.
+//!
+//! The rules are in `rules.rs` and `form.rs`. The rest is there to keep forty million accounts without a pause.
 
+mod accounts;
+mod clients;
 mod codec;
 mod form;
+mod holds;
+mod ledger;
 mod operation;
-mod outline;
 mod posting;
 mod request;
+mod rules;
+mod snapshot;
+mod table;
 
+pub use clients::{ClientLimits, Clients, ClientsRestore, ClientsScan, Noted, Seen};
 pub use form::{MAX_AMOUNT, MAX_TIMEOUT_SECONDS};
+pub use holds::ExpiryCursor;
+pub use ledger::Ledger;
 pub use operation::{
     Account, AccountId, AccountState, BankId, Caller, Currency, Operation, Outcome, Reference, Transfer,
     TransferId, TransferKind,
 };
-pub use outline::*;
 pub use posting::{Link, Posting, Side, Standing, Trail};
 pub use request::{ClientId, Invalid, MAX_ITEMS, Request, RequestId};
+pub use snapshot::{BadSnapshot, Restore, ScanId};

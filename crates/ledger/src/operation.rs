@@ -108,6 +108,15 @@ pub enum Operation {
     Transfer(Transfer),
 }
 
+impl Operation {
+    pub fn as_transfer(&self) -> Option<&Transfer> {
+        match self {
+            Self::Account(_) => None,
+            Self::Transfer(transfer) => Some(transfer),
+        }
+    }
+}
+
 /// Numbered as in the API. Where several refusals apply, the lowest is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]

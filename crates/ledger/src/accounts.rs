@@ -1,0 +1,108 @@
+//! All accounts, a cache line each, in the order in which they were opened.
+
+use mendlog_base::Position;
+
+use crate::table::{Hasher, Index, Slab, Slot, prefetch};
+use crate::{Account, AccountId, AccountState, Link, Side, Standing, Trail};
+
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub(crate) struct Record {
+    pub account: Account,
+    pub figures: Figures,
+}
+
+const _: () = assert!(size_of::<Record>() == 64);
+
+impl Record {
+    /// How much more may be debited or held. Never negative, and at most 2^64 - 2.
+    pub fn available(&self) -> i128 {
+        let Figures { balance, held, .. } = self.figures;
+        i128::from(balance) - i128::from(held) + i128::from(self.account.overdraft_limit)
+    }
+
+    pub fn standing(&self) -> Standing {
+        let Figures { balance, held, count, newest } = self.figures;
+        Standing {
+            state: AccountState { account: self.account, balance, held },
+            newest: newest.unpack(),
+            count,
+        }
+    }
+}
+
+/// The part of an account that transfers change.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Figures {
+    pub balance: i64,
+    pub held: u64,
+    pub count: u64,
+    pub newest: PackedLink,
+}
+
+impl Figures {
+    /// Adds a transfer to the account's statement.
+    pub fn extend(&mut self, position: Position, side: Side) -> Trail {
+        let previous = self.newest.unpack();
+        self.newest = PackedLink(position.0 << 1 | u64::from(side == Side::Credit));
+        self.count += 1;
+        Trail { previous, ordinal: self.count }
+    }
+}
+
+/// An `Option<Link>` in one word: twice the position, plus 1 on the credit side.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PackedLink(pub u64);
+
+impl PackedLink {
+    pub fn position(self) -> Position {
+        Position(self.0 >> 1)
+    }
+
+    fn unpack(self) -> Option<Link> {
+        let side = if self.0 & 1 == 0 { Side::Debit } else { Side::Credit };
+        (self.0 != 0).then_some(Link { position: self.position(), side })
+    }
+}
+
+pub(crate) struct Accounts {
+    pub records: Slab<Record>,
+    index: Index,
+    hasher: Hasher<1>,
+}
+
+impl Accounts {
+    pub fn new(seed: u64) -> Self {
+        Self { records: Slab::new(), index: Index::new(), hasher: Hasher::new(seed) }
+    }
+
+    #[inline]
+    pub fn find(&self, id: AccountId) -> Option<Slot> {
+        self.index.candidates(self.hasher.tag([id.0])).find(|&slot| self.records[slot].account.id == id)
+    }
+
+    /// False, and nothing is added, if the ID is taken.
+    #[inline]
+    pub fn add(&mut self, record: Record) -> bool {
+        let id = record.account.id;
+        let new = self.find(id).is_none();
+        if new {
+            self.index.insert(self.hasher.tag([id.0]), self.records.push(record));
+        }
+        new
+    }
+
+    /// The first of a look-up's two cache misses.
+    #[inline]
+    pub fn prefetch_index(&self, id: AccountId) {
+        self.index.prefetch(self.hasher.tag([id.0]));
+    }
+
+    /// The second, which cannot start until the first is over.
+    #[inline]
+    pub fn prefetch_record(&self, id: AccountId) {
+        if let Some(slot) = self.index.candidates(self.hasher.tag([id.0])).next() {
+            prefetch(&self.records[slot]);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The table of clients as a stream of bytes that is the same on every replica.
+//!
+//! After a count and a flag come the clients in the order of their first requests, each followed by its ranges.
+
+use std::sync::Arc;
+
+use mendlog_base::varint;
+
+use super::numbers::{Numbers, Span};
+use super::{Client, ClientLimits, Clients, caller_number};
+use crate::codec::{take_array, take_u32};
+use crate::snapshot::{Feed, require};
+use crate::{BadSnapshot, BankId, Caller, ClientId};
+
+const USUAL_CLIENT_SIZE: u64 = 24;
+const USUAL_RANGE_SIZE: u64 = 3;
+
+impl Clients {
+    /// Freezes a view of the table as it is now.
+    pub fn begin_scan(&self) -> ClientsScan {
+        let heading = Some((self.count, self.overflowed));
+        ClientsScan { heading, groups: self.groups.iter().rev().cloned().collect(), next: 0 }
+    }
+
+    /// Roughly how long a snapshot would be. The same on every replica.
+    pub fn scan_size_hint(&self) -> u64 {
+        self.count as u64 * USUAL_CLIENT_SIZE + self.extra_ranges as u64 * USUAL_RANGE_SIZE
+    }
+}
+
+pub struct ClientsScan {
+    heading: Option<(usize, bool)>,
+    /// Last first, so that each can be let go as soon as it is written.
+    groups: Vec<Arc<Vec<Client>>>,
+    next: usize,
+}
+
+impl ClientsScan {
+    /// Appends the next `budget` bytes of the snapshot, rounded up to a whole client. True at its end.
+    pub fn scan(&mut self, out: &mut Vec<u8>, budget: usize) -> bool {
+        let end = out.len().saturating_add(budget.max(1));
+        if let Some((count, overflowed)) = self.heading.take() {
+            varint::put(out, count as u64);
+            out.push(overflowed.into());
+        }
+        while let Some(group) = self.groups.last().filter(|_| out.len() < end) {
+            put_client(out, &group[self.next]);
+            self.next += 1;
+            if self.next == group.len() {
+                self.groups.pop();
+                self.next = 0;
+            }
+        }
+        self.groups.is_empty()
+    }
+}
+
+/// Takes the bytes of [`ClientsScan::scan`], cut anywhere and with nothing after them.
+pub struct ClientsRestore {
+    feed: Feed,
+    reader: Reader,
+}
+
+impl ClientsRestore {
+    pub fn new(seed: u64, limits: ClientLimits) -> Self {
+        let reader = Reader { clients: Clients::new(seed, limits), left: None, unfinished: None };
+        Self { feed: Feed::default(), reader }
+    }
+
+    /// A flaw may be reported only by a later call, and is then reported by all that follow.
+    pub fn feed(&mut self, bytes: &[u8]) -> Result<(), BadSnapshot> {
+        self.feed.push(bytes, |bytes| self.reader.read(bytes))
+    }
+
+    pub fn finish(mut self) -> Result<Clients, BadSnapshot> {
+        self.feed.finish(|bytes| self.reader.read(bytes))?;
+        if self.reader.left == Some(0) { Ok(self.reader.clients) } else { Err(BadSnapshot::TOO_SHORT) }
+    }
+}
+
+struct Reader {
+    clients: Clients,
+    /// `None` until the count has been read.
+    left: Option<u32>,
+    /// A client whose ranges are being read, and how many it has in all.
+    unfinished: Option<(Client, usize)>,
+}
+
+impl Reader {
+    fn read(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
+        match (self.left, self.unfinished.take()) {
+            (None, _) => {
+                self.left = Some(take_u32(bytes).ok_or(BadSnapshot::UNREADABLE)?);
+                self.clients.overflowed = take_flag(bytes).ok_or(BadSnapshot::UNREADABLE)?;
+            }
+            (Some(0), _) => return Err(BadSnapshot::TOO_LONG),
+            (Some(_), None) => self.unfinished = Some(take_client(bytes).ok_or(BadSnapshot::UNREADABLE)?),
+            (Some(left), Some((mut client, count))) => {
+                let ranges = &mut client.numbers.ranges;
+                let floor = ranges.last().map_or(Some(0), |range| range.last.checked_add(2));
+                ranges.push(floor.and_then(|floor| take_span(bytes, floor)).ok_or(BadSnapshot::UNREADABLE)?);
+                if ranges.len() < count {
+                    self.unfinished = Some((client, count));
+                } else {
+                    ranges.shrink_to_fit();
+                    require(
+                        self.clients.find(client.caller, client.id).is_none(),
+                        "a client is there twice",
+                    )?;
+                    self.clients.add(client);
+                    self.left = Some(left - 1);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn put_client(out: &mut Vec<u8>, Client { caller, id, numbers }: &Client) {
+    varint::put(out, caller_number(*caller));
+    out.extend_from_slice(&id.0.to_be_bytes());
+    out.push(numbers.spilled.is_some().into());
+    if let Some(spilled) = numbers.spilled {
+        put_span(out, spilled, 0);
+    }
+    varint::put(out, numbers.ranges.len() as u64);
+    let mut floor = 0;
+    for &range in &numbers.ranges {
+        put_span(out, range, floor);
+        floor = range.last.saturating_add(2);
+    }
+}
+
+/// A client without its ranges, and how many of them follow.
+fn take_client(bytes: &mut &[u8]) -> Option<(Client, usize)> {
+    let caller = match varint::take(bytes)?.checked_sub(1) {
+        None => Caller::Operator,
+        Some(bank) => Caller::Bank(BankId(bank.try_into().ok()?)),
+    };
+    let id = ClientId(u128::from_be_bytes(take_array(bytes)?));
+    let spilled = if take_flag(bytes)? { Some(take_span(bytes, 0)?) } else { None };
+    let count = take_u32(bytes).filter(|&count| count > 0)?;
+    Some((Client { caller, id, numbers: Numbers { ranges: Vec::new(), spilled } }, count as usize))
+}
+
+/// A span is counted from the lowest number at which it could start, so no bytes can put ranges out of order.
+fn put_span(out: &mut Vec<u8>, span: Span, floor: u64) {
+    varint::put(out, span.first - floor);
+    varint::put(out, span.last - span.first);
+}
+
+fn take_span(bytes: &mut &[u8], floor: u64) -> Option<Span> {
+    let first = floor.checked_add(varint::take(bytes)?)?;
+    Some(Span { first, last: first.checked_add(varint::take(bytes)?)? })
+}
+
+fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
+    take_array(bytes).filter(|&[flag]| flag <= 1).map(|[flag]| flag == 1)
+}

@@ -1,0 +1,119 @@
+//! The open holds, found by ID to close them and kept in order of deadline to expire them.
+//!
+//! Which slot a hold has depends on what was freed before it, which a restored ledger does not know. So nothing
+//! outside sees slots: expiries and snapshots both go by [`Turn`].
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::time::Duration;
+
+use mendlog_base::{Position, Timestamp};
+
+use crate::TransferId;
+use crate::table::{Hasher, Index, Slab, Slot, Tag, prefetch};
+
+/// A hold's place in the queue for expiry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Turn {
+    pub deadline: Timestamp,
+    /// Of the entry that opened the hold.
+    pub position: Position,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Hold {
+    pub id: TransferId,
+    pub debit: Slot,
+    pub credit: Slot,
+    pub amount: u64,
+    pub turn: Turn,
+}
+
+/// How far expiries have been proposed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ExpiryCursor {
+    pub(crate) last: Turn,
+    /// The last entry that the ledger had applied then, and its time.
+    pub(crate) applied: Position,
+    pub(crate) time: Timestamp,
+}
+
+pub(crate) struct Holds {
+    records: Slab<Hold>,
+    free: Vec<Slot>,
+    index: Index,
+    hasher: Hasher<2>,
+    queue: BTreeMap<Turn, Slot>,
+}
+
+impl Holds {
+    pub fn new(seed: u64) -> Self {
+        let hasher = Hasher::new(seed);
+        Self { records: Slab::new(), free: Vec::new(), index: Index::new(), hasher, queue: BTreeMap::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn get(&self, id: TransferId) -> Option<&Hold> {
+        self.find(id).map(|slot| &self.records[slot])
+    }
+
+    pub fn open(&mut self, hold: Hold) {
+        let slot = match self.free.pop() {
+            Some(slot) => {
+                self.records[slot] = hold;
+                slot
+            }
+            None => self.records.push(hold),
+        };
+        self.index.insert(self.tag(hold.id), slot);
+        self.queue.insert(hold.turn, slot);
+    }
+
+    pub fn close(&mut self, id: TransferId) {
+        let slot = self.find(id).expect("only an open hold is closed");
+        self.index.remove(self.tag(id), slot);
+        self.queue.remove(&self.records[slot].turn);
+        self.free.push(slot);
+    }
+
+    /// The holds in order of expiry, starting at `start`.
+    pub fn in_turn(&self, start: Bound<Turn>) -> impl Iterator<Item = &Hold> {
+        self.queue.range((start, Bound::Unbounded)).map(|(_, &slot)| &self.records[slot])
+    }
+
+    /// The holds whose expiry has yet to be proposed, in order.
+    ///
+    /// A hold that took longer to commit than its timeout can join the queue behind the cursor. Then we go back
+    /// for it: an expiry proposed twice is refused the second time, but one never proposed locks money for good.
+    pub fn unproposed(&self, after: Option<ExpiryCursor>) -> impl Iterator<Item = &Hold> {
+        self.in_turn(after.map_or(Bound::Unbounded, |cursor| {
+            let soonest = Turn { deadline: cursor.time + Duration::from_secs(1), position: Position(0) };
+            let mut passed = self.queue.range(soonest.min(cursor.last)..cursor.last).map(|(&turn, _)| turn);
+            passed
+                .find(|turn| turn.position > cursor.applied)
+                .map_or(Bound::Excluded(cursor.last), Bound::Included)
+        }))
+    }
+
+    pub fn prefetch_index(&self, id: TransferId) {
+        self.index.prefetch(self.tag(id));
+    }
+
+    pub fn prefetch_record(&self, id: TransferId) {
+        if let Some(slot) = self.index.candidates(self.tag(id)).next() {
+            prefetch(&self.records[slot].id);
+            prefetch(&self.records[slot].turn);
+        }
+    }
+
+    fn find(&self, id: TransferId) -> Option<Slot> {
+        self.index.candidates(self.tag(id)).find(|&slot| self.records[slot].id == id)
+    }
+
+    fn tag(&self, id: TransferId) -> Tag {
+        self.hasher.tag([id.0 as u64, (id.0 >> 64) as u64])
+    }
+}

@@ -1,0 +1,164 @@
+//! The ledger as others see it: entries go in, postings come out.
+
+use mendlog_base::{Position, Timestamp};
+
+use crate::accounts::Accounts;
+use crate::holds::Holds;
+use crate::rules::Occasion;
+use crate::snapshot::Scans;
+use crate::{
+    AccountId, BankId, Caller, ExpiryCursor, Operation, Posting, Reference, Standing, Transfer, TransferId,
+    TransferKind,
+};
+
+/// How many operations are prefetched at a time: enough to overlap their misses, and few enough to stay in cache.
+const WINDOW: usize = 32;
+
+/// The accounts and the open holds.
+pub struct Ledger {
+    pub(crate) accounts: Accounts,
+    pub(crate) holds: Holds,
+    pub(crate) scans: Scans,
+    /// No entry after this position has changed anything, and none to come is earlier than this time.
+    pub(crate) applied: Position,
+    time: Timestamp,
+}
+
+impl Ledger {
+    /// The seed keys the hash tables, and should be kept from clients. No result depends on it.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            accounts: Accounts::new(seed),
+            holds: Holds::new(seed),
+            scans: Scans::default(),
+            applied: Position(0),
+            time: Timestamp(0),
+        }
+    }
+
+    /// Runs one request or one group of expiries, logged from `first` on, and appends a posting for each operation.
+    ///
+    /// The operations must be well-formed, as those of a [`Request`](crate::Request) and decoded ones are. `taken`
+    /// says for each whether an earlier entry, of this request or another, owns its transfer ID. It is ignored for
+    /// accounts and expiries.
+    pub fn apply(
+        &mut self,
+        caller: Caller,
+        time: Timestamp,
+        first: Position,
+        operations: &[Operation],
+        taken: &[bool],
+        out: &mut Vec<Posting>,
+    ) {
+        assert!(first > self.applied, "position {first} was applied after position {}", self.applied);
+        assert_eq!(operations.len(), taken.len());
+        // One operation has no other to overlap with, and its caller may have prefetched it among its neighbours.
+        let mut prefetched = usize::from(operations.len() == 1);
+        let mut done = 0;
+        for chain in operations.chunk_by(are_linked) {
+            let (occasion, end) =
+                (Occasion { caller, time, position: first + done as u64 }, done + chain.len());
+            while prefetched < end {
+                self.prefetch(operations[prefetched..].iter().take(WINDOW));
+                prefetched += WINDOW;
+            }
+            match chain {
+                [Operation::Account(account)] => out.push(self.open_account(caller, *account).into()),
+                [Operation::Transfer(transfer)] => out.push(self.run_alone(occasion, transfer, taken[done])),
+                _ => self.run_chain(occasion, chain, &taken[done..end], out),
+            }
+            done = end;
+        }
+        (self.applied, self.time) = (Position(first.0 - 1) + done as u64, time);
+    }
+
+    /// Brings what these operations will need into the cache. `apply` does so within a request; call this on the
+    /// operations of a few dozen small requests before applying them.
+    pub fn prefetch<'a>(&self, operations: impl IntoIterator<Item = &'a Operation>) {
+        let mut operations = operations.into_iter().peekable();
+        while let Some(&filler) = operations.peek() {
+            let (mut window, mut count) = ([filler; WINDOW], 0);
+            for operation in operations.by_ref().take(WINDOW) {
+                self.prefetch_indexes(operation);
+                window[count] = operation;
+                count += 1;
+            }
+            window[..count].iter().filter_map(|op| op.as_transfer()).for_each(|it| self.prefetch_records(it));
+        }
+    }
+
+    #[inline]
+    fn prefetch_indexes(&self, operation: &Operation) {
+        match operation {
+            Operation::Account(account) => self.accounts.prefetch_index(account.id),
+            Operation::Transfer(transfer) => {
+                self.accounts.prefetch_index(transfer.debit);
+                self.accounts.prefetch_index(transfer.credit);
+                if transfer.kind != TransferKind::Immediate {
+                    self.holds.prefetch_index(transfer.kind.closes().unwrap_or(transfer.id));
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn prefetch_records(&self, transfer: &Transfer) {
+        self.accounts.prefetch_record(transfer.debit);
+        self.accounts.prefetch_record(transfer.credit);
+        if let Some(hold) = transfer.kind.closes() {
+            self.holds.prefetch_record(hold);
+        }
+    }
+
+    pub fn account(&self, id: AccountId) -> Option<Standing> {
+        self.accounts.find(id).map(|slot| self.accounts.records[slot].standing())
+    }
+
+    pub fn bank_of(&self, id: AccountId) -> Option<BankId> {
+        self.accounts.find(id).map(|slot| self.accounts.records[slot].account.bank)
+    }
+
+    pub fn account_count(&self) -> usize {
+        self.accounts.records.len() as usize
+    }
+
+    /// How many holds are open.
+    pub fn hold_count(&self) -> usize {
+        self.holds.len()
+    }
+
+    /// Expiries for up to `limit` holds whose time is up, longest overdue first. Log them at `now` or later.
+    ///
+    /// Pass the cursor of the last one proposed to go on from there, and `None` whenever proposals may have been
+    /// lost, as in a new view.
+    pub fn due(
+        &self,
+        after: Option<ExpiryCursor>,
+        now: Timestamp,
+        limit: usize,
+    ) -> Vec<(ExpiryCursor, Transfer)> {
+        let overdue = self.holds.unproposed(after).take_while(|hold| hold.turn.deadline <= now).take(limit);
+        let expiries = overdue.map(|hold| {
+            let expiry = Transfer {
+                id: TransferId::NIL,
+                kind: TransferKind::Expire { hold: hold.id },
+                debit: self.accounts.records[hold.debit].account.id,
+                credit: self.accounts.records[hold.credit].account.id,
+                amount: hold.amount,
+                linked: false,
+                reference: Reference::EMPTY,
+            };
+            (ExpiryCursor { last: hold.turn, applied: self.applied, time: self.time }, expiry)
+        });
+        expiries.collect()
+    }
+
+    /// When `due` will next have something to give.
+    pub fn next_deadline(&self, after: Option<ExpiryCursor>) -> Option<Timestamp> {
+        self.holds.unproposed(after).next().map(|hold| hold.turn.deadline)
+    }
+}
+
+fn are_linked(operation: &Operation, next: &Operation) -> bool {
+    matches!((operation, next), (Operation::Transfer(Transfer { linked: true, .. }), Operation::Transfer(_)))
+}

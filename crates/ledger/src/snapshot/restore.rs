@@ -1,0 +1,133 @@
+//! Building a ledger from a snapshot.
+//!
+//! Whatever the rules of money take for granted is checked here: that no account is beyond its limit, and that
+//! what an account says it holds is the sum of its holds. A ledger that comes out is safe to apply entries to.
+
+use super::feed::{BadSnapshot, Feed, require};
+use super::records::{Counts, take_account, take_hold};
+use crate::accounts::Record;
+use crate::holds::Turn;
+use crate::table::Slot;
+use crate::{Ledger, MAX_AMOUNT, TransferId};
+
+/// How many accounts wait to be added, while their places in the index are fetched.
+const WINDOW: usize = 64;
+
+/// Takes the bytes of [`Ledger::scan`], cut anywhere and with nothing after them.
+pub struct Restore {
+    feed: Feed,
+    reader: Reader,
+}
+
+impl Restore {
+    pub fn new(seed: u64) -> Self {
+        let reader = Reader {
+            ledger: Ledger::new(seed),
+            left: None,
+            waiting: Vec::new(),
+            held: Vec::new(),
+            held_in_all: 0,
+            last_hold: Turn::default(),
+        };
+        Self { feed: Feed::default(), reader }
+    }
+
+    /// A flaw may be reported only by a later call, and is then reported by all that follow.
+    pub fn feed(&mut self, bytes: &[u8]) -> Result<(), BadSnapshot> {
+        self.feed.push(bytes, |bytes| self.reader.read(bytes))
+    }
+
+    pub fn finish(mut self) -> Result<Ledger, BadSnapshot> {
+        self.feed.finish(|bytes| self.reader.read(bytes))?;
+        self.reader.finish()
+    }
+}
+
+struct Reader {
+    ledger: Ledger,
+    /// `None` until the counts have been read.
+    left: Option<Counts>,
+    waiting: Vec<Record>,
+    /// What accounts say they hold. Their own figures start at 0, and are added up from the holds.
+    held: Vec<(Slot, u64)>,
+    held_in_all: u128,
+    last_hold: Turn,
+}
+
+impl Reader {
+    #[inline]
+    fn read(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
+        match &mut self.left {
+            None => {
+                self.left = Some(Counts::take(bytes).ok_or(BadSnapshot::UNREADABLE)?);
+                Ok(())
+            }
+            Some(Counts { accounts: left @ 1.., .. }) => {
+                *left -= 1;
+                let last = *left == 0;
+                self.read_account(bytes)?;
+                if last || self.waiting.len() == WINDOW { self.add_waiting() } else { Ok(()) }
+            }
+            Some(Counts { holds: left @ 1.., .. }) => {
+                *left -= 1;
+                self.read_hold(bytes)
+            }
+            Some(_) => Err(BadSnapshot::TOO_LONG),
+        }
+    }
+
+    #[inline]
+    fn read_account(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
+        let mut record = take_account(bytes).ok_or(BadSnapshot::UNREADABLE)?;
+        require(record.account.flaw().is_none(), "an account could never have been opened")?;
+        require(record.available() >= 0, "an account is beyond its overdraft limit")?;
+        let figures = &mut record.figures;
+        let newest = figures.newest.position();
+        let agree = if figures.count == 0 { figures.newest.0 == 0 } else { figures.count <= newest.0 };
+        require(agree, "an account's count of transfers does not fit its newest one")?;
+
+        self.ledger.applied = self.ledger.applied.max(newest);
+        if figures.held > 0 {
+            let slot = self.ledger.accounts.records.len() + self.waiting.len() as Slot;
+            self.held.push((slot, std::mem::take(&mut figures.held)));
+        }
+        self.ledger.accounts.prefetch_index(record.account.id);
+        self.waiting.push(record);
+        Ok(())
+    }
+
+    fn add_waiting(&mut self) -> Result<(), BadSnapshot> {
+        let all_new = self.waiting.drain(..).all(|record| self.ledger.accounts.add(record));
+        require(all_new, "two accounts have one ID")
+    }
+
+    fn read_hold(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
+        let hold = take_hold(bytes, self.last_hold).ok_or(BadSnapshot::UNREADABLE)?;
+        let Ledger { accounts, holds, applied, .. } = &mut self.ledger;
+        let between_accounts =
+            hold.debit != hold.credit && hold.debit.max(hold.credit) < accounts.records.len();
+        let well_formed = hold.id != TransferId::NIL && (1..=MAX_AMOUNT).contains(&hold.amount);
+        let logged = (1..=applied.0).contains(&hold.turn.position.0);
+        require(between_accounts && well_formed && logged, "a hold could never have been opened")?;
+        require(hold.turn > self.last_hold, "the holds are out of order")?;
+        require(holds.get(hold.id).is_none(), "two holds have one ID")?;
+
+        let held = &mut accounts.records[hold.debit].figures.held;
+        *held = held.saturating_add(hold.amount);
+        self.held_in_all += u128::from(hold.amount);
+        self.last_hold = hold.turn;
+        holds.open(hold);
+        Ok(())
+    }
+
+    fn finish(self) -> Result<Ledger, BadSnapshot> {
+        let Some(Counts { accounts: 0, holds: 0 }) = self.left else {
+            return Err(BadSnapshot::TOO_SHORT);
+        };
+        let each =
+            self.held.iter().all(|&(slot, held)| self.ledger.accounts.records[slot].figures.held == held);
+        let no_other = self.held.iter().map(|&(_, held)| u128::from(held)).sum::<u128>() == self.held_in_all;
+        require(each && no_other, "what an account holds is not the sum of its holds")?;
+        Ok(self.ledger)
+    }
+}

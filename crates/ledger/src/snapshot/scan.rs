@@ -1,0 +1,165 @@
+//! Writing out the ledger as it was at one position, while it moves on.
+//!
+//! A scan walks the live tables. What a transfer is about to change ahead of the walk is put aside first, so a
+//! scan costs memory only for those records, and frees it as it passes them. No record needs a mark to say that
+//! it has changed: every account and hold already carries the position of the last entry that touched it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use mendlog_base::Position;
+
+use super::records::{Counts, USUAL_ACCOUNT_SIZE, USUAL_HOLD_SIZE, put_account, put_hold};
+use crate::Ledger;
+use crate::accounts::{Accounts, Figures};
+use crate::holds::{Hold, Holds, Turn};
+use crate::rules::Change;
+use crate::table::Slot;
+
+/// Old figures are put aside unsorted, in a pile for each run of this many accounts.
+const PILE: Slot = 2048;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ScanId(u64);
+
+#[derive(Default)]
+pub(crate) struct Scans {
+    open: Vec<Scan>,
+    begun: u64,
+}
+
+impl Scans {
+    /// Lets each open scan keep what it still needs of the state before this change.
+    #[inline]
+    pub fn preserve(&mut self, change: &Change) {
+        for scan in &mut self.open {
+            scan.preserve(change);
+        }
+    }
+}
+
+impl Ledger {
+    /// Freezes a view of the ledger as it is now. Any number may be open; end each with [`Self::end_scan`].
+    pub fn begin_scan(&mut self) -> ScanId {
+        self.scans.begun += 1;
+        let id = ScanId(self.scans.begun);
+        let counts = Counts { accounts: self.accounts.records.len(), holds: self.holds.len() as u32 };
+        self.scans.open.push(Scan {
+            id,
+            frozen: self.applied,
+            last_slice: self.applied,
+            counts,
+            started: false,
+            next_account: 0,
+            old_figures: vec![Vec::new(); counts.accounts.div_ceil(PILE) as usize],
+            last_hold: Turn::default(),
+            last_written: Turn::default(),
+            holds_left: counts.holds,
+            closed_holds: BTreeMap::new(),
+        });
+        id
+    }
+
+    /// Appends more of the view's snapshot, and says whether that was the end.
+    ///
+    /// It appends at most `budget` bytes rounded up to a whole record, and among holds may append fewer or none.
+    pub fn scan(&mut self, id: ScanId, out: &mut Vec<u8>, budget: usize) -> bool {
+        let scan = self.scans.open.iter_mut().find(|scan| scan.id == id).expect("the scan is open");
+        let end = out.len().saturating_add(budget.max(1));
+        if !std::mem::replace(&mut scan.started, true) {
+            scan.counts.put(out);
+        }
+        while scan.next_account < scan.counts.accounts && out.len() < end {
+            scan.write_accounts(&self.accounts, out, end);
+        }
+        // Passing over newer holds takes time too, so it has a bound: one that outruns their arrival.
+        let arrived = self.applied - std::mem::replace(&mut scan.last_slice, self.applied);
+        scan.write_holds(&self.holds, out, end, arrived + budget as u64 / USUAL_HOLD_SIZE + 1);
+        scan.next_account == scan.counts.accounts && scan.holds_left == 0
+    }
+
+    /// Forgets a scan, finished or not.
+    pub fn end_scan(&mut self, id: ScanId) {
+        self.scans.open.retain(|scan| scan.id != id);
+    }
+
+    /// Roughly how long a snapshot would be. The same on every replica.
+    pub fn scan_size_hint(&self) -> u64 {
+        self.account_count() as u64 * USUAL_ACCOUNT_SIZE + self.hold_count() as u64 * USUAL_HOLD_SIZE
+    }
+}
+
+struct Scan {
+    id: ScanId,
+    /// The view is of the ledger after this position.
+    frozen: Position,
+    /// How far the ledger had come when the last slice was written.
+    last_slice: Position,
+    counts: Counts,
+    started: bool,
+    next_account: Slot,
+    old_figures: Vec<Vec<(Slot, Figures)>>,
+    /// The last hold that the walk has passed, and the last that it wrote.
+    last_hold: Turn,
+    last_written: Turn,
+    holds_left: u32,
+    closed_holds: BTreeMap<Turn, Hold>,
+}
+
+impl Scan {
+    #[inline]
+    fn preserve(&mut self, change: &Change) {
+        for (slot, before) in [change.debit, change.credit] {
+            let first_change = before.newest.position() <= self.frozen;
+            if first_change && (self.next_account..self.counts.accounts).contains(&slot) {
+                self.old_figures[(slot / PILE) as usize].push((slot, before));
+            }
+        }
+        if let Some(hold) = change.closed
+            && hold.turn.position <= self.frozen
+            && hold.turn > self.last_hold
+        {
+            self.closed_holds.insert(hold.turn, hold);
+        }
+    }
+
+    /// Writes accounts until `out` reaches `end` or the current pile's run is over.
+    fn write_accounts(&mut self, accounts: &Accounts, out: &mut Vec<u8>, end: usize) {
+        let run = self.next_account / PILE;
+        let run_end = self.counts.accounts.min((run + 1) * PILE);
+        let pile = &mut self.old_figures[run as usize];
+        pile.sort_unstable_by_key(|&(slot, _)| Reverse(slot));
+        while self.next_account < run_end && out.len() < end {
+            let record = &accounts.records[self.next_account];
+            let old = pile.pop_if(|(slot, _)| *slot == self.next_account);
+            let figures = old.as_ref().map_or(&record.figures, |(_, figures)| figures);
+            assert!(figures.newest.position() <= self.frozen, "an account changed and was not put aside");
+            put_account(out, &record.account, figures);
+            self.next_account += 1;
+        }
+        if pile.is_empty() {
+            *pile = Vec::new();
+        }
+    }
+
+    /// Merges the holds that are still open with those that have closed since, passing over up to `skips` newer ones.
+    fn write_holds(&mut self, holds: &Holds, out: &mut Vec<u8>, end: usize, mut skips: u64) {
+        let mut open = holds.in_turn(Bound::Excluded(self.last_hold)).peekable();
+        while self.holds_left > 0 && out.len() < end && skips > 0 {
+            let next_closed = self.closed_holds.first_key_value().map(|(&turn, _)| turn);
+            let hold = match open.next_if(|hold| next_closed.is_none_or(|closed| hold.turn < closed)) {
+                Some(&hold) => hold,
+                None => self.closed_holds.pop_first().expect("a hold closed and was not put aside").1,
+            };
+            if hold.turn.position <= self.frozen {
+                put_hold(out, &hold, self.last_written);
+                self.last_written = hold.turn;
+                self.holds_left -= 1;
+            } else {
+                skips -= 1;
+            }
+            self.last_hold = hold.turn;
+        }
+    }
+}
