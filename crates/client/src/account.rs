@@ -1,0 +1,99 @@
+//! Accounts, and how they cross the wire.
+
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
+
+use mendlog_api as api;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Result, require};
+
+/// The number of an account. It is never 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AccountId(pub u64);
+
+impl fmt::Display for AccountId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl FromStr for AccountId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        text.parse().map(Self)
+    }
+}
+
+/// What is fixed about an account when it is opened.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Account {
+    /// Chosen by whoever opens it.
+    pub id: AccountId,
+    /// The member bank that owns it. Not 0.
+    pub bank: u32,
+    /// Three capital letters, as in ISO 4217.
+    pub currency: String,
+    /// How far below zero `balance - held` may go.
+    pub overdraft_limit: u64,
+}
+
+impl Account {
+    /// An account that cannot be overdrawn.
+    pub fn new(id: AccountId, bank: u32, currency: impl Into<String>) -> Self {
+        Self { id, bank, currency: currency.into(), overdraft_limit: 0 }
+    }
+
+    /// Lets it be overdrawn. Money enters a ledger through such accounts.
+    pub fn with_overdraft_limit(self, overdraft_limit: u64) -> Self {
+        Self { overdraft_limit, ..self }
+    }
+
+    /// Checks the rules of form, as sending it would.
+    pub fn check(&self) -> Result<()> {
+        require(self.id.0 != 0, "an account's ID cannot be 0")?;
+        require(self.bank != 0, "the bank cannot be 0")?;
+        let capitals = self.currency.len() == 3 && self.currency.bytes().all(|c| c.is_ascii_uppercase());
+        require(capitals, "the currency must be three capital letters, such as GBP")?;
+        require(i64::try_from(self.overdraft_limit).is_ok(), "the overdraft limit must be below 2^63")
+    }
+
+    pub(crate) fn to_wire(&self) -> api::Account {
+        api::Account {
+            id: self.id.0,
+            bank: self.bank,
+            currency: self.currency.clone(),
+            overdraft_limit: self.overdraft_limit,
+            ..Default::default()
+        }
+    }
+
+    pub(crate) fn from_wire(wire: &api::AccountView) -> Self {
+        Self::new(AccountId(wire.id), wire.bank, wire.currency).with_overdraft_limit(wire.overdraft_limit)
+    }
+}
+
+/// An account and its money, in minor units.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct AccountState {
+    /// As it was opened.
+    #[serde(flatten)]
+    pub account: Account,
+    /// Credits less debits.
+    pub balance: i64,
+    /// The sum of the open holds that debit it.
+    pub held: u64,
+}
+
+impl AccountState {
+    /// The most that a transfer or a hold could debit now.
+    pub fn available(&self) -> i128 {
+        i128::from(self.balance) - i128::from(self.held) + i128::from(self.account.overdraft_limit)
+    }
+
+    pub(crate) fn from_wire(wire: &api::AccountStateView) -> Self {
+        Self { account: Account::from_wire(&wire.account), balance: wire.balance, held: wire.held }
+    }
+}

@@ -1,0 +1,188 @@
+//! Which payments go in which request, which requests are unanswered, and who waits for each.
+//!
+//! A payment is sent at once if the window has room, so a quiet client adds no delay. Payments that find it
+//! full wait, and leave together: batches grow by themselves just when the load calls for it. A caller's
+//! transfers are never split, and never end in a link, so merging can neither cut a chain nor join two.
+//!
+//! A payment is *waiting* until it is put in a request, and if it fails then, nothing ran. From that moment
+//! it is in a *flight*, and without an answer its outcome is unknown.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use mendlog_api::{MAX_ITEMS, WriteResponseView};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::link::Failure;
+use crate::request::{Items, Numbering, Request};
+use crate::{Error, Options, Receipts, Result, Transfer};
+
+/// Enough to keep a cluster busy. More would only lengthen its queues, and what must be sent again.
+const MAX_ITEMS_IN_FLIGHT: usize = 4 * MAX_ITEMS;
+
+pub(crate) struct Caller {
+    pub deadline: Instant,
+    pub reply: oneshot::Sender<Result<Receipts>>,
+}
+
+impl Caller {
+    fn tell(self, answer: Result<Receipts>) {
+        // A caller may stop listening.
+        let _ = self.reply.send(answer);
+    }
+}
+
+/// One call's transfers.
+pub(crate) struct Payment {
+    pub transfers: Vec<Transfer>,
+    pub caller: Caller,
+}
+
+/// An unanswered request, and each caller's share of it.
+pub(crate) struct Flight {
+    pub request: Arc<Request>,
+    shares: Vec<(Range<usize>, Caller)>,
+}
+
+impl Flight {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.shares.iter().map(|(_, caller)| caller.deadline).min()
+    }
+
+    pub fn land(self, answer: Result<Receipts>) {
+        for (items, caller) in self.shares {
+            caller.tell(match &answer {
+                Ok(receipts) => Ok(receipts.slice(items)),
+                Err(error) => Err(self.request.in_doubt(items, error.clone())),
+            });
+        }
+    }
+}
+
+pub(crate) struct Batcher {
+    numbering: Arc<Numbering>,
+    merge: bool,
+    waiting: VecDeque<Payment>,
+    /// Flights that were on a stream that ended, oldest first.
+    grounded: VecDeque<Flight>,
+    /// Flights on the present stream, by request number.
+    flying: BTreeMap<u64, Flight>,
+    items_flying: usize,
+    /// How many may fly: halved by overload, and one more for each answer.
+    window: usize,
+    max_window: usize,
+    /// No caller's deadline is earlier than this.
+    next_deadline: Option<Instant>,
+}
+
+impl Batcher {
+    pub fn new(numbering: Arc<Numbering>, options: &Options) -> Self {
+        let window = options.max_in_flight.max(1);
+        Self {
+            numbering,
+            merge: options.merge,
+            waiting: VecDeque::new(),
+            grounded: VecDeque::new(),
+            flying: BTreeMap::new(),
+            items_flying: 0,
+            window,
+            max_window: window,
+            next_deadline: None,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.grounded.is_empty() && self.flying.is_empty()
+    }
+
+    /// The size of the request whose answer is due next, if any is.
+    pub fn oldest_flying(&self) -> Option<usize> {
+        self.flying.first_key_value().map(|(_, flight)| flight.request.len())
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.next_deadline
+    }
+
+    pub fn push(&mut self, payment: Payment) {
+        let deadline = payment.caller.deadline;
+        self.next_deadline = Some(self.next_deadline.map_or(deadline, |next| next.min(deadline)));
+        self.waiting.push_back(payment);
+    }
+
+    /// The next request to put on the stream, if there is one and the window has room.
+    pub fn take_off(&mut self) -> Option<Arc<Request>> {
+        if self.flying.len() >= self.window || self.items_flying >= MAX_ITEMS_IN_FLIGHT {
+            return None;
+        }
+        let flight = self.grounded.pop_front().or_else(|| self.board())?;
+        let request = flight.request.clone();
+        self.items_flying += request.len();
+        self.flying.insert(request.number, flight);
+        Some(request)
+    }
+
+    fn board(&mut self) -> Option<Flight> {
+        let Payment { mut transfers, caller } = self.waiting.pop_front()?;
+        let mut shares = vec![(0..transfers.len(), caller)];
+        while let Some(next) = self
+            .waiting
+            .pop_front_if(|next| self.merge && transfers.len() + next.transfers.len() <= MAX_ITEMS)
+        {
+            let start = transfers.len();
+            transfers.extend(next.transfers);
+            shares.push((start..transfers.len(), next.caller));
+        }
+        Some(Flight { request: self.numbering.request(Items::Transfers(transfers)), shares })
+    }
+
+    pub fn answer(&mut self, wire: &WriteResponseView) -> Result<(), Failure> {
+        let flight = self.flying.get(&wire.request_number).ok_or_else(Failure::nonsense)?;
+        let receipts = Receipts::from_wire(wire, flight.request.len()).ok_or_else(Failure::nonsense)?;
+        self.items_flying -= receipts.outcomes.len();
+        self.window = self.max_window.min(self.window + 1);
+        self.flying.remove(&wire.request_number).expect("it was just seen").land(Ok(receipts));
+        Ok(())
+    }
+
+    /// The stream has ended, so all that flew on it must be sent again.
+    pub fn ground(&mut self, overloaded: bool) {
+        if overloaded {
+            self.window = (self.flying.len() / 2).max(1);
+        }
+        for flight in std::mem::take(&mut self.flying).into_values().rev() {
+            self.grounded.push_front(flight);
+        }
+        self.items_flying = 0;
+    }
+
+    pub fn take_grounded(&mut self) -> VecDeque<Flight> {
+        std::mem::take(&mut self.grounded)
+    }
+
+    pub fn fail_waiting(&mut self, error: &Error) {
+        self.waiting.drain(..).for_each(|payment| payment.caller.tell(Err(error.clone())));
+    }
+
+    /// Gives `cause` to each caller whose deadline has come.
+    pub fn expire(&mut self, now: Instant, cause: &Error) {
+        let mut waiting = Vec::from(std::mem::take(&mut self.waiting));
+        for payment in waiting.extract_if(.., |payment| payment.caller.deadline <= now) {
+            payment.caller.tell(Err(cause.clone()));
+        }
+        self.waiting = waiting.into();
+
+        for Flight { request, shares } in self.grounded.iter_mut().chain(self.flying.values_mut()) {
+            for (items, caller) in shares.extract_if(.., |(_, caller)| caller.deadline <= now) {
+                caller.tell(Err(request.in_doubt(items, cause.clone())));
+            }
+        }
+        // What nobody waits for is not sent again. If it is flying, its answer is still expected.
+        self.grounded.retain(|flight| !flight.shares.is_empty());
+
+        let in_flights = self.grounded.iter().chain(self.flying.values()).filter_map(Flight::deadline);
+        self.next_deadline = in_flights.chain(self.waiting.iter().map(|one| one.caller.deadline)).min();
+    }
+}

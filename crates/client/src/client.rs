@@ -1,0 +1,204 @@
+//! The calls that a user of the ledger makes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_api::{self as api, MAX_ITEMS};
+use serde::Serialize;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+use uuid::Uuid;
+
+use crate::batcher::{Caller, Payment};
+use crate::error::require;
+use crate::link::{Address, Failure, Services};
+use crate::pipeline::Pipeline;
+use crate::request::{Items, Numbering};
+use crate::route::Route;
+use crate::transfer::id_to_wire;
+use crate::{
+    Account, AccountId, AccountState, Entry, Error, Feed, Options, Receipts, Result, Stats, Transfer,
+    Unresolved,
+};
+
+/// Keeps sums of times from overflowing for those who ask for `Duration::MAX`.
+const MAX_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
+/// A client of one cluster. Clones are cheap, and share a connection and its batches.
+///
+/// Calls made at the same time have no order among themselves: to make one payment follow another, await
+/// the first, or pass both to one [`Client::submit`]. Dropping a write's future does not call it back.
+#[derive(Clone)]
+pub struct Client {
+    route: Arc<Route>,
+    numbering: Arc<Numbering>,
+    pipeline: mpsc::UnboundedSender<Payment>,
+    deadline: Duration,
+}
+
+/// A page of an account's history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Statement {
+    /// The position of the log that the answer reflects.
+    pub position: u64,
+    /// The account at `position`, whichever page this is.
+    pub account: AccountState,
+    /// Accepted transfers that name the account, newest first.
+    pub entries: Vec<Entry>,
+}
+
+impl Client {
+    /// A client of the replicas at `addresses`, each a `host:port`. It dials on first use.
+    ///
+    /// # Panics
+    ///
+    /// Outside a Tokio runtime.
+    pub fn new(addresses: impl IntoIterator<Item = impl AsRef<str>>, options: Options) -> Result<Self> {
+        let addresses = addresses.into_iter().map(|address| Address::parse(address.as_ref()));
+        let deadline = options.deadline.min(MAX_DEADLINE);
+        let route = Arc::new(Route::new(addresses.collect::<Result<_>>()?, options)?);
+        let numbering = Arc::new(Numbering::new());
+        Ok(Self { pipeline: Pipeline::spawn(route.clone(), numbering.clone()), route, numbering, deadline })
+    }
+
+    /// A clone whose calls have another deadline.
+    pub fn with_deadline(&self, deadline: Duration) -> Self {
+        Self { deadline: deadline.min(MAX_DEADLINE), ..self.clone() }
+    }
+
+    /// How often it has moved, and been slowed.
+    pub fn stats(&self) -> Stats {
+        self.route.stats()
+    }
+
+    /// Makes one transfer, and returns its position. A refusal is [`Error::Refused`].
+    pub async fn pay(&self, transfer: Transfer) -> Result<u64> {
+        self.submit(vec![transfer]).await?.all_accepted()
+    }
+
+    /// Makes from 1 to 10,000 transfers, in order and at adjacent positions. Each is accepted or refused by
+    /// itself, unless [linked](Transfer::linked).
+    pub async fn submit(&self, transfers: Vec<Transfer>) -> Result<Receipts> {
+        check_all(&transfers, Transfer::check)?;
+        require(transfers.last().is_some_and(|last| !last.linked), "the last transfer cannot be linked")?;
+        let (reply, answer) = oneshot::channel();
+        let caller = Caller { deadline: self.due(), reply };
+        self.pipeline
+            .send(Payment { transfers, caller })
+            .map_err(|_| Error::Unavailable("the client's runtime has shut down".to_owned()))?;
+        answer.await.expect("the runtime that made the client was shut down with a payment in flight")
+    }
+
+    /// Opens from 1 to 10,000 accounts. Only the operator may.
+    pub async fn create_accounts(&self, accounts: Vec<Account>) -> Result<Receipts> {
+        check_all(&accounts, Account::check)?;
+        let request = self.numbering.request(Items::Accounts(accounts));
+        request.call(&self.route, self.due()).await.map_err(|gave_up| match gave_up.may_have_run {
+            true => request.in_doubt(0..request.len(), gave_up.error),
+            false => gave_up.error,
+        })
+    }
+
+    /// Finds out what became of a write by sending the very same request again. If it ran, this is its
+    /// original answer; if not, it runs now. It may be [`Error::Unknown`] again, and can be asked again.
+    pub async fn resolve(&self, write: &Unresolved) -> Result<Receipts> {
+        match write.request.call(&self.route, self.due()).await {
+            Ok(receipts) => Ok(receipts.slice(write.items.clone())),
+            Err(gave_up) => Err(write.request.in_doubt(write.items.clone(), gave_up.error)),
+        }
+    }
+
+    /// The account, if there is one. Like all reads, it reflects every write acknowledged before it began.
+    pub async fn account(&self, id: AccountId) -> Result<Option<AccountState>> {
+        Ok(self.accounts(&[id]).await?.pop())
+    }
+
+    /// Those of 1 to 10,000 accounts that exist, in the order asked, all as they stood at one moment.
+    pub async fn accounts(&self, ids: &[AccountId]) -> Result<Vec<AccountState>> {
+        self.read(ids.len(), |services| async move {
+            let ids = ids.iter().map(|id| id.0).collect();
+            let request = api::GetAccountsRequest { ids, ..Default::default() };
+            let answer = services.ledger.get_accounts(request).await?;
+            Ok(answer.view().accounts.iter().map(AccountState::from_wire).collect())
+        })
+        .await
+    }
+
+    /// The entry that owns a transfer ID, accepted or refused, if any does yet.
+    pub async fn transfer(&self, id: Uuid) -> Result<Option<Entry>> {
+        Ok(self.transfers(&[id]).await?.pop())
+    }
+
+    /// The entries that own any of 1 to 10,000 transfer IDs, in the order asked.
+    pub async fn transfers(&self, ids: &[Uuid]) -> Result<Vec<Entry>> {
+        self.read(ids.len(), |services| async move {
+            let ids = ids.iter().copied().map(id_to_wire).collect();
+            let request = api::GetTransfersRequest { ids, ..Default::default() };
+            let answer = services.ledger.get_transfers(request).await?;
+            Entry::all_from_wire(&answer.view().entries).ok_or_else(Failure::nonsense)
+        })
+        .await
+    }
+
+    /// Up to `limit` (at most 10,000) of an account's transfers, from the newest or from below a position.
+    /// For the next page, pass the position of this page's last entry.
+    pub async fn statement(&self, account: AccountId, before: Option<u64>, limit: u32) -> Result<Statement> {
+        self.read(limit as usize, |services| async move {
+            let request = api::GetStatementRequest {
+                account: account.0,
+                // On the wire 0 means the newest. Nothing is below 1 either.
+                before_position: before.map_or(0, |position| position.max(1)),
+                limit,
+                ..Default::default()
+            };
+            let answer = services.ledger.get_statement(request).await?;
+            let page = answer.view();
+            let entries = Entry::all_from_wire(&page.entries).ok_or_else(Failure::nonsense)?;
+            Ok(Statement {
+                position: page.position,
+                account: AccountState::from_wire(&page.account),
+                entries,
+            })
+        })
+        .await
+    }
+
+    /// The log after position `after`; 0 reads it from the start.
+    ///
+    /// ```no_run
+    /// # async fn example(client: mendlog_client::Client) -> mendlog_client::Result<()> {
+    /// let mut feed = client.read_log(0).follow();
+    /// while let Some(entries) = feed.next().await? {
+    ///     println!("{} more, up to position {}", entries.len(), feed.position());
+    /// }
+    /// # Ok(()) }
+    /// ```
+    pub fn read_log(&self, after: u64) -> Feed {
+        Feed::new(self.route.clone(), self.deadline, after)
+    }
+
+    async fn read<T, F>(&self, items: usize, attempt: impl Fn(Arc<Services>) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        check_count(items)?;
+        self.route.call(items, self.due(), attempt).await.map_err(|gave_up| gave_up.error)
+    }
+
+    fn due(&self) -> Instant {
+        Instant::now() + self.deadline
+    }
+}
+
+fn check_count(items: usize) -> Result<()> {
+    require((1..=MAX_ITEMS).contains(&items), "a call must be about 1 to 10,000 items")
+}
+
+/// Form is checked before sending, so that one caller's mistake cannot spoil a request shared with others.
+fn check_all<T>(items: &[T], check: impl Fn(&T) -> Result<()>) -> Result<()> {
+    check_count(items.len())?;
+    items.iter().enumerate().try_for_each(|(index, item)| match check(item) {
+        Err(error) if items.len() > 1 => Err(Error::Invalid(format!("item {index}: {error}"))),
+        checked => checked,
+    })
+}

@@ -1,0 +1,179 @@
+//! What the ledger says back: outcomes, receipts, and the entries of its log.
+
+use std::fmt;
+use std::ops::Range;
+
+use mendlog_api as api;
+use serde::Serialize;
+use uuid::Uuid;
+
+use crate::transfer::id_from_wire;
+use crate::{Account, Error, Result, Transfer};
+
+/// The ledger's final word on one account or transfer. It is displayed as a sentence for a person.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "`Display` below says what each means")]
+pub enum Outcome {
+    Accepted,
+    DuplicateId,
+    AccountNotFound,
+    NotPermitted,
+    CurrencyMismatch,
+    HoldNotOpen,
+    HoldMismatch,
+    InsufficientFunds,
+    Overflow,
+    ChainFailed,
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::Accepted => "accepted",
+            Self::DuplicateId => "the ID is already used",
+            Self::AccountNotFound => "no such account",
+            Self::NotPermitted => "the account is another bank's",
+            Self::CurrencyMismatch => "the accounts' currencies differ",
+            Self::HoldNotOpen => "the hold is not open",
+            Self::HoldMismatch => "the accounts or the amount do not fit the hold",
+            Self::InsufficientFunds => "insufficient funds",
+            Self::Overflow => "the credit account's balance would overflow",
+            Self::ChainFailed => "another transfer of its chain was refused",
+        })
+    }
+}
+
+impl Outcome {
+    fn from_wire(wire: api::Outcome) -> Option<Self> {
+        Some(match wire {
+            api::Outcome::Unspecified => return None,
+            api::Outcome::Accepted => Self::Accepted,
+            api::Outcome::DuplicateId => Self::DuplicateId,
+            api::Outcome::AccountNotFound => Self::AccountNotFound,
+            api::Outcome::NotPermitted => Self::NotPermitted,
+            api::Outcome::CurrencyMismatch => Self::CurrencyMismatch,
+            api::Outcome::HoldNotOpen => Self::HoldNotOpen,
+            api::Outcome::HoldMismatch => Self::HoldMismatch,
+            api::Outcome::InsufficientFunds => Self::InsufficientFunds,
+            api::Outcome::Overflow => Self::Overflow,
+            api::Outcome::ChainFailed => Self::ChainFailed,
+        })
+    }
+}
+
+/// The durable answer for one account or transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Receipt {
+    /// Its place in the log, for good. Refusals have one too.
+    pub position: u64,
+    /// Accepted, or why not.
+    pub outcome: Outcome,
+}
+
+impl Receipt {
+    /// The position if it was accepted, and otherwise [`Error::Refused`].
+    pub fn accepted(self) -> Result<u64> {
+        if self.outcome == Outcome::Accepted { Ok(self.position) } else { Err(Error::Refused(self)) }
+    }
+}
+
+/// The durable answer for each item of a call, in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use = "some of the items may have been refused"]
+pub struct Receipts {
+    /// The first item's position. The others follow it without gaps.
+    pub first_position: u64,
+    /// One for each item.
+    pub outcomes: Vec<Outcome>,
+}
+
+impl Receipts {
+    /// Each item's receipt.
+    pub fn iter(&self) -> impl Iterator<Item = Receipt> {
+        (self.first_position..).zip(&self.outcomes).map(|(position, &outcome)| Receipt { position, outcome })
+    }
+
+    /// The first position if all were accepted, and otherwise [`Error::Refused`] for the first item that was
+    /// refused on its own account. Items outside its chain may well have been accepted.
+    pub fn all_accepted(&self) -> Result<u64> {
+        let refusals = self.iter().filter(|receipt| receipt.outcome != Outcome::Accepted);
+        let cause = refusals.min_by_key(|receipt| receipt.outcome == Outcome::ChainFailed);
+        cause.map_or(Ok(self.first_position), Receipt::accepted)
+    }
+
+    pub(crate) fn slice(&self, items: Range<usize>) -> Self {
+        let first_position = self.first_position + items.start as u64;
+        Self { first_position, outcomes: self.outcomes[items].to_vec() }
+    }
+
+    /// `None` unless it is an answer for exactly `count` items.
+    pub(crate) fn from_wire(wire: &api::WriteResponseView, count: usize) -> Option<Self> {
+        let outcomes = wire.outcomes.iter().map(|outcome| Outcome::from_wire(outcome.as_known()?));
+        let outcomes: Vec<_> = outcomes.collect::<Option<_>>()?;
+        (outcomes.len() == count).then_some(Self { first_position: wire.first_position, outcomes })
+    }
+}
+
+/// What an entry asked of the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    /// To open an account.
+    Account(Account),
+    /// To move or reserve money.
+    Transfer(Transfer),
+}
+
+/// One position of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct Entry {
+    /// From 1, without gaps.
+    pub position: u64,
+    /// Nanoseconds since 1970, by the cluster's clock.
+    pub time: u64,
+    /// Nil if the cluster wrote the entry itself.
+    pub client_id: Uuid,
+    /// 0 if the cluster wrote the entry itself.
+    pub request_number: u64,
+    /// `None`, like `operation`, where an entry only holds a place: a retry that reached the log again.
+    pub outcome: Option<Outcome>,
+    /// What was asked, whether or not it was accepted.
+    #[serde(flatten)]
+    pub operation: Option<Operation>,
+}
+
+impl Entry {
+    /// The transfer at this position, accepted or not, if it is one.
+    pub fn transfer(&self) -> Option<&Transfer> {
+        match &self.operation {
+            Some(Operation::Transfer(transfer)) => Some(transfer),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn from_wire(wire: &api::EntryView) -> Option<Self> {
+        let operation = match &wire.operation {
+            None => None,
+            Some(api::entry::OperationView::Account(account)) => {
+                Some(Operation::Account(Account::from_wire(account)))
+            }
+            Some(api::entry::OperationView::Transfer(transfer)) => {
+                Some(Operation::Transfer(Transfer::from_wire(transfer)?))
+            }
+        };
+        Some(Self {
+            position: wire.position,
+            time: wire.time,
+            client_id: id_from_wire(wire.client_id)?,
+            request_number: wire.request_number,
+            outcome: Outcome::from_wire(wire.outcome.as_known()?),
+            operation,
+        })
+    }
+
+    pub(crate) fn all_from_wire(wire: &[api::EntryView]) -> Option<Vec<Self>> {
+        wire.iter().map(Self::from_wire).collect()
+    }
+}

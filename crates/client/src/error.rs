@@ -1,0 +1,55 @@
+//! The ways a call can fail, sorted by the one question that matters with money: did it run?
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::Receipt;
+use crate::request::Request;
+
+/// What the client's calls return.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call did not succeed. Only after [`Error::Unknown`] is there any doubt about what happened.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The ledger considered it and said no. This is final, and the ID is used up.
+    #[error("refused at position {}: {}", .0.position, .0.outcome)]
+    Refused(Receipt),
+    /// The write was sent and no answer came: it may have run, and may yet. Do not send it afresh under new
+    /// IDs. Pass this to [`Client::resolve`](crate::Client::resolve) to find out.
+    #[error("the outcome is unknown: {}", .0.cause)]
+    Unknown(Unresolved),
+    /// No answer came by the deadline. If it was a write, it was never sent, so nothing ran.
+    #[error("no answer from the cluster: {0}")]
+    Unavailable(String),
+    /// The request or the options are malformed. Nothing ran.
+    #[error("{0}")]
+    Invalid(String),
+    /// The caller may not do this, or one side did not accept the other's certificate. Nothing ran.
+    #[error("access denied: {0}")]
+    Denied(String),
+    /// A statement was asked for an account that does not exist.
+    #[error("{0}")]
+    NotFound(String),
+}
+
+/// A write whose answer never came, kept whole so that it can be sent again as the same request.
+#[derive(Clone)]
+pub struct Unresolved {
+    pub(crate) request: Arc<Request>,
+    /// This caller's share of the request, which may have been merged with others'.
+    pub(crate) items: Range<usize>,
+    pub(crate) cause: String,
+}
+
+impl fmt::Debug for Unresolved {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { request, items, cause } = self;
+        write!(f, "items {items:?} of request {} from {}: {cause}", request.number, request.client_id)
+    }
+}
+
+pub(crate) fn require(holds: bool, rule: &str) -> Result<()> {
+    if holds { Ok(()) } else { Err(Error::Invalid(rule.to_owned())) }
+}

@@ -1,0 +1,133 @@
+//! The log as a stream that outlives any one replica.
+//!
+//! A feed remembers the last position it handed out, and after a failure asks the next replica for what
+//! follows. Silence is harder to judge here than elsewhere, since a quiet log is silent too. So a silent
+//! replica is asked for a linearizable read: one that can answer it is in touch with a quorum and up to
+//! date, and one that is frozen or cut off cannot.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use connectrpc::client::ServerStream;
+use hyper::body::Incoming;
+use mendlog_api as api;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use uuid::Uuid;
+
+use crate::link::{Failure, Link};
+use crate::route::{Pace, Retries, Route};
+use crate::transfer::id_to_wire;
+use crate::{Entry, Result};
+
+/// How long a feed may be silent before its replica is asked to show that it is well.
+const QUIET: Duration = Duration::from_millis(500);
+
+type Stream = ServerStream<Incoming, api::ReadLogResponseView<'static>>;
+
+/// Committed entries in order, each once, from [`Client::read_log`](crate::Client::read_log).
+pub struct Feed {
+    route: Arc<Route>,
+    deadline: Duration,
+    after: u64,
+    remaining: Option<u64>,
+    follow: bool,
+    open: Option<(Arc<Link>, Stream)>,
+}
+
+impl Feed {
+    pub(crate) fn new(route: Arc<Route>, deadline: Duration, after: u64) -> Self {
+        Self { route, deadline, after, remaining: None, follow: false, open: None }
+    }
+
+    /// Waits for new entries at the end of the log, instead of ending there.
+    pub fn follow(self) -> Self {
+        Self { follow: true, open: None, ..self }
+    }
+
+    /// Ends after this many more entries.
+    pub fn limit(self, entries: u64) -> Self {
+        Self { remaining: Some(entries), open: None, ..self }
+    }
+
+    /// The position of the last entry handed out. Store it, and a later feed can start after it.
+    pub fn position(&self) -> u64 {
+        self.after
+    }
+
+    /// The next entries, at least one, or `None` at the end.
+    ///
+    /// It waits for as long as a healthy cluster has nothing new, and fails once no replica has been
+    /// healthy for the client's deadline. Nothing is lost by an error, or by dropping the future: call again.
+    pub async fn next(&mut self) -> Result<Option<Vec<Entry>>> {
+        let mut watch = Watch { retries: Retries::default(), healthy_at: Instant::now() };
+        while self.remaining != Some(0) {
+            let link = self.open.as_ref().map_or_else(|| self.route.link(), |(link, _)| link.clone());
+            let (route, deadline) = (self.route.clone(), self.deadline);
+            let failure = tokio::select! {
+                biased;
+                read = self.read(&link) => match read {
+                    Ok(entries) => return Ok(entries),
+                    Err(failure) => failure,
+                },
+                failure = watch.until_unhealthy(&route, &link, deadline) => failure,
+            };
+            self.open = None;
+            let deadline = watch.healthy_at + deadline;
+            sleep_until(watch.retries.after(failure, &link, &route)?.min(deadline)).await;
+            if Instant::now() >= deadline {
+                return Err(watch.retries.cause());
+            }
+        }
+        Ok(None)
+    }
+
+    async fn read(&mut self, link: &Arc<Link>) -> Result<Option<Vec<Entry>>, Failure> {
+        let (_, stream) = match &mut self.open {
+            Some(open) => open,
+            closed => {
+                let request = api::ReadLogRequest {
+                    after_position: self.after,
+                    limit: self.remaining.unwrap_or(0),
+                    follow: self.follow,
+                    ..Default::default()
+                };
+                closed.insert((link.clone(), link.open().await?.ledger.read_log(request).await?))
+            }
+        };
+        while let Some(message) = stream.message().await? {
+            let entries = Entry::all_from_wire(&message.view().entries).ok_or_else(Failure::nonsense)?;
+            if let Some(last) = entries.last() {
+                self.after = last.position;
+                self.remaining = self.remaining.map(|count| count.saturating_sub(entries.len() as u64));
+                return Ok(Some(entries));
+            }
+        }
+        if self.follow { Err(Failure::Unreachable("it ended the feed".to_owned())) } else { Ok(None) }
+    }
+}
+
+/// Tells a quiet log from a replica that has stopped hearing of it.
+struct Watch {
+    retries: Retries,
+    healthy_at: Instant,
+}
+
+impl Watch {
+    async fn until_unhealthy(&mut self, route: &Route, link: &Link, deadline: Duration) -> Failure {
+        loop {
+            sleep(QUIET.min(deadline / 2)).await;
+            let began = Instant::now();
+            let limit = began + QUIET + self.retries.patience(route, &Pace::default(), 0);
+            let ids = vec![id_to_wire(Uuid::new_v4())];
+            let read = async {
+                let request = api::GetTransfersRequest { ids, ..Default::default() };
+                Ok::<_, Failure>(link.open().await?.ledger.get_transfers(request).await?)
+            };
+            match timeout_at(limit.min(self.healthy_at + deadline), read).await {
+                Ok(Ok(_)) => *self = Self { retries: Retries::default(), healthy_at: Instant::now() },
+                Ok(Err(failure)) => return failure,
+                Err(_) => return Failure::Silent(began.elapsed()),
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! The Rust client of mendlog.
+//!
+//! ```no_run
+//! use std::time::Duration;
+//! use mendlog_client::{AccountId, Client, Error, Options, Transfer};
+//!
+//! # async fn example() -> Result<(), Error> {
+//! let client = Client::new(["ledger-0:7400", "ledger-1:7400", "ledger-2:7400"], Options::default())?;
+//!
+//! let hold = Transfer::hold(AccountId(1), AccountId(2), 2_500, Duration::from_secs(60));
+//! client.pay(hold.clone()).await?;
+//!
+//! match client.pay(hold.post(2_000)).await {
+//!     Ok(position) => println!("settled at {position}"),
+//!     Err(Error::Refused(receipt)) => println!("no money moved: {}", receipt.outcome),
+//!     // It may have run. Asking again is safe, however late, and gives the one true answer.
+//!     Err(Error::Unknown(write)) => println!("{:?}", client.resolve(&write).await?),
+//!     Err(error) => println!("nothing ran: {error}"),
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! Make one [`Client`] and clone it. It numbers requests, merges concurrent payments into batches, keeps
+//! several batches in flight, moves to another replica on an error or a silence, and sends again whatever
+//! was unanswered, under the same number, so that it runs once. Every call ends by its deadline.
+//!
+//! From the socket up: a `link` is one connection to one replica; the `route` is the link in use and the
+//! rules for leaving it; the `batcher` decides what goes in which request; the `pipeline` carries those
+//! requests over a stream; a [`Feed`] follows the log. [`Replica`] stands apart, and asks one replica
+//! about itself.
+
+#![warn(missing_docs)]
+
+mod account;
+mod batcher;
+mod client;
+mod entry;
+mod error;
+mod feed;
+mod link;
+mod options;
+mod pipeline;
+mod replica;
+mod request;
+mod route;
+mod transfer;
+
+pub use account::{Account, AccountId, AccountState};
+pub use client::{Client, Statement};
+pub use entry::{Entry, Operation, Outcome, Receipt, Receipts};
+pub use error::{Error, Result, Unresolved};
+pub use feed::Feed;
+/// The generated messages, of which [`Replica`] returns a few.
+pub use mendlog_api as api;
+pub use mendlog_api::MAX_ITEMS;
+pub use options::{Options, Tls};
+pub use replica::Replica;
+pub use route::Stats;
+pub use transfer::{Transfer, TransferKind};
+pub use uuid::Uuid;

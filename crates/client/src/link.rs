@@ -1,0 +1,200 @@
+//! One connection to one replica, and the ways that an attempt over it can fail.
+//!
+//! A link is dialled on first use and never again: whoever finds it broken takes a new one. Dialling ends
+//! with a greeting, because a frozen process still accepts TCP connections, and TLS 1.3 tells a client
+//! that its certificate was turned down only once it reads. Nothing is written to a replica that has not
+//! answered, so with a cluster down a caller learns "nothing ran" instead of "unknown".
+
+use std::error::Error as StdError;
+use std::sync::Arc;
+use std::time::Duration;
+
+use connectrpc::client::{BoxFuture, ClientBody, ClientConfig, ClientTransport};
+use connectrpc::{ConnectError, ErrorCode, Protocol};
+use hyper::body::Incoming;
+use hyper::client::conn::http2;
+use hyper::http::uri::Authority;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use mendlog_api::{GetStatusRequest, LedgerServiceClient, ReplicaServiceClient};
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::OnceCell;
+
+use crate::{Error, Result, Tls};
+
+/// Pings end a connection whose other side is gone, and with it any call that has no deadline.
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+const PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A feed that nobody reads fills its stream's window, and must leave room on the connection for payments.
+const STREAM_WINDOW: u32 = 4 << 20;
+const CONNECTION_WINDOW: u32 = 1 << 30;
+/// Decoded, a full message of small entries is many times its size on the wire.
+const DECODED_LIMIT: usize = 256 << 20;
+
+/// A replica's `host:port`.
+#[derive(Clone, Debug)]
+pub(crate) struct Address(Authority);
+
+impl Address {
+    pub fn parse(text: &str) -> Result<Self> {
+        match text.parse::<Authority>() {
+            Ok(authority) if authority.port().is_some() && !authority.host().is_empty() => {
+                Ok(Self(authority))
+            }
+            _ => Err(Error::Invalid(format!("the address {text:?} is not of the form host:port"))),
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        self.0.as_str()
+    }
+}
+
+/// Why one attempt came to nothing.
+#[derive(Clone, Debug)]
+pub(crate) enum Failure {
+    Silent(Duration),
+    /// The connection could not be made, or broke.
+    Unreachable(String),
+    /// The replica said that it cannot answer now.
+    Unable(String),
+    Overloaded(String),
+    /// This replica and this client do not trust each other. Another replica might.
+    Distrusted(String),
+    /// Every replica would say the same, and nothing ran.
+    Final(Error),
+}
+
+impl Failure {
+    pub fn nonsense() -> Self {
+        Self::Unable("its answer makes no sense to this version of the client".to_owned())
+    }
+
+    fn transport(error: &dyn StdError) -> Self {
+        let root = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
+        let text = root.to_string();
+        // HTTP/2 keeps only the text of an error from the socket beneath it.
+        if text.contains("received fatal alert") || text.contains("invalid peer certificate") {
+            Self::Distrusted(text)
+        } else {
+            Self::Unreachable(text)
+        }
+    }
+
+    /// The error for a caller whose last hope this was.
+    pub fn into_error(self, address: &Address) -> Error {
+        let address = address.as_str();
+        match self {
+            Self::Silent(waited) => Error::Unavailable(format!("{address}: silent for {waited:.0?}")),
+            Self::Unreachable(text) | Self::Unable(text) | Self::Overloaded(text) => {
+                Error::Unavailable(format!("{address}: {text}"))
+            }
+            Self::Distrusted(text) => Error::Denied(format!("{address}: {text}")),
+            Self::Final(error) => error,
+        }
+    }
+}
+
+impl From<ConnectError> for Failure {
+    fn from(error: ConnectError) -> Self {
+        if let Some(source) = error.source() {
+            return Self::transport(source);
+        }
+        let text = error.message.unwrap_or_else(|| error.code.as_str().to_owned());
+        match error.code {
+            ErrorCode::InvalidArgument | ErrorCode::AlreadyExists => Self::Final(Error::Invalid(text)),
+            ErrorCode::NotFound => Self::Final(Error::NotFound(text)),
+            ErrorCode::PermissionDenied => Self::Final(Error::Denied(text)),
+            ErrorCode::Unauthenticated => Self::Distrusted(text),
+            ErrorCode::ResourceExhausted => Self::Overloaded(text),
+            ErrorCode::Unavailable | ErrorCode::DataLoss => Self::Unable(text),
+            _ => Self::Unreachable(text),
+        }
+    }
+}
+
+pub(crate) struct Link {
+    pub address: Address,
+    tls: Option<Tls>,
+    services: OnceCell<Result<Arc<Services>, Failure>>,
+}
+
+pub(crate) struct Services {
+    pub ledger: LedgerServiceClient<Transport>,
+    pub replica: ReplicaServiceClient<Transport>,
+}
+
+impl Link {
+    pub fn new(address: Address, tls: Option<Tls>) -> Self {
+        Self { address, tls, services: OnceCell::new() }
+    }
+
+    /// Dials, or shares in the dialling that another caller began.
+    pub async fn open(&self) -> Result<Arc<Services>, Failure> {
+        self.services.get_or_init(|| Box::pin(self.dial())).await.clone()
+    }
+
+    /// Whether dialling has succeeded. A link that failed to open is of no more use, whatever the reason.
+    pub fn is_open(&self) -> bool {
+        matches!(self.services.get(), Some(Ok(_)))
+    }
+
+    async fn dial(&self) -> Result<Arc<Services>, Failure> {
+        let transport = self.connect().await.map_err(|error| Failure::transport(&*error))?;
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let uri = format!("{scheme}://{}", self.address.as_str()).parse().expect("the address was checked");
+        let config = ClientConfig::new(uri)
+            .with_protocol(Protocol::Grpc)
+            .with_default_element_memory_limit(DECODED_LIMIT);
+        let services = Services {
+            ledger: LedgerServiceClient::new(transport.clone(), config.clone()),
+            replica: ReplicaServiceClient::new(transport, config),
+        };
+        services.replica.get_status(GetStatusRequest::default()).await?;
+        Ok(Arc::new(services))
+    }
+
+    async fn connect(&self) -> Result<Transport, Box<dyn StdError + Send + Sync>> {
+        let socket = TcpStream::connect(self.address.as_str()).await?;
+        socket.set_nodelay(true)?;
+        let Some(tls) = &self.tls else {
+            return Ok(Transport::over(socket).await?);
+        };
+        let host = ServerName::try_from(self.address.0.host().trim_matches(['[', ']']).to_owned())?;
+        let socket = tokio_rustls::TlsConnector::from(tls.0.clone()).connect(host, socket).await?;
+        Ok(Transport::over(socket).await?)
+    }
+}
+
+/// An HTTP/2 connection. It closes once it and all its calls are dropped.
+#[derive(Clone)]
+pub(crate) struct Transport(http2::SendRequest<ClientBody>);
+
+impl Transport {
+    async fn over(socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> hyper::Result<Self> {
+        let (sender, connection) = http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .keep_alive_while_idle(true)
+            .initial_stream_window_size(STREAM_WINDOW)
+            .initial_connection_window_size(CONNECTION_WINDOW)
+            .handshake(TokioIo::new(socket))
+            .await?;
+        tokio::spawn(connection);
+        Ok(Self(sender))
+    }
+}
+
+impl ClientTransport for Transport {
+    type ResponseBody = Incoming;
+    type Error = hyper::Error;
+
+    fn send(
+        &self,
+        request: hyper::Request<ClientBody>,
+    ) -> BoxFuture<'static, hyper::Result<hyper::Response<Incoming>>> {
+        Box::pin(self.0.clone().send_request(request))
+    }
+}

@@ -1,0 +1,82 @@
+//! What can be chosen about a client. The defaults suit a bank that sends payments as they come.
+
+use std::fmt::Display;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+use crate::{Error, Result};
+
+/// How a [`Client`](crate::Client) behaves.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How long a call may take, with all its retries. The default is 10 s.
+    pub deadline: Duration,
+    /// How long a silent replica is waited for before another is tried. The client waits longer by itself
+    /// for large requests, and where answers are usually slow. The default is 200 ms.
+    pub patience: Duration,
+    /// Whether concurrent payments may share a request. The default is that they may.
+    pub merge: bool,
+    /// The most requests of transfers that are sent and unanswered; later payments wait, and merge
+    /// meanwhile. The default is 16. Raise it if `merge` is off.
+    pub max_in_flight: usize,
+    /// Whether to try replicas in the order given, say the nearest first. By default each client draws its
+    /// own order, which spreads clients over the cluster.
+    pub in_order: bool,
+    /// `None` speaks plain text, to replicas started with `--insecure`.
+    pub tls: Option<Tls>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            deadline: Duration::from_secs(10),
+            patience: Duration::from_millis(200),
+            merge: true,
+            max_in_flight: 16,
+            in_order: false,
+            tls: None,
+        }
+    }
+}
+
+/// Who the client is, and whom it trusts. A replica's certificate must name the host that was dialled.
+#[derive(Clone, Debug)]
+pub struct Tls(pub(crate) Arc<rustls::ClientConfig>);
+
+impl Tls {
+    /// Reads the cluster's CA, and the caller's certificate and key, from PEM files.
+    pub fn from_files(ca: impl AsRef<Path>, cert: impl AsRef<Path>, key: impl AsRef<Path>) -> Result<Self> {
+        let (ca, cert, key) = (ca.as_ref(), cert.as_ref(), key.as_ref());
+        let mut roots = rustls::RootCertStore::empty();
+        for root in certificates(ca)? {
+            roots.add(root).map_err(|error| unusable(ca, error))?;
+        }
+        let secret = PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, error))?;
+
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut config = rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .expect("ring supports the default versions")
+            .with_root_certificates(roots)
+            .with_client_auth_cert(certificates(cert)?, secret)
+            .map_err(|error| unusable(key, format!("it does not go with {}: {error}", cert.display())))?;
+        config.alpn_protocols = vec![b"h2".to_vec()];
+        Ok(Self(Arc::new(config)))
+    }
+}
+
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    match CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>) {
+        Ok(found) if found.is_empty() => Err(unusable(path, "it holds no certificate in PEM form")),
+        found => found.map_err(|error| unusable(path, error)),
+    }
+}
+
+fn unusable(path: &Path, why: impl Display) -> Error {
+    Error::Invalid(format!("cannot use {}: {why}", path.display()))
+}

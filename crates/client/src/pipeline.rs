@@ -1,0 +1,194 @@
+//! The task that carries a client's transfers: one stream at a time, with many requests in flight on it.
+//!
+//! Whatever it is waiting for (a connection, an answer, the end of a pause) it also takes in new payments
+//! and keeps callers' deadlines. It ends when the last clone of its client is dropped.
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
+
+use crate::batcher::{Batcher, Flight, Payment};
+use crate::link::{Failure, Link};
+use crate::request::{Numbering, Request};
+use crate::route::{Pace, Retries, Route};
+
+/// Looking for passed deadlines takes a pass over all that waits, so it is not done more often than this.
+const DEADLINE_GRAIN: Duration = Duration::from_millis(10);
+const IDLE_ALARM: Duration = Duration::from_secs(3600);
+
+/// Why the pipeline stopped what it was doing.
+enum Stop {
+    Failed(Failure),
+    ClientDropped,
+}
+
+impl<F: Into<Failure>> From<F> for Stop {
+    fn from(failure: F) -> Self {
+        Self::Failed(failure.into())
+    }
+}
+
+pub(crate) struct Pipeline {
+    route: Arc<Route>,
+    /// Bounded by the callers, each of whom waits for its answer, and by their deadlines.
+    payments: mpsc::UnboundedReceiver<Payment>,
+    batcher: Batcher,
+    retries: Retries,
+    /// Of the silences on the stream while an answer is due.
+    pace: Pace,
+    /// May ring early, but never late. That spares resetting a timer for each payment.
+    alarm: Pin<Box<Sleep>>,
+    expired_at: Instant,
+}
+
+impl Pipeline {
+    pub fn spawn(route: Arc<Route>, numbering: Arc<Numbering>) -> mpsc::UnboundedSender<Payment> {
+        let (sender, payments) = mpsc::unbounded_channel();
+        let pipeline = Self {
+            batcher: Batcher::new(numbering, &route.options),
+            route,
+            payments,
+            retries: Retries::default(),
+            pace: Pace::default(),
+            alarm: Box::pin(sleep(IDLE_ALARM)),
+            expired_at: Instant::now(),
+        };
+        tokio::spawn(pipeline.run());
+        sender
+    }
+
+    async fn run(mut self) {
+        loop {
+            if self.batcher.is_empty() {
+                let Some(payment) = self.payments.recv().await else { return };
+                self.batcher.push(payment);
+            }
+            let link = self.route.link();
+            let Err(Stop::Failed(failure)) = self.stream(&link).await else { return };
+
+            self.batcher.ground(matches!(failure, Failure::Overloaded(_)));
+            match self.retries.after(failure, &link, &self.route) {
+                Ok(resume) => {
+                    if self.attend(sleep_until(resume)).await.is_err() {
+                        return;
+                    }
+                }
+                Err(error) => {
+                    let flights = self.batcher.take_grounded();
+                    if flights.is_empty() {
+                        self.batcher.fail_waiting(&error);
+                    }
+                    flights.into_iter().for_each(|flight| self.send_alone(flight));
+                    self.retries = Retries::default();
+                }
+            }
+        }
+    }
+
+    /// Opens a stream over `link`, and serves it for as long as it works.
+    async fn stream(&mut self, link: &Link) -> Result<std::convert::Infallible, Stop> {
+        let patience = self.patience(0);
+        let opened = self.attend(timeout(patience, link.open())).await?;
+        let services = opened.map_err(|_| Failure::Silent(patience))??;
+        let (mut sender, mut answers) = services.ledger.stream_transfers().await?.into_split();
+
+        // Sending can block on flow control, and must not keep answers from being read.
+        let (outbox, mut outgoing) = mpsc::unbounded_channel::<Arc<Request>>();
+        let mut sending = pin!(async move {
+            while let Some(request) = outgoing.recv().await {
+                // If the stream has ended, its answers will say why.
+                let _ = sender.send(request.transfers_to_wire()).await;
+            }
+        });
+
+        let mut silent_since = Instant::now();
+        loop {
+            if self.batcher.oldest_flying().is_none() {
+                silent_since = Instant::now();
+            }
+            while let Some(request) = self.batcher.take_off() {
+                outbox.send(request).expect("`sending` outlives this loop");
+            }
+            let give_up = self.batcher.oldest_flying().map(|items| silent_since + self.patience(items));
+            self.set_alarm(give_up);
+
+            tokio::select! {
+                biased;
+                () = &mut sending => unreachable!("`outbox` outlives this loop"),
+                answer = answers.message() => {
+                    let ended = || Failure::Unreachable("it ended the stream".to_owned());
+                    self.batcher.answer(answer?.ok_or_else(ended)?.view())?;
+                    let now = Instant::now();
+                    self.pace.record(now - std::mem::replace(&mut silent_since, now));
+                    self.retries = Retries::default();
+                }
+                () = &mut self.alarm => {
+                    let now = self.expire();
+                    if give_up.is_some_and(|limit| now >= limit) {
+                        return Err(Failure::Silent(now - silent_since).into());
+                    }
+                }
+                payment = self.payments.recv() => self.take_in(payment)?,
+            }
+        }
+    }
+
+    /// Waits for `event`, and looks after callers meanwhile.
+    async fn attend<T>(&mut self, event: impl Future<Output = T>) -> Result<T, Stop> {
+        let mut event = pin!(event);
+        loop {
+            self.set_alarm(None);
+            tokio::select! {
+                biased;
+                () = &mut self.alarm => { self.expire(); }
+                happened = &mut event => return Ok(happened),
+                payment = self.payments.recv() => self.take_in(payment)?,
+            }
+        }
+    }
+
+    /// Takes `first` and all that came with it, so that they can share a request.
+    fn take_in(&mut self, first: Option<Payment>) -> Result<(), Stop> {
+        self.batcher.push(first.ok_or(Stop::ClientDropped)?);
+        while let Ok(payment) = self.payments.try_recv() {
+            self.batcher.push(payment);
+        }
+        Ok(())
+    }
+
+    fn patience(&self, items: usize) -> Duration {
+        self.retries.patience(&self.route, &self.pace, items)
+    }
+
+    fn set_alarm(&mut self, give_up: Option<Instant>) {
+        let deadline = self.batcher.next_deadline().map(|next| next.max(self.expired_at + DEADLINE_GRAIN));
+        if let Some(due) = deadline.into_iter().chain(give_up).min()
+            && due < self.alarm.deadline()
+        {
+            self.alarm.as_mut().reset(due);
+        }
+    }
+
+    fn expire(&mut self) -> Instant {
+        let now = Instant::now();
+        self.alarm.as_mut().reset(now + IDLE_ALARM);
+        if self.batcher.next_deadline().is_some_and(|next| next <= now) {
+            self.batcher.expire(now, &self.retries.cause());
+            self.expired_at = now;
+        }
+        now
+    }
+
+    /// An error that ends a stream does not say which request it is about. A call of its own will.
+    fn send_alone(&self, flight: Flight) {
+        let Some(deadline) = flight.deadline() else { return };
+        let route = self.route.clone();
+        tokio::spawn(async move {
+            let answer = flight.request.call(&route, deadline).await;
+            flight.land(answer.map_err(|gave_up| gave_up.error));
+        });
+    }
+}

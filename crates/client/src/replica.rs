@@ -1,0 +1,83 @@
+//! Questions for one replica about itself. No other can answer them, so there is no fail-over here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_api::{GetStateHashResponse, GetStatusResponse, ScrubResponse};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::link::{Address, Failure, Link, Services};
+use crate::{Options, Result, Tls};
+
+/// One replica. It is dialled on first use, and again after a failure.
+pub struct Replica {
+    address: Address,
+    tls: Option<Tls>,
+    deadline: Duration,
+    /// The connection that served the last call, if that went well.
+    kept: Mutex<Option<Arc<Services>>>,
+}
+
+impl Replica {
+    /// The replica that listens for clients at `address`. Of `options`, it uses `deadline` and `tls`.
+    pub fn new(address: &str, options: &Options) -> Result<Self> {
+        let (tls, deadline) = (options.tls.clone(), options.deadline);
+        Ok(Self { address: Address::parse(address)?, tls, deadline, kept: Mutex::new(None) })
+    }
+
+    /// Where it is dialled.
+    pub fn address(&self) -> &str {
+        self.address.as_str()
+    }
+
+    /// Its role, progress and health. It answers even without a quorum.
+    pub async fn status(&self) -> Result<GetStatusResponse> {
+        let status = self.call(|services| async move {
+            Ok(services.replica.get_status(Default::default()).await?.into_owned())
+        });
+        let silent = || Failure::Silent(self.deadline).into_error(&self.address);
+        timeout(self.deadline, status).await.map_err(|_| silent())?
+    }
+
+    /// The hash of its ledger. It takes as long as it needs, while the replica answers pings.
+    pub async fn state_hash(&self) -> Result<GetStateHashResponse> {
+        self.call(|services| async move {
+            Ok(services.replica.get_state_hash(Default::default()).await?.into_owned())
+        })
+        .await
+    }
+
+    /// Has it read back and mend all that it stores. It takes as long as it needs, like `state_hash`.
+    pub async fn scrub(&self) -> Result<ScrubResponse> {
+        self.call(
+            |services| async move { Ok(services.replica.scrub(Default::default()).await?.into_owned()) },
+        )
+        .await
+    }
+
+    async fn call<T, F>(&self, attempt: impl Fn(Arc<Services>) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let keeping = async |services: Arc<Services>| {
+            let answer = attempt(services.clone()).await?;
+            *self.kept.lock() = Some(services);
+            Ok::<_, Failure>(answer)
+        };
+        let kept = self.kept.lock().take();
+        if let Some(services) = kept {
+            match keeping(services).await {
+                // The replica may only have restarted since the last call.
+                Err(Failure::Unreachable(_)) => {}
+                answer => return answer.map_err(|failure| failure.into_error(&self.address)),
+            }
+        }
+        let afresh = async {
+            let link = Link::new(self.address.clone(), self.tls.clone());
+            let opened = timeout(self.deadline, link.open()).await;
+            keeping(opened.map_err(|_| Failure::Silent(self.deadline))??).await
+        };
+        afresh.await.map_err(|failure| failure.into_error(&self.address))
+    }
+}

@@ -1,0 +1,95 @@
+//! A numbered write. Once made it never changes, which is what makes sending it again safe.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use mendlog_api as api;
+use tokio::time::Instant;
+use uuid::Uuid;
+
+use crate::link::Failure;
+use crate::route::{GaveUp, Route};
+use crate::transfer::id_to_wire;
+use crate::{Account, Error, Receipts, Result, Transfer, Unresolved};
+
+/// Names a client's requests. The client ID is random, so no number is ever used twice, even after a crash.
+pub(crate) struct Numbering {
+    client_id: Uuid,
+    next: AtomicU64,
+}
+
+impl Numbering {
+    pub fn new() -> Self {
+        Self { client_id: Uuid::new_v4(), next: AtomicU64::new(1) }
+    }
+
+    pub fn request(&self, items: Items) -> Arc<Request> {
+        Arc::new(Request { client_id: self.client_id, number: self.next.fetch_add(1, Relaxed), items })
+    }
+}
+
+pub(crate) enum Items {
+    Accounts(Vec<Account>),
+    Transfers(Vec<Transfer>),
+}
+
+pub(crate) struct Request {
+    pub client_id: Uuid,
+    pub number: u64,
+    items: Items,
+}
+
+impl Request {
+    pub fn len(&self) -> usize {
+        match &self.items {
+            Items::Accounts(accounts) => accounts.len(),
+            Items::Transfers(transfers) => transfers.len(),
+        }
+    }
+
+    /// Sends it as a call of its own, as often as it takes.
+    pub async fn call(&self, route: &Route, deadline: Instant) -> Result<Receipts, GaveUp> {
+        let attempt = |services: Arc<crate::link::Services>| async move {
+            let answer = match &self.items {
+                Items::Accounts(all) => services.ledger.create_accounts(self.accounts_to_wire(all)).await?,
+                Items::Transfers(_) => services.ledger.create_transfers(self.transfers_to_wire()).await?,
+            };
+            Receipts::from_wire(answer.view(), self.len()).ok_or_else(Failure::nonsense)
+        };
+        route.call(self.len(), deadline, attempt).await
+    }
+
+    /// The error for the caller who owns `items`, when the request may have run and then met `error`.
+    pub fn in_doubt(self: &Arc<Self>, items: Range<usize>, error: Error) -> Error {
+        let cause = match error {
+            // Form is judged alike every time, so no earlier attempt can have run either.
+            Error::Invalid(_) => return error,
+            Error::Unavailable(cause) => cause,
+            // Not so permission: it may have been withdrawn since.
+            other => other.to_string(),
+        };
+        Error::Unknown(Unresolved { request: self.clone(), items, cause })
+    }
+
+    pub fn transfers_to_wire(&self) -> api::CreateTransfersRequest {
+        let Items::Transfers(transfers) = &self.items else {
+            unreachable!("only transfers are streamed");
+        };
+        api::CreateTransfersRequest {
+            client_id: id_to_wire(self.client_id),
+            request_number: self.number,
+            transfers: transfers.iter().map(Transfer::to_wire).collect(),
+            ..Default::default()
+        }
+    }
+
+    fn accounts_to_wire(&self, accounts: &[Account]) -> api::CreateAccountsRequest {
+        api::CreateAccountsRequest {
+            client_id: id_to_wire(self.client_id),
+            request_number: self.number,
+            accounts: accounts.iter().map(Account::to_wire).collect(),
+            ..Default::default()
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Which replica a client talks to, how long it waits there, and when it moves on.
+//!
+//! Any replica takes any call, so a client never looks for the primary. It stays where it is until an
+//! error or a silence, and then takes the next address. Moving needlessly is cheap and safe, since a write
+//! that is sent twice runs once; so patience starts short, and grows while moving does not help.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::error::require;
+use crate::link::{Address, Failure, Link, Services};
+use crate::{Error, Options, Result};
+
+/// A replica promises an answer or an error within 5 s, so there is no use in waiting much longer.
+const MAX_PATIENCE: Duration = Duration::from_secs(6);
+const PATIENCE_PER_ITEM: Duration = Duration::from_micros(50);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const MAX_PAUSE: Duration = Duration::from_millis(250);
+/// Overload is usually the whole cluster's, and new connections would add to it. But it may be one replica's.
+const OVERLOADS_BEFORE_MOVING: u32 = 4;
+
+/// What a client has had to do so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// How often it left a replica.
+    pub moves: u64,
+    /// How often the cluster told it to slow down.
+    pub overloads: u64,
+}
+
+pub(crate) struct Route {
+    pub options: Options,
+    addresses: Vec<Address>,
+    current: Mutex<(Arc<Link>, Stats)>,
+    /// Of calls with one request and one answer.
+    pace: Pace,
+}
+
+/// A call that ended without an answer.
+pub(crate) struct GaveUp {
+    pub error: Error,
+    /// Whether some attempt reached a replica that did not say that nothing ran.
+    pub may_have_run: bool,
+}
+
+impl Route {
+    pub fn new(mut addresses: Vec<Address>, options: Options) -> Result<Self> {
+        require(!addresses.is_empty(), "a client needs the address of at least one replica")?;
+        if !options.in_order {
+            fastrand::shuffle(&mut addresses);
+        }
+        let link = Arc::new(Link::new(addresses[0].clone(), options.tls.clone()));
+        Ok(Self { options, addresses, current: Mutex::new((link, Stats::default())), pace: Pace::default() })
+    }
+
+    pub fn link(&self) -> Arc<Link> {
+        self.current.lock().0.clone()
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.current.lock().1
+    }
+
+    /// Many calls see one link fail, and only the first of them moves the client.
+    fn leave(&self, failed: &Arc<Link>) {
+        let (link, stats) = &mut *self.current.lock();
+        if Arc::ptr_eq(link, failed) {
+            stats.moves += 1;
+            let next = &self.addresses[stats.moves as usize % self.addresses.len()];
+            *link = Arc::new(Link::new(next.clone(), self.options.tls.clone()));
+        }
+    }
+
+    /// Tries `attempt`, a call about so many `items`, on one replica after another until the deadline.
+    pub async fn call<T, F>(
+        &self,
+        items: usize,
+        deadline: Instant,
+        attempt: impl Fn(Arc<Services>) -> F,
+    ) -> Result<T, GaveUp>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let mut retries = Retries::default();
+        let mut may_have_run = false;
+        loop {
+            let (link, began) = (self.link(), Instant::now());
+            let limit = deadline.min(began + retries.patience(self, &self.pace, items));
+            let mut sent = false;
+            let tried = timeout_at(limit, async {
+                let services = link.open().await?;
+                sent = true;
+                attempt(services).await
+            });
+            let failure = match tried.await {
+                Ok(Ok(answer)) => {
+                    self.pace.record(began.elapsed());
+                    return Ok(answer);
+                }
+                Ok(Err(failure)) => failure,
+                Err(_) => Failure::Silent(limit - began),
+            };
+            may_have_run |= sent && !matches!(failure, Failure::Final(_) | Failure::Distrusted(_));
+            let resume =
+                retries.after(failure, &link, self).map_err(|error| GaveUp { error, may_have_run })?;
+            sleep_until(resume.min(deadline)).await;
+            if Instant::now() >= deadline {
+                return Err(GaveUp { error: retries.cause(), may_have_run });
+            }
+        }
+    }
+}
+
+/// A moving average of how long answers take, in microseconds.
+#[derive(Default)]
+pub(crate) struct Pace(AtomicU64);
+
+impl Pace {
+    pub fn record(&self, waited: Duration) {
+        // A sample lost to a race does no harm.
+        self.0.store((7 * self.0.load(Relaxed) + waited.as_micros() as u64) / 8, Relaxed);
+    }
+}
+
+/// The failures since the last answer.
+#[derive(Default)]
+pub(crate) struct Retries {
+    failures: u32,
+    overloads: u32,
+    distrusts_in_a_row: usize,
+    silences: u32,
+    cause: Option<Error>,
+    /// Whether `cause` is a replica's own words, which say more than a refused connection does.
+    cause_was_told: bool,
+}
+
+impl Retries {
+    pub fn patience(&self, route: &Route, pace: &Pace, items: usize) -> Duration {
+        let usual = Duration::from_micros(pace.0.load(Relaxed));
+        let least = route.options.patience + PATIENCE_PER_ITEM * items as u32;
+        let patience = least.max(4 * usual).mul_f32(1.5_f32.powi(self.silences.min(16) as i32));
+        patience.min(MAX_PATIENCE).max(least)
+    }
+
+    /// Acts on a failure. Says when to try again, or that there is no use in it.
+    pub fn after(&mut self, failure: Failure, link: &Arc<Link>, route: &Route) -> Result<Instant> {
+        let replicas = route.addresses.len();
+        let distrusted = matches!(failure, Failure::Distrusted(_));
+        self.distrusts_in_a_row = if distrusted { self.distrusts_in_a_row + 1 } else { 0 };
+        let pauses = match failure {
+            Failure::Final(error) => {
+                if !link.is_open() {
+                    route.leave(link);
+                }
+                return Err(error);
+            }
+            Failure::Overloaded(_) => {
+                route.current.lock().1.overloads += 1;
+                self.overloads += 1;
+                if self.overloads.is_multiple_of(OVERLOADS_BEFORE_MOVING) || !link.is_open() {
+                    route.leave(link);
+                }
+                self.overloads
+            }
+            _ => {
+                route.leave(link);
+                self.failures += 1;
+                self.silences += u32::from(matches!(failure, Failure::Silent(_)));
+                // Each replica gets its turn at once, and each full round earns a longer pause.
+                let rounds = self.failures / replicas as u32;
+                if self.failures.is_multiple_of(replicas as u32) { rounds } else { 0 }
+            }
+        };
+
+        let told = !matches!(failure, Failure::Silent(_) | Failure::Unreachable(_));
+        let error = failure.into_error(&link.address);
+        if self.distrusts_in_a_row >= replicas {
+            return Err(error);
+        }
+        if told || !self.cause_was_told {
+            (self.cause, self.cause_was_told) = (Some(error), told);
+        }
+        Ok(Instant::now() + pause(pauses))
+    }
+
+    /// What to tell a caller whose deadline has come.
+    pub fn cause(&self) -> Error {
+        self.cause.clone().unwrap_or_else(|| Error::Unavailable("the deadline passed".to_owned()))
+    }
+}
+
+/// The length of the `nth` pause: doubling, and partly random so that clients do not come back together.
+fn pause(nth: u32) -> Duration {
+    let Some(doublings) = nth.checked_sub(1) else {
+        return Duration::ZERO;
+    };
+    (FIRST_PAUSE * (1 << doublings.min(8))).min(MAX_PAUSE).mul_f32(0.5 + fastrand::f32() / 2.0)
+}

@@ -1,0 +1,184 @@
+//! Transfers, and how they cross the wire.
+
+use std::time::Duration;
+
+use mendlog_api as api;
+use serde::Serialize;
+use uuid::Uuid;
+
+use crate::AccountId;
+use crate::error::{Result, require};
+
+const MAX_TIMEOUT_SECONDS: u32 = 30 * 24 * 60 * 60;
+const MAX_REFERENCE_BYTES: usize = 35;
+
+/// What a transfer does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum TransferKind {
+    /// Moves the amount at once.
+    Immediate,
+    /// Reserves the amount on the debit account until it is posted, voided or expires.
+    Hold {
+        /// From one second to 30 days.
+        timeout_seconds: u32,
+    },
+    /// Moves the amount, which is at most the hold's, and releases the rest.
+    Post {
+        /// The hold that it closes.
+        hold_id: Uuid,
+    },
+    /// Releases a hold and moves nothing.
+    Void {
+        /// The hold that it closes.
+        hold_id: Uuid,
+    },
+    /// A void that the cluster logs by itself when a hold times out. Its own ID is nil.
+    Expire {
+        /// The hold that it closes.
+        hold_id: Uuid,
+    },
+}
+
+impl TransferKind {
+    /// The hold that this closes, if it closes one.
+    pub fn hold_id(self) -> Option<Uuid> {
+        match self {
+            Self::Immediate | Self::Hold { .. } => None,
+            Self::Post { hold_id } | Self::Void { hold_id } | Self::Expire { hold_id } => Some(hold_id),
+        }
+    }
+}
+
+/// A movement of money, or a step toward one.
+///
+/// Each is made with a random ID. If a payment must survive a crash of *your* process, give it an ID that
+/// you have stored ([`Transfer::with_id`]): the ledger lets an ID run once, whoever sends it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Transfer {
+    /// The first entry to use an ID owns it for good, even if it is refused.
+    pub id: Uuid,
+    /// What it does.
+    #[serde(flatten)]
+    pub kind: TransferKind,
+    /// Who pays.
+    pub debit: AccountId,
+    /// Who is paid.
+    pub credit: AccountId,
+    /// In minor units, at least 1.
+    pub amount: u64,
+    /// Whether it stands or falls with the next transfer of the same call.
+    pub linked: bool,
+    /// The sender's own text, at most 35 bytes.
+    pub reference: String,
+}
+
+impl Transfer {
+    /// Moves `amount` at once.
+    pub fn new(debit: AccountId, credit: AccountId, amount: u64) -> Self {
+        let (id, kind) = (Uuid::new_v4(), TransferKind::Immediate);
+        Self { id, kind, debit, credit, amount, linked: false, reference: String::new() }
+    }
+
+    /// Reserves `amount` for `timeout`, which is rounded up to whole seconds.
+    pub fn hold(debit: AccountId, credit: AccountId, amount: u64, timeout: Duration) -> Self {
+        let timeout_seconds = timeout.as_nanos().div_ceil(1_000_000_000).try_into().unwrap_or(u32::MAX);
+        Self { kind: TransferKind::Hold { timeout_seconds }, ..Self::new(debit, credit, amount) }
+    }
+
+    /// The transfer that settles `amount` of this hold, and releases the rest.
+    pub fn post(&self, amount: u64) -> Self {
+        Self { kind: TransferKind::Post { hold_id: self.id }, ..Self::new(self.debit, self.credit, amount) }
+    }
+
+    /// The transfer that releases this hold.
+    pub fn void(&self) -> Self {
+        Self { kind: TransferKind::Void { hold_id: self.id }, ..self.post(self.amount) }
+    }
+
+    /// Gives it an ID of your own, such as the payment's UETR.
+    pub fn with_id(self, id: Uuid) -> Self {
+        Self { id, ..self }
+    }
+
+    /// Gives it a text for statements.
+    pub fn with_reference(self, reference: impl Into<String>) -> Self {
+        Self { reference: reference.into(), ..self }
+    }
+
+    /// Chains it to the next transfer of the same call: all of a chain are accepted, or none.
+    pub fn linked(self) -> Self {
+        Self { linked: true, ..self }
+    }
+
+    /// Checks the rules of form, as sending it would.
+    pub fn check(&self) -> Result<()> {
+        require(!self.id.is_nil(), "a transfer's ID cannot be nil")?;
+        require(self.debit.0 != 0 && self.credit.0 != 0, "an account's ID cannot be 0")?;
+        require(self.debit != self.credit, "the debit and credit accounts must differ")?;
+        require((1..=i64::MAX as u64).contains(&self.amount), "the amount must be from 1 to 2^63 - 1")?;
+        require(self.reference.len() <= MAX_REFERENCE_BYTES, "the reference must be at most 35 bytes")?;
+        match self.kind {
+            TransferKind::Immediate => Ok(()),
+            TransferKind::Hold { timeout_seconds } => require(
+                (1..=MAX_TIMEOUT_SECONDS).contains(&timeout_seconds),
+                "a hold's timeout must be from one second to 30 days",
+            ),
+            TransferKind::Post { hold_id } | TransferKind::Void { hold_id } => {
+                require(!hold_id.is_nil(), "a hold's ID cannot be nil")
+            }
+            TransferKind::Expire { .. } => require(false, "only the cluster can expire a hold"),
+        }
+    }
+
+    pub(crate) fn to_wire(&self) -> api::Transfer {
+        let (kind, timeout_seconds) = match self.kind {
+            TransferKind::Immediate => (api::TransferKind::Immediate, 0),
+            TransferKind::Hold { timeout_seconds } => (api::TransferKind::Hold, timeout_seconds),
+            TransferKind::Post { .. } => (api::TransferKind::Post, 0),
+            TransferKind::Void { .. } => (api::TransferKind::Void, 0),
+            TransferKind::Expire { .. } => (api::TransferKind::Expire, 0),
+        };
+        api::Transfer {
+            id: id_to_wire(self.id),
+            kind: kind.into(),
+            debit_account: self.debit.0,
+            credit_account: self.credit.0,
+            amount: self.amount,
+            hold_id: self.kind.hold_id().map(id_to_wire).unwrap_or_default(),
+            timeout_seconds,
+            linked: self.linked,
+            reference: self.reference.clone(),
+            ..Default::default()
+        }
+    }
+
+    pub(crate) fn from_wire(wire: &api::TransferView) -> Option<Self> {
+        let hold_id = id_from_wire(wire.hold_id)?;
+        let kind = match wire.kind.as_known()? {
+            api::TransferKind::Immediate => TransferKind::Immediate,
+            api::TransferKind::Hold => TransferKind::Hold { timeout_seconds: wire.timeout_seconds },
+            api::TransferKind::Post => TransferKind::Post { hold_id },
+            api::TransferKind::Void => TransferKind::Void { hold_id },
+            api::TransferKind::Expire => TransferKind::Expire { hold_id },
+        };
+        Some(Self {
+            id: id_from_wire(wire.id)?,
+            kind,
+            debit: AccountId(wire.debit_account),
+            credit: AccountId(wire.credit_account),
+            amount: wire.amount,
+            linked: wire.linked,
+            reference: wire.reference.to_owned(),
+        })
+    }
+}
+
+pub(crate) fn id_to_wire(id: Uuid) -> String {
+    api::id::format(id.as_u128())
+}
+
+/// An absent ID is nil.
+pub(crate) fn id_from_wire(text: &str) -> Option<Uuid> {
+    if text.is_empty() { Some(Uuid::nil()) } else { api::id::parse(text).map(Uuid::from_u128) }
+}
