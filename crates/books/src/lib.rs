@@ -4,6 +4,8 @@
 //! blocks and can mend one another. Calls block, and are made from jobs on many threads at once. A call
 //! that meets damage changes nothing and names the block; the replica mends it and calls again.
 
+pub mod index;
+
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -1,0 +1,99 @@
+//! Keys: 128 bits and a kind, so that no ID that a bank can choose is also a key of another kind.
+//!
+//! The bits are scrambled by a fixed bijection. That loses nothing, and spreads ordered IDs evenly, which
+//! makes searches quick. Anyone can invert it, so nothing may *depend* on an even spread.
+
+use mendlog_base::{Hash, Position};
+use mendlog_ledger::{AccountId, RequestId, TransferId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    pub(super) high: u64,
+    pub(super) low: u64,
+    /// Two bits.
+    pub(super) kind: u8,
+}
+
+impl Key {
+    pub fn transfer(id: TransferId) -> Self {
+        Self::scrambled(0, (id.0 >> 64) as u64, id.0 as u64)
+    }
+
+    /// A request's name is longer than a key, so it is hashed, as strongly as a block is.
+    pub fn request(id: RequestId) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        borsh::to_writer(&mut hasher, &id).expect("a hasher takes any write");
+        let bits = u128::from_be_bytes(Hash::from(hasher.finalize()).0);
+        Self::scrambled(1, (bits >> 64) as u64, bits as u64)
+    }
+
+    pub fn milestone(account: AccountId, ordinal: u64) -> Self {
+        Self::scrambled(2, account.0, ordinal)
+    }
+
+    /// Three Feistel rounds, which can be undone whatever the round function is.
+    fn scrambled(kind: u8, high: u64, low: u64) -> Self {
+        let high = high ^ stir(low);
+        let low = low ^ stir(high);
+        Self { high: high ^ stir(low), low, kind }
+    }
+
+    /// A word that someone who does not know the seed cannot steer.
+    #[inline]
+    pub(super) fn hash(self, seed: u64) -> u64 {
+        let low = self.low.wrapping_add(u64::from(self.kind));
+        fold(fold(self.high ^ seed, low ^ seed.wrapping_mul(GOLDEN) ^ ROOT_THREE), GOLDEN)
+    }
+}
+
+// The fractional parts of the golden ratio and of two square roots: dense, odd, and not chosen by us.
+const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+const ROOT_THREE: u64 = 0xbb67_ae85_84ca_a73b;
+const ROOT_FIVE: u64 = 0x3c6e_f372_fe94_f82b;
+
+/// Makes every bit of the result depend on every bit of the word.
+#[inline]
+pub(super) fn stir(word: u64) -> u64 {
+    fold(word ^ ROOT_FIVE, GOLDEN)
+}
+
+#[inline]
+fn fold(a: u64, b: u64) -> u64 {
+    let product = u128::from(a) * u128::from(b);
+    (product >> 64) as u64 ^ product as u64
+}
+
+/// Takes `word` as a fraction of `range`.
+#[inline]
+pub(super) fn scale(word: u64, range: u64) -> u64 {
+    ((u128::from(word) * u128::from(range)) >> 64) as u64
+}
+
+/// A key and its position, in three words. Pairs sort by key, and then by position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Pair {
+    high: u64,
+    low: u64,
+    kind_and_position: u64,
+}
+
+impl Pair {
+    /// Seventy thousand years at two million a second.
+    pub(super) const LAST_POSITION: u64 = u64::MAX >> 2;
+
+    #[inline]
+    pub(super) fn new(key: Key, position: Position) -> Self {
+        let kind_and_position = u64::from(key.kind) << 62 | position.0.min(Self::LAST_POSITION);
+        Self { high: key.high, low: key.low, kind_and_position }
+    }
+
+    #[inline]
+    pub(super) fn key(&self) -> Key {
+        Key { high: self.high, low: self.low, kind: (self.kind_and_position >> 62) as u8 }
+    }
+
+    #[inline]
+    pub(super) fn position(&self) -> Position {
+        Position(self.kind_and_position & Self::LAST_POSITION)
+    }
+}

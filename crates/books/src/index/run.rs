@@ -1,0 +1,92 @@
+//! A run: the keys of some consecutive chapters, in order, in a volume.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use mendlog_store::{Damage, Fault, Store, Volume};
+
+use super::layout::{Shape, Summary, garbled};
+use crate::{BoxedWork, Work};
+
+/// A megabyte.
+pub(super) const STEP_LEAVES: usize = 256;
+
+/// Clones share the memory.
+#[derive(Clone)]
+pub struct Run {
+    pub(super) volume: Volume,
+    pub(super) summary: Arc<Summary>,
+}
+
+impl Run {
+    /// Loads the filter and fences of a run that is on disk.
+    pub fn open(store: &Store, volume: Volume) -> BoxedWork<Self> {
+        Box::new(Opening { store: store.clone(), volume, summary: None, unread: 0..0 })
+    }
+
+    pub fn volume(&self) -> Volume {
+        self.volume
+    }
+
+    pub fn chapters(&self) -> Range<u32> {
+        self.volume.name.first..self.volume.name.end
+    }
+
+    pub fn keys(&self) -> usize {
+        self.summary.shape.keys
+    }
+
+    /// The bytes of memory that it holds.
+    pub fn memory(&self) -> usize {
+        let Summary { fences, filter, .. } = &*self.summary;
+        size_of_val(&fences[..]) + size_of_val(&filter.shards[..]) + size_of_val(&filter.tiles[..])
+    }
+}
+
+impl fmt::Debug for Run {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "run of {} keys from chapters {:?}", self.keys(), self.chapters())
+    }
+}
+
+struct Opening {
+    store: Store,
+    volume: Volume,
+    summary: Option<Summary>,
+    unread: Range<usize>,
+}
+
+impl Opening {
+    fn begin(&mut self) -> Result<Summary, Damage> {
+        let last = self.volume.block(&self.store, u64::from(self.volume.leaves.saturating_sub(1)))?;
+        let mut summary = Summary::new(Shape::read(&last)?, self.volume.name);
+        self.unread = summary.leaves();
+        if self.unread.end != self.volume.leaves as usize {
+            return Err(garbled(&last));
+        }
+        // If that much cannot be had at once, they grow as they go.
+        let _ = summary.filter.reserve();
+        let _ = summary.fences.try_reserve_exact(summary.shape.pair_leaves());
+        Ok(summary)
+    }
+}
+
+impl Work for Opening {
+    type Output = Run;
+
+    fn step(&mut self) -> Result<Option<Run>, Fault> {
+        let summary = match self.summary.take() {
+            Some(summary) => summary,
+            None => self.begin()?,
+        };
+        let summary = self.summary.insert(summary);
+        let next = self.unread.start as u64;
+        for leaf in self.volume.read_leaves(&self.store, next..next + STEP_LEAVES as u64)? {
+            summary.absorb(&leaf)?;
+            self.unread.start += 1;
+        }
+        let whole = self.summary.take_if(|_| self.unread.is_empty());
+        Ok(whole.map(|summary| Run { volume: self.volume, summary: Arc::new(summary) }))
+    }
+}

@@ -1,0 +1,152 @@
+//! Which runs there are, as a function of the number of chapters and the merge width alone.
+//!
+//! Runs come in tiers. Each chapter makes one of the lowest, and each aligned group of `width` runs of one
+//! tier is merged into one of the next, so a key is written once for each tier. A merge may *start* once
+//! its chapters are complete, but its run is not *due*, listed in checkpoints in place of its inputs, until
+//! half as many chapters again have gone by. So checkpoints agree however fast each replica merges, and
+//! seldom have to wait.
+
+use std::ops::Range;
+
+/// Chapters `first..end`, which name a run.
+pub type Span = Range<u32>;
+
+/// No run is longer, which bounds the spare disk and memory that a merge needs.
+const MAX_CHAPTERS: u64 = 512;
+/// A merge holds its inputs' filters and its own. For a run longer than this that is too much memory to
+/// overlook, so it waits until the run is a small part of the whole.
+const MODEST_CHAPTERS: u64 = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Merge {
+    pub output: Span,
+    /// Oldest first.
+    pub inputs: Vec<Span>,
+}
+
+/// The runs that a checkpoint after so many chapters lists, oldest first. They cover each chapter once.
+pub fn runs(chapters: u32, width: u8) -> Vec<Span> {
+    let (mut spans, mut first) = (Vec::new(), 0);
+    for size in sizes(width).into_iter().rev() {
+        while (Group { first, size }).due() <= u64::from(chapters) {
+            spans.push(Group { first, size }.span());
+            first += size;
+        }
+    }
+    spans
+}
+
+/// The merges that may be under way after so many chapters, smallest first. Each input is one of
+/// [`runs`], or the output of a merge earlier in the list.
+pub fn merges(chapters: u32, width: u8) -> Vec<Merge> {
+    let (listed, mut merges) = (runs(chapters, width), Vec::new());
+    for &[part, size] in sizes(width).array_windows() {
+        let unmerged = listed.iter().find(|span| (span.len() as u64) < size);
+        let Some(mut first) = unmerged.map(|span| u64::from(span.start)) else { continue };
+        while (Group { first, size }).start() <= u64::from(chapters) {
+            let parts = (first..first + size).step_by(part as usize);
+            let inputs = parts.map(|first| Group { first, size: part }.span()).collect();
+            merges.push(Merge { output: Group { first, size }.span(), inputs });
+            first += size;
+        }
+    }
+    merges
+}
+
+/// Whether any checkpoint after this many chapters or more lists the run. Once false, it stays false.
+pub fn is_needed(span: &Span, chapters: u32, width: u8) -> bool {
+    let (first, size, sizes) = (u64::from(span.start), span.len() as u64, sizes(width));
+    if !sizes.contains(&size) || first % size != 0 {
+        return false;
+    }
+    let parent = sizes.into_iter().find(|&bigger| bigger > size);
+    parent.is_none_or(|size| u64::from(chapters) < Group { first: first - first % size, size }.due())
+}
+
+/// The chapters in a run of each tier, from the lowest.
+fn sizes(width: u8) -> Vec<u64> {
+    let sizes = std::iter::successors(Some(1), |size| Some(size * u64::from(width.max(2))));
+    sizes.take_while(|&size| size <= MAX_CHAPTERS).collect()
+}
+
+#[derive(Clone, Copy)]
+struct Group {
+    first: u64,
+    size: u64,
+}
+
+impl Group {
+    fn span(self) -> Span {
+        self.first as u32..(self.first + self.size) as u32
+    }
+
+    fn start(self) -> u64 {
+        let end = self.first + self.size;
+        // Those that were held back then go one at a time, at twice the pace, until they have caught up.
+        if self.size > MODEST_CHAPTERS { end.max(4 * self.size + self.first / 2) } else { end }
+    }
+
+    fn due(self) -> u64 {
+        self.start() + self.size / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn eight_runs_give_way_to_one_four_chapters_after_the_last() {
+        let singles = |chapters: Span| chapters.map(|first| first..first + 1).collect::<Vec<_>>();
+        assert_eq!(merges(7, 8), []);
+        assert_eq!(merges(8, 8), [Merge { output: 0..8, inputs: singles(0..8) }]);
+        assert_eq!(runs(11, 8), singles(0..11));
+        assert_eq!(runs(12, 8), [0..8, 8..9, 9..10, 10..11, 11..12]);
+        assert_eq!(merges(12, 8), []);
+    }
+
+    #[test]
+    fn every_listed_run_was_made_in_time_from_runs_that_were_still_kept() {
+        for width in [2, 3, 4, 8, 23, 255] {
+            let mut kept: Vec<Span> = Vec::new();
+            for chapters in 1..4200 {
+                kept.push(chapters - 1..chapters);
+                let listed = runs(chapters, width);
+                assert!(listed.iter().all(|span| kept.contains(span)), "{listed:?} from {kept:?}");
+                assert!(listed.is_sorted_by(|a, b| a.end == b.start));
+                assert_eq!((listed[0].start, listed[listed.len() - 1].end), (0, chapters));
+
+                // A replica that restarts here has only what is listed, and must come to have all that it needs.
+                let mut restarted = listed;
+                for Merge { output, inputs } in merges(chapters, width) {
+                    assert!(inputs.iter().all(|input| restarted.contains(input)));
+                    assert!(inputs.iter().cloned().flatten().eq(output.clone()));
+                    kept.extend((!kept.contains(&output)).then_some(output.clone()));
+                    restarted.push(output);
+                }
+                kept.retain(|span| is_needed(span, chapters, width));
+                assert!(kept.len() == restarted.len() && kept.iter().all(|span| restarted.contains(span)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_run_is_needed_until_it_is_last_listed_and_never_again() {
+        for span in [0..1, 7..8, 8..16, 56..64, 64..128, 448..512] {
+            let last = (0..4000).rfind(|&chapters| runs(chapters, 8).contains(&span)).unwrap();
+            assert!((0..4000).all(|chapters| is_needed(&span, chapters, 8) == (chapters <= last)));
+        }
+        assert!(is_needed(&(0..512), u32::MAX, 8));
+        assert!([0..0, 0..3, 4..12, 0..4096].iter().all(|span| !is_needed(span, 0, 8)));
+    }
+
+    #[test]
+    fn a_full_disk_has_few_runs_and_one_small_part_of_them_is_being_merged() {
+        for chapters in 0..20_000 {
+            assert!(runs(chapters, 8).len() <= 72);
+            let long: Vec<_> =
+                merges(chapters, 8).into_iter().filter(|merge| merge.output.len() > 64).collect();
+            assert!(long.len() <= usize::from(chapters >= 4 * 512));
+        }
+    }
+}

@@ -1,0 +1,311 @@
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use mendlog_base::Position;
+use mendlog_ledger::{AccountId, BankId, Caller, ClientId, RequestId, TransferId};
+use mendlog_store::{
+    Address, BLOCK_SIZE, ClusterId, Damage, Disk, Fault, FileName, Flaw, Geometry, MemoryDisk, Store, Volume,
+    VolumeWriter,
+};
+
+use super::key::stir;
+use super::{Key, Memtable, Run, look_up};
+use crate::BoxedWork;
+
+/// Counts the blocks that are read, and if asked fails every few calls.
+#[derive(Default)]
+struct TestDisk {
+    memory: MemoryDisk,
+    blocks_read: AtomicUsize,
+    calls: AtomicUsize,
+    fail_every: usize,
+}
+
+impl TestDisk {
+    fn call(&self) -> io::Result<()> {
+        // Two in a row, since the store tries a read twice.
+        let call = self.calls.fetch_add(1, Relaxed).checked_rem(self.fail_every);
+        if call.is_some_and(|call| call < 2) { Err(io::ErrorKind::Other.into()) } else { Ok(()) }
+    }
+}
+
+impl Disk for TestDisk {
+    fn read(&self, file: FileName, first: u64, blocks: usize) -> io::Result<Bytes> {
+        self.blocks_read.fetch_add(blocks, Relaxed);
+        self.call().and_then(|()| self.memory.read(file, first, blocks))
+    }
+
+    fn write(&self, file: FileName, first: u64, blocks: &[Bytes]) -> io::Result<()> {
+        self.call().and_then(|()| self.memory.write(file, first, blocks))
+    }
+
+    fn flush(&self, _: FileName) -> io::Result<()> {
+        self.call()
+    }
+
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        self.memory.remove(file)
+    }
+
+    fn list(&self) -> io::Result<Vec<FileName>> {
+        self.memory.list()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.memory.free_bytes()
+    }
+}
+
+fn store_on(disk: TestDisk, cache_blocks: usize) -> (Store, Arc<TestDisk>) {
+    let disk = Arc::new(disk);
+    (Store::new(disk.clone(), ClusterId(7), Geometry::default(), cache_blocks), disk)
+}
+
+fn store() -> Store {
+    store_on(TestDisk::default(), 4096).0
+}
+
+fn finish(mut work: BoxedWork<Run>) -> Result<Run, Fault> {
+    loop {
+        if let Some(run) = work.step()? {
+            return Ok(run);
+        }
+    }
+}
+
+fn key(id: u64) -> Key {
+    Key::transfer(TransferId(id.into()))
+}
+
+fn keys(ids: Range<u64>) -> Vec<Key> {
+    ids.map(key).collect()
+}
+
+/// Transfer `n` is at position `n`.
+fn memtable(ids: Range<u64>) -> Arc<Memtable> {
+    let mut memtable = Memtable::new(0);
+    ids.for_each(|id| assert!(memtable.claim(key(id), Position(id))));
+    Arc::new(memtable)
+}
+
+fn run(store: &Store, chapter: u32, ids: Range<u64>) -> Run {
+    finish(Run::write(store, chapter, memtable(ids))).unwrap()
+}
+
+/// Writes chapters of keys, and holds each run, and their merger, to what a `BTreeMap` says.
+fn assert_agrees_with_a_map(chapters: &[Vec<Key>], strangers: &[Key]) {
+    let (store, mut map, mut runs, mut position) = (store(), BTreeMap::new(), Vec::new(), Position(1 << 40));
+    for (keys, chapter) in chapters.iter().zip(0..) {
+        let mut memtable = Memtable::new(chapter.into());
+        for &key in keys {
+            position = position + 3;
+            memtable.claim(key, position);
+            map.entry(key).or_insert(position);
+        }
+        runs.push(finish(Run::write(&store, chapter, Arc::new(memtable))).unwrap());
+    }
+    let merged = finish(Run::merge(&store, runs.clone())).unwrap();
+    let reopened = finish(Run::open(&store, merged.volume())).unwrap();
+    assert_eq!((merged.keys(), reopened.memory()), (map.len(), merged.memory()));
+
+    let asked = [&chapters.concat(), strangers].concat();
+    let expected: Vec<_> = asked.iter().map(|key| map.get(key).copied()).collect();
+    for runs in [runs, vec![merged], vec![reopened]] {
+        assert!(look_up(&store, &runs, &asked).unwrap() == expected, "{runs:?} disagree");
+    }
+}
+
+#[test]
+fn keys_of_different_kinds_or_callers_differ() {
+    let milestone = Key::milestone(AccountId(1), 2);
+    let transfer = Key::transfer(TransferId(1 << 64 | 2));
+    assert_eq!((milestone.high, milestone.low), (transfer.high, transfer.low));
+    assert_agrees_with_a_map(&[vec![milestone]], &[transfer]);
+    assert_agrees_with_a_map(&[vec![transfer], vec![milestone]], &[]);
+
+    let request = |bank, number| {
+        Key::request(RequestId { caller: Caller::Bank(BankId(bank)), client: ClientId(9), number })
+    };
+    assert_ne!(request(1, 1), request(2, 1));
+    assert_ne!(request(1, 1), request(1, 2));
+}
+
+#[test]
+fn a_memtable_keeps_the_first_claim_through_every_split() {
+    let (mut memtable, mut map) = (Memtable::new(5), BTreeMap::new());
+    for nth in 0..150_000 {
+        let key = key(stir(nth) % 100_000);
+        assert_eq!(memtable.get(key), map.get(&key).copied());
+        assert_eq!(memtable.claim(key, Position(nth)), !map.contains_key(&key));
+        map.entry(key).or_insert(Position(nth));
+    }
+    assert_eq!(memtable.len(), map.len());
+    assert!(map.iter().all(|(&key, &position)| memtable.get(key) == Some(position)));
+}
+
+#[test]
+fn runs_of_any_small_size_find_their_keys_and_no_others() {
+    for size in (0..8).chain(222..227).chain([448, 449, 1000]) {
+        assert_agrees_with_a_map(&[keys(0..size)], &keys(size..size + 50));
+        assert_agrees_with_a_map(
+            &[vec![], keys(0..size), vec![], keys(size / 2..size + 1)],
+            &keys(5000..5050),
+        );
+    }
+}
+
+#[test]
+fn large_runs_that_overlap_keep_the_earliest_position() {
+    let chapters = [keys(0..65_536), keys(60_000..60_010), keys(50_000..120_000)];
+    assert_agrees_with_a_map(&chapters, &keys(200_000..220_000));
+}
+
+#[test]
+fn keys_made_to_crowd_together_are_found_exactly() {
+    let crowd =
+        |high, lows: Range<u64>| lows.map(move |low| Key { high, low: low / 3 * 2, kind: (low % 3) as u8 });
+    let chapters = [
+        crowd(1 << 63, 0..70_000).chain(keys(0..500)).collect(),
+        crowd(0, 0..1000).chain(crowd(u64::MAX, 0..1000)).collect(),
+    ];
+    let between = |key: &Key| Key { low: key.low ^ 1, ..*key };
+    assert_agrees_with_a_map(&chapters, &chapters.concat().iter().map(between).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_crowd_of_hostile_keys_costs_other_searches_nothing() {
+    let (store, disk) = store_on(TestDisk::default(), 0);
+    let mut memtable = Memtable::new(0);
+    for id in 0..40_000 {
+        memtable.claim(key(id), Position(id));
+        memtable.claim(Key { high: key(id).high / 4, ..key(id) }, Position(id));
+    }
+    let run = finish(Run::write(&store, 0, Arc::new(memtable))).unwrap();
+
+    let found = look_up(&store, &[run], &keys(40_000..540_000)).unwrap();
+    assert!(found.iter().all(Option::is_none));
+    // One stranger in 65,536 should get through, and with no cache each costs three blocks.
+    assert!(disk.blocks_read.load(Relaxed) < 3 * 25, "{:?} blocks were read", disk.blocks_read);
+}
+
+#[test]
+fn a_long_run_takes_under_two_bytes_of_memory_a_key_and_one_leaf_to_find_one() {
+    let (store, disk) = store_on(TestDisk::default(), 4096);
+    let runs = (0..32).map(|nth| run(&store, nth as u32, nth * 2000..(nth + 1) * 2000)).collect();
+    let merged = finish(Run::merge(&store, runs)).unwrap();
+    assert!(merged.memory() * 10 < merged.keys() * 18);
+    assert!(merged.volume().blocks() as usize * BLOCK_SIZE < merged.keys() * 22);
+
+    merged.volume().names(&store, 0..u64::MAX).unwrap();
+    disk.blocks_read.store(0, Relaxed);
+    assert_eq!(look_up(&store, &[merged], &[key(77)]).unwrap(), [Some(Position(77))]);
+    assert_eq!(disk.blocks_read.load(Relaxed), 1);
+}
+
+#[test]
+fn the_bytes_depend_on_neither_the_seed_nor_the_order_of_claims() {
+    let mut backwards = Memtable::new(0xfeed);
+    (0..60_000).rev().for_each(|id| assert!(backwards.claim(key(id), Position(id))));
+    let volume = finish(Run::write(&store(), 3, Arc::new(backwards))).unwrap().volume();
+    assert_eq!(volume, run(&store(), 3, 0..60_000).volume());
+}
+
+#[test]
+fn work_that_keeps_failing_ends_with_the_same_bytes() {
+    let (flaky, _) = store_on(TestDisk { fail_every: 7, ..TestDisk::default() }, 4096);
+    let mut failures = 0;
+    let mut persist = |mut work: BoxedWork<Run>| loop {
+        match work.step() {
+            Ok(Some(run)) => return run,
+            Ok(None) => {}
+            Err(_) => failures += 1,
+        }
+    };
+    let inputs = [(0, 0..70_000), (1, 70_000..140_000)];
+    let runs = inputs.clone().map(|(chapter, ids)| persist(Run::write(&flaky, chapter, memtable(ids))));
+    let merged = persist(Run::merge(&flaky, runs.into()));
+    assert_eq!(persist(Run::open(&flaky, merged.volume())).memory(), merged.memory());
+    assert!(failures >= 3);
+
+    let honest = store();
+    let runs = inputs.map(|(chapter, ids)| run(&honest, chapter, ids));
+    assert_eq!(merged.volume(), finish(Run::merge(&honest, runs.into())).unwrap().volume());
+}
+
+#[test]
+fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_mended() {
+    let (store, disk) = store_on(TestDisk::default(), 0);
+    let runs = vec![run(&store, 0, 0..300), run(&store, 1, 300..3000)];
+    let (victim, merged) = (runs[1].volume(), finish(Run::merge(&store, runs.clone())).unwrap().volume());
+
+    for index in 0..victim.blocks() {
+        let flip = || {
+            disk.memory
+                .edit(FileName::Volume(victim.name), |bytes| bytes[index as usize * BLOCK_SIZE + 99] ^= 1)
+        };
+        let mut noticed = 0;
+        let mut notice = |damage: Damage| {
+            assert_eq!(damage.block.address, Address::Volume(victim.name, index));
+            noticed += 1;
+        };
+        for (mut work, expected) in
+            [(Run::merge(&store, runs.clone()), merged), (Run::open(&store, victim), victim)]
+        {
+            flip();
+            let first = work.step();
+            flip();
+            let run = first.unwrap_or_else(|fault| {
+                let Fault::Damage(damage) = fault else { panic!("{fault}") };
+                notice(damage);
+                None
+            });
+            assert_eq!(run.unwrap_or_else(|| finish(work).unwrap()).volume(), expected);
+        }
+        flip();
+        if let Err(damage) = look_up(&store, &runs, &keys(0..3000)) {
+            notice(damage);
+        }
+        flip();
+        assert!(noticed > 0, "nothing reads block {index}");
+    }
+}
+
+#[test]
+fn nonsense_with_good_hashes_is_damage_and_never_a_panic() {
+    let honest = store();
+    let volume = run(&honest, 0, 0..500).volume();
+    let leaves = volume.read_leaves(&honest, 0..u64::MAX).unwrap();
+    let mut refused = 0;
+    for seed in 0..2000 {
+        let mut bodies: Vec<Vec<u8>> = leaves.iter().map(|leaf| leaf.body().to_vec()).collect();
+        let dice = |salt: u64, sides: usize| stir(stir(seed) ^ salt) as usize % sides;
+        let (leaf, byte) = (dice(0, bodies.len()), dice(1, 256) as u8);
+        let at = dice(2, if dice(3, 2) == 0 { 96 } else { bodies[leaf].len() });
+        match dice(4, 8) {
+            0 => bodies[leaf].truncate(at),
+            1 => bodies[leaf][at..].fill(byte),
+            2 => bodies.swap(leaf, 0),
+            3 => drop(bodies.remove(leaf)),
+            _ => bodies[leaf][at] = byte,
+        }
+        let store = store();
+        let mut writer = VolumeWriter::new(&store, volume.name);
+        bodies.iter().for_each(|body| writer.push(body));
+        if let Err(fault) = use_in_every_way(&store, writer.finish().unwrap()) {
+            assert!(matches!(fault, Fault::Damage(Damage { flaw: Flaw::Garbled, .. })), "{fault}");
+            refused += 1;
+        }
+    }
+    assert!(refused > 500);
+}
+
+fn use_in_every_way(store: &Store, volume: Volume) -> Result<(), Fault> {
+    let runs = vec![finish(Run::open(store, volume))?, run(store, 1, 500..510)];
+    let found = look_up(store, &runs, &keys(0..100));
+    finish(Run::merge(store, runs))?;
+    Ok(found.map(drop)?)
+}
