@@ -1,6 +1,7 @@
 //! The few words that all of mendlog's crates share: positions, hashes, heads, replicas and time.
 
 mod head;
+pub mod memory;
 mod replicas;
 mod time;
 pub mod varint;

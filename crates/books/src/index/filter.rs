@@ -4,10 +4,9 @@
 //! So it is built as the keys stream past, and keys that crowd together crowd no ribbon. A shard's hash is
 //! seeded by the keys in it, which is the same on every replica and yet cannot be known beforehand.
 
-use std::collections::TryReserveError;
+use mendlog_base::memory::{prefer_huge_pages, prefetch};
 
 use super::key::{Key, scale};
-use super::prefetch;
 use super::ribbon::{self, Row, Tile, tiles_for};
 
 const SHARD_KEYS: usize = 32_768;
@@ -50,11 +49,12 @@ impl Filter {
         (self.keys.div_ceil(SHARD_KEYS), (full * tiles_for(SHARD_KEYS, self.planes) + last) * self.planes)
     }
 
-    /// Takes all its memory at once, since growing would copy it.
-    pub(super) fn reserve(&mut self) -> Result<(), TryReserveError> {
+    /// Takes all its memory at once, since growing would copy it. The size comes from a disk, so asking may fail.
+    pub(super) fn reserve(&mut self) {
         let (shards, tiles) = self.size();
-        self.shards.try_reserve_exact(shards)?;
-        self.tiles.try_reserve_exact(tiles)
+        if self.tiles.try_reserve_exact(tiles).and_then(|()| self.shards.try_reserve_exact(shards)).is_ok() {
+            prefer_huge_pages(self.tiles.spare_capacity_mut());
+        }
     }
 
     /// Calls `perhaps` with the index of each key that may be in the run.
@@ -115,8 +115,7 @@ pub(super) struct FilterBuilder {
 impl FilterBuilder {
     pub(super) fn new(most_keys: usize, planes: usize) -> Self {
         let mut filter = Filter::new(most_keys, planes);
-        // If that much cannot be had at once, it grows as it goes.
-        let _ = filter.reserve();
+        filter.reserve();
         filter.keys = 0;
         Self { filter, shard: Vec::with_capacity(most_keys.min(SHARD_KEYS)) }
     }

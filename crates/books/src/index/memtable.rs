@@ -5,9 +5,9 @@
 //! hashing: the top bits of a key's hash choose a page, and a full page splits alone, in microseconds.
 
 use mendlog_base::Position;
+use mendlog_base::memory::prefetch;
 
 use super::key::{Key, Pair, stir};
-use super::prefetch;
 
 const CHUNK_PAIRS: usize = 4096;
 const FIRST_PAGE_SLOTS: usize = 16;

@@ -23,16 +23,3 @@ pub use key::Key;
 pub use memtable::Memtable;
 pub use run::Run;
 pub use search::look_up;
-
-/// Starts to bring a value into the processor's cache.
-#[inline]
-fn prefetch<T>(value: &T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has SSE, and a prefetch changes nothing that a program can see.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(
-            std::ptr::from_ref(value).cast(),
-        );
-    }
-    let _ = value;
-}

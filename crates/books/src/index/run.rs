@@ -65,8 +65,8 @@ impl Opening {
         if self.unread.end != self.volume.leaves as usize {
             return Err(garbled(&last));
         }
-        // If that much cannot be had at once, they grow as they go.
-        let _ = summary.filter.reserve();
+        summary.filter.reserve();
+        // If that much cannot be had at once, they grow as they come.
         let _ = summary.fences.try_reserve_exact(summary.shape.pair_leaves());
         Ok(summary)
     }

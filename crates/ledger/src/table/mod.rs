@@ -5,12 +5,11 @@
 
 mod hasher;
 mod index;
-mod memory;
 mod slab;
 
 pub(crate) use hasher::{Hasher, Tag};
 pub(crate) use index::Index;
-pub(crate) use memory::prefetch;
+pub(crate) use mendlog_base::memory::prefetch;
 pub(crate) use slab::Slab;
 
 /// A record's place in its table.

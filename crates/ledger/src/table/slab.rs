@@ -6,7 +6,7 @@
 use std::ops;
 
 use super::Slot;
-use super::memory::prefer_huge_pages;
+use mendlog_base::memory::prefer_huge_pages;
 
 pub(crate) struct Slab<T> {
     /// Chunk `k` has room for 2^k.

@@ -1,10 +1,10 @@
-//! Two hints about memory, which change nothing but speed. All of this crate's `unsafe` is here.
+//! Two hints about memory, which change nothing but speed.
 
 use std::mem::MaybeUninit;
 
 /// Starts bringing `value` into the cache, so that several misses can be waited for at once.
 #[inline]
-pub(crate) fn prefetch<T>(value: &T) {
+pub fn prefetch<T>(value: &T) {
     let address = std::ptr::from_ref(value).cast::<i8>();
     #[cfg(target_arch = "x86_64")]
     // SAFETY: Every x86-64 processor has the instruction, and it has no effect that a program can see.
@@ -22,7 +22,7 @@ pub(crate) fn prefetch<T>(value: &T) {
 
 /// Asks for huge pages. With small ones, nearly every look-up in a large table also misses the TLB.
 #[cfg(target_os = "linux")]
-pub(super) fn prefer_huge_pages<T>(memory: &mut [MaybeUninit<T>]) {
+pub fn prefer_huge_pages<T>(memory: &mut [MaybeUninit<T>]) {
     const HUGE_PAGE: usize = 2 << 20;
     let start = memory.as_mut_ptr().cast::<u8>();
     let skipped = start.align_offset(HUGE_PAGE);
@@ -37,4 +37,4 @@ pub(super) fn prefer_huge_pages<T>(memory: &mut [MaybeUninit<T>]) {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(super) fn prefer_huge_pages<T>(_: &mut [MaybeUninit<T>]) {}
+pub fn prefer_huge_pages<T>(_: &mut [MaybeUninit<T>]) {}
