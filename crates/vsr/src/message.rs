@@ -1,0 +1,160 @@
+//! What replicas say to one another about views. Blocks travel in the owner's own messages.
+//!
+//! Rule 4: every reply names the boot of the replica that asked, so that nothing said to an earlier
+//! life can be taken for an answer. A view serves the same end for its primary, which leads it in one
+//! boot only.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Head, View};
+
+use crate::ReadId;
+
+/// Drawn at random by each start of a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BootId(pub u64);
+
+/// How far a replica's word can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Standing {
+    /// Its disk was blank. It may have acknowledged anything, and knows nothing of it.
+    Empty,
+    /// It has restarted, and its disk may be older than it was.
+    Suspect,
+    /// It holds all that it ever acknowledged, and has forgotten no promise that matters.
+    Confirmed,
+}
+
+/// What a replica tells a candidate. The head is reported whether or not its blocks are still intact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub boot: BootId,
+    pub standing: Standing,
+    pub log_view: View,
+    pub head: Head,
+    pub commit: Head,
+}
+
+/// What a backup can say to its primary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Progress {
+    /// Rule 1: a suspect neither acks nor vouches.
+    Suspect(BootId),
+    /// It vouches for the view as of this round and, once it has installed the view, acks a head.
+    Confirmed { round: u64, ack: Option<Head> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// The pre-vote: "have you lost your primary too?" It binds nobody.
+    Canvass {
+        asker: BootId,
+        sent: u64,
+    },
+    Support {
+        asker: BootId,
+        sent: u64,
+        view: View,
+        commit: Head,
+    },
+
+    /// Round one.
+    Propose {
+        asker: BootId,
+        view: View,
+    },
+    Promise {
+        asker: BootId,
+        view: View,
+        report: Report,
+    },
+    /// Round two.
+    Recheck {
+        asker: BootId,
+        view: View,
+    },
+    Rechecked {
+        asker: BootId,
+        view: View,
+        report: Report,
+    },
+    /// "I cannot help with `view`, having seen `seen`."
+    Refuse {
+        view: View,
+        seen: View,
+    },
+
+    /// A heartbeat. It repeats all that is needed to join the view, and so is also VSR's StartView.
+    Lead {
+        view: View,
+        start: Head,
+        counted: Vec<BootId>,
+        head: Head,
+        commit: Head,
+        round: u64,
+    },
+    /// `received` is how many blocks of the view's log the backup has, durable or not.
+    Follow {
+        view: View,
+        received: u64,
+        progress: Progress,
+    },
+    /// The view's owner has given it up, so nobody need wait for a timeout.
+    Resign {
+        view: View,
+    },
+
+    /// Rule 11.
+    Poll {
+        asker: BootId,
+    },
+    Polled {
+        asker: BootId,
+        view: View,
+        leading: Option<Head>,
+    },
+
+    /// Rule 12: "what must I have applied to answer the reads that came before this?"
+    AskRead {
+        asker: BootId,
+        read: ReadId,
+    },
+    GrantRead {
+        asker: BootId,
+        read: ReadId,
+        view: View,
+        commit: Head,
+    },
+}
+
+impl Message {
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Canvass { .. } => "canvass",
+            Self::Support { .. } => "support",
+            Self::Propose { .. } => "propose",
+            Self::Promise { .. } => "promise",
+            Self::Recheck { .. } => "recheck",
+            Self::Rechecked { .. } => "rechecked",
+            Self::Refuse { .. } => "refuse",
+            Self::Lead { .. } => "lead",
+            Self::Follow { .. } => "follow",
+            Self::Resign { .. } => "resign",
+            Self::Poll { .. } => "poll",
+            Self::Polled { .. } => "polled",
+            Self::AskRead { .. } => "ask-read",
+            Self::GrantRead { .. } => "grant-read",
+        }
+    }
+
+    /// For a reply, the boot that it is meant for.
+    pub(crate) fn addressee(&self) -> Option<BootId> {
+        match *self {
+            Self::Support { asker, .. }
+            | Self::Promise { asker, .. }
+            | Self::Rechecked { asker, .. }
+            | Self::Polled { asker, .. }
+            | Self::GrantRead { asker, .. } => Some(asker),
+            _ => None,
+        }
+    }
+}

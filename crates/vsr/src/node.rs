@@ -1,0 +1,335 @@
+//! One replica's part in the protocol: which role it has, and what makes it change to another.
+
+use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
+
+use crate::backup::Backup;
+use crate::candidate::{Candidate, Verdict};
+use crate::primary::Primary;
+use crate::reads::Reads;
+use crate::seat::Seat;
+use crate::voter::Voter;
+use crate::watch::Watch;
+use crate::{BootId, Effect, Local, Message, Oath, Quorums, ReadId, Timing};
+
+pub struct Node {
+    seat: Seat,
+    role: Role,
+    watch: Watch,
+    reads: Reads,
+    /// The owner's clock when we last looked.
+    ticked_at: Instant,
+    retired: bool,
+}
+
+enum Role {
+    /// Just started, or just out of office.
+    Idle,
+    Voter(Voter),
+    Candidate(Candidate),
+    Backup(Backup),
+    Primary(Box<Primary>),
+}
+
+/// The role, as the owner needs to know it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Office {
+    None,
+    Candidate,
+    /// `goal` is the end of the primary's log, as last heard.
+    Backup {
+        view: View,
+        primary: ReplicaId,
+        goal: Head,
+    },
+    Primary {
+        view: View,
+        start: Head,
+    },
+}
+
+impl Node {
+    pub fn new(
+        me: ReplicaId,
+        quorums: Quorums,
+        timing: Timing,
+        boot: BootId,
+        oath: Oath,
+        now: Instant,
+    ) -> Self {
+        let (seen, effects) = (oath.view, Vec::new());
+        let seat =
+            Seat { me, boot, quorums, timing, now, oath, confirmed: false, seen, setbacks: 0, effects };
+        let watch = Watch::lapsed(&seat);
+        Self { seat, role: Role::Idle, watch, reads: Reads::default(), ticked_at: now, retired: false }
+    }
+
+    /// What the record should say.
+    pub fn oath(&self) -> Oath {
+        self.seat.oath
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.seat.confirmed
+    }
+
+    pub fn office(&self) -> Office {
+        match &self.role {
+            Role::Idle | Role::Voter(_) => Office::None,
+            Role::Candidate(_) => Office::Candidate,
+            Role::Backup(Backup { view, goal, .. }) => {
+                Office::Backup { view: *view, primary: self.seat.quorums.owner(*view), goal: *goal }
+            }
+            Role::Primary(primary) => Office::Primary { view: primary.view, start: primary.start },
+        }
+    }
+
+    /// The view whose primary, we or another, is believed to be at work.
+    pub fn working_view(&self) -> Option<View> {
+        match &self.role {
+            Role::Backup(backup) if !self.watch.has_lapsed(&self.seat) => Some(backup.view),
+            Role::Primary(primary) => Some(primary.view),
+            _ => None,
+        }
+    }
+
+    /// For a primary, the backups in touch that have at least this many blocks.
+    pub fn audience(&self, blocks: u64) -> ReplicaSet {
+        match &self.role {
+            Role::Primary(primary) => primary.audience(&self.seat, blocks),
+            _ => ReplicaSet::NONE,
+        }
+    }
+
+    /// Call when a read arrives, and answer it once [`read_point`](Self::read_point) has been applied.
+    pub fn begin_read(&mut self) -> ReadId {
+        self.reads.begin()
+    }
+
+    pub fn read_point(&self, read: ReadId) -> Option<Head> {
+        self.reads.granted(read)
+    }
+
+    pub fn take_effects(&mut self) -> Vec<Effect> {
+        std::mem::take(&mut self.seat.effects)
+    }
+
+    /// Call before anything else, whenever time has passed.
+    pub fn tick(&mut self, now: Instant) {
+        self.seat.now = self.seat.now + (now - self.ticked_at).min(self.seat.timing.heartbeat * 2);
+        self.ticked_at = self.ticked_at.max(now);
+    }
+
+    pub fn receive(&mut self, from: ReplicaId, message: Message, local: &Local) {
+        // Rule 4.
+        if message.addressee().is_some_and(|boot| boot != self.seat.boot) {
+            return;
+        }
+        let (quorums, seat) = (self.seat.quorums, &mut self.seat);
+        match (message, &mut self.role) {
+            (Message::Canvass { asker, sent }, Role::Idle | Role::Voter(_) | Role::Backup(_)) => {
+                if self.watch.would_support(seat) {
+                    seat.send(
+                        from,
+                        Message::Support { asker, sent, view: seat.oath.view, commit: local.commit },
+                    );
+                }
+            }
+            (Message::Support { sent, view, commit, .. }, _) => {
+                self.watch.on_support(seat, from, Instant(sent), view, commit);
+            }
+            (Message::Propose { asker, view }, _) if quorums.owner(view) == from => {
+                self.on_propose(view, asker)
+            }
+            (Message::Promise { view, report, .. }, Role::Candidate(candidate)) if view == candidate.view => {
+                candidate.on_promise(from, report);
+            }
+            (Message::Recheck { asker, view }, Role::Voter(voter)) if voter.is_for(view, asker) => {
+                self.watch.hear_leader(seat);
+                voter.recheck(seat, local);
+            }
+            (Message::Recheck { view, .. }, _) => self.refuse(view),
+            (Message::Rechecked { view, report, .. }, Role::Candidate(candidate))
+                if view == candidate.view =>
+            {
+                if !candidate.on_rechecked(from, report) {
+                    self.resign("a replica changed its report");
+                }
+            }
+            (Message::Refuse { view, seen }, _) => self.on_refuse(view, seen),
+            (Message::Lead { view, start, counted, head, commit, round }, _)
+                if quorums.owner(view) == from =>
+            {
+                self.follow(view, start, &counted);
+                if let Role::Backup(backup) = &mut self.role
+                    && backup.view == view
+                {
+                    self.watch.hear_leader(&self.seat);
+                    backup.on_lead(&mut self.seat, head, commit, round);
+                }
+            }
+            (Message::Follow { view, received, progress }, Role::Primary(primary))
+                if view == primary.view =>
+            {
+                primary.on_follow(seat, from, received, progress);
+            }
+            (Message::Resign { view }, _) if view == seat.oath.view => self.watch.lose_leader(seat),
+            // Rule 1: a suspect answers no polls.
+            (Message::Poll { asker }, role) if seat.confirmed => {
+                let leading =
+                    if let Role::Primary(primary) = role { Some(primary.head(local)) } else { None };
+                seat.send(from, Message::Polled { asker, view: seat.oath.view, leading });
+            }
+            (Message::Polled { view, leading, .. }, Role::Backup(backup)) => {
+                backup.on_polled(from, view, leading)
+            }
+            (Message::AskRead { asker, read }, Role::Primary(primary)) => primary.on_read(from, asker, read),
+            (Message::GrantRead { read, view, commit, .. }, _) => {
+                self.reads.on_grant(read, commit);
+                self.hear_commit(view, commit);
+            }
+            _ => {}
+        }
+    }
+
+    /// Blocks have come from a view's primary. Gives whether they are for the view being followed.
+    pub fn hear_prepare(&mut self, view: View, head: Head, commit: Head) -> bool {
+        let Role::Backup(backup) = &mut self.role else { return false };
+        if backup.view != view {
+            return false;
+        }
+        backup.goal = backup.goal.max(head);
+        self.watch.hear_leader(&self.seat);
+        self.hear_commit(view, commit);
+        true
+    }
+
+    /// The answer to an [`Effect::Fetch`].
+    pub fn fetched(&mut self, head: Head, intact: bool) {
+        if let Role::Candidate(candidate) = &mut self.role {
+            candidate.on_fetched(&mut self.seat, head, intact);
+        }
+    }
+
+    /// A hint that a peer is gone.
+    pub fn disconnected(&mut self, peer: ReplicaId) {
+        if self.seat.quorums.owner(self.seat.oath.view) == peer {
+            self.watch.lose_leader(&self.seat);
+        }
+    }
+
+    /// Gives up leading or standing, and tells the others so.
+    pub fn resign(&mut self, why: &'static str) {
+        let view = self.seat.oath.view;
+        match self.role {
+            Role::Primary(_) => self.seat.effects.push(Effect::Resigned { view, why }),
+            Role::Candidate(_) => {}
+            _ => return,
+        }
+        self.seat.setbacks = self.seat.setbacks.saturating_add(1);
+        self.seat.broadcast(self.seat.peers(), Message::Resign { view });
+        (self.role, self.watch) = (Role::Idle, Watch::lapsed(&self.seat));
+    }
+
+    /// Resigns, and never stands again.
+    pub fn retire(&mut self) {
+        self.retired = true;
+        self.resign("it was told to stop");
+    }
+
+    /// Does what can be done now, and says by when to call again.
+    pub fn poll(&mut self, local: &Local) -> Instant {
+        let leads = matches!(self.role, Role::Candidate(_) | Role::Primary(_));
+        if !leads && !self.retired && self.watch.should_stand(&mut self.seat, local) {
+            self.role = Role::Candidate(Candidate::stand(&mut self.seat));
+        }
+        if let Some(view) = self.working_view()
+            && let Some(read) = self.reads.question(&self.seat, view)
+        {
+            self.seat.send(self.seat.quorums.owner(view), Message::AskRead { asker: self.seat.boot, read });
+        }
+        self.poll_role(local);
+        self.ticked_at + (self.deadline(local) - self.seat.now).min(self.seat.timing.heartbeat)
+    }
+
+    fn poll_role(&mut self, local: &Local) {
+        let seat = &mut self.seat;
+        match &mut self.role {
+            Role::Idle => {}
+            Role::Voter(voter) => voter.poll(seat, local),
+            Role::Backup(backup) => backup.poll(seat, local),
+            Role::Candidate(candidate) => match candidate.poll(seat, local) {
+                Verdict::Undecided => {}
+                Verdict::Failed => self.resign("the view change failed"),
+                Verdict::Elected(election) => {
+                    self.role = Role::Primary(Box::new(Primary::take_office(seat, candidate.view, election)));
+                    self.poll_role(local);
+                }
+            },
+            Role::Primary(primary) => {
+                if let Err(why) = primary.poll(seat, local) {
+                    self.resign(why);
+                }
+            }
+        }
+    }
+
+    fn deadline(&self, local: &Local) -> Instant {
+        let own = match &self.role {
+            Role::Candidate(candidate) => candidate.deadline(),
+            Role::Primary(primary) => primary.deadline(&self.seat),
+            _ if self.retired => Instant(u64::MAX),
+            _ => self.watch.deadline(&self.seat, local),
+        };
+        self.working_view().and(self.reads.deadline(&self.seat)).map_or(own, |reads| reads.min(own))
+    }
+
+    fn on_propose(&mut self, view: View, asker: BootId) {
+        match &mut self.role {
+            Role::Voter(voter) if voter.is_for(view, asker) => voter.asked_again(),
+            // The view has started, and this is an echo of its view change.
+            Role::Backup(backup) if backup.view == view => return,
+            _ => {
+                let Some(voter) = Voter::promise(&mut self.seat, view, asker) else {
+                    return self.refuse(view);
+                };
+                self.take_role(Role::Voter(voter));
+            }
+        }
+        self.watch.hear_leader(&self.seat);
+    }
+
+    /// Rule 9: follow any started view that is not below our own, but start following it only once.
+    fn follow(&mut self, view: View, start: Head, counted: &[BootId]) {
+        if view < self.seat.oath.view {
+            self.refuse(view);
+        } else if !matches!(&self.role, Role::Backup(backup) if backup.view == view) {
+            let backup = Backup::follow(&mut self.seat, view, start, counted);
+            self.take_role(Role::Backup(backup));
+        }
+    }
+
+    fn take_role(&mut self, role: Role) {
+        if let Role::Primary(primary) = std::mem::replace(&mut self.role, role) {
+            self.seat.effects.push(Effect::Resigned { view: primary.view, why: "a later view has begun" });
+        }
+    }
+
+    fn refuse(&mut self, view: View) {
+        self.seat.send(self.seat.quorums.owner(view), Message::Refuse { view, seen: self.seat.oath.view });
+    }
+
+    /// A refusal ends an attempt (rule 6). It ends a started view only if the refuser has seen a later
+    /// one, for then it could never follow this one.
+    fn on_refuse(&mut self, view: View, seen: View) {
+        self.seat.seen = self.seat.seen.max(seen);
+        if view == self.seat.oath.view && (seen > view || matches!(self.role, Role::Candidate(_))) {
+            self.resign("a replica has seen a later view");
+        }
+    }
+
+    fn hear_commit(&mut self, view: View, commit: Head) {
+        if matches!(&self.role, Role::Backup(backup) if backup.view == view) {
+            self.seat.effects.push(Effect::Commit(commit));
+        }
+    }
+}

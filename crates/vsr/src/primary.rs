@@ -1,0 +1,176 @@
+//! Leading a view: counting acks, vouching for reads, and knowing when to go.
+//!
+//! A primary judges its own health (rule 15). If it cannot hear enough replicas, or hears them but
+//! nothing commits, it says so and stops, and a deaf primary is replaced as fast as a dead one.
+
+use std::collections::VecDeque;
+
+use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
+
+use crate::candidate::Election;
+use crate::seat::Seat;
+use crate::{BootId, Effect, Local, Message, Progress, ReadId};
+
+/// How many timeouts the log may stand uncommitted, with the backups in touch, before the primary goes.
+/// Their disks are the likely cause, which a new view would only add to.
+const STALL: u32 = 6;
+/// Beyond this many waiting reads, the oldest are dropped. Their askers ask again.
+const WAITING_READS: usize = 4096;
+
+pub(crate) struct Primary {
+    pub view: View,
+    pub start: Head,
+    pub commit: Head,
+    counted: Vec<BootId>,
+    peers: [Peer; ReplicaId::LIMIT as usize],
+    /// Every heartbeat begins a round.
+    round: u64,
+    round_began: Instant,
+    reads: VecDeque<WaitingRead>,
+    /// When we last had no cause for complaint.
+    progressed_at: Instant,
+    /// Whether a majority has acked the starting log in this view.
+    established: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Peer {
+    heard_at: Instant,
+    received: u64,
+    /// Confirmed, or sure to be once it has the starting log.
+    counts: bool,
+    vouched: u64,
+    ack: Option<Head>,
+}
+
+struct WaitingRead {
+    from: ReplicaId,
+    asker: BootId,
+    read: ReadId,
+    /// The first round begun after it arrived.
+    round: u64,
+}
+
+impl Primary {
+    pub fn take_office(seat: &mut Seat, view: View, election: Election) -> Self {
+        let Election { start, commit, counted, cold_start } = election;
+        seat.copy(view, start);
+        seat.effects.extend([Effect::Commit(commit), Effect::Leading { view, cold_start }]);
+        let peer = Peer { heard_at: seat.now, received: start.blocks, counts: true, vouched: 0, ack: None };
+        Self {
+            view,
+            start,
+            commit,
+            counted,
+            peers: [peer; ReplicaId::LIMIT as usize],
+            round: 0,
+            round_began: seat.now,
+            reads: VecDeque::new(),
+            progressed_at: seat.now,
+            established: false,
+        }
+    }
+
+    pub fn on_follow(&mut self, seat: &Seat, from: ReplicaId, received: u64, progress: Progress) {
+        let peer = &mut self.peers[from.index()];
+        // A backup that is still copying what is committed may be the one that the next commit needs.
+        if received > peer.received && peer.received < self.commit.blocks {
+            self.progressed_at = seat.now;
+        }
+        (peer.heard_at, peer.received) = (seat.now, received);
+        match progress {
+            Progress::Suspect(boot) => (peer.counts, peer.ack) = (self.counted.contains(&boot), None),
+            Progress::Confirmed { round, ack } => {
+                (peer.counts, peer.vouched) = (true, peer.vouched.max(round));
+                peer.ack = peer.ack.into_iter().chain(ack).reduce(Head::max);
+            }
+        }
+    }
+
+    pub fn on_read(&mut self, from: ReplicaId, asker: BootId, read: ReadId) {
+        if self.reads.len() == WAITING_READS {
+            self.reads.pop_front();
+        }
+        self.reads.push_back(WaitingRead { from, asker, read, round: self.round + 1 });
+    }
+
+    /// Gives the reason to resign, if there is one.
+    pub fn poll(&mut self, seat: &mut Seat, local: &Local) -> Result<(), &'static str> {
+        seat.install(self.view, self.start, local);
+        seat.confirm(self.view, self.start, local);
+        self.count_acks(seat, local);
+        let head = self.head(local);
+        if self.round == 0 || seat.now >= self.deadline(seat) {
+            (self.round, self.round_began) = (self.round + 1, seat.now);
+            let Self { view, start, commit, round, .. } = *self;
+            let counted = self.counted.clone();
+            seat.broadcast(seat.peers(), Message::Lead { view, start, counted, head, commit, round });
+        }
+        self.grant_reads(seat);
+        if local.halted || self.established && head == self.commit {
+            self.progressed_at = seat.now;
+        }
+        self.judge(seat)
+    }
+
+    pub fn deadline(&self, seat: &Seat) -> Instant {
+        let reads_wait = self.reads.back().is_some_and(|read| read.round > self.round);
+        self.round_began + if reads_wait { seat.timing.read_gap } else { seat.timing.heartbeat }
+    }
+
+    pub fn head(&self, local: &Local) -> Head {
+        local.matched_in(self.view).map_or(self.start, |matched| matched.head.max(self.start))
+    }
+
+    /// The backups in touch that have at least this many blocks, and so could use the next batch.
+    pub fn audience(&self, seat: &Seat, blocks: u64) -> ReplicaSet {
+        self.in_touch(seat).filter(|(_, peer)| peer.received >= blocks).map(|(id, _)| id).collect()
+    }
+
+    /// Rule 12: a majority of acks, all from confirmed replicas that have installed this view.
+    fn count_acks(&mut self, seat: &mut Seat, local: &Local) {
+        let own = local.held_in(self.view).filter(|_| seat.confirmed);
+        let acks = seat.peers().iter().filter_map(|peer| self.peers[peer.index()].ack).chain(own);
+        let agreed = |head: &Head| {
+            acks.clone().filter(|ack| ack.blocks >= head.blocks).count() >= seat.quorums.majority()
+        };
+        let Some(head) = acks.clone().filter(agreed).reduce(Head::max) else { return };
+        if head.blocks >= self.start.blocks && (!self.established || head.blocks > self.commit.blocks) {
+            (self.established, self.commit) = (true, self.commit.max(head));
+            (self.progressed_at, seat.setbacks) = (seat.now, 0);
+            seat.effects.push(Effect::Commit(head));
+        }
+    }
+
+    /// Rule 12: if enough confirmed replicas were still in this view after a read arrived, no later
+    /// view had committed anything by then, so our commit point covers every acknowledged write.
+    fn grant_reads(&mut self, seat: &mut Seat) {
+        while let Some(&WaitingRead { from, asker, read, round }) = self.reads.front() {
+            let backups =
+                seat.peers().iter().filter(|peer| self.peers[peer.index()].vouched >= round).count();
+            if !self.established || !seat.confirmed || backups + 1 < seat.quorums.witnesses() {
+                return;
+            }
+            seat.send(from, Message::GrantRead { asker, read, view: self.view, commit: self.commit });
+            self.reads.pop_front();
+        }
+    }
+
+    fn judge(&self, seat: &Seat) -> Result<(), &'static str> {
+        if self.in_touch(seat).count() + 1 < seat.quorums.majority() {
+            Err("too few replicas are in touch")
+        } else if self.in_touch(seat).filter(|(_, peer)| peer.counts).count() + 1 < seat.quorums.witnesses() {
+            Err("too few confirmed replicas are left to confirm the rest")
+        } else if seat.now - self.progressed_at > seat.patience() * STALL {
+            Err("nothing is being committed")
+        } else {
+            Ok(())
+        }
+    }
+
+    fn in_touch(&self, seat: &Seat) -> impl Iterator<Item = (ReplicaId, Peer)> {
+        let (now, patience) = (seat.now, seat.patience());
+        let peers = seat.peers().iter().map(|id| (id, self.peers[id.index()]));
+        peers.filter(move |(_, peer)| now - peer.heard_at < patience)
+    }
+}

@@ -1,0 +1,85 @@
+//! Noticing that there is no primary, and finding out whether others agree before disturbing anyone.
+//!
+//! Raising the view deposes whoever leads, so a replica does it only with a majority's support: the
+//! pre-vote. One that is merely deaf, slow or just restarted can canvass for ever and do no harm.
+//! Replicas stand in turn after the last leader, so there is usually one candidate.
+
+use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
+
+use crate::seat::{Repeater, Seat};
+use crate::{Local, Message};
+
+/// How many timeouts a reluctant replica gives the others.
+const RELUCTANCE: u32 = 6;
+
+pub(crate) struct Watch {
+    /// When the primary or candidate that we are waiting on will have been silent too long.
+    lapses_at: Instant,
+    canvass: Repeater,
+    /// When we sent the canvass that each peer last supported, and how much it knew to be committed.
+    support: [Option<(Instant, Head)>; ReplicaId::LIMIT as usize],
+}
+
+impl Watch {
+    pub fn lapsed(seat: &Seat) -> Self {
+        Self { lapses_at: seat.now, canvass: Repeater::default(), support: Default::default() }
+    }
+
+    pub fn hear_leader(&mut self, seat: &Seat) {
+        *self = Self { lapses_at: seat.now + seat.timing.timeout, ..Self::lapsed(seat) };
+    }
+
+    pub fn lose_leader(&mut self, seat: &Seat) {
+        self.lapses_at = self.lapses_at.min(seat.now);
+    }
+
+    pub fn has_lapsed(&self, seat: &Seat) -> bool {
+        seat.now >= self.lapses_at
+    }
+
+    /// A little sooner than we would stand ourselves, as the last heartbeat reached some before others.
+    pub fn would_support(&self, seat: &Seat) -> bool {
+        seat.now + seat.timing.heartbeat >= self.lapses_at
+    }
+
+    pub fn on_support(&mut self, seat: &mut Seat, from: ReplicaId, sent: Instant, view: View, commit: Head) {
+        seat.seen = seat.seen.max(view);
+        self.support[from.index()] = Some((sent, commit));
+    }
+
+    /// Canvasses when it is our turn, and says when a majority is behind us.
+    pub fn should_stand(&mut self, seat: &mut Seat, local: &Local) -> bool {
+        if seat.now < self.turn_at(seat, local) {
+            return false;
+        }
+        let fresh = |peer: &ReplicaId| {
+            self.support[peer.index()].is_some_and(|(sent, _)| seat.now - sent < seat.patience())
+        };
+        let supporters: ReplicaSet = seat.peers().iter().filter(fresh).collect();
+        let outrun = |peer: ReplicaId| {
+            self.support[peer.index()].is_some_and(|(_, commit)| too_far(seat, local, commit))
+        };
+        if supporters.len() + 1 >= seat.quorums.majority() && !supporters.iter().any(outrun) {
+            return true;
+        }
+        if self.canvass.fires(seat) {
+            seat.broadcast(seat.peers(), Message::Canvass { asker: seat.boot, sent: seat.now.0 });
+        }
+        false
+    }
+
+    pub fn deadline(&self, seat: &Seat, local: &Local) -> Instant {
+        self.turn_at(seat, local).max(self.canvass.next())
+    }
+
+    fn turn_at(&self, seat: &Seat, local: &Local) -> Instant {
+        let turn = seat.quorums.turn(seat.quorums.owner(seat.oath.view), seat.me);
+        let reluctance = if local.reluctant && !seat.peers().is_empty() { RELUCTANCE } else { 0 };
+        self.lapses_at + seat.timing.heartbeat * u32::from(turn) + seat.timing.timeout * reluctance
+    }
+}
+
+/// Whether leading would mean fetching so much that a replica which already has it should lead instead.
+pub(crate) fn too_far(seat: &Seat, local: &Local, commit: Head) -> bool {
+    commit.blocks > local.durable.head.blocks.saturating_add(seat.timing.reach)
+}
