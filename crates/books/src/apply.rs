@@ -1,0 +1,187 @@
+//! Running a committed batch. This is the one stage that cannot be spread over cores.
+//!
+//! It first finishes the search that [`resolve`](Books::resolve) began, which may meet damage but changes
+//! nothing. From there on it works in memory and cannot fail.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Head, Position};
+use mendlog_ledger::{Caller, Ledger, Noted, Operation, Outcome, Posting};
+use mendlog_store::{BLOCK_SIZE, Damage};
+
+use crate::draft::Draft;
+use crate::index::Key;
+use crate::outcome::OutcomeRecord;
+use crate::resolve::{Decoded, Findings, Group};
+use crate::shelf::Shelf;
+use crate::snapshot::Scan;
+use crate::{Books, Resolved};
+
+/// The first chapter's blocks. Each is twice the last up to the geometry's limit, so that a small ledger
+/// has chapters, runs and checkpoints too, and a fault in them does not lie hidden until it is large.
+const FIRST_CHAPTER_BLOCKS: u64 = 64;
+/// About as many entries as are replayed in five seconds.
+const LONG_REPLAY: u64 = 10_000_000;
+/// Requests smaller than this are prefetched together. The ledger sees to larger ones itself.
+const PREFETCH_WINDOW: usize = 32;
+
+/// Where a request's entries are, and what came of them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub first: Position,
+    pub outcomes: Vec<Outcome>,
+}
+
+/// What came of one request in a batch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Ran(Receipt),
+    /// Its number had been used, so its entries only hold their places. See [`Books::recall`].
+    Repeated,
+}
+
+/// What running a batch leaves behind.
+struct Results {
+    verdicts: Vec<Verdict>,
+    records: Vec<OutcomeRecord>,
+    /// Milestones, and the names of requests that could not otherwise be found.
+    keys: Vec<(Key, Position)>,
+}
+
+impl Books {
+    /// Runs the next committed batch, and gives a verdict for each of its requests. One call at a time.
+    pub fn apply(&self, batch: &Resolved) -> Result<Vec<Verdict>, Damage> {
+        let (shelf, mut findings) =
+            self.with_shelf(|shelf| Ok((shelf.clone(), self.catch_up(shelf, batch)?)))?;
+        let (open, decoded, head) = (shelf.open(), &batch.decoded, batch.batch().head());
+        assert!(decoded.batch.follows(open.end()), "{:?} does not follow {:?}", decoded.batch, open.end());
+        open.claim(&findings.claims, |lost| findings.taken[decoded.offset(lost)] = true);
+
+        // Readers learn the position under this lock, so all that they may look for is in place by then.
+        let mut state = self.0.state.write();
+        let mut results = self.run(&mut state.ledger, decoded, &findings);
+        self.note_requests(decoded, &findings, &mut results.keys);
+        open.claim(&results.keys, |_| {});
+        open.append(&decoded.batch, &results.records);
+        state.position = head.position;
+        let next_deadline = state.ledger.next_deadline(None);
+        drop(state);
+
+        *self.0.next_deadline.lock() = next_deadline;
+        let limit = u64::from(self.0.store.geometry().chapter_blocks);
+        if head.blocks - open.start.blocks >= limit.min(FIRST_CHAPTER_BLOCKS << open.number.min(32)) {
+            self.end_chapter(open.number + 1, head);
+        }
+        Ok(results.verdicts)
+    }
+
+    /// Brings a batch's findings up to date, but for the transfer IDs in the open chapter.
+    fn catch_up(&self, shelf: &Shelf, Resolved { decoded, findings }: &Resolved) -> Result<Findings, Damage> {
+        let usable = findings.books.as_ptr() == Arc::as_ptr(&self.0) && findings.chapters >= shelf.written();
+        let mut findings = if usable { findings.clone() } else { self.search(shelf, decoded)? };
+        let unsearched = &shelf.drafts[(findings.chapters - shelf.written()) as usize..];
+        let look_up = |drafts: &[Arc<Draft>], keys: &[Key]| {
+            let mut found = vec![None; keys.len()];
+            drafts.iter().for_each(|draft| draft.look_up(keys, &mut found));
+            Ok(found)
+        };
+        let known = findings.repeated.clone();
+        self.mark_repeats(&decoded.groups, &mut findings.repeated, |keys| look_up(unsearched, keys))?;
+        if findings.repeated != known {
+            findings.claims.retain(|&(_, position)| {
+                !findings.repeated[decoded.groups.partition_point(|group| group.first <= position) - 1]
+            });
+        }
+        if let [finished @ .., _open] = unsearched
+            && !finished.is_empty()
+        {
+            findings.strike_owned(decoded, |keys| look_up(finished, keys))?;
+        }
+        Ok(findings)
+    }
+
+    fn run(&self, ledger: &mut Ledger, decoded: &Decoded, findings: &Findings) -> Results {
+        let gap = u64::from(self.0.store.geometry().milestone_gap);
+        let mut results = Results {
+            verdicts: Vec::with_capacity(decoded.groups.len()),
+            records: vec![OutcomeRecord::PLACEHOLDER; decoded.entries()],
+            keys: Vec::new(),
+        };
+        let (time, mut postings, mut prefetched) = (decoded.batch.stamp().time, Vec::new(), 0);
+        for (group, &repeated) in decoded.groups.iter().zip(&findings.repeated) {
+            if repeated {
+                results.verdicts.push(Verdict::Repeated);
+                continue;
+            }
+            let (operations, offset) =
+                (&decoded.operations[group.operations.clone()], decoded.offset(group.first));
+            if operations.len() < PREFETCH_WINDOW && group.operations.end > prefetched {
+                ledger.prefetch(decoded.operations[group.operations.start..].iter().take(PREFETCH_WINDOW));
+                prefetched = group.operations.start + PREFETCH_WINDOW;
+            }
+            let caller = group.request.map_or(Caller::Operator, |id| id.caller);
+            let taken = &findings.taken[offset..][..operations.len()];
+            postings.clear();
+            ledger.apply(caller, time, group.first, operations, taken, &mut postings);
+            results.add(group, offset, operations.iter().zip(&postings), gap);
+        }
+        results
+    }
+
+    /// Sees to it that each request that ran will be known to have, and can be found again.
+    fn note_requests(&self, decoded: &Decoded, findings: &Findings, keys: &mut Vec<(Key, Position)>) {
+        let mut clients = self.0.clients.write();
+        for (group, _) in decoded.groups.iter().zip(&findings.repeated).filter(|(_, repeated)| !**repeated) {
+            let Some(id) = group.request else { continue };
+            let owns_first_id = matches!(decoded.operations[group.operations.start], Operation::Transfer(_))
+                && !findings.taken[decoded.offset(group.first)];
+            if clients.insert(id) == Noted::Spilled || !owns_first_id {
+                keys.push((Key::request(id), group.first));
+            }
+        }
+    }
+
+    /// Opens the next chapter, and begins a checkpoint if one is due.
+    fn end_chapter(&self, chapters: u32, head: Head) {
+        let mut state = self.0.state.write();
+        // A checkpoint for as much log as its own size at most doubles what is written. With very many
+        // accounts, that much log would take too long to replay, and they come sooner.
+        let size = state.ledger.scan_size_hint() + self.0.clients.read().scan_size_hint();
+        let log = (head.blocks - state.last_due.blocks) * BLOCK_SIZE as u64;
+        let due = log >= size || log >= size / 4 && head.position - state.last_due.position >= LONG_REPLAY;
+        if due {
+            state.last_due = head;
+        }
+        drop(state);
+
+        let scan = (due && self.0.desk.lock().admit_checkpoint()).then(|| Scan::begin(&self.0));
+        let next = Draft::new(chapters, head, self.0.seed);
+        self.0.desk.lock().open_chapter(next, scan);
+    }
+}
+
+impl Results {
+    fn add<'a>(
+        &mut self,
+        group: &Group,
+        offset: usize,
+        postings: impl Iterator<Item = (&'a Operation, &'a Posting)>,
+        milestone_gap: u64,
+    ) {
+        let mut outcomes = Vec::with_capacity(group.operations.len());
+        for (nth, (operation, posting)) in postings.enumerate() {
+            outcomes.push(posting.outcome);
+            self.records[offset + nth] = OutcomeRecord::of(posting);
+            let Operation::Transfer(transfer) = operation else { continue };
+            for (account, trail) in [(transfer.debit, posting.debit), (transfer.credit, posting.credit)] {
+                if let Some(trail) = trail.filter(|trail| trail.ordinal.is_multiple_of(milestone_gap)) {
+                    self.keys.push((Key::milestone(account, trail.ordinal), group.first + nth as u64));
+                }
+            }
+        }
+        if group.request.is_some() {
+            self.verdicts.push(Verdict::Ran(Receipt { first: group.first, outcomes }));
+        }
+    }
+}

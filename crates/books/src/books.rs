@@ -1,0 +1,149 @@
+//! The books themselves: what they hold, and how threads share it.
+//!
+//! One thread applies, many read, and the replica's loop must wait for none of them. So there are three
+//! locks, taken in this order and never held across I/O: the *state*, which `apply` holds for a batch; the
+//! *clients*, which the loop only ever tries; and the *desk*, which nobody holds for more than a moment.
+
+use std::sync::Arc;
+
+use mendlog_base::{Hash, Head, Position, Timestamp};
+use mendlog_ledger::{Clients, Ledger, RequestId, Seen, Transfer};
+use mendlog_store::{Damage, Store};
+use parking_lot::{Mutex, RwLock};
+
+use crate::chores::Desk;
+use crate::draft::Draft;
+use crate::index::Run;
+use crate::reader::Reader;
+use crate::shelf::Shelf;
+use crate::snapshot::{self, Scan};
+use crate::work::{self, BoxedWork};
+use crate::{Chapter, MAX_EXPIRIES, Manifest};
+
+/// A handle on the books. Clones share them.
+#[derive(Clone)]
+pub struct Books(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub store: Store,
+    pub seed: u64,
+    /// Shared with the scans that are under way.
+    pub state: Arc<RwLock<State>>,
+    pub clients: RwLock<Clients>,
+    pub desk: Mutex<Desk>,
+    pub next_deadline: Mutex<Option<Timestamp>>,
+}
+
+pub(crate) struct State {
+    pub ledger: Ledger,
+    pub position: Position,
+    /// Where a checkpoint last fell due, whether or not this replica made it.
+    pub last_due: Head,
+}
+
+/// Remembers which expiries a primary has already put in the log. Start afresh whenever some may have been lost.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ExpiryCursor(Option<mendlog_ledger::ExpiryCursor>);
+
+impl Books {
+    /// Loads a checkpoint, or with `None` starts from an empty log. `seed` keys the tables in memory
+    /// against hostile IDs, and has no effect on any result.
+    ///
+    /// It reads only the snapshot and the runs' filters. The manifest's other blocks need not be here yet.
+    pub fn open(store: &Store, manifest: Option<Manifest>, seed: u64) -> BoxedWork<Self> {
+        let store = store.clone();
+        let Some(manifest) = manifest else {
+            return work::steps(move || {
+                let clients = Clients::new(seed, snapshot::client_limits(&store));
+                Ok(Some(Self::new(
+                    store.clone(),
+                    seed,
+                    (Ledger::new(seed), clients),
+                    Arc::default(),
+                    Vec::new(),
+                )))
+            });
+        };
+        let runs = work::each(manifest.runs.iter().map(|&volume| Run::open(&store, volume)).collect());
+        let loading = work::both(runs, snapshot::load(&store, manifest.snapshot, seed));
+        work::map(loading, move |(runs, loaded)| {
+            Self::new(store, seed, loaded, manifest.chapters.into(), runs)
+        })
+    }
+
+    fn new(
+        store: Store,
+        seed: u64,
+        (ledger, clients): (Ledger, Clients),
+        chapters: Arc<[Chapter]>,
+        runs: Vec<Run>,
+    ) -> Self {
+        let head = chapters.last().map_or(Head::GENESIS, |chapter| chapter.end);
+        let drafts = vec![Arc::new(Draft::new(chapters.len() as u32, head, seed))];
+        Self(Arc::new(Shared {
+            desk: Mutex::new(Desk::new(store.geometry(), Shelf { chapters, runs, drafts })),
+            next_deadline: Mutex::new(ledger.next_deadline(None)),
+            state: Arc::new(RwLock::new(State { ledger, position: head.position, last_due: head })),
+            clients: RwLock::new(clients),
+            store,
+            seed,
+        }))
+    }
+
+    /// Quick, and never waits for a batch to be applied. True is certain; false may be out of date or unsure.
+    pub fn has_run(&self, id: RequestId) -> bool {
+        self.0.clients.try_read().is_some_and(|clients| clients.check(id) == Seen::Used)
+    }
+
+    /// Quick. The earliest deadline of any open hold, as of the last batch applied.
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        *self.0.next_deadline.lock()
+    }
+
+    /// At most `MAX_EXPIRIES` expiries that are due and past the cursor, which it moves. Seal them at `now` or later.
+    pub fn expiries(&self, cursor: &mut ExpiryCursor, now: Timestamp) -> Vec<Transfer> {
+        let (_, due) = self.with_ledger(|ledger| ledger.due(cursor.0, now, MAX_EXPIRIES));
+        cursor.0 = due.last().map(|&(last, _)| last).or(cursor.0);
+        due.into_iter().map(|(_, expiry)| expiry).collect()
+    }
+
+    /// Hashes the accounts, holds and clients as they stand when its first step is made.
+    pub fn state_hash(&self) -> BoxedWork<(Position, Hash)> {
+        self.lazily(|books| Scan::begin(&books.0).hash())
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        self.0.state.read().position
+    }
+
+    /// Looks at the ledger, and says where it stood. `apply` waits meanwhile.
+    pub(crate) fn with_ledger<T>(&self, look: impl FnOnce(&Ledger) -> T) -> (Position, T) {
+        let state = self.0.state.read();
+        (state.position, look(&state.ledger))
+    }
+
+    /// Reads history up to a position that has been applied.
+    pub(crate) fn read<T>(
+        &self,
+        position: Position,
+        read: impl Fn(&Reader) -> Result<T, Damage>,
+    ) -> Result<T, Damage> {
+        self.with_shelf(|shelf| read(&Reader { store: &self.0.store, shelf, position }))
+    }
+
+    /// Reads from the current shelf. A run may be merged away and removed under a slow reader, and that
+    /// is not damage, so it then starts again.
+    pub(crate) fn with_shelf<T>(&self, read: impl Fn(&Arc<Shelf>) -> Result<T, Damage>) -> Result<T, Damage> {
+        loop {
+            let shelf = self.shelf();
+            let result = read(&shelf);
+            if result.is_ok() || Arc::ptr_eq(&shelf, &self.shelf()) {
+                return result;
+            }
+        }
+    }
+
+    pub(crate) fn shelf(&self) -> Arc<Shelf> {
+        self.0.desk.lock().shelf.clone()
+    }
+}

@@ -1,0 +1,131 @@
+//! A chapter: a stretch of the log, and the volume that describes it.
+//!
+//! The volume's first leaves are a table, with a row for each log block: its hash, and its first position.
+//! That lets an old block be found and verified without following the chain back to it. The other leaves
+//! hold an [`OutcomeRecord`] for each entry.
+
+use std::ops::Range;
+
+use mendlog_base::{Hash, Head, Position};
+use mendlog_store::{Address, BODY_SIZE, BlockRef, Damage, Store, Volume, VolumeKind, VolumeName};
+
+use crate::outcome::OutcomeRecord;
+use crate::work::nonsense;
+
+pub(crate) const ROWS_PER_LEAF: usize = BODY_SIZE / Row::SIZE;
+pub(crate) const RECORDS_PER_LEAF: usize = BODY_SIZE / OutcomeRecord::SIZE;
+
+/// One log block in a chapter's table.
+#[derive(Clone, Copy)]
+pub(crate) struct Row {
+    pub hash: Hash,
+    pub first: Position,
+}
+
+impl Row {
+    const SIZE: usize = Hash::SIZE + 8;
+
+    pub fn encode(&self) -> impl Iterator<Item = u8> + use<> {
+        self.hash.0.into_iter().chain(self.first.0.to_le_bytes())
+    }
+
+    fn decode(bytes: &[u8; Self::SIZE]) -> Self {
+        let (hash, first) = bytes.first_chunk().zip(bytes.last_chunk()).expect("a row holds both");
+        Self { hash: Hash(*hash), first: Position(u64::from_le_bytes(*first)) }
+    }
+
+    pub fn name(&self, index: u64) -> BlockRef {
+        BlockRef { address: Address::Log(index), hash: self.hash }
+    }
+}
+
+/// A stretch of the log, and the volume that holds its blocks' hashes and its entries' outcomes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Chapter {
+    pub start: Head,
+    pub end: Head,
+    pub volume: Volume,
+}
+
+impl Chapter {
+    pub(crate) fn volume_name(number: u32) -> VolumeName {
+        VolumeName { kind: VolumeKind::Chapter, first: number, end: number + 1 }
+    }
+
+    /// Names those of these log blocks that are in this chapter.
+    pub fn log_blocks(&self, store: &Store, indexes: Range<u64>) -> Result<Vec<BlockRef>, Damage> {
+        let (first, end) = (indexes.start.max(self.start.blocks), indexes.end.min(self.end.blocks));
+        let rows = self.items(store, 0, first - self.start.blocks..end.saturating_sub(self.start.blocks))?;
+        Ok(rows.iter().zip(first..).map(|(row, index)| Row::decode(row).name(index)).collect())
+    }
+
+    /// The log block that holds a position of this chapter.
+    pub fn locate(&self, store: &Store, position: Position) -> Result<BlockRef, Damage> {
+        // Blocks hold much the same number of entries, so a guess by proportion usually finds the right
+        // leaf at once. After two misses, the traffic was uneven and halving is safer.
+        let (mut leaves, mut positions) =
+            (0..self.table_leaves(), self.start.position + 1..self.end.position + 1);
+        let mut best = None;
+        for attempt in 0.. {
+            if leaves.is_empty() || !positions.contains(&position) {
+                break;
+            }
+            let (part, whole) = if attempt < 2 {
+                (position - positions.start, positions.end - positions.start)
+            } else {
+                (1, 2)
+            };
+            let leaf = leaves.start + part.saturating_mul(leaves.end - leaves.start) / whole;
+            let block = self.volume.block(store, leaf)?;
+            let rows = block.body().as_chunks().0;
+            let reached = rows.partition_point(|row| Row::decode(row).first <= position);
+            let Some(nth) = reached.checked_sub(1) else {
+                leaves.end = leaf;
+                positions.end = rows.first().map_or(positions.start, |row| Row::decode(row).first);
+                continue;
+            };
+            let row = Row::decode(&rows[nth]);
+            best = Some(row.name(self.start.blocks + leaf * ROWS_PER_LEAF as u64 + nth as u64));
+            if reached < rows.len() {
+                break;
+            }
+            (leaves.start, positions.start) = (leaf + 1, row.first);
+        }
+        best.ok_or_else(|| nonsense(self.volume))
+    }
+
+    /// What came of some of this chapter's entries.
+    pub(crate) fn records(
+        &self,
+        store: &Store,
+        positions: Range<Position>,
+    ) -> Result<Vec<OutcomeRecord>, Damage> {
+        let first = self.start.position + 1;
+        let records =
+            self.items(store, self.table_leaves(), positions.start - first..positions.end - first)?;
+        Ok(records.into_iter().map(OutcomeRecord).collect())
+    }
+
+    fn table_leaves(&self) -> u64 {
+        (self.end.blocks - self.start.blocks).div_ceil(ROWS_PER_LEAF as u64)
+    }
+
+    /// Reads part of an array of items of one size, which starts at `first_leaf`.
+    fn items<const SIZE: usize>(
+        &self,
+        store: &Store,
+        first_leaf: u64,
+        mut wanted: Range<u64>,
+    ) -> Result<Vec<[u8; SIZE]>, Damage> {
+        let (per_leaf, mut items) = ((BODY_SIZE / SIZE) as u64, Vec::new());
+        while !wanted.is_empty() {
+            let (leaf, slot) = (first_leaf + wanted.start / per_leaf, wanted.start % per_leaf);
+            let count = (wanted.end - wanted.start).min(per_leaf - slot);
+            let block = self.volume.block(store, leaf)?;
+            let found = block.body().as_chunks().0.get(slot as usize..(slot + count) as usize);
+            items.extend_from_slice(found.ok_or_else(|| nonsense(self.volume))?);
+            wanted.start += count;
+        }
+        Ok(items)
+    }
+}

@@ -1,0 +1,260 @@
+//! The background work that keeps memory bounded and restarts short, and the desk that keeps track of it.
+//!
+//! *What* is written depends on the log alone, and *when* is up to the replica: chores may run at any pace
+//! and end in any order. None waits for another. One that needs another's result is not handed out until
+//! that is there, which is why a checkpoint is two: its snapshot at once, and its manifest last of all.
+
+use std::sync::Arc;
+
+use mendlog_store::{Geometry, Volume, VolumeKind, VolumeName};
+
+use crate::draft::Draft;
+use crate::index::Run;
+use crate::index::schedule::{self, Span};
+use crate::manifest::Listing;
+use crate::shelf::Shelf;
+use crate::snapshot::Scan;
+use crate::work::{self, BoxedWork};
+use crate::{Books, Chapter, Manifest};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChoreKind {
+    /// Writing a finished chapter's volume and its run.
+    Chapter,
+    Merge,
+    Checkpoint,
+}
+
+/// Background work that the books need done. It installs its own result; the last chore of a checkpoint
+/// also gives its manifest, once every volume in that is durable.
+pub struct Chore {
+    pub kind: ChoreKind,
+    pub work: BoxedWork<Option<Manifest>>,
+}
+
+pub(crate) struct Desk {
+    pub shelf: Arc<Shelf>,
+    merge_width: u8,
+    /// Runs that have been merged, but that a checkpoint yet to be made may list.
+    retired: Vec<Volume>,
+    writing_chapter: bool,
+    /// The outputs of the merges that are under way.
+    merging: Vec<Span>,
+    /// The most chapters for which no merge is overdue.
+    merged_through: u32,
+    /// How many chapters the newest whole checkpoint has.
+    checkpointed: u32,
+    /// The one that is being made.
+    checkpoint: Option<Making>,
+}
+
+struct Making {
+    chapters: u32,
+    stage: Stage,
+    /// Another has fallen due since this one, and was skipped.
+    late: bool,
+}
+
+enum Stage {
+    Begun(Scan),
+    HandedOut,
+    /// The snapshot is on disk, and the manifest waits for the chapters and runs that it lists.
+    Scanned(Volume),
+}
+
+impl Books {
+    /// Quick. Each chore is handed out once; call until `None` after each batch and each finished chore.
+    pub fn next_chore(&self) -> Option<Chore> {
+        let desk = &mut *self.0.desk.lock();
+        self.chapter_chore(desk).or_else(|| self.checkpoint_chore(desk)).or_else(|| self.merge_chore(desk))
+    }
+
+    /// Quick. How far behind the chores are, in chapters: 0 while they keep up. From 1 the replica stops
+    /// pacing them, and from 3 it stops applying, which bounds memory. So chores never wait for `apply`.
+    pub fn backlog(&self) -> usize {
+        let desk = self.0.desk.lock();
+        // Late merges and checkpoints are worth hurrying, but hold too little memory to stop payments for.
+        let late = desk.merged_through < desk.shelf.written()
+            || desk.checkpoint.as_ref().is_some_and(|making| making.late);
+        desk.shelf.finished().len().saturating_sub(1).max(usize::from(late))
+    }
+
+    /// Quick. The chapters and runs that are whole on disk and in use, for the scrubber.
+    pub fn volumes(&self) -> (Vec<Chapter>, Vec<Volume>) {
+        let desk = self.0.desk.lock();
+        let (chapters, runs) = (desk.shelf.chapters.clone(), desk.runs().collect());
+        drop(desk);
+        (chapters.to_vec(), runs)
+    }
+
+    /// Quick. Whether a file is in use, or being written, or yet to be. The replica removes those that are
+    /// not and are in none of its checkpoints. Once false for a name, it stays false.
+    pub fn needs(&self, name: VolumeName) -> bool {
+        let desk = self.0.desk.lock();
+        match name.kind {
+            VolumeKind::Chapter => true,
+            VolumeKind::Run => desk.needs_run(name),
+            VolumeKind::Snapshot | VolumeKind::Manifest => name.end >= desk.checkpointed,
+        }
+    }
+
+    /// One at a time, so that they reach the shelf in order.
+    fn chapter_chore(&self, desk: &mut Desk) -> Option<Chore> {
+        let draft = desk.shelf.finished().first().filter(|_| !desk.writing_chapter)?.clone();
+        desk.writing_chapter = true;
+        let writing = self.lazily(|books| draft.write(&books.0.store));
+        Some(self.chore(ChoreKind::Chapter, writing, |books, (chapter, run)| {
+            let chapters = books.shelf().chapters.iter().copied().chain([chapter]).collect();
+            let mut desk = books.0.desk.lock();
+            desk.writing_chapter = false;
+            let _old = desk.reshelve(|shelf| {
+                shelf.chapters = chapters;
+                shelf.runs.push(run);
+                shelf.drafts.remove(0);
+            });
+            drop(desk);
+            None
+        }))
+    }
+
+    fn merge_chore(&self, desk: &mut Desk) -> Option<Chore> {
+        let (output, inputs) = desk.next_merge()?;
+        desk.merging.push(output);
+        let merging = self.lazily(|books| Run::merge(&books.0.store, inputs));
+        Some(self.chore(ChoreKind::Merge, merging, |books, merged| {
+            let (mut desk, span) = (books.0.desk.lock(), merged.chapters());
+            desk.merging.retain(|other| *other != span);
+            let place = |chapter| desk.shelf.runs.partition_point(|run| run.chapters().start < chapter);
+            let inputs = place(span.start)..place(span.end);
+            let retiring: Vec<Volume> = desk.shelf.runs[inputs.clone()].iter().map(Run::volume).collect();
+            desk.retired.extend(retiring);
+            let _old = desk.reshelve(|shelf| drop(shelf.runs.splice(inputs, [merged])));
+            drop(desk);
+            None
+        }))
+    }
+
+    fn checkpoint_chore(&self, desk: &mut Desk) -> Option<Chore> {
+        let chapters = desk.checkpoint.as_ref().filter(|it| !matches!(it.stage, Stage::HandedOut))?.chapters;
+        let listed = schedule::runs(chapters, desk.merge_width);
+        let runs: Option<Vec<Volume>> = listed.iter().map(|span| desk.run(span)).collect();
+        let stage = &mut desk.checkpoint.as_mut()?.stage;
+        match (std::mem::replace(stage, Stage::HandedOut), runs) {
+            (Stage::Begun(scan), _) => Some(self.snapshot_chore(chapters, scan)),
+            (Stage::Scanned(snapshot), Some(runs)) => Some(self.manifest_chore(chapters, runs, snapshot)),
+            (waiting, _) => {
+                *stage = waiting;
+                None
+            }
+        }
+    }
+
+    fn snapshot_chore(&self, chapters: u32, scan: Scan) -> Chore {
+        self.chore(ChoreKind::Checkpoint, scan.write(&self.0.store, chapters), |books, snapshot| {
+            books.0.desk.lock().checkpoint.as_mut()?.stage = Stage::Scanned(snapshot);
+            None
+        })
+    }
+
+    fn manifest_chore(&self, count: u32, runs: Vec<Volume>, snapshot: Volume) -> Chore {
+        let writing = self.lazily(move |books| {
+            let chapters =
+                books.shelf().chapters[..count as usize].iter().map(|it| (it.end, it.volume)).collect();
+            Listing { chapters, runs, snapshot }.write(&books.0.store)
+        });
+        self.chore(ChoreKind::Checkpoint, writing, move |books, manifest| {
+            let mut desk = books.0.desk.lock();
+            (desk.checkpoint, desk.checkpointed) = (None, count);
+            desk.retired = desk.retired.iter().copied().filter(|run| desk.needs_run(run.name)).collect();
+            Some(manifest)
+        })
+    }
+
+    fn chore<T: 'static>(
+        &self,
+        kind: ChoreKind,
+        work: BoxedWork<T>,
+        install: impl FnOnce(&Self, T) -> Option<Manifest> + Send + 'static,
+    ) -> Chore {
+        let books = self.clone();
+        Chore { kind, work: work::map(work, move |result| install(&books, result)) }
+    }
+
+    /// Work that is set up by its first step, and not by the thread that asks for it.
+    pub(crate) fn lazily<T: 'static>(
+        &self,
+        set_up: impl FnOnce(&Self) -> BoxedWork<T> + Send + 'static,
+    ) -> BoxedWork<T> {
+        let (books, mut set_up, mut work) = (self.clone(), Some(set_up), None);
+        work::steps(move || {
+            work.get_or_insert_with(|| set_up.take().expect("it is set up once")(&books)).step()
+        })
+    }
+}
+
+impl Desk {
+    /// For books that stand at a checkpoint, or at the start of the log.
+    pub fn new(geometry: Geometry, shelf: Shelf) -> Self {
+        Self {
+            checkpointed: shelf.written(),
+            merged_through: shelf.written(),
+            shelf: Arc::new(shelf),
+            merge_width: geometry.merge_width,
+            retired: Vec::new(),
+            writing_chapter: false,
+            merging: Vec::new(),
+            checkpoint: None,
+        }
+    }
+
+    /// Whether a checkpoint that has fallen due can be begun. If the last is unfinished, this one is skipped.
+    pub fn admit_checkpoint(&mut self) -> bool {
+        self.checkpoint.as_mut().map(|making| making.late = true).is_none()
+    }
+
+    /// Finishes the open chapter. The scan is for a checkpoint at its end.
+    pub fn open_chapter(&mut self, next: Draft, scan: Option<Scan>) {
+        if let Some(scan) = scan {
+            self.checkpoint = Some(Making { chapters: next.number, stage: Stage::Begun(scan), late: false });
+        }
+        self.reshelve(|shelf| shelf.drafts.push(Arc::new(next)));
+    }
+
+    /// Gives the old shelf back, to be dropped once the desk is unlocked: freeing a draft takes a while.
+    fn reshelve(&mut self, change: impl FnOnce(&mut Shelf)) -> Arc<Shelf> {
+        let mut shelf = Shelf::clone(&self.shelf);
+        change(&mut shelf);
+        let old = std::mem::replace(&mut self.shelf, Arc::new(shelf));
+        while self.has_runs_for(self.merged_through + 1) {
+            self.merged_through += 1;
+        }
+        old
+    }
+
+    /// One of each size at a time, so that a long merge does not hold up the short ones.
+    fn next_merge(&self) -> Option<(Span, Vec<Run>)> {
+        // Merges that are overdue are no longer on the schedule for today, so look back as far as they can be.
+        let live = |span: &Span| self.shelf.runs.iter().find(|run| run.chapters() == *span).cloned();
+        (self.merged_through..=self.shelf.written())
+            .flat_map(|chapters| schedule::merges(chapters, self.merge_width))
+            .filter(|merge| self.merging.iter().all(|other| other.len() != merge.output.len()))
+            .find_map(|merge| Some((merge.output, merge.inputs.iter().map(live).collect::<Option<_>>()?)))
+    }
+
+    /// Whether all the runs that a checkpoint after so many chapters lists have been made.
+    fn has_runs_for(&self, chapters: u32) -> bool {
+        schedule::runs(chapters, self.merge_width).iter().all(|span| self.run(span).is_some())
+    }
+
+    fn runs(&self) -> impl Iterator<Item = Volume> {
+        self.shelf.runs.iter().map(Run::volume).chain(self.retired.iter().copied())
+    }
+
+    fn run(&self, span: &Span) -> Option<Volume> {
+        self.runs().find(|run| (run.name.first..run.name.end) == *span)
+    }
+
+    fn needs_run(&self, name: VolumeName) -> bool {
+        schedule::is_needed(&(name.first..name.end), self.checkpointed, self.merge_width)
+    }
+}

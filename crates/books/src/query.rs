@@ -1,0 +1,139 @@
+//! The questions that clients ask, and who may see the answers.
+//!
+//! A query notes the position, and whatever it needs of the accounts, in one short visit to the ledger.
+//! The rest comes from history up to that position, which never changes, so it takes its time unlocked.
+
+use mendlog_base::Position;
+use mendlog_ledger::{AccountId, AccountState, Caller, Ledger, Operation, Standing, TransferId};
+use mendlog_store::Damage;
+
+use crate::index::Key;
+use crate::reader::Reader;
+use crate::{Books, Entry, statement};
+
+/// The most positions in a page of the log.
+const MAX_PAGE: usize = 10_000;
+/// How many entries are checked for visibility before `apply` is given a chance at the lock.
+const ENTRIES_PER_TURN: usize = 512;
+
+/// Sizes have been checked against the API's limits.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Query {
+    Accounts(Vec<AccountId>),
+    Transfers(Vec<TransferId>),
+    Statement {
+        account: AccountId,
+        before: Option<Position>,
+        limit: usize,
+    },
+    /// One page of at most `limit` positions. It may be shorter.
+    Log {
+        after: Position,
+        limit: usize,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// The ledger stood here, between two requests.
+    pub position: Position,
+    pub found: Found,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    Accounts(Vec<AccountState>),
+    Transfers(Vec<Entry>),
+    Statement(AccountState, Vec<Entry>),
+    /// For a statement of an account that does not exist, or that the caller may not see.
+    NoAccount,
+    /// The next page is the one after `through`. A bank is shown only what touches its accounts, so
+    /// there may be fewer entries than positions.
+    Log {
+        entries: Vec<Entry>,
+        through: Position,
+    },
+}
+
+impl Books {
+    pub fn query(&self, caller: Caller, query: &Query) -> Result<Answer, Damage> {
+        let (position, found) = match *query {
+            Query::Accounts(ref ids) => self.with_ledger(|ledger| {
+                let accounts = ids.iter().filter_map(|&id| visible_account(ledger, caller, id));
+                Found::Accounts(accounts.map(|standing| standing.state).collect())
+            }),
+            Query::Transfers(ref ids) => {
+                let position = self.position();
+                let entries = self.read(position, |reader| transfers(reader, ids))?;
+                (position, Found::Transfers(self.visible_entries(caller, entries)))
+            }
+            Query::Statement { account, before, limit } => {
+                match self.with_ledger(|ledger| visible_account(ledger, caller, account)) {
+                    (position, None) => (position, Found::NoAccount),
+                    (position, Some(standing)) => {
+                        let page =
+                            self.read(position, |reader| statement::page(reader, standing, before, limit))?;
+                        (position, Found::Statement(standing.state, page))
+                    }
+                }
+            }
+            Query::Log { after, limit } => {
+                let position = self.position();
+                let entries = self.read(position, |reader| log_page(reader, after, limit.min(MAX_PAGE)))?;
+                let through = after + entries.len() as u64;
+                (position, Found::Log { entries: self.visible_entries(caller, entries), through })
+            }
+        };
+        Ok(Answer { position, found })
+    }
+
+    fn visible_entries(&self, caller: Caller, mut entries: Vec<Entry>) -> Vec<Entry> {
+        let Caller::Bank(bank) = caller else { return entries };
+        let mut visible = Vec::with_capacity(entries.len());
+        for entries in entries.chunks(ENTRIES_PER_TURN) {
+            self.with_ledger(|ledger| {
+                let owns = |account| ledger.bank_of(account) == Some(bank);
+                visible.extend(entries.iter().map(|entry| match entry.result {
+                    Some((Operation::Account(account), _)) => owns(account.id),
+                    Some((Operation::Transfer(transfer), _)) => owns(transfer.debit) || owns(transfer.credit),
+                    None => false,
+                }));
+            });
+        }
+        let mut visible = visible.into_iter();
+        entries.retain(|_| visible.next() == Some(true));
+        entries
+    }
+}
+
+fn visible_account(ledger: &Ledger, caller: Caller, id: AccountId) -> Option<Standing> {
+    ledger.account(id).filter(|standing| match caller {
+        Caller::Operator => true,
+        Caller::Bank(bank) => standing.state.account.bank == bank,
+    })
+}
+
+fn transfers(reader: &Reader, ids: &[TransferId]) -> Result<Vec<Entry>, Damage> {
+    let keys: Vec<Key> = ids.iter().map(|&id| Key::transfer(id)).collect();
+    let asked: Vec<Position> = reader.look_up(&keys)?.into_iter().flatten().collect();
+    let mut rising = asked.clone();
+    rising.sort_unstable();
+    rising.dedup();
+    let wanted = rising.into_iter().map(|position| Ok((position, reader.record(position)?.outcome())));
+    let entries = reader.entries(&wanted.collect::<Result<Vec<_>, Damage>>()?)?;
+    let places = asked.iter().filter_map(|asked| entries.binary_search_by_key(asked, |it| it.position).ok());
+    Ok(places.map(|place| entries[place].clone()).collect())
+}
+
+fn log_page(reader: &Reader, after: Position, limit: usize) -> Result<Vec<Entry>, Damage> {
+    if after >= reader.position || limit == 0 {
+        return Ok(Vec::new());
+    }
+    let stretch = reader.stretch(after + 1, limit as u64);
+    let mut records = reader.records(stretch.clone())?.into_iter();
+    let mut entries = Vec::with_capacity(records.len());
+    reader.visit_stretch(stretch, |payload| {
+        entries.extend(records.next().map(|record| Entry::new(&payload, record.outcome())));
+    })?;
+    Ok(entries)
+}

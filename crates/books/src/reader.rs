@@ -1,0 +1,143 @@
+//! Reading the log as it stood at one position, without minding which chapters are on disk.
+
+use std::ops::Range;
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{Operation, Outcome, RequestId};
+use mendlog_store::{BlockRef, Damage, Flaw, LogBlock, Store};
+
+use crate::Chapter;
+use crate::draft::Draft;
+use crate::index::Key;
+use crate::outcome::OutcomeRecord;
+use crate::payload::{Payload, payloads};
+use crate::shelf::Shelf;
+use crate::work::STEP_BLOCKS;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub position: Position,
+    pub time: Timestamp,
+    /// `None` for what the cluster wrote itself.
+    pub request: Option<RequestId>,
+    /// `None` where it only holds a place.
+    pub result: Option<(Operation, Outcome)>,
+}
+
+impl Entry {
+    pub(crate) fn new(payload: &Payload, outcome: Option<Outcome>) -> Self {
+        Self {
+            position: payload.position,
+            time: payload.time,
+            request: payload.context.map(|context| context.request),
+            result: outcome.and_then(|outcome| Some((Operation::decode(payload.operation)?, outcome))),
+        }
+    }
+}
+
+/// Every position that it is asked about must be from 1 to its own.
+pub(crate) struct Reader<'a> {
+    pub store: &'a Store,
+    pub shelf: &'a Shelf,
+    pub position: Position,
+}
+
+enum Source<'a> {
+    Disk(&'a Chapter),
+    Memory(&'a Draft),
+}
+
+impl Reader<'_> {
+    /// Where each key leads, leaving out those that came later.
+    pub fn look_up(&self, keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
+        let mut found = self.shelf.look_up_finished(self.store, keys)?;
+        self.shelf.open().look_up(keys, &mut found);
+        let within = Position(1)..=self.position;
+        Ok(found.into_iter().map(|found| found.filter(|position| within.contains(position))).collect())
+    }
+
+    pub fn record(&self, position: Position) -> Result<OutcomeRecord, Damage> {
+        Ok(self.records(position..position + 1)?[0])
+    }
+
+    /// What came of some entries, which are all in one chapter.
+    pub fn records(&self, positions: Range<Position>) -> Result<Vec<OutcomeRecord>, Damage> {
+        match self.source(positions.start) {
+            Source::Disk(chapter) => chapter.records(self.store, positions),
+            Source::Memory(draft) => Ok(draft.records(positions)),
+        }
+    }
+
+    /// Up to `count` positions from `first` on, stopping at the end of its chapter.
+    pub fn stretch(&self, first: Position, count: u64) -> Range<Position> {
+        let end = match self.source(first) {
+            Source::Disk(chapter) => chapter.end,
+            Source::Memory(draft) => draft.end(),
+        };
+        first..(first + count).min(end.position.min(self.position) + 1)
+    }
+
+    /// Shows `visit` each entry of a [`stretch`](Self::stretch) that is not empty.
+    pub fn visit_stretch(&self, stretch: Range<Position>, visit: impl FnMut(Payload)) -> Result<(), Damage> {
+        let (first, last) = (self.locate(stretch.start)?, self.locate(Position(stretch.end.0 - 1))?);
+        let indexes = first.address.index()..last.address.index() + 1;
+        let names = match self.source(stretch.start) {
+            Source::Disk(chapter) => chapter.log_blocks(self.store, indexes)?,
+            Source::Memory(draft) => draft.log_blocks(indexes),
+        };
+        self.visit(&names, |position| stretch.contains(&position), visit)
+    }
+
+    /// The entries at some scattered positions, which must be rising, with the outcomes given for them.
+    pub fn entries(&self, wanted: &[(Position, Option<Outcome>)]) -> Result<Vec<Entry>, Damage> {
+        let mut names =
+            wanted.iter().map(|&(position, _)| self.locate(position)).collect::<Result<Vec<_>, _>>()?;
+        names.dedup();
+        let mut entries = Vec::with_capacity(wanted.len());
+        self.visit(
+            &names,
+            |_| true,
+            |payload| {
+                if let Some(&(position, outcome)) = wanted.get(entries.len())
+                    && position == payload.position
+                {
+                    entries.push(Entry::new(&payload, outcome));
+                }
+            },
+        )?;
+        Ok(entries)
+    }
+
+    fn visit(
+        &self,
+        names: &[BlockRef],
+        wanted: impl Fn(Position) -> bool,
+        mut visit: impl FnMut(Payload),
+    ) -> Result<(), Damage> {
+        for names in names.chunks(STEP_BLOCKS) {
+            for block in self.store.read_all(names)? {
+                let garbled = Damage { block: block.name(), flaw: Flaw::Garbled };
+                let block = LogBlock::parse(block).ok_or(garbled)?;
+                payloads(&block).filter(|payload| wanted(payload.position)).for_each(&mut visit);
+            }
+        }
+        Ok(())
+    }
+
+    fn locate(&self, position: Position) -> Result<BlockRef, Damage> {
+        match self.source(position) {
+            Source::Disk(chapter) => chapter.locate(self.store, position),
+            Source::Memory(draft) => Ok(draft.locate(position)),
+        }
+    }
+
+    fn source(&self, position: Position) -> Source<'_> {
+        let Shelf { chapters, drafts, .. } = self.shelf;
+        match drafts.iter().rfind(|draft| draft.start.position < position) {
+            Some(draft) => Source::Memory(draft),
+            None => {
+                Source::Disk(&chapters[chapters.partition_point(|chapter| chapter.end.position < position)])
+            }
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! All that can be done for a batch before its turn comes: decoding it, and searching history.
+//!
+//! A transfer ID belongs to its first entry whatever the outcome, and a finished chapter never changes. So
+//! the search of finished chapters depends on no balance, and many batches can make it at once. What is
+//! left for [`apply`](Books::apply), which takes one batch at a time, is the chapter that was open.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use mendlog_base::Position;
+use mendlog_ledger::{Operation, RequestId, Seen, Transfer, TransferId};
+use mendlog_store::{Batch, Damage};
+
+use crate::Books;
+use crate::books::Shared;
+use crate::index::Key;
+use crate::payload::{Context, payloads};
+use crate::shelf::Shelf;
+
+/// A batch, decoded, with all that must be looked up on disk already looked up.
+pub struct Resolved {
+    pub(crate) decoded: Decoded,
+    pub(crate) findings: Findings,
+}
+
+impl Resolved {
+    pub fn batch(&self) -> &Batch {
+        &self.decoded.batch
+    }
+}
+
+pub(crate) struct Decoded {
+    pub batch: Batch,
+    /// Entries that make no sense are in no group, and only hold their places.
+    pub groups: Vec<Group>,
+    pub operations: Vec<Operation>,
+}
+
+/// One request, or one entry that the cluster wrote itself.
+pub(crate) struct Group {
+    pub request: Option<RequestId>,
+    pub first: Position,
+    /// Its part of [`Decoded::operations`].
+    pub operations: Range<usize>,
+}
+
+/// What history says about a batch, so far.
+#[derive(Clone)]
+pub(crate) struct Findings {
+    /// Other books may stand elsewhere in the log, so these findings mean nothing to them.
+    pub books: Weak<Shared>,
+    /// How many chapters have been searched.
+    pub chapters: u32,
+    /// For each group, whether its name is known to have been used.
+    pub repeated: Vec<bool>,
+    /// The transfer IDs that were not found, in order, with the entries that want them.
+    pub claims: Vec<(Key, Position)>,
+    /// For each entry, whether its transfer ID was found.
+    pub taken: Vec<bool>,
+}
+
+impl Books {
+    /// Decodes a batch and looks its IDs up on disk. It changes nothing, so it can run for many batches at
+    /// once, well ahead of `apply`, even for one that is never committed.
+    pub fn resolve(&self, batch: Batch) -> Result<Resolved, Damage> {
+        let decoded = Decoded::new(batch);
+        let findings = self.with_shelf(|shelf| self.search(shelf, &decoded))?;
+        Ok(Resolved { decoded, findings })
+    }
+
+    /// Searches every finished chapter on the shelf.
+    pub(crate) fn search(&self, shelf: &Shelf, decoded: &Decoded) -> Result<Findings, Damage> {
+        let look_up = |keys: &[Key]| shelf.look_up_finished(&self.0.store, keys);
+        let (mut names, groups) = (BTreeSet::new(), &decoded.groups);
+        let mut repeated: Vec<bool> =
+            groups.iter().map(|it| it.request.is_some_and(|id| !names.insert(id))).collect();
+        self.mark_repeats(groups, &mut repeated, look_up)?;
+
+        // A late retry of 10,000 transfers would cost 10,000 reads, were it not left out here.
+        let mut claims = Vec::with_capacity(decoded.operations.len());
+        for (group, _) in groups.iter().zip(&repeated).filter(|(_, repeated)| !**repeated) {
+            let operations = decoded.operations[group.operations.clone()].iter().zip(0..);
+            claims.extend(operations.filter_map(|(it, nth)| Some((claim_of(it)?, group.first + nth))));
+        }
+        let taken = vec![false; decoded.entries()];
+        let (books, chapters) = (Arc::downgrade(&self.0), shelf.open().number);
+        let mut findings = Findings { books, chapters, repeated, claims, taken };
+        findings.strike_owned(decoded, look_up)?;
+        Ok(findings)
+    }
+
+    /// Marks the groups whose names are used. `look_up` is asked about those that memory is unsure of.
+    pub(crate) fn mark_repeats(
+        &self,
+        groups: &[Group],
+        repeated: &mut [bool],
+        look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, Damage>,
+    ) -> Result<(), Damage> {
+        let (clients, mut unsure) = (self.0.clients.read(), Vec::new());
+        for (group, repeated) in groups.iter().zip(repeated).filter(|(_, repeated)| !**repeated) {
+            match group.request.map(|id| (id, clients.check(id))) {
+                Some((_, Seen::Used)) => *repeated = true,
+                Some((id, Seen::AskIndex)) => unsure.push((id, repeated)),
+                Some((_, Seen::New)) | None => {}
+            }
+        }
+        drop(clients);
+        if !unsure.is_empty() {
+            let found = look_up(&unsure.iter().map(|&(id, _)| Key::request(id)).collect::<Vec<_>>())?;
+            unsure.into_iter().zip(found).for_each(|((_, repeated), found)| *repeated = found.is_some());
+        }
+        Ok(())
+    }
+}
+
+impl Findings {
+    /// Drops the claims to IDs for which `look_up` finds an owner.
+    pub fn strike_owned(
+        &mut self,
+        decoded: &Decoded,
+        look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, Damage>,
+    ) -> Result<(), Damage> {
+        let mut owners = look_up(&self.claims.iter().map(|&(key, _)| key).collect::<Vec<_>>())?.into_iter();
+        self.claims.retain(|&(_, position)| {
+            let owned = owners.next().flatten().is_some();
+            self.taken[decoded.offset(position)] = owned;
+            !owned
+        });
+        Ok(())
+    }
+}
+
+/// The key of the transfer ID that an operation would own.
+pub(crate) fn claim_of(operation: &Operation) -> Option<Key> {
+    match operation {
+        Operation::Transfer(transfer) if transfer.id != TransferId::NIL => Some(Key::transfer(transfer.id)),
+        _ => None,
+    }
+}
+
+impl Decoded {
+    fn new(batch: Batch) -> Self {
+        let entries = (batch.head().position - batch.stamp().first + 1) as usize;
+        let (mut groups, mut operations) = (Vec::<Group>::new(), Vec::with_capacity(entries));
+        // The request that is under way, if its entries have all made sense so far, and what must come next.
+        let (mut group, mut expected) = (None::<Group>, None::<Context>);
+        for payload in batch.blocks().iter().flat_map(payloads) {
+            let context = payload.context;
+            if context.is_none_or(|context| context.index == 0) {
+                let (request, start) = (context.map(|context| context.request), operations.len());
+                group = Some(Group { request, first: payload.position, operations: start..start });
+            } else if context != expected {
+                group = None;
+            }
+            expected = context.and_then(Context::next);
+            match (&mut group, Operation::decode(payload.operation)) {
+                (Some(group), Some(operation)) if is_expiry(&operation) == context.is_none() => {
+                    operations.push(operation);
+                    group.operations.end += 1;
+                }
+                _ => group = None,
+            }
+            if expected.is_none() {
+                groups.extend(group.take());
+            }
+        }
+        Self { batch, groups, operations }
+    }
+
+    pub fn entries(&self) -> usize {
+        self.offset(self.batch.head().position) + 1
+    }
+
+    /// How many of the batch's entries come before this one.
+    pub fn offset(&self, position: Position) -> usize {
+        (position - self.batch.stamp().first) as usize
+    }
+}
+
+fn is_expiry(operation: &Operation) -> bool {
+    matches!(operation, Operation::Transfer(Transfer { id: TransferId::NIL, .. }))
+}

@@ -1,0 +1,125 @@
+//! The accounts, holds and clients as they stood at one position: written out, hashed, or loaded.
+//!
+//! A scan visits the ledger in short slices while batches go on being applied; the ledger keeps the old
+//! figures of whatever changes ahead of it. Where the slices end depends on timing, so the bytes are cut
+//! into leaves by their count alone.
+
+use std::sync::Arc;
+
+use mendlog_base::{Hash, Position};
+use mendlog_ledger::{
+    BadSnapshot, ClientLimits, Clients, ClientsRestore, ClientsScan, Ledger, Restore, ScanId,
+};
+use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Block, Store, Volume, VolumeKind, VolumeName};
+use parking_lot::{RwLock, RwLockWriteGuard};
+
+use crate::books::{Shared, State};
+use crate::work::{self, BoxedWork, STEP_BLOCKS, nonsense};
+
+/// The first byte of a leaf says which of the two streams it carries on.
+const LEDGER: u8 = 0;
+const CLIENTS: u8 = 1;
+
+/// About a tenth of a millisecond of the ledger's time.
+const SLICE_BYTES: usize = 48 << 10;
+const SLICES_PER_STEP: usize = STEP_BLOCKS * BLOCK_SIZE / SLICE_BYTES;
+
+pub(crate) fn client_limits(store: &Store) -> ClientLimits {
+    let (clients, ranges) = (store.geometry().clients as usize, store.geometry().client_ranges);
+    ClientLimits { clients, ranges_per_client: ranges.into(), ranges: 4 * clients }
+}
+
+pub(crate) struct Scan {
+    state: Arc<RwLock<State>>,
+    position: Position,
+    /// `None` once the ledger is done, and the clients' turn has come.
+    ledger: Option<ScanId>,
+    clients: ClientsScan,
+    /// Scanned, but too few yet to fill a leaf.
+    bytes: Vec<u8>,
+}
+
+impl Scan {
+    pub fn begin(books: &Shared) -> Self {
+        let mut state = books.state.write();
+        let (ledger, clients) = (Some(state.ledger.begin_scan()), books.clients.read().begin_scan());
+        Self { state: books.state.clone(), position: state.position, ledger, clients, bytes: Vec::new() }
+    }
+
+    /// Writes the snapshot that follows this many chapters.
+    pub fn write(mut self, store: &Store, chapters: u32) -> BoxedWork<Volume> {
+        let name = VolumeName { kind: VolumeKind::Snapshot, first: 0, end: chapters };
+        work::write_volume(store, name, move |writer| self.step(|leaf| writer.push(leaf)))
+    }
+
+    pub fn hash(mut self) -> BoxedWork<(Position, Hash)> {
+        let mut hasher = blake3::Hasher::new();
+        work::steps(move || {
+            let done = self.step(|leaf| _ = hasher.update(leaf));
+            Ok(done.then(|| (self.position, hasher.finalize().into())))
+        })
+    }
+
+    /// Gives `emit` the next leaves, and says whether they were the last.
+    fn step(&mut self, mut emit: impl FnMut(&[u8])) -> bool {
+        for _ in 0..SLICES_PER_STEP {
+            let (stream, ended) = self.slice();
+            let ready = self.bytes.len() - if ended { 0 } else { self.bytes.len() % (BODY_SIZE - 1) };
+            for part in self.bytes[..ready].chunks(BODY_SIZE - 1) {
+                emit(&[&[stream], part].concat());
+            }
+            self.bytes.drain(..ready);
+            if ended && stream == CLIENTS {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Scans a little more of one stream, and says which, and whether that has ended.
+    fn slice(&mut self) -> (u8, bool) {
+        let Some(id) = self.ledger else { return (CLIENTS, self.clients.scan(&mut self.bytes, SLICE_BYTES)) };
+        let mut state = self.state.write();
+        let ended = state.ledger.scan(id, &mut self.bytes, SLICE_BYTES);
+        if ended {
+            state.ledger.end_scan(id);
+            self.ledger = None;
+        }
+        // Or else this thread could take the lock again before a waiting `apply` had woken.
+        RwLockWriteGuard::unlock_fair(state);
+        (LEDGER, ended)
+    }
+}
+
+impl Drop for Scan {
+    fn drop(&mut self) {
+        if let Some(id) = self.ledger {
+            self.state.write().ledger.end_scan(id);
+        }
+    }
+}
+
+pub(crate) fn load(store: &Store, volume: Volume, seed: u64) -> BoxedWork<(Ledger, Clients)> {
+    // Gone for good if the bytes make no sense, since reading them again would not help.
+    let mut loader = Some((Restore::new(seed), ClientsRestore::new(seed, client_limits(store))));
+    let (store, mut next) = (store.clone(), 0);
+    work::steps(move || {
+        let leaves = volume.read_leaves(&store, next..next + STEP_BLOCKS as u64)?;
+        next += leaves.len() as u64;
+        let mut streams = loader.take().ok_or(nonsense(volume))?;
+        leaves.iter().try_for_each(|leaf| feed(&mut streams, leaf)).map_err(|_| nonsense(volume))?;
+        if next < u64::from(volume.leaves) {
+            loader = Some(streams);
+            return Ok(None);
+        }
+        Ok(Some(streams.0.finish().ok().zip(streams.1.finish().ok()).ok_or(nonsense(volume))?))
+    })
+}
+
+fn feed((ledger, clients): &mut (Restore, ClientsRestore), leaf: &Block) -> Result<(), BadSnapshot> {
+    match leaf.body() {
+        [LEDGER, bytes @ ..] => ledger.feed(bytes),
+        [_, bytes @ ..] => clients.feed(bytes),
+        [] => Ok(()),
+    }
+}
