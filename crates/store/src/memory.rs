@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,6 +12,7 @@ use crate::{BLOCK_SIZE, Disk, FileName};
 #[derive(Default)]
 pub struct MemoryDisk {
     files: Mutex<BTreeMap<FileName, Vec<u8>>>,
+    blocks_read: AtomicUsize,
 }
 
 impl MemoryDisk {
@@ -18,10 +20,16 @@ impl MemoryDisk {
     pub fn edit<T>(&self, file: FileName, edit: impl FnOnce(&mut Vec<u8>) -> T) -> T {
         edit(self.files.lock().entry(file).or_default())
     }
+
+    /// How many blocks have been asked for so far.
+    pub fn blocks_read(&self) -> usize {
+        self.blocks_read.load(Ordering::Relaxed)
+    }
 }
 
 impl Disk for MemoryDisk {
     fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
+        self.blocks_read.fetch_add(blocks, Ordering::Relaxed);
         let files = self.files.lock();
         let start = (first_block as usize).saturating_mul(BLOCK_SIZE);
         let rest = files.get(&file).and_then(|bytes| bytes.get(start..)).unwrap_or_default();

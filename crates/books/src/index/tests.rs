@@ -16,11 +16,10 @@ use super::key::stir;
 use super::{Key, Memtable, Run, look_up};
 use crate::BoxedWork;
 
-/// Counts the blocks that are read, and if asked fails every few calls.
+/// If asked, it fails every few calls.
 #[derive(Default)]
 struct TestDisk {
     memory: MemoryDisk,
-    blocks_read: AtomicUsize,
     calls: AtomicUsize,
     fail_every: usize,
 }
@@ -35,7 +34,6 @@ impl TestDisk {
 
 impl Disk for TestDisk {
     fn read(&self, file: FileName, first: u64, blocks: usize) -> io::Result<Bytes> {
-        self.blocks_read.fetch_add(blocks, Relaxed);
         self.call().and_then(|()| self.memory.read(file, first, blocks))
     }
 
@@ -189,7 +187,7 @@ fn a_crowd_of_hostile_keys_costs_other_searches_nothing() {
     let found = look_up(&store, &[run], &keys(40_000..540_000)).unwrap();
     assert!(found.iter().all(Option::is_none));
     // One stranger in 65,536 should get through, and with no cache each costs three blocks.
-    assert!(disk.blocks_read.load(Relaxed) < 3 * 25, "{:?} blocks were read", disk.blocks_read);
+    assert!(disk.memory.blocks_read() < 3 * 25, "{} blocks were read", disk.memory.blocks_read());
 }
 
 #[test]
@@ -201,9 +199,9 @@ fn a_long_run_takes_under_two_bytes_of_memory_a_key_and_one_leaf_to_find_one() {
     assert!(merged.volume().blocks() as usize * BLOCK_SIZE < merged.keys() * 22);
 
     merged.volume().names(&store, 0..u64::MAX).unwrap();
-    disk.blocks_read.store(0, Relaxed);
+    let before = disk.memory.blocks_read();
     assert_eq!(look_up(&store, &[merged], &[key(77)]).unwrap(), [Some(Position(77))]);
-    assert_eq!(disk.blocks_read.load(Relaxed), 1);
+    assert_eq!(disk.memory.blocks_read() - before, 1);
 }
 
 #[test]
