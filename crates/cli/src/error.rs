@@ -1,13 +1,11 @@
 //! How a command fails: what happened, what to do next, and an exit code that a script can act on.
 
-// Until the commands that use all of this arrive.
-#![allow(dead_code)]
-
+use std::any::Any;
 use std::fmt::Display;
 use std::process::ExitCode;
 
 /// What a command returns.
-pub type Result<T = ()> = std::result::Result<T, Error>;
+pub type Result<T = (), E = Error> = std::result::Result<T, E>;
 
 /// The table of [`Exit`], for `--help`.
 pub const EXIT_CODES: &str = "\
@@ -54,6 +52,30 @@ impl Error {
         self
     }
 
+    /// Fails if any of the things asked for, each a `what`, is `missing`.
+    pub fn if_any_missing(what: &str, missing: impl Iterator<Item = impl Display>) -> Result {
+        let missing: Vec<_> = missing.map(|id| id.to_string()).collect();
+        if missing.is_empty() {
+            return Ok(());
+        }
+        Err(Self::new(format!("there is no {what} {}", missing.join(", "))).exit(Exit::NotFound))
+    }
+
+    fn explain(self, cause: &mendlog_client::Error) -> Self {
+        use mendlog_client::Error::*;
+        match cause {
+            Refused(_) => self.exit(Exit::Refused),
+            Unknown(_) => self.exit(Exit::NoAnswer),
+            Invalid(_) => self.exit(Exit::Usage),
+            NotFound(_) => self.exit(Exit::NotFound),
+            Denied(_) => self.help("check --tls-ca and --tls-cert, and that replicas' certificates name these hosts"),
+            Unavailable(_) => self
+                .help("check --addresses, and --tls-ca if the cluster uses TLS; `mendlog status` shows what is up")
+                .help("`mendlog dev` starts a cluster on this machine")
+                .exit(Exit::NoAnswer),
+        }
+    }
+
     /// Prints the error to standard error.
     pub fn report(self) -> ExitCode {
         eprintln!("error: {}", self.message);
@@ -64,7 +86,7 @@ impl Error {
     }
 }
 
-impl<E: std::error::Error> From<E> for Error {
+impl<E: std::error::Error + 'static> From<E> for Error {
     fn from(error: E) -> Self {
         let mut message = error.to_string();
         for cause in std::iter::successors(error.source(), |cause| cause.source()) {
@@ -74,7 +96,11 @@ impl<E: std::error::Error> From<E> for Error {
                 message = format!("{message}: {cause}");
             }
         }
-        Self::new(message)
+        // So that a bare `?` on a call to the cluster gives the right exit code.
+        match (&error as &dyn Any).downcast_ref() {
+            Some(cause) => Self::new(message).explain(cause),
+            None => Self::new(message),
+        }
     }
 }
 
@@ -83,7 +109,7 @@ pub trait Context<T> {
     fn context(self, doing: impl Display) -> Result<T>;
 }
 
-impl<T, E: Into<Error>> Context<T> for std::result::Result<T, E> {
+impl<T, E: Into<Error>> Context<T> for Result<T, E> {
     fn context(self, doing: impl Display) -> Result<T> {
         self.map_err(|error| {
             let error = error.into();

@@ -4,7 +4,11 @@
 //! [`error::Result`]. This file only parses the command line and turns the result into an exit code.
 
 mod commands;
+mod connect;
 mod error;
+mod once;
+mod output;
+mod payment;
 
 use std::process::ExitCode;
 

@@ -1,24 +1,60 @@
 //! The commands, one to a file. A command's help is the doc comment on its `Args`.
 
+mod account;
+mod bench;
 mod completions;
+mod hold;
+mod import;
+mod log;
+mod lookup;
+mod pay;
+mod post;
+mod scrub;
+mod statement;
+mod void;
 
 use crate::error::Result;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Account(account::Args),
+    Pay(pay::Args),
+    Hold(hold::Args),
+    Post(post::Args),
+    Void(void::Args),
+    Lookup(lookup::Args),
+    Statement(statement::Args),
+    Log(log::Args),
+    Import(import::Args),
+    Scrub(scrub::Args),
+    Bench(bench::Args),
     Completions(completions::Args),
 }
 
 impl Command {
     pub fn run(self) -> Result {
         match self {
+            Self::Account(args) => block_on(account::run(args)),
+            Self::Pay(args) => block_on(pay::run(args)),
+            Self::Hold(args) => block_on(hold::run(args)),
+            Self::Post(args) => block_on(post::run(args)),
+            Self::Void(args) => block_on(void::run(args)),
+            Self::Lookup(args) => block_on(lookup::run(args)),
+            Self::Statement(args) => block_on(statement::run(args)),
+            Self::Log(args) => block_on(log::run(args)),
+            Self::Import(args) => block_on(import::run(args)),
+            Self::Scrub(args) => block_on(scrub::run(args)),
+            Self::Bench(args) => block_on(bench::run(args)),
             Self::Completions(args) => completions::run(args),
         }
     }
 }
 
 /// Runs a command that talks to a cluster. One thread is plenty for that.
-#[allow(dead_code)]
 fn block_on(command: impl Future<Output = Result>) -> Result {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(command);
+    // A name look-up that hangs must not outlast the command's deadline.
+    runtime.shutdown_background();
+    result
 }

@@ -1,0 +1,120 @@
+//! `mendlog account`: opens accounts and shows their balances.
+
+use mendlog_client::{Account, AccountId, Outcome};
+use serde::Serialize;
+
+use crate::connect::Cluster;
+use crate::error::{Error, Exit, Result};
+use crate::once::{self, Verdict};
+use crate::output::{self, Format};
+use crate::payment::parse_amount;
+
+/// Open accounts, or show their balances
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Create(Create),
+    Show(Show),
+}
+
+/// Open accounts; only the operator may
+#[derive(clap::Args)]
+#[command(after_help = "\
+Every account starts at 0, so money enters through one that may be overdrawn.
+To open many, see `mendlog import`.
+
+Examples:
+  mendlog account create 1 --bank 1 --currency GBP --overdraft-limit 1000000
+  mendlog account create 2 3 4 --bank 2 --currency GBP")]
+struct Create {
+    /// The new accounts' numbers
+    #[arg(required = true, value_name = "ACCOUNT")]
+    ids: Vec<AccountId>,
+    /// The number of the member bank that owns them
+    #[arg(long)]
+    bank: u32,
+    /// Three capital letters, such as GBP
+    #[arg(long)]
+    currency: String,
+    /// How far below zero each may go, in minor units
+    #[arg(long, value_name = "AMOUNT", default_value_t = 0, value_parser = parse_amount)]
+    overdraft_limit: u64,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Show accounts as they all stood at one moment
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog account show 1 2
+  mendlog account show 1 --json | jq .balance")]
+struct Show {
+    #[arg(required = true, value_name = "ACCOUNT")]
+    ids: Vec<AccountId>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(Serialize)]
+struct Opened {
+    #[serde(flatten)]
+    account: Account,
+    #[serde(flatten)]
+    verdict: Verdict,
+}
+
+pub async fn run(args: Args) -> Result {
+    match args.action {
+        Action::Create(args) => create(args).await,
+        Action::Show(args) => show(args).await,
+    }
+}
+
+async fn create(args: Create) -> Result {
+    let account =
+        |&id| Account::new(id, args.bank, &args.currency).with_overdraft_limit(args.overdraft_limit);
+    let accounts: Vec<_> = args.ids.iter().map(account).collect();
+    accounts.iter().try_for_each(Account::check)?;
+    let verdicts = once::write(&args.cluster.client()?, &accounts).await?;
+
+    let results = accounts.into_iter().zip(verdicts).map(|(account, verdict)| Opened { account, verdict });
+    let results: Vec<_> = results.collect();
+    args.format.print(&results, |all| all.iter().map(Opened::sentence).collect::<Vec<_>>().join("\n"))?;
+    match results.iter().find(|result| result.verdict.outcome != Outcome::Accepted) {
+        None => Ok(()),
+        Some(refused) => Err(Error::new("not every account was opened")
+            .help(format!(
+                "see `mendlog account show {}`; an account's terms never change",
+                refused.account.id
+            ))
+            .exit(Exit::Refused)),
+    }
+}
+
+impl Opened {
+    fn sentence(&self) -> String {
+        let id = self.account.id;
+        match (self.verdict.outcome, self.verdict.position) {
+            (Outcome::Accepted, Some(position)) => format!("opened account {id} at position {position}"),
+            (Outcome::Accepted, None) => format!("account {id} is already open"),
+            (refusal, _) => format!("refused account {id}: {refusal}"),
+        }
+    }
+}
+
+async fn show(args: Show) -> Result {
+    let states = args.cluster.client()?.accounts(&args.ids).await?;
+    args.format.print(&states, output::accounts)?;
+    let missing = args.ids.iter().filter(|&&id| states.iter().all(|state| state.account.id != id));
+    Error::if_any_missing("account", missing)
+}

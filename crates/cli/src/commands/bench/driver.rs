@@ -1,0 +1,268 @@
+//! Sends the load: a few threads, each with its own runtime, clients and tally, sharing only the books.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Barrier, OnceLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
+use mendlog_client::{AccountId, Client, MAX_ITEMS, Options, Outcome, Receipts, Transfer, TransferKind};
+use rand::RngExt;
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::SmallRng;
+use rand_distr::Exp1;
+use tokio::sync::Notify;
+
+use super::Args;
+use super::books::Books;
+use super::tally::Tally;
+use super::workload::Workload;
+use crate::error::Result;
+use crate::output;
+
+/// Tokio's timers tick once a millisecond, which would show in latencies. A plain thread beats faster.
+const BEAT: Duration = Duration::from_micros(200);
+/// Transfers that one thread keeps waiting. Beyond this an open loop sheds, rather than run out of memory.
+const MAX_BACKLOG: usize = 500_000;
+/// For how many more deadlines an unknown outcome is pursued, so that the balances can still be checked.
+const RESOLVE_ATTEMPTS: usize = 3;
+
+struct Shared<'a> {
+    args: &'a Args,
+    books: &'a Books,
+    options: Options,
+    beats: Vec<Notify>,
+    connected: Barrier,
+    failed_to_connect: OnceLock<mendlog_client::Error>,
+    start: OnceLock<Instant>,
+    answered: AtomicU64,
+}
+
+pub fn run(args: &Args, books: &Books) -> Result<Tally> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let threads = args.threads.map_or((cores / 2).clamp(1, 4), usize::from).min(args.clients.into());
+    let mut options = args.cluster.options()?;
+    if !args.merge {
+        (options.merge, options.max_in_flight) = (false, usize::from(args.in_flight).max(1024));
+    }
+    let shared = &Shared {
+        args,
+        books,
+        options,
+        beats: (0..threads).map(|_| Notify::new()).collect(),
+        connected: Barrier::new(threads + 1),
+        failed_to_connect: OnceLock::new(),
+        start: OnceLock::new(),
+        answered: AtomicU64::new(0),
+    };
+    let runtimes = (0..threads).map(|_| tokio::runtime::Builder::new_current_thread().enable_all().build());
+    let runtimes = runtimes.collect::<Result<Vec<_>, _>>()?;
+
+    let tally = thread::scope(|scope| {
+        let spawn = |(index, runtime): (_, tokio::runtime::Runtime)| {
+            // Tokio would otherwise make a driver yield after 128 answers, and then poll the rest in vain.
+            scope.spawn(move || runtime.block_on(tokio::task::unconstrained(Driver::run(shared, index))))
+        };
+        let drivers: Vec<_> = runtimes.into_iter().enumerate().map(spawn).collect();
+        let start = shared.begin();
+        shared.keep_time(start, || drivers.iter().all(|driver| driver.is_finished()));
+        drivers.into_iter().map(|driver| driver.join().expect("a driver panicked")).reduce(Tally::merge)
+    });
+    match shared.failed_to_connect.get() {
+        Some(error) => Err(error.clone().into()),
+        None => Ok(tally.expect("there is a thread")),
+    }
+}
+
+impl Shared<'_> {
+    fn begin(&self) -> Instant {
+        self.connected.wait();
+        *self.start.get_or_init(Instant::now)
+    }
+
+    fn keep_time(&self, start: Instant, finished: impl Fn() -> bool) {
+        let bar = output::progress("seconds", self.args.duration.as_secs());
+        let mut answered_before = 0;
+        while !finished() {
+            thread::sleep(if self.args.rate.is_some() { BEAT } else { 100 * BEAT });
+            self.beats.iter().for_each(Notify::notify_one);
+            if start.elapsed().as_secs() > bar.position() {
+                let answered = self.answered.load(Relaxed);
+                bar.set_message(format!("({} transfers a second)", answered - answered_before));
+                bar.inc(1);
+                answered_before = answered;
+            }
+        }
+    }
+}
+
+struct Sender {
+    client: Client,
+    /// Its share of an open loop's requests.
+    share: f64,
+    open_holds: RefCell<VecDeque<Transfer>>,
+}
+
+struct Driver<'a> {
+    shared: &'a Shared<'a>,
+    start: Instant,
+    workload: RefCell<Workload>,
+    tally: RefCell<Tally>,
+    backlog: Cell<usize>,
+}
+
+impl<'a> Driver<'a> {
+    async fn run(shared: &'a Shared<'a>, index: usize) -> Tally {
+        let Shared { args, books, .. } = *shared;
+        let senders = connect(shared, index).await.unwrap_or_else(|error| {
+            shared.failed_to_connect.get_or_init(|| error);
+            Vec::new()
+        });
+        let driver = Self {
+            shared,
+            workload: RefCell::new(Workload::new(args, books)),
+            tally: RefCell::new(Tally::new(args.interval)),
+            backlog: Cell::new(0),
+            start: shared.begin(),
+        };
+        if shared.failed_to_connect.get().is_none() {
+            match args.rate {
+                Some(rate) => driver.open_loop(&senders, rate, &shared.beats[index]).await,
+                None => driver.closed_loop(&senders).await,
+            }
+            join_all(senders.iter().map(|sender| driver.finish(sender))).await;
+        }
+        driver.tally.into_inner()
+    }
+
+    async fn open_loop(&self, senders: &[Sender], rate: u64, beat: &Notify) {
+        let args = self.shared.args;
+        let choice =
+            WeightedIndex::new(senders.iter().map(|sender| sender.share)).expect("shares are positive");
+        let requests_a_second = choice.total_weight() * rate as f64 / f64::from(args.batch);
+        let mut random: SmallRng = rand::make_rng();
+        let gap = |random: &mut SmallRng| {
+            Duration::from_secs_f64((random.sample::<f64, _>(Exp1) / requests_a_second).min(1e9))
+        };
+
+        let mut due = gap(&mut random);
+        let mut flying = FuturesUnordered::new();
+        while self.start.elapsed() < args.duration || due < args.duration {
+            let now = self.start.elapsed();
+            while due <= now && due < args.duration {
+                let sender = &senders[random.sample(&choice)];
+                if self.backlog.get() < MAX_BACKLOG {
+                    self.backlog.update(|backlog| backlog + usize::from(args.batch));
+                    flying.push(self.request(sender, due));
+                } else {
+                    self.tally.borrow_mut().shed(due, args.batch.into(), args.cluster.deadline);
+                }
+                due += gap(&mut random);
+            }
+            let mut beaten = pin!(beat.notified());
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(()) = flying.next() => self.backlog.update(|backlog| backlog - usize::from(args.batch)),
+                    () = &mut beaten => break,
+                }
+            }
+        }
+        flying.count().await;
+    }
+
+    async fn closed_loop(&self, senders: &[Sender]) {
+        let args = self.shared.args;
+        let slots = senders.iter().flat_map(|sender| std::iter::repeat_n(sender, args.in_flight.into()));
+        let keep_sending = async |sender| {
+            while self.start.elapsed() < args.duration {
+                self.request(sender, self.start.elapsed()).await;
+            }
+        };
+        slots.map(keep_sending).collect::<FuturesUnordered<_>>().count().await;
+    }
+
+    async fn request(&self, sender: &Sender, due: Duration) {
+        let args = self.shared.args;
+        let size = usize::from(args.batch);
+        let transfers = self.workload.borrow_mut().request(size, &mut sender.open_holds.borrow_mut());
+        self.tally.borrow_mut().sent(due, self.start.elapsed());
+        let answer = self.submit(sender, transfers).await;
+
+        let (mut tally, now) = (self.tally.borrow_mut(), self.start.elapsed());
+        if answer {
+            tally.answered(due, now, size as u64);
+            self.shared.answered.fetch_add(size as u64, Relaxed);
+        } else {
+            tally.failed(due, now, size as u64, args.cluster.deadline);
+        }
+    }
+
+    /// Sends `transfers` and enters the answer in the books. Says whether there was one.
+    async fn submit(&self, sender: &Sender, transfers: Vec<Transfer>) -> bool {
+        let mut answer = sender.client.submit(transfers.clone()).await;
+        for _ in 0..RESOLVE_ATTEMPTS {
+            if let Err(mendlog_client::Error::Unknown(write)) = &answer {
+                // Boxed, or this rare path would make the future of every request many times larger.
+                answer = Box::pin(sender.client.resolve(write)).await;
+            }
+        }
+        let mut tally = self.tally.borrow_mut();
+        match &answer {
+            Ok(receipts) => self.enter(sender, transfers, receipts, &mut tally),
+            Err(mendlog_client::Error::Unknown(_)) => tally.unknown += transfers.len() as u64,
+            Err(_) => {
+                let closers = transfers.iter().filter(|transfer| transfer.kind.hold_id().is_some());
+                tally.left_holding.extend(closers.map(|transfer| transfer.debit));
+            }
+        }
+        answer.is_ok()
+    }
+
+    fn enter(&self, sender: &Sender, transfers: Vec<Transfer>, receipts: &Receipts, tally: &mut Tally) {
+        tally.maybe_sample(&transfers, receipts);
+        for (transfer, receipt) in transfers.into_iter().zip(receipts.iter()) {
+            if receipt.outcome != Outcome::Accepted {
+                tally.wrong(format!("{transfer:?} was refused at {}: {}", receipt.position, receipt.outcome));
+            } else if let TransferKind::Hold { .. } = transfer.kind {
+                sender.open_holds.borrow_mut().push_back(transfer);
+            } else {
+                self.shared.books.record_accepted(&transfer);
+            }
+        }
+    }
+
+    /// Once the clock has stopped, voids the holds that are left, so that nothing should be held.
+    async fn finish(&self, sender: &Sender) {
+        let stats = sender.client.stats();
+        let voids: Vec<_> = sender.open_holds.take().iter().map(Transfer::void).collect();
+        for request in voids.chunks(MAX_ITEMS) {
+            self.submit(sender, request.to_vec()).await;
+        }
+        let mut tally = self.tally.borrow_mut();
+        tally.moves += stats.moves;
+        tally.overloads += stats.overloads;
+    }
+}
+
+/// Makes this thread's clients, and has each connect before the clock starts.
+async fn connect(shared: &Shared<'_>, thread: usize) -> mendlog_client::Result<Vec<Sender>> {
+    let args = shared.args;
+    let weight = |rank: u16| f64::from(rank).powf(-args.client_skew);
+    let total: f64 = (1..=args.clients).map(weight).sum();
+    let ranks = (1..=args.clients).skip(thread).step_by(shared.beats.len());
+    try_join_all(ranks.map(async |rank| {
+        // In turn rather than at random, so that runs load the replicas alike and can be compared.
+        let mut addresses = args.cluster.addresses.clone();
+        addresses.rotate_left(usize::from(rank) % args.cluster.addresses.len());
+        let client = Client::new(addresses, Options { in_order: true, ..shared.options.clone() })?;
+        client.account(AccountId(shared.books.first_account)).await?;
+        Ok(Sender { client, share: weight(rank) / total, open_holds: RefCell::default() })
+    }))
+    .await
+}

@@ -1,0 +1,115 @@
+//! `mendlog bench`: measures a running cluster, and checks its answers while doing so.
+//!
+//! With `--rate` the loop is open: requests fall due at random, as they do from independent banks, and each
+//! is timed from when it was *due*. So a stall is charged to all that should have been sent during it, and
+//! not only to the few that were. A request that gets no answer counts as having waited the whole deadline.
+//!
+//! `workload` makes up the transfers, `driver` sends them, `books` checks the answers, `tally` counts, and
+//! `report` tells.
+
+mod books;
+mod driver;
+mod report;
+mod tally;
+mod workload;
+
+use std::time::Duration;
+
+use clap::value_parser;
+
+use self::books::Books;
+use self::report::Report;
+use crate::connect::Cluster;
+use crate::error::{Error, Exit, Result};
+use crate::output::Format;
+
+/// Measure a running cluster, and check every answer
+#[derive(clap::Args)]
+#[command(after_help = "\
+It opens accounts of its own, in the test currency XTS, and what it writes stays in the log for good:
+do not point it at a ledger that matters. With TLS it needs the operator's certificate.
+
+Examples:
+  mendlog bench --rate 20000
+  mendlog bench --rate 150000 --clients 900 --accounts 40000000 --duration 60s --holds 0.3
+  mendlog bench --batch 8000 --clients 8                  # the highest rate
+  mendlog bench --rate 60000 --interval 100ms --json      # with a timeline to plot")]
+pub struct Args {
+    /// Transfers a second to offer, whether or not the cluster keeps up [default: as fast as it answers]
+    #[arg(long, value_parser = value_parser!(u64).range(1..))]
+    rate: Option<u64>,
+    /// How long to measure
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = parse_span)]
+    duration: Duration,
+    /// Transfers in each request
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..=10_000))]
+    batch: u16,
+    /// Clients, each with a connection of its own
+    #[arg(long, default_value_t = 64, value_parser = value_parser!(u16).range(1..))]
+    clients: u16,
+    /// Without --rate: requests that each client keeps in flight
+    #[arg(long, default_value_t = 1, conflicts_with = "rate", value_parser = value_parser!(u16).range(1..))]
+    in_flight: u16,
+    /// Let each client merge requests that wait together, as the Rust client does by default
+    #[arg(long)]
+    merge: bool,
+    /// Accounts to open and use
+    #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u32).range(2..))]
+    accounts: u32,
+    /// The first account's number. Give an earlier run's to use its accounts again [default: random]
+    #[arg(long, value_name = "ACCOUNT", value_parser = value_parser!(u64).range(1..1 << 63))]
+    first_account: Option<u64>,
+    /// How unevenly accounts are used, as the exponent of Zipf's law; 0 is evenly
+    #[arg(long, value_name = "EXPONENT", default_value_t = 0.9, value_parser = up_to(3.0))]
+    account_skew: f64,
+    /// With --rate: how unevenly clients send, likewise
+    #[arg(long, value_name = "EXPONENT", default_value_t = 1.0, value_parser = up_to(3.0))]
+    client_skew: f64,
+    /// The share of payments, from 0 to 1, that are a hold and then its post or void
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = up_to(1.0))]
+    holds: f64,
+    /// Threads that make the load [default: half the cores, and at most 4]
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    threads: Option<u16>,
+    /// The step of the timeline in --json
+    #[arg(long, value_name = "TIME", default_value = "1s", value_parser = parse_span)]
+    interval: Duration,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+fn parse_span(text: &str) -> Result<Duration, String> {
+    let span = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let sensible = Duration::from_millis(10)..=Duration::from_secs(7 * 24 * 3600);
+    sensible.contains(&span).then_some(span).ok_or_else(|| "it must be from 10ms to 7days".to_owned())
+}
+
+fn up_to(most: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {
+    move |text| {
+        let number = text.parse().ok().filter(|number| (0.0..=most).contains(number));
+        number.ok_or_else(|| format!("it must be a number from 0 to {most}"))
+    }
+}
+
+pub async fn run(args: Args) -> Result {
+    let client = args.cluster.client()?;
+    let books = Books::open(&client, args.first_account, args.accounts).await?;
+    // The load has threads of its own. This one has nothing to do meanwhile, and its client would be stale.
+    drop(client);
+    let mut tally = driver::run(&args, &books)?;
+
+    let checked = match tally.unknown {
+        0 => books.check(&args.cluster.client()?, &mut tally).await,
+        unknown => Err(Error::new(format!("the outcome of {unknown} transfers could not be learned"))),
+    };
+    let report = Report::new(&args, &books, &tally, checked.is_ok());
+    args.format.print_one(&report, || report.to_string())?;
+    if let Some(first) = tally.first_wrong {
+        return Err(Error::new(format!("{} answers were wrong; the first: {first}", tally.wrong)).help(
+            "unless something else used these accounts meanwhile, this is a bug in mendlog: please report it",
+        ));
+    }
+    checked.map_err(|error| error.help("so the balances were not checked").exit(Exit::NoAnswer))
+}

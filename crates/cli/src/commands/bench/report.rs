@@ -1,0 +1,192 @@
+//! The figures of a run, for a person or as JSON.
+
+use std::fmt;
+use std::time::Duration;
+
+use indicatif::HumanCount;
+use serde::Serialize;
+
+use super::Args;
+use super::books::Books;
+use super::tally::{Step, Tally, Waits, no_waits};
+
+const WINDOW: Duration = Duration::from_secs(10);
+
+/// Counts are of transfers, not of requests.
+#[derive(Serialize)]
+pub struct Report {
+    offered_rate: Option<u64>,
+    clients: u16,
+    batch: u16,
+    accounts: u32,
+    first_account: u64,
+    seconds: f64,
+    answered: u64,
+    rate: f64,
+    wait_ms: Percentiles,
+    worst_ten_seconds: Window,
+    longest_pause_ms: f64,
+    longest_pause_at_s: f64,
+    shed: u64,
+    failed: u64,
+    overloads: u64,
+    moves: u64,
+    own_delay_ms: Percentiles,
+    checked: bool,
+    looked_up: usize,
+    wrong: u64,
+    timeline: Vec<Point>,
+}
+
+#[derive(Serialize)]
+struct Percentiles {
+    p50: f64,
+    p90: f64,
+    p99: f64,
+    p999: f64,
+    max: f64,
+}
+
+#[derive(Serialize)]
+struct Window {
+    from_s: f64,
+    p99_ms: f64,
+}
+
+#[derive(Serialize)]
+struct Point {
+    from_s: f64,
+    rate: f64,
+    lost: u64,
+    wait_ms: Percentiles,
+}
+
+impl Percentiles {
+    fn of(waits: &Waits) -> Self {
+        let [p50, p90, p99, p999, max] = [0.5, 0.9, 0.99, 0.999, 1.0].map(|share| quantile_ms(waits, share));
+        Self { p50, p90, p99, p999, max }
+    }
+}
+
+fn quantile_ms(waits: &Waits, share: f64) -> f64 {
+    waits.value_at_quantile(share) as f64 / 1e3
+}
+
+impl Report {
+    pub fn new(args: &Args, books: &Books, tally: &Tally, checked: bool) -> Self {
+        let (pause, pause_began) = tally.longest_pause();
+        let point = |(index, step): (u32, &Step)| Point {
+            from_s: (tally.interval * index).as_secs_f64(),
+            rate: step.answered as f64 / tally.interval.as_secs_f64(),
+            lost: step.lost,
+            wait_ms: Percentiles::of(&step.waits),
+        };
+        let answered = tally.steps.iter().map(|step| step.answered).sum();
+        let seconds = args.duration.max(tally.last_end()).as_secs_f64();
+        let timed = &tally.steps[..tally.steps.len().min(steps_in(args.duration, tally.interval))];
+        Self {
+            offered_rate: args.rate,
+            clients: args.clients,
+            batch: args.batch,
+            accounts: args.accounts,
+            first_account: books.first_account,
+            seconds,
+            answered,
+            rate: (answered as f64 / seconds).round(),
+            wait_ms: Percentiles::of(&sum(timed)),
+            worst_ten_seconds: worst_window(timed, tally.interval),
+            longest_pause_ms: pause.as_millis() as f64,
+            longest_pause_at_s: pause_began.as_secs_f64(),
+            shed: tally.shed,
+            failed: tally.failed,
+            overloads: tally.overloads,
+            moves: tally.moves,
+            own_delay_ms: Percentiles::of(&tally.lateness),
+            checked,
+            looked_up: tally.sample.len(),
+            wrong: tally.wrong,
+            timeline: (0..).zip(timed).map(point).collect(),
+        }
+    }
+}
+
+fn steps_in(span: Duration, interval: Duration) -> usize {
+    span.as_micros().div_ceil(interval.as_micros()) as usize
+}
+
+fn sum(steps: &[Step]) -> Waits {
+    steps.iter().fold(no_waits(), |mut all, step| {
+        all += &step.waits;
+        all
+    })
+}
+
+/// The ten seconds, starting at any step, with the highest p99. A shorter run is one window.
+fn worst_window(steps: &[Step], interval: Duration) -> Window {
+    let width = steps_in(WINDOW, interval).min(steps.len());
+    let mut waits = sum(&steps[..width]);
+    let mut worst = Window { from_s: 0.0, p99_ms: quantile_ms(&waits, 0.99) };
+    for (start, (leaving, entering)) in (1..).zip(steps.iter().zip(&steps[width..])) {
+        waits += &entering.waits;
+        waits -= &leaving.waits;
+        let p99_ms = quantile_ms(&waits, 0.99);
+        if p99_ms > worst.p99_ms {
+            worst = Window { from_s: (interval * start).as_secs_f64(), p99_ms };
+        }
+    }
+    worst
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { clients, batch, first_account, seconds, shed, failed, overloads, moves, wrong, .. } = self;
+        let [answered, rate, accounts, looked_up] =
+            [self.answered, self.rate as u64, self.accounts.into(), self.looked_up as u64].map(HumanCount);
+        let Percentiles { p50, p90, p99, p999, max } = self.wait_ms;
+        let Window { from_s, p99_ms } = self.worst_ten_seconds;
+        let offered = self.offered_rate.map(|rate| format!("{} a second", HumanCount(rate)));
+        let offered = offered.as_deref().unwrap_or("as fast as answered");
+
+        writeln!(f, "offered        {offered}, {batch} to a request, from {clients} clients")?;
+        writeln!(f, "accounts       {accounts}, from {first_account}")?;
+        writeln!(f, "answered       {rate} a second ({answered} in {seconds:.1} s)")?;
+        writeln!(
+            f,
+            "wait, ms       p50 {p50:.2}   p90 {p90:.2}   p99 {p99:.2}   p99.9 {p999:.2}   max {max:.2}"
+        )?;
+        writeln!(f, "worst 10 s     p99 {p99_ms:.2} ms, from {from_s:.1} s")?;
+        writeln!(f, "longest pause  {} ms, from {:.1} s", self.longest_pause_ms, self.longest_pause_at_s)?;
+        writeln!(f, "unanswered     {shed} shed, {failed} timed out")?;
+        writeln!(
+            f,
+            "clients        changed replica {moves} times, were told to slow down {overloads} times"
+        )?;
+        writeln!(f, "own delay      p99 {:.2} ms of the wait was this program's", self.own_delay_ms.p99)?;
+        match self.checked {
+            true => {
+                write!(f, "checked        every outcome and balance, and {looked_up} look-ups: {wrong} wrong")
+            }
+            false => write!(f, "checked        outcomes only: {wrong} wrong"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_worst_window_shows_a_stall_that_the_whole_run_hides() {
+        let second = Duration::from_secs(1);
+        let mut tally = Tally::new(second);
+        for due in (0..100).map(|index| second * index) {
+            tally.answered(due, due + Duration::from_millis(1), 1000);
+        }
+        tally.shed(second * 42, 200, second);
+
+        assert!(quantile_ms(&sum(&tally.steps), 0.99) < 2.0);
+        let worst = worst_window(&tally.steps, second);
+        assert!(worst.p99_ms >= 1000.0);
+        assert!((33.0..=42.0).contains(&worst.from_s));
+    }
+}

@@ -1,0 +1,30 @@
+//! `mendlog hold`: the first step of a payment in two.
+
+use std::time::Duration;
+
+use mendlog_client::Transfer;
+
+use crate::error::Result;
+use crate::payment::{Movement, Sending};
+
+/// Reserve money until it is posted, voided, or the hold expires
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog hold --from 1 --to 2 --amount 2500 --timeout 10m
+  HOLD=$(mendlog hold --from 1 --to 2 --amount 2500 --json | jq -r .id); mendlog post $HOLD")]
+pub struct Args {
+    #[command(flatten)]
+    movement: Movement,
+    /// How long until it expires, up to 30days
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    #[command(flatten)]
+    sending: Sending,
+}
+
+pub async fn run(args: Args) -> Result {
+    let Movement { from, to, amount } = args.movement;
+    let client = args.sending.cluster.client()?;
+    args.sending.send(&client, Transfer::hold(from, to, amount, args.timeout)).await
+}

@@ -1,0 +1,161 @@
+//! `mendlog import`: a CSV file of transfers or accounts, run once however often it is started.
+//!
+//! It keeps no record of its progress, since a record can be lost or stale. Each line has an ID that is
+//! the same on every run, and the ledger itself knows which IDs have run (see [`crate::once`]).
+
+mod sheet;
+
+use std::fs::File;
+use std::path::PathBuf;
+
+use mendlog_client::{Client, Outcome};
+use serde::Serialize;
+
+use self::sheet::{Lines, Sheet};
+use crate::connect::Cluster;
+use crate::error::{Context, Error, Exit, Result};
+use crate::once::{self, Item, Verdict};
+use crate::output::{self, Format};
+
+/// Lines to a request, but for the end of a chain.
+const STEP: usize = 2_000;
+
+/// Make the transfers, or open the accounts, of a CSV file
+#[derive(clap::Args)]
+#[command(after_help = "\
+The first line names the columns, in any order:
+  transfers   from, to, amount; and if you like id, reference, linked (true chains a line to the next),
+              kind (pay, hold, post or void), timeout_seconds, hold_id
+  accounts    id, bank, currency; and if you like overdraft_limit
+
+The whole file is checked first, and if any line is malformed nothing runs. Then lines run in order, and one
+that is refused does not stop the rest. If an import is interrupted, run it again: no line runs twice.
+
+Examples:
+  mendlog import accounts.csv
+  mendlog import payroll.csv --name payroll-2027-01")]
+pub struct Args {
+    /// The file, or - for standard input
+    file: PathBuf,
+    /// For transfers without an id: a name for this import, from which their IDs are made. The same line
+    /// under the same name is never paid twice, so next month's file needs a new name
+    #[arg(long)]
+    name: Option<String>,
+    /// Only check the file's form
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(Default, Serialize)]
+struct Summary {
+    lines: usize,
+    accepted: usize,
+    accepted_earlier: usize,
+    refused: Vec<Refusal>,
+}
+
+#[derive(Serialize)]
+struct Refusal {
+    line: u64,
+    id: String,
+    #[serde(flatten)]
+    verdict: Verdict,
+}
+
+pub async fn run(args: Args) -> Result {
+    let name = args.name.as_deref();
+    let sheet = match args.file.to_str() {
+        Some("-") => Sheet::read(std::io::stdin().lock(), name)?,
+        _ => Sheet::read(
+            File::open(&args.file).context(format!("cannot read {}", args.file.display()))?,
+            name,
+        )?,
+    };
+    match sheet {
+        Sheet::Accounts(lines) => import(&args, lines).await,
+        Sheet::Transfers(lines) => import(&args, lines).await,
+    }
+}
+
+async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
+    let mut summary = Summary { lines: lines.items.len(), ..Summary::default() };
+    if args.dry_run {
+        return args.format.print_one(&summary, || format!("{} lines, all well formed", summary.lines));
+    }
+    let client = args.cluster.client()?;
+    let ended = tokio::select! {
+        ended = send(&client, &lines, &mut summary, args.format) => ended,
+        _ = tokio::signal::ctrl_c() => Err(Error::new("interrupted").exit(Exit::NoAnswer)),
+    };
+
+    let Summary { lines, accepted, accepted_earlier, ref refused } = summary;
+    let refused = refused.len();
+    args.format.print_one(&summary, || {
+        format!(
+            "of {lines} lines: {accepted} accepted, {accepted_earlier} accepted earlier, {refused} refused"
+        )
+    })?;
+    ended.map_err(|error| error.help("run the same command again to finish: no line runs twice"))?;
+    if refused > 0 {
+        return Err(Error::new(format!("{refused} of {lines} lines were refused"))
+            .help(
+                "a refusal is final for its ID: to try those lines again, and only those, give them new IDs",
+            )
+            .exit(Exit::Refused));
+    }
+    Ok(())
+}
+
+/// One request at a time, because a line may spend what an earlier one paid in.
+async fn send<T: Item>(client: &Client, lines: &Lines<T>, summary: &mut Summary, format: Format) -> Result {
+    let bar = output::progress("importing", lines.items.len() as u64);
+    let mut done = 0;
+    while done < lines.items.len() {
+        let items = next_step(&lines.items[done..]);
+        let verdicts = once::write(client, items).await?;
+        for ((item, &line), verdict) in items.iter().zip(&lines.numbers[done..]).zip(verdicts) {
+            match verdict {
+                Verdict { outcome: Outcome::Accepted, earlier: false, .. } => summary.accepted += 1,
+                Verdict { outcome: Outcome::Accepted, earlier: true, .. } => summary.accepted_earlier += 1,
+                Verdict { outcome, .. } => {
+                    if !format.json {
+                        bar.suspend(|| eprintln!("line {line}: refused: {outcome}"));
+                    }
+                    summary.refused.push(Refusal { line, id: item.id().to_string(), verdict });
+                }
+            }
+        }
+        done += items.len();
+        bar.set_position(done as u64);
+    }
+    Ok(())
+}
+
+/// As many whole chains as fit in a step, or else the one chain that does not.
+fn next_step<T: Item>(rest: &[T]) -> &[T] {
+    let ends_chain = |item: &T| !item.is_linked();
+    let last = rest[..rest.len().min(STEP)].iter().rposition(ends_chain);
+    &rest[..=last.or_else(|| rest.iter().position(ends_chain)).expect("the sheet's last line is not linked")]
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_client::{AccountId, Transfer};
+
+    use super::*;
+
+    #[test]
+    fn a_step_never_ends_inside_a_chain() {
+        let single = Transfer::new(AccountId(1), AccountId(2), 1);
+        let mut lines = vec![single.clone(); 3 * STEP];
+        assert_eq!(next_step(&lines).len(), STEP);
+
+        lines[STEP - 2..2 * STEP].fill(single.linked());
+        assert_eq!(next_step(&lines).len(), STEP - 2);
+        assert_eq!(next_step(&lines[STEP - 2..]).len(), STEP + 3);
+    }
+}

@@ -1,0 +1,84 @@
+//! `mendlog log`: the committed entries, in the one order that everybody sees.
+
+use mendlog_client::{Account, Entry, Operation, Outcome, Transfer};
+
+use crate::connect::Cluster;
+use crate::error::{Error, Result};
+use crate::output::{self, Format};
+
+/// Print the log, or follow it as it grows
+#[derive(clap::Args)]
+#[command(after_help = "\
+Each entry is printed once and in order, even if replicas fail meanwhile.
+
+Examples:
+  mendlog log --limit 20
+  mendlog log --after 48211 --follow --json")]
+pub struct Args {
+    /// Start after this position
+    #[arg(long, value_name = "POSITION", default_value_t = 0)]
+    after: u64,
+    /// Stop after this many entries
+    #[arg(long)]
+    limit: Option<u64>,
+    /// Wait for new entries at the end, and for the cluster if it is down
+    #[arg(long, short)]
+    follow: bool,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub async fn run(args: Args) -> Result {
+    let mut feed = args.cluster.client()?.read_log(args.after);
+    if args.follow {
+        feed = feed.follow();
+    }
+    if let Some(limit) = args.limit {
+        feed = feed.limit(limit);
+    }
+    loop {
+        match feed.next().await {
+            Ok(None) => return Ok(()),
+            Ok(Some(entries)) => {
+                args.format.print(&entries, |all| all.iter().map(line).collect::<Vec<_>>().join("\n"))?;
+            }
+            Err(error @ mendlog_client::Error::Unavailable(_)) if args.follow => {
+                eprintln!("warning: {error}; still trying, after position {}", feed.position());
+            }
+            Err(error) => {
+                return Err(Error::from(error).help(format!("go on with --after {}", feed.position())));
+            }
+        }
+    }
+}
+
+/// A stream has no widest row to fit a table to, so each entry is a line that stands by itself.
+fn line(entry: &Entry) -> String {
+    let what = match &entry.operation {
+        None => "(a place kept by a retry)".to_owned(),
+        Some(Operation::Account(Account { id, bank, currency, overdraft_limit })) => {
+            format!("open    account {id} of bank {bank} in {currency}, overdraft limit {overdraft_limit}")
+        }
+        Some(Operation::Transfer(transfer)) => describe(transfer),
+    };
+    let refusal = entry.outcome.filter(|&outcome| outcome != Outcome::Accepted);
+    let refusal = refusal.map(|outcome| format!("  REFUSED: {outcome}")).unwrap_or_default();
+    format!("{:>8}  {}  {what}{refusal}", entry.position, output::time(entry.time))
+}
+
+fn describe(transfer: &Transfer) -> String {
+    let Transfer { id, kind, debit, credit, amount, reference, .. } = transfer;
+    let mut text = format!("{:8}{amount} from {debit} to {credit}", output::kind(*kind));
+    if !id.is_nil() {
+        text += &format!("  {id}");
+    }
+    if let Some(hold) = kind.hold_id() {
+        text += &format!("  closes {hold}");
+    }
+    if !reference.is_empty() {
+        text += &format!("  {reference:?}");
+    }
+    text
+}

@@ -1,0 +1,25 @@
+//! `mendlog pay`: an immediate transfer.
+
+use mendlog_client::Transfer;
+
+use crate::error::Result;
+use crate::payment::{Movement, Sending};
+
+/// Move money from one account to another
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog pay --from 1 --to 2 --amount 1250 --reference 'Invoice 88'
+  mendlog pay --from 1 --to 2 --amount 1250 --id 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --json")]
+pub struct Args {
+    #[command(flatten)]
+    movement: Movement,
+    #[command(flatten)]
+    sending: Sending,
+}
+
+pub async fn run(args: Args) -> Result {
+    let Movement { from, to, amount } = args.movement;
+    let client = args.sending.cluster.client()?;
+    args.sending.send(&client, Transfer::new(from, to, amount)).await
+}

@@ -1,0 +1,29 @@
+//! `mendlog post`: settles a hold.
+
+use mendlog_client::Uuid;
+
+use crate::error::Result;
+use crate::payment::{Sending, find_hold, parse_amount};
+
+/// Settle a hold: move all or part of its money, and release the rest
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog post 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90
+  mendlog post 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --amount 2000")]
+pub struct Args {
+    /// The hold's ID
+    hold: Uuid,
+    /// How much to move, in minor units [default: all that is held]
+    #[arg(long, value_parser = parse_amount)]
+    amount: Option<u64>,
+    #[command(flatten)]
+    sending: Sending,
+}
+
+pub async fn run(args: Args) -> Result {
+    let client = args.sending.cluster.client()?;
+    let hold = find_hold(&client, args.hold).await?;
+    let post = hold.post(args.amount.unwrap_or(hold.amount)).with_reference(hold.reference);
+    args.sending.send(&client, post).await
+}

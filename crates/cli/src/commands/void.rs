@@ -1,0 +1,24 @@
+//! `mendlog void`: calls a hold off.
+
+use mendlog_client::Uuid;
+
+use crate::error::Result;
+use crate::payment::{Sending, find_hold};
+
+/// Release a hold, and move nothing
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  mendlog void 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --reference 'Payee declined'")]
+pub struct Args {
+    /// The hold's ID
+    hold: Uuid,
+    #[command(flatten)]
+    sending: Sending,
+}
+
+pub async fn run(args: Args) -> Result {
+    let client = args.sending.cluster.client()?;
+    let hold = find_hold(&client, args.hold).await?;
+    args.sending.send(&client, hold.void().with_reference(hold.reference)).await
+}

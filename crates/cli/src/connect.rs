@@ -1,0 +1,55 @@
+//! The flags by which every command finds a cluster and says who it is.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use mendlog_client::{Client, Options, Replica, Tls};
+
+use crate::error::Result;
+
+/// Where `mendlog dev` listens.
+const DEV_ADDRESSES: &str =
+    "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405";
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Cluster {
+    /// Where replicas listen for clients [default: those of `mendlog dev`]
+    #[arg(long, value_name = "HOST:PORT,...", env = "MENDLOG_ADDRESSES", value_delimiter = ',')]
+    #[arg(default_value = DEV_ADDRESSES, hide_default_value = true)]
+    pub addresses: Vec<String>,
+    /// How long to keep trying for an answer
+    #[arg(long, value_name = "TIME", env = "MENDLOG_DEADLINE", default_value = "10s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub deadline: Duration,
+    /// The cluster's CA certificate. With it, connections use mutual TLS
+    #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_CA", requires_all = ["tls_cert", "tls_key"])]
+    tls_ca: Option<PathBuf>,
+    /// Your certificate: a bank's or the operator's
+    #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_CERT", requires = "tls_ca")]
+    tls_cert: Option<PathBuf>,
+    /// Your certificate's private key
+    #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_KEY", requires = "tls_ca")]
+    tls_key: Option<PathBuf>,
+}
+
+impl Cluster {
+    pub fn options(&self) -> Result<Options> {
+        let tls = match (&self.tls_ca, &self.tls_cert, &self.tls_key) {
+            (Some(ca), Some(cert), Some(key)) => Some(Tls::from_files(ca, cert, key)?),
+            _ => None,
+        };
+        Ok(Options { deadline: self.deadline, tls, ..Options::default() })
+    }
+
+    /// A client of the whole cluster.
+    pub fn client(&self) -> Result<Client> {
+        Ok(Client::new(&self.addresses, self.options()?)?)
+    }
+
+    /// Each replica by itself, in the order given.
+    pub fn replicas(&self) -> Result<Vec<Replica>> {
+        let options = self.options()?;
+        self.addresses.iter().map(|address| Ok(Replica::new(address, &options)?)).collect()
+    }
+}

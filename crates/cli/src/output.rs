@@ -1,0 +1,107 @@
+//! What commands print: tables for people, and with `--json` one object to a line for scripts.
+//!
+//! Results go to standard output, and all else (progress, hints, errors) to standard error.
+
+use std::fmt::Display;
+use std::io::{ErrorKind, Write};
+use std::time::{Duration, UNIX_EPOCH};
+
+use comfy_table::{CellAlignment, Table, presets};
+use indicatif::{ProgressBar, ProgressStyle};
+use mendlog_client::{AccountState, Transfer, TransferKind};
+use serde::Serialize;
+
+use crate::error::{Context, Result};
+
+/// What a shell reports for a program whose reader has left, as in `mendlog log | head`.
+const EXIT_BROKEN_PIPE: i32 = 141;
+
+#[derive(clap::Args, Clone, Copy)]
+#[command(next_help_heading = "Output")]
+pub struct Format {
+    /// Print JSON, one object to a line
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Format {
+    /// Prints `values` as JSON, or else what `for_people` makes of them.
+    pub fn print<T: Serialize>(self, values: &[T], for_people: impl FnOnce(&[T]) -> String) -> Result {
+        if values.is_empty() {
+            return Ok(());
+        }
+        if !self.json {
+            return print(for_people(values));
+        }
+        let lines = values.iter().map(serde_json::to_string).collect::<serde_json::Result<Vec<_>>>()?;
+        print(lines.join("\n"))
+    }
+
+    pub fn print_one<T: Serialize>(self, value: &T, for_people: impl FnOnce() -> String) -> Result {
+        self.print(&[value], |_| for_people())
+    }
+}
+
+/// Prints a line. Unlike `println!`, it does not panic when nobody is reading.
+pub fn print(text: impl Display) -> Result {
+    match std::io::stdout().write_all(format!("{text}\n").as_bytes()) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => std::process::exit(EXIT_BROKEN_PIPE),
+        written => written.context("cannot write to standard output"),
+    }
+}
+
+/// Lines up `rows` under `headings`. A heading that starts with `>` has its column set to the right.
+pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING);
+    table.set_header(headings.map(|heading| heading.trim_start_matches('>'))).add_rows(rows);
+    for (column, heading) in table.column_iter_mut().zip(headings) {
+        column.set_padding((0, 2));
+        if heading.starts_with('>') {
+            column.set_cell_alignment(CellAlignment::Right);
+        }
+    }
+    table.trim_fmt()
+}
+
+/// A bar on standard error, drawn only if that is a terminal, and gone when dropped.
+pub fn progress(doing: &'static str, total: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{prefix} {wide_bar} {human_pos}/{human_len}, {eta} left {msg}");
+    ProgressBar::new(total).with_prefix(doing).with_style(style.expect("the template is well formed"))
+}
+
+pub fn accounts(states: &[AccountState]) -> String {
+    let rows = states.iter().map(|state| {
+        let account = &state.account;
+        [
+            account.id.to_string(),
+            account.bank.to_string(),
+            account.currency.clone(),
+            state.balance.to_string(),
+            state.held.to_string(),
+            account.overdraft_limit.to_string(),
+            state.available().to_string(),
+        ]
+    });
+    table([">ACCOUNT", ">BANK", "CURRENCY", ">BALANCE", ">HELD", ">OVERDRAFT LIMIT", ">AVAILABLE"], rows)
+}
+
+pub fn time(nanoseconds: u64) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_nanos(nanoseconds)).to_string()
+}
+
+pub fn kind(kind: TransferKind) -> &'static str {
+    match kind {
+        TransferKind::Immediate => "pay",
+        TransferKind::Hold { .. } => "hold",
+        TransferKind::Post { .. } => "post",
+        TransferKind::Void { .. } => "void",
+        TransferKind::Expire { .. } => "expire",
+    }
+}
+
+/// A reference is another bank's text, so it must not get to move the cursor or forge a line.
+pub fn reference(transfer: &Transfer) -> String {
+    let printable = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.to_string() };
+    transfer.reference.chars().map(printable).collect()
+}

@@ -1,0 +1,211 @@
+//! Replicas that misbehave on cue, which real ones cannot be made to do at a chosen instant.
+//!
+//! They speak real gRPC on loopback and share one log. Each request runs once under its name, and a
+//! transfer of [`TOO_MUCH`] is refused; there are no other rules.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use connectrpc::{
+    ConnectError, Encodable, ErrorCode, InboundStream, RequestContext, Response, Router, Server,
+    ServiceRequest, ServiceResult, ServiceStream,
+};
+use futures::future::pending;
+use futures::{StreamExt, stream};
+use mendlog_client::api::*;
+use mendlog_client::{Client, Options};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+pub const TOO_MUCH: u64 = 999;
+/// A transfer of this amount is malformed by a rule that the client does not know.
+pub const UNHEARD_OF: u64 = 666;
+
+/// What a replica does with a write, or with the next message of a feed.
+#[derive(Clone, Copy)]
+pub enum Cue {
+    Answer,
+    Fail(ErrorCode),
+    RunThenFail(ErrorCode),
+    /// Runs a write, and from then on answers nothing at all.
+    RunThenFreeze,
+}
+
+#[derive(Default)]
+pub struct Shared {
+    pub log: watch::Sender<Vec<Transfer>>,
+    answers: Mutex<HashMap<(String, u64), WriteResponse>>,
+    /// Each write that arrived: at which replica, and what it was.
+    pub heard: Mutex<Vec<(usize, CreateTransfersRequest)>>,
+}
+
+pub struct Fake {
+    pub shared: Arc<Shared>,
+    addresses: Vec<String>,
+}
+
+impl Fake {
+    /// One replica for each script. Once its script is over, a replica answers.
+    pub async fn start(scripts: &[&[Cue]]) -> Self {
+        let (shared, mut addresses) = (Arc::<Shared>::default(), Vec::new());
+        for (index, script) in scripts.iter().enumerate() {
+            let script = Mutex::new(script.iter().copied().collect());
+            let state = State { index, shared: shared.clone(), script, frozen: Mutex::new(false) };
+            let replica = Arc::new(Replica(Arc::new(state)));
+            let router = LedgerServiceExt::register(replica.clone(), Router::new());
+            let router = ReplicaServiceExt::register(replica, router);
+            let server = Server::bind("127.0.0.1:0").await.unwrap();
+            addresses.push(server.local_addr().unwrap().to_string());
+            tokio::spawn(async { server.serve(router).await.unwrap() });
+        }
+        Self { shared, addresses }
+    }
+
+    /// A client that starts at replica 0.
+    pub fn client(&self, options: Options) -> Client {
+        Client::new(&self.addresses, Options { in_order: true, ..options }).unwrap()
+    }
+
+    /// Where each write arrived, and its request number.
+    pub fn heard(&self) -> Vec<(usize, u64)> {
+        self.shared.heard.lock().iter().map(|(replica, request)| (*replica, request.request_number)).collect()
+    }
+
+    pub fn amounts(&self) -> Vec<u64> {
+        self.shared.log.borrow().iter().map(|transfer| transfer.amount).collect()
+    }
+}
+
+#[derive(Clone)]
+struct Replica(Arc<State>);
+
+struct State {
+    index: usize,
+    shared: Arc<Shared>,
+    script: Mutex<VecDeque<Cue>>,
+    frozen: Mutex<bool>,
+}
+
+impl Replica {
+    async fn unless_frozen(&self) {
+        if *self.0.frozen.lock() {
+            pending::<()>().await;
+        }
+    }
+
+    async fn on_cue<T>(&self, run: impl FnOnce() -> Result<T, ConnectError>) -> Result<T, ConnectError> {
+        self.unless_frozen().await;
+        let cue = self.0.script.lock().pop_front().unwrap_or(Cue::Answer);
+        match cue {
+            Cue::Answer => run(),
+            Cue::Fail(code) => Err(ConnectError::new(code, "on cue")),
+            Cue::RunThenFail(code) => run().and(Err(ConnectError::new(code, "on cue"))),
+            Cue::RunThenFreeze => {
+                run()?;
+                *self.0.frozen.lock() = true;
+                pending().await
+            }
+        }
+    }
+
+    async fn write(self, request: CreateTransfersRequest) -> Result<WriteResponse, ConnectError> {
+        self.0.shared.heard.lock().push((self.0.index, request.clone()));
+        self.on_cue(|| self.0.shared.run(request)).await
+    }
+
+    /// The entry after `position`, once there is one.
+    async fn entry_after(self, position: u64) -> Result<ReadLogResponse, ConnectError> {
+        let mut log = self.0.shared.log.subscribe();
+        let transfer =
+            log.wait_for(|log| log.len() as u64 > position).await.unwrap()[position as usize].clone();
+        let entry = Entry {
+            position: position + 1,
+            outcome: Outcome::Accepted.into(),
+            operation: Some(transfer.into()),
+            ..Default::default()
+        };
+        self.on_cue(|| Ok(ReadLogResponse { entries: vec![entry], ..Default::default() })).await
+    }
+}
+
+impl Shared {
+    fn run(&self, request: CreateTransfersRequest) -> Result<WriteResponse, ConnectError> {
+        let CreateTransfersRequest { client_id, request_number, transfers, .. } = request;
+        if transfers.iter().any(|transfer| transfer.amount == UNHEARD_OF) {
+            return Err(ConnectError::invalid_argument("that amount is unheard of"));
+        }
+        let mut answers = self.answers.lock();
+        let answer = answers.entry((client_id.clone(), request_number)).or_insert_with(|| {
+            let first_position = self.log.borrow().len() as u64 + 1;
+            let outcome =
+                |amount| if amount == TOO_MUCH { Outcome::InsufficientFunds } else { Outcome::Accepted };
+            let outcomes = transfers.iter().map(|transfer| outcome(transfer.amount).into()).collect();
+            self.log.send_modify(|log| log.extend(transfers));
+            WriteResponse { client_id, request_number, first_position, outcomes, ..Default::default() }
+        });
+        Ok(answer.clone())
+    }
+}
+
+/// A call with one answer, which is empty.
+macro_rules! empty_answer {
+    ($($call:ident($request:ty) -> $response:ty;)*) => {$(
+        async fn $call<'a>(
+            &'a self,
+            _: RequestContext,
+            _: ServiceRequest<'_, $request>,
+        ) -> ServiceResult<impl Encodable<$response> + Send + use<'a>> {
+            self.unless_frozen().await;
+            Response::ok(<$response>::default())
+        }
+    )*};
+}
+
+#[allow(refining_impl_trait)]
+impl LedgerService for Replica {
+    empty_answer! {
+        create_accounts(CreateAccountsRequest) -> WriteResponse;
+        get_accounts(GetAccountsRequest) -> GetAccountsResponse;
+        get_transfers(GetTransfersRequest) -> GetTransfersResponse;
+        get_statement(GetStatementRequest) -> GetStatementResponse;
+    }
+
+    async fn create_transfers(
+        &self,
+        _: RequestContext,
+        request: ServiceRequest<'_, CreateTransfersRequest>,
+    ) -> ServiceResult<WriteResponse> {
+        Response::ok(self.clone().write(request.to_owned_message()).await?)
+    }
+
+    async fn stream_transfers(
+        &self,
+        _: RequestContext,
+        requests: InboundStream<CreateTransfersRequest>,
+    ) -> ServiceResult<ServiceStream<WriteResponse>> {
+        let replica = self.clone();
+        Response::stream_ok(requests.then(move |request| {
+            let replica = replica.clone();
+            async { replica.write(request?.to_owned_message()).await }
+        }))
+    }
+
+    async fn read_log(
+        &self,
+        _: RequestContext,
+        request: ServiceRequest<'_, ReadLogRequest>,
+    ) -> ServiceResult<ServiceStream<ReadLogResponse>> {
+        let limit = if request.limit == 0 { usize::MAX } else { request.limit as usize };
+        let replica = self.clone();
+        let positions = stream::iter(request.after_position..).take(limit);
+        Response::stream_ok(positions.then(move |position| replica.clone().entry_after(position)))
+    }
+}
+
+impl ReplicaService for Replica {
+    empty_answer! {
+        get_status(GetStatusRequest) -> GetStatusResponse;
+        get_state_hash(GetStateHashRequest) -> GetStateHashResponse;
+        scrub(ScrubRequest) -> ScrubResponse;
+    }
+}

@@ -1,0 +1,186 @@
+//! The client against replicas that fail on cue. The `mendlog` crate tests it against real ones.
+
+mod fake;
+
+use std::time::Duration;
+
+use connectrpc::ErrorCode::{PermissionDenied, ResourceExhausted, Unavailable};
+use futures::future::join_all;
+use mendlog_client::{Account, AccountId, Client, Error, MAX_ITEMS, Options, Outcome, Receipt, Transfer};
+
+use crate::fake::{Cue, Fake, TOO_MUCH, UNHEARD_OF};
+
+const SOON: Duration = Duration::from_millis(600);
+
+fn of(amount: u64) -> Transfer {
+    Transfer::new(AccountId(1), AccountId(2), amount)
+}
+
+/// For tests that count attempts, which a busy machine must not be able to add to.
+fn patient() -> Options {
+    Options { patience: Duration::from_secs(60), ..Options::default() }
+}
+
+#[tokio::test]
+async fn concurrent_payments_share_a_request_and_each_gets_its_own_answer() {
+    let fake = Fake::start(&[&[]]).await;
+    let client = fake.client(patient());
+
+    let chain = client.submit(vec![of(2).linked(), of(3)]);
+    let (first, refused, chain) = tokio::join!(biased; client.pay(of(1)), client.pay(of(TOO_MUCH)), chain);
+
+    assert_eq!(fake.heard(), [(0, 1)]);
+    assert_eq!(first.unwrap(), 1);
+    let refusal = Receipt { position: 2, outcome: Outcome::InsufficientFunds };
+    assert!(matches!(refused, Err(Error::Refused(receipt)) if receipt == refusal));
+    assert_eq!(chain.unwrap().iter().map(|receipt| receipt.position).collect::<Vec<_>>(), [3, 4]);
+}
+
+#[tokio::test]
+async fn merging_never_cuts_a_chain_or_overfills_a_request() {
+    let fake = Fake::start(&[&[]]).await;
+    let client = fake.client(patient());
+    let chain = || vec![of(1).linked(), of(2).linked(), of(3)];
+
+    let answers = join_all((0..4_000).map(|_| client.submit(chain()))).await;
+
+    let amounts = fake.amounts();
+    for answer in answers {
+        assert_eq!(amounts[answer.unwrap().first_position as usize - 1..][..3], [1, 2, 3]);
+    }
+    for (_, request) in fake.shared.heard.lock().iter() {
+        assert!(request.transfers.len() <= MAX_ITEMS && !request.transfers.last().unwrap().linked);
+    }
+}
+
+#[tokio::test]
+async fn an_answer_lost_to_an_error_is_fetched_from_the_next_replica_under_the_same_number() {
+    let fake = Fake::start(&[&[Cue::RunThenFail(Unavailable)], &[]]).await;
+
+    assert_eq!(fake.client(patient()).pay(of(5)).await.unwrap(), 1);
+    assert_eq!(fake.heard(), [(0, 1), (1, 1)]);
+    assert_eq!(fake.amounts(), [5]);
+}
+
+#[tokio::test]
+async fn all_that_is_in_flight_to_a_silent_replica_goes_to_the_next_and_runs_once() {
+    let fake = Fake::start(&[&[Cue::Answer, Cue::RunThenFreeze], &[]]).await;
+    let client = fake.client(Options { merge: false, ..Options::default() });
+
+    let positions = join_all((1..=40).map(|amount| client.pay(of(amount)))).await;
+
+    let amounts = fake.amounts();
+    assert_eq!(amounts.len(), 40);
+    for (amount, position) in (1..).zip(positions) {
+        assert_eq!(amounts[position.unwrap() as usize - 1], amount);
+    }
+}
+
+#[tokio::test]
+async fn overload_is_waited_out_where_the_client_is() {
+    let fake = Fake::start(&[&[Cue::Fail(ResourceExhausted); 3], &[]]).await;
+    let client = fake.client(patient());
+
+    assert_eq!(client.pay(of(5)).await.unwrap(), 1);
+    assert_eq!(fake.heard(), [(0, 1); 4]);
+    assert_eq!((client.stats().overloads, client.stats().moves), (3, 0));
+}
+
+#[tokio::test]
+async fn a_write_without_an_answer_is_unknown_until_it_is_resolved() {
+    let fake = Fake::start(&[&[Cue::RunThenFreeze], &[]]).await;
+    let client = fake.client(patient());
+    client.account(AccountId(1)).await.unwrap();
+
+    let hasty = client.with_deadline(SOON);
+    let (_, second) = tokio::join!(biased; hasty.pay(of(5)), hasty.pay(of(TOO_MUCH)));
+    let Err(Error::Unknown(write)) = second else { panic!("{second:?}") };
+    // Failing to find out does not make it any less likely to have run.
+    assert!(matches!(hasty.resolve(&write).await, Err(Error::Unknown(_))));
+
+    let receipts = client.resolve(&write).await.unwrap();
+    assert_eq!((receipts.first_position, receipts.outcomes), (2, vec![Outcome::InsufficientFunds]));
+    assert_eq!(fake.amounts(), [5, TOO_MUCH]);
+}
+
+#[tokio::test]
+async fn a_write_that_no_replica_heard_is_known_not_to_have_run() {
+    // Like a frozen process, it takes connections and says nothing.
+    let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let addresses = [mute.local_addr().unwrap().to_string(), "127.0.0.1:1".to_owned()];
+    let client = Client::new(addresses, Options { deadline: SOON, ..Options::default() }).unwrap();
+
+    let mut feed = client.read_log(0).follow();
+    let account = Account::new(AccountId(1), 1, "GBP");
+    let (paid, opened, read, fed) = tokio::join!(
+        client.pay(of(5)),
+        client.create_accounts(vec![account]),
+        client.account(AccountId(1)),
+        feed.next()
+    );
+    for error in [paid.err(), opened.err(), read.err(), fed.err()] {
+        assert!(matches!(error, Some(Error::Unavailable(_))), "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_denial_after_a_lost_answer_does_not_claim_that_nothing_ran() {
+    let fake = Fake::start(&[&[Cue::RunThenFail(Unavailable)], &[Cue::Fail(PermissionDenied); 2]]).await;
+
+    let answer = fake.client(patient()).pay(of(5)).await;
+
+    assert!(matches!(answer, Err(Error::Unknown(_))), "{answer:?}");
+    assert_eq!(fake.amounts(), [5]);
+}
+
+#[tokio::test]
+async fn a_request_that_ends_the_stream_fails_alone() {
+    let fake = Fake::start(&[&[]]).await;
+    let client = fake.client(Options { merge: false, ..patient() });
+
+    let answers = join_all([1, UNHEARD_OF, 3].map(|amount| client.pay(of(amount)))).await;
+
+    assert!(matches!(answers[..], [Ok(1), Err(Error::Invalid(_)), Ok(2)]), "{answers:?}");
+    assert_eq!(client.pay(of(4)).await.unwrap(), 3);
+}
+
+#[tokio::test]
+async fn a_malformed_payment_is_never_sent() {
+    let fake = Fake::start(&[&[]]).await;
+    let client = fake.client(patient());
+
+    let endless_hold = Transfer::hold(AccountId(1), AccountId(2), 5, Duration::MAX);
+    let long_reference = of(5).with_reference("é".repeat(18));
+    for transfers in [vec![], vec![of(0)], vec![of(5).linked()], vec![endless_hold], vec![long_reference]] {
+        assert!(matches!(client.submit(transfers).await, Err(Error::Invalid(_))));
+    }
+    assert_eq!(fake.heard(), []);
+}
+
+#[tokio::test]
+async fn a_feed_goes_on_after_an_error_and_a_silence_without_a_gap_or_a_repeat() {
+    let fails = [Cue::Answer, Cue::Answer, Cue::Fail(Unavailable)];
+    let fake = Fake::start(&[&fails, &[Cue::Answer, Cue::RunThenFreeze], &[]]).await;
+    fake.shared.log.send_replace(vec![Default::default(); 9]);
+
+    let mut feed = fake.client(Options::default()).read_log(1).follow().limit(6);
+    let mut positions = Vec::new();
+    while let Some(entries) = feed.next().await.unwrap() {
+        positions.extend(entries.iter().map(|entry| entry.position));
+    }
+    assert_eq!(positions, [2, 3, 4, 5, 6, 7]);
+}
+
+#[tokio::test]
+async fn a_quiet_log_is_followed_past_the_deadline() {
+    let fake = Fake::start(&[&[]]).await;
+    let client = fake.client(patient());
+    let mut feed = client.with_deadline(2 * SOON).read_log(0).follow();
+
+    let pay_later = async {
+        tokio::time::sleep(4 * SOON).await;
+        client.pay(of(5)).await.unwrap();
+    };
+    let (entries, ()) = tokio::join!(feed.next(), pay_later);
+    assert_eq!(entries.unwrap().unwrap()[0].transfer().unwrap().amount, 5);
+}
