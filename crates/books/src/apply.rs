@@ -8,21 +8,19 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, Position};
 use mendlog_ledger::{Caller, Ledger, Noted, Operation, Outcome, Posting};
-use mendlog_store::{BLOCK_SIZE, Damage};
+use mendlog_store::Damage;
 
 use crate::draft::Draft;
 use crate::index::Key;
 use crate::outcome::OutcomeRecord;
 use crate::resolve::{Decoded, Findings, Group};
 use crate::shelf::Shelf;
-use crate::snapshot::Scan;
+use crate::snapshot::{Mark, Scan};
 use crate::{Books, Resolved};
 
 /// The first chapter's blocks. Each is twice the last up to the geometry's limit, so that a small ledger
 /// has chapters, runs and checkpoints too, and a fault in them does not lie hidden until it is large.
 const FIRST_CHAPTER_BLOCKS: u64 = 64;
-/// About as many entries as are replayed in five seconds.
-const LONG_REPLAY: u64 = 10_000_000;
 /// Requests smaller than this are prefetched together. The ledger sees to larger ones itself.
 const PREFETCH_WINDOW: usize = 32;
 
@@ -145,13 +143,10 @@ impl Books {
     /// Opens the next chapter, and begins a checkpoint if one is due.
     fn end_chapter(&self, chapters: u32, head: Head) {
         let mut state = self.0.state.write();
-        // A checkpoint for as much log as its own size at most doubles what is written. With very many
-        // accounts, that much log would take too long to replay, and they come sooner.
-        let size = state.ledger.scan_size_hint() + self.0.clients.read().scan_size_hint();
-        let log = (head.blocks - state.last_due.blocks) * BLOCK_SIZE as u64;
-        let due = log >= size || log >= size / 4 && head.position - state.last_due.position >= LONG_REPLAY;
+        let now = Mark::new(head, &state.ledger, &self.0.clients.read());
+        let due = now.is_due_after(state.last_due);
         if due {
-            state.last_due = head;
+            state.last_due = now;
         }
         drop(state);
 

@@ -16,7 +16,7 @@ use crate::draft::Draft;
 use crate::index::Run;
 use crate::reader::Reader;
 use crate::shelf::Shelf;
-use crate::snapshot::{self, Scan};
+use crate::snapshot::{self, Mark, Scan};
 use crate::work::{self, BoxedWork};
 use crate::{Chapter, MAX_EXPIRIES, Manifest};
 
@@ -38,7 +38,7 @@ pub(crate) struct State {
     pub ledger: Ledger,
     pub position: Position,
     /// Where a checkpoint last fell due, whether or not this replica made it.
-    pub last_due: Head,
+    pub last_due: Mark,
 }
 
 /// Remembers which expiries a primary has already put in the log. Start afresh whenever some may have been lost.
@@ -79,11 +79,12 @@ impl Books {
         runs: Vec<Run>,
     ) -> Self {
         let head = chapters.last().map_or(Head::GENESIS, |chapter| chapter.end);
+        let last_due = Mark::new(head, &ledger, &clients);
         let drafts = vec![Arc::new(Draft::new(chapters.len() as u32, head, seed))];
         Self(Arc::new(Shared {
             desk: Mutex::new(Desk::new(store.geometry(), Shelf { chapters, runs, drafts })),
             next_deadline: Mutex::new(ledger.next_deadline(None)),
-            state: Arc::new(RwLock::new(State { ledger, position: head.position, last_due: head })),
+            state: Arc::new(RwLock::new(State { ledger, position: head.position, last_due })),
             clients: RwLock::new(clients),
             store,
             seed,

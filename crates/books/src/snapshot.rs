@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use mendlog_base::{Hash, Position};
+use mendlog_base::{Hash, Head, Position};
 use mendlog_ledger::{
     BadSnapshot, ClientLimits, Clients, ClientsRestore, ClientsScan, Ledger, Restore, ScanId,
 };
@@ -23,6 +23,32 @@ const CLIENTS: u8 = 1;
 /// About a tenth of a millisecond of the ledger's time.
 const SLICE_BYTES: usize = 48 << 10;
 const SLICES_PER_STEP: usize = STEP_BLOCKS * BLOCK_SIZE / SLICE_BYTES;
+
+/// About as many entries as are replayed in five seconds.
+const LONG_REPLAY: u64 = 10_000_000;
+
+/// A chapter's end, and about how large a snapshot would be there. Books that start from a checkpoint
+/// can work its mark out again, so they agree with all others on when the next is due.
+#[derive(Clone, Copy)]
+pub(crate) struct Mark {
+    head: Head,
+    size: u64,
+}
+
+impl Mark {
+    pub fn new(head: Head, ledger: &Ledger, clients: &Clients) -> Self {
+        Self { head, size: ledger.scan_size_hint() + clients.scan_size_hint() }
+    }
+
+    /// A snapshot for each stretch of log of its own size at most doubles what is written. With very many
+    /// accounts that much log would take too long to replay, and they come sooner.
+    pub fn is_due_after(self, last: Self) -> bool {
+        // While accounts are being opened the snapshot can outgrow the log, which would then never catch up.
+        let size = self.size.min(last.size);
+        let log = (self.head.blocks - last.head.blocks) * BLOCK_SIZE as u64;
+        log >= size || log >= size / 4 && self.head.position - last.head.position >= LONG_REPLAY
+    }
+}
 
 pub(crate) fn client_limits(store: &Store) -> ClientLimits {
     let (clients, ranges) = (store.geometry().clients as usize, store.geometry().client_ranges);

@@ -1,0 +1,130 @@
+//! Checkpoints are a function of the log. The rig checks each against any earlier one of its name.
+
+use fastrand::Rng;
+use mendlog_books::{ChoreKind, Manifest};
+use mendlog_store::{Disk, FileName, Geometry, VolumeKind};
+
+use crate::rig::{Rig, TINY};
+use crate::traffic::{Traffic, account, payment, request};
+
+#[test]
+fn starting_from_any_checkpoint_leads_to_the_same_later_ones() {
+    let traffic = &mut Traffic::new(2);
+    let mut rig = Rig::after(traffic, 70);
+    let (hash, checkpoints) = (rig.state_hash(), rig.checkpoints.clone());
+    assert!(checkpoints.len() > 30);
+    for (seed, checkpoint) in (2..).zip(checkpoints.values()) {
+        rig.checkpoints.retain(|_, kept| kept.head.blocks <= checkpoint.head.blocks);
+        for batch in rig.reopen(Some(*checkpoint), seed).unwrap() {
+            rig.replay(&batch).unwrap();
+            rig.finish_chores();
+        }
+        assert_eq!((rig.state_hash(), &rig.checkpoints), (hash, &checkpoints));
+        (0..10).for_each(|_| rig.spot_check(traffic));
+    }
+}
+
+#[test]
+fn a_replica_that_lags_and_skips_checkpoints_makes_the_same_ones() {
+    let traffic = &mut Traffic::new(3);
+    let mut rig = Rig::after(traffic, 150);
+    let all = std::mem::take(&mut rig.checkpoints);
+    for diligence in [4, 8, 12, 16] {
+        let batches = rig.reopen(None, diligence).unwrap();
+        for batch in batches {
+            rig.replay(&batch).unwrap();
+            for _ in 0..traffic.rng.u64(..diligence) {
+                rig.step_chore(&mut traffic.rng).unwrap();
+            }
+        }
+        rig.finish_chores();
+        assert_eq!(rig.books.backlog(), 0);
+        let made = std::mem::take(&mut rig.checkpoints);
+        assert!(made.len() > 1 && made.len() < all.len());
+        assert!(made.iter().all(|(chapters, checkpoint)| all[chapters] == *checkpoint));
+    }
+}
+
+#[test]
+fn a_large_ledger_checkpoints_once_the_log_has_grown_by_its_size_while_payments_go_on() {
+    let mut rig = Rig::new(Geometry { chapter_blocks: 16, ..TINY });
+    for first in (0..60_000).step_by(10_000) {
+        rig.commit(&[request(1, first + 1, (first + 1..=first + 10_000).map(account))]);
+        rig.finish_chores();
+    }
+    let (rng, start) = (&mut Rng::with_seed(1), rig.checkpoints.values().last().copied());
+    for number in 1..=60 {
+        let payments =
+            (0..2000).map(|_| payment(rng.u128(1..), rng.u64(1..30_000), rng.u64(30_000..=60_000)));
+        rig.commit(&[request(2, number, payments)]);
+        (0..12).for_each(|_| _ = rig.step_chore(rng).unwrap());
+    }
+    rig.finish_chores();
+    let made = rig.checkpoints.values().filter(|it| it.head.blocks > start.unwrap().head.blocks).count();
+    assert!((2..=5).contains(&made), "{made} checkpoints in 60 chapters");
+
+    // This time each snapshot is begun only after several more batches have changed its accounts.
+    for (nth, batch) in rig.reopen(start, 2).unwrap().iter().enumerate() {
+        rig.replay(batch).unwrap();
+        if nth % 7 == 0 {
+            rig.finish_chores();
+        }
+    }
+}
+
+#[test]
+fn only_the_last_checkpoint_is_kept_and_it_is_whole() {
+    let traffic = &mut Traffic::new(4);
+    let mut rig = Rig::after(traffic, 100);
+    rig.remove_unneeded_files();
+    let checkpoint = *rig.checkpoints.values().last().unwrap();
+    let manifest = Manifest::read(&rig.store, checkpoint).unwrap();
+    let (chapters, runs) = rig.books.volumes();
+    assert!(chapters == manifest.chapters && manifest.runs.iter().all(|run| runs.contains(run)));
+
+    let volumes =
+        chapters.iter().map(|it| it.volume).chain(runs).chain([manifest.snapshot, checkpoint.manifest]);
+    let mut expected: Vec<_> = volumes.map(|volume| FileName::Volume(volume.name)).collect();
+    expected.sort();
+    let files = rig.disk.list().unwrap().into_iter();
+    assert_eq!(files.filter(|file| matches!(file, FileName::Volume(_))).collect::<Vec<_>>(), expected);
+
+    // A late replica starts before it has fetched any history.
+    for file in rig.disk.list().unwrap() {
+        if !matches!(file, FileName::Volume(name) if name.kind != VolumeKind::Chapter) {
+            rig.disk.remove(file).unwrap();
+        }
+    }
+    rig.reopen(Some(checkpoint), 2).unwrap().iter().for_each(|batch| rig.replay(batch).unwrap());
+    rig.commit(&traffic.requests());
+}
+
+#[test]
+fn the_backlog_counts_unwritten_chapters_and_clears_without_more_batches() {
+    let mut rig = Rig::new(Geometry { chapter_blocks: 1, ..TINY });
+    let backlogs = [1, 2, 3, 4].map(|number| {
+        rig.commit(&[request(1, number, [account(number)])]);
+        rig.books.backlog()
+    });
+    assert_eq!(backlogs, [0, 1, 2, 3]);
+    rig.chores.extend(std::iter::from_fn(|| rig.books.next_chore()));
+    assert_eq!(
+        rig.chores.iter().map(|it| it.kind).collect::<Vec<_>>(),
+        [ChoreKind::Chapter, ChoreKind::Checkpoint]
+    );
+    rig.finish_chores();
+    assert_eq!((rig.books.backlog(), rig.books.volumes().0.len()), (0, 4));
+}
+
+#[test]
+fn the_state_hash_is_of_where_the_books_stood_at_its_first_step() {
+    let mut rig = Rig::new(Geometry::default());
+    for first in (0..100_000).step_by(10_000) {
+        rig.commit(&[request(1, first + 1, (first + 1..=first + 10_000).map(account))]);
+    }
+    let (before, mut hashing) = (rig.state_hash(), rig.books.state_hash());
+    assert!(hashing.step().unwrap().is_none());
+    rig.commit(&[request(2, 1, [payment(1, 1, 100_000)])]);
+    assert_eq!(hashing.finish().unwrap(), before);
+    assert_ne!(rig.state_hash().1, before.1);
+}

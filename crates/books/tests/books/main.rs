@@ -1,0 +1,9 @@
+//! The books against a plain model, on a disk in memory, with sizes so small that a few hundred batches
+//! go through many chapters, merges and checkpoints.
+
+mod answers;
+mod checkpoints;
+mod faults;
+mod model;
+mod rig;
+mod traffic;

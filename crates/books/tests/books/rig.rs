@@ -1,0 +1,209 @@
+//! What a replica does for the books, at its simplest, with the model alongside to check each answer.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use mendlog_base::{Hash, Head, Position, View};
+use mendlog_books::{
+    Books, Checkpoint, Chore, ExpiryCursor, Found, Manifest, Query, Resolved, Verdict, seal,
+};
+use mendlog_ledger::{Caller, Request};
+use mendlog_store::{Batch, ClusterId, Damage, Disk, Fault, FileName, Geometry, MemoryDisk, Store};
+
+use crate::model::Model;
+use crate::traffic::Traffic;
+
+pub const TINY: Geometry = Geometry {
+    segment_blocks: 16,
+    chapter_blocks: 2,
+    merge_width: 2,
+    milestone_gap: 2,
+    clients: 3,
+    client_ranges: 2,
+};
+
+/// Counts the blocks read, and can be made to refuse writes.
+#[derive(Default)]
+pub struct WatchedDisk {
+    pub memory: MemoryDisk,
+    pub reads: AtomicUsize,
+    pub full: AtomicBool,
+}
+
+impl Disk for WatchedDisk {
+    fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
+        self.reads.fetch_add(blocks, Relaxed);
+        self.memory.read(file, first_block, blocks)
+    }
+
+    fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+        if self.full.load(Relaxed) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.memory.write(file, first_block, blocks)
+    }
+
+    fn flush(&self, _: FileName) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        self.memory.remove(file)
+    }
+
+    fn list(&self) -> io::Result<Vec<FileName>> {
+        self.memory.list()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.memory.free_bytes()
+    }
+}
+
+pub struct Rig {
+    pub disk: Arc<WatchedDisk>,
+    /// It has no cache, so that every read meets the disk.
+    pub store: Store,
+    pub books: Books,
+    pub model: Model,
+    /// Every batch that was sealed, with the model's verdicts.
+    pub log: Vec<(Batch, Vec<Verdict>)>,
+    pub checkpoints: BTreeMap<u32, Checkpoint>,
+    pub chores: Vec<Chore>,
+    cursor: ExpiryCursor,
+}
+
+impl Rig {
+    pub fn new(geometry: Geometry) -> Self {
+        let disk = Arc::new(WatchedDisk::default());
+        let store = Store::new(disk.clone(), ClusterId(7), geometry, 0);
+        let books = Books::open(&store, None, 1).finish().unwrap();
+        let (log, checkpoints, chores, cursor) = Default::default();
+        Self { disk, store, books, model: Model::new(), log, checkpoints, chores, cursor }
+    }
+
+    /// A rig that has committed so many batches of traffic, and kept up with its chores.
+    pub fn after(traffic: &mut Traffic, batches: usize) -> Self {
+        let mut rig = Self::new(TINY);
+        for _ in 0..batches {
+            rig.commit(&traffic.requests());
+            rig.finish_chores();
+        }
+        rig
+    }
+
+    pub fn head(&self) -> Head {
+        self.log.last().map_or(Head::GENESIS, |(batch, _)| batch.head())
+    }
+
+    /// Logs a batch a fifth of a second after the last, with any expiries that are due.
+    pub fn seal(&mut self, requests: &[Request]) -> Batch {
+        let now = self.head().time + Duration::from_millis(200);
+        let expiries = self.books.expiries(&mut self.cursor, now);
+        let batch = seal(self.store.cluster(), self.head(), View(1), now, requests, &expiries);
+        let verdicts = self.model.apply(now, requests, &expiries);
+        self.append(batch.clone(), verdicts);
+        batch
+    }
+
+    pub fn append(&mut self, batch: Batch, verdicts: Vec<Verdict>) {
+        self.store.write(&batch.blocks().iter().map(|it| it.block().clone()).collect::<Vec<_>>()).unwrap();
+        self.log.push((batch, verdicts));
+    }
+
+    pub fn apply(&self, resolved: &Resolved) -> Result<(), Damage> {
+        let (_, expected) =
+            self.log.iter().rfind(|(batch, _)| batch.head() == resolved.batch().head()).unwrap();
+        assert_eq!(self.books.apply(resolved)?, *expected);
+        Ok(())
+    }
+
+    pub fn replay(&self, batch: &Batch) -> Result<(), Damage> {
+        self.apply(&self.books.resolve(batch.clone())?)
+    }
+
+    pub fn commit(&mut self, requests: &[Request]) {
+        let batch = self.seal(requests);
+        self.replay(&batch).unwrap();
+    }
+
+    /// Makes one step of any one chore, and says whether there was one.
+    pub fn step_chore(&mut self, rng: &mut Rng) -> Result<bool, Fault> {
+        self.chores.extend(std::iter::from_fn(|| self.books.next_chore()));
+        let Some(nth) = rng.choice(0..self.chores.len()) else { return Ok(false) };
+        if let Some(result) = self.chores[nth].work.step()? {
+            self.chores.remove(nth);
+            result.into_iter().for_each(|manifest| self.keep(manifest));
+        }
+        Ok(true)
+    }
+
+    pub fn finish_chores(&mut self) {
+        while self.step_chore(&mut Rng::with_seed(0)).unwrap() {}
+    }
+
+    /// A checkpoint that was made before must come out the same.
+    fn keep(&mut self, Manifest { checkpoint, .. }: Manifest) {
+        assert_eq!(*self.checkpoints.entry(checkpoint.manifest.name.end).or_insert(checkpoint), checkpoint);
+    }
+
+    pub fn remove_unneeded_files(&self) {
+        for file in self.disk.list().unwrap() {
+            if matches!(file, FileName::Volume(name) if !self.books.needs(name)) {
+                self.disk.remove(file).unwrap();
+            }
+        }
+    }
+
+    /// Starts again from a checkpoint, and gives the batches that must be replayed.
+    pub fn reopen(&mut self, checkpoint: Option<Checkpoint>, seed: u64) -> Result<Vec<Batch>, Fault> {
+        let manifest = checkpoint.map(|checkpoint| Manifest::read(&self.store, checkpoint)).transpose()?;
+        self.books = Books::open(&self.store, manifest, seed).finish()?;
+        self.chores.clear();
+        let batches = self.log.iter().map(|(batch, _)| batch.clone());
+        Ok(batches.filter(|batch| checkpoint.is_none_or(|it| batch.start() >= it.head.blocks)).collect())
+    }
+
+    pub fn state_hash(&self) -> (Position, Hash) {
+        self.books.state_hash().finish().unwrap()
+    }
+
+    pub fn check_query(&self, caller: Caller, query: &Query) -> Result<(), Damage> {
+        let answer = self.books.query(caller, query)?;
+        assert_eq!(answer.position, self.head().position);
+        let query = match (query, &answer.found) {
+            (&Query::Log { after, limit }, &Found::Log { through, .. }) => {
+                assert!(through - after <= limit as u64 && (through > after || after >= answer.position));
+                &Query::Log { after, limit: (through - after) as usize }
+            }
+            _ => query,
+        };
+        assert_eq!(answer.found, self.model.query(caller, query), "{caller:?} asked {query:?}");
+        Ok(())
+    }
+
+    pub fn check_recall(&self, request: &Request) -> Result<(), Damage> {
+        assert_eq!(self.books.recall(request)?, self.model.recall(request), "{:?}", request.id());
+        Ok(())
+    }
+
+    /// Checks a query, a retry, and a request that is new but whose name may not be.
+    pub fn spot_check(&self, traffic: &mut Traffic) {
+        self.check_query(traffic.caller(), &traffic.query(self.model.log.len())).unwrap();
+        self.check_recall(traffic.rng.choice(&traffic.sent).unwrap()).unwrap();
+        self.check_recall(&traffic.request()).unwrap();
+    }
+
+    /// How many blocks were read meanwhile.
+    pub fn reads_during(&self, act: impl FnOnce()) -> usize {
+        let before = self.disk.reads.load(Relaxed);
+        act();
+        self.disk.reads.load(Relaxed) - before
+    }
+}
