@@ -76,13 +76,13 @@ impl Accounts {
         Self { records: Slab::new(), index: Index::new(), hasher: Hasher::new(seed) }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, id: AccountId) -> Option<Slot> {
-        self.index.candidates(self.hasher.tag([id.0])).find(|&slot| self.records[slot].account.id == id)
+        self.index.find(self.hasher.tag([id.0]), |slot| self.records[slot].account.id == id)
     }
 
     /// False, and nothing is added, if the ID is taken.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, record: Record) -> bool {
         let id = record.account.id;
         let new = self.find(id).is_none();
@@ -93,15 +93,15 @@ impl Accounts {
     }
 
     /// The first of a look-up's two cache misses.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_index(&self, id: AccountId) {
         self.index.prefetch(self.hasher.tag([id.0]));
     }
 
     /// The second, which cannot start until the first is over.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_record(&self, id: AccountId) {
-        if let Some(slot) = self.index.candidates(self.hasher.tag([id.0])).next() {
+        if let Some(slot) = self.index.find(self.hasher.tag([id.0]), |_| true) {
             prefetch(&self.records[slot]);
         }
     }

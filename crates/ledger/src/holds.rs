@@ -103,14 +103,14 @@ impl Holds {
     }
 
     pub fn prefetch_record(&self, id: TransferId) {
-        if let Some(slot) = self.index.candidates(self.tag(id)).next() {
+        if let Some(slot) = self.index.find(self.tag(id), |_| true) {
             prefetch(&self.records[slot].id);
             prefetch(&self.records[slot].turn);
         }
     }
 
     fn find(&self, id: TransferId) -> Option<Slot> {
-        self.index.candidates(self.tag(id)).find(|&slot| self.records[slot].id == id)
+        self.index.find(self.tag(id), |slot| self.records[slot].id == id)
     }
 
     fn tag(&self, id: TransferId) -> Tag {

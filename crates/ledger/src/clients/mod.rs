@@ -79,7 +79,7 @@ impl Clients {
 
     pub fn check(&self, id: RequestId) -> Seen {
         match self.find(id.caller, id.client) {
-            Some(place) => self.groups[place / GROUP][place % GROUP].numbers.check(id.number),
+            Some(place) => self.client(place).numbers.check(id.number),
             None if self.overflowed => Seen::AskIndex,
             None => Seen::New,
         }
@@ -114,10 +114,15 @@ impl Clients {
     }
 
     fn find(&self, caller: Caller, id: ClientId) -> Option<usize> {
-        self.index.candidates(self.tag(caller, id)).map(|slot| slot as usize).find(|place| {
-            let client = &self.groups[place / GROUP][place % GROUP];
+        let found = self.index.find(self.tag(caller, id), |slot| {
+            let client = self.client(slot as usize);
             (client.caller, client.id) == (caller, id)
-        })
+        });
+        found.map(|slot| slot as usize)
+    }
+
+    fn client(&self, place: usize) -> &Client {
+        &self.groups[place / GROUP][place % GROUP]
     }
 
     fn tag(&self, caller: Caller, id: ClientId) -> Tag {

@@ -1,17 +1,15 @@
 //! From a key's hash to the slots that may hold it, by extendible hashing.
 //!
-//! A tag's low bits choose a page through a directory, and its high bits a cell, from which the page is probed
-//! linearly. A page that fills splits in two, which takes microseconds however large the table is. Cells hold the
-//! whole tag, so a split never has to look at a record.
+//! A tag's low bits choose a page through a directory, and its high bits a bucket in that page. A bucket is one
+//! cache line and is searched without a branch; when it is full, the next one is used. A page that fills splits in
+//! two, which takes microseconds however large the table is. Buckets hold whole tags, so a split never has to
+//! look at a record.
 
 use super::{Slab, Slot, Tag, prefetch};
 
-const CELL_BITS: u32 = 12;
-const CELLS: usize = 1 << CELL_BITS;
-
-/// A tag above a slot plus one, or 0 when empty.
-type Cell = u64;
-type Page = [Cell; CELLS];
+const BUCKET_BITS: u32 = 9;
+const BUCKETS: usize = 1 << BUCKET_BITS;
+const BUCKET_SIZE: usize = 7;
 
 pub(crate) struct Index {
     /// Page numbers, by as many low bits of the tag as the deepest page needs.
@@ -22,7 +20,7 @@ pub(crate) struct Index {
 
 #[derive(Clone, Copy)]
 struct Load {
-    cells: u16,
+    tags: u16,
     /// How many low bits all of the page's tags share.
     depth: u8,
 }
@@ -30,75 +28,62 @@ struct Load {
 impl Index {
     pub fn new() -> Self {
         let mut pages = Slab::new();
-        let directory = vec![pages.push([0; CELLS])];
-        Self { directory, pages, loads: vec![Load { cells: 0, depth: 0 }] }
+        let directory = vec![pages.push(Page::EMPTY)];
+        Self { directory, pages, loads: vec![Load { tags: 0, depth: 0 }] }
     }
 
-    /// The slots that were inserted with this tag. Nearly always, the first is the one wanted.
-    #[inline]
-    pub fn candidates(&self, tag: Tag) -> impl Iterator<Item = Slot> {
+    /// The slot inserted with this tag that is `wanted`. Nearly always, the first one offered is.
+    #[inline(always)]
+    pub fn find(&self, tag: Tag, wanted: impl Fn(Slot) -> bool) -> Option<Slot> {
         let page = &self.pages[self.page_of(tag)];
-        let run = probe(home(tag)).map(|at| page[at]).take_while(|&cell| cell != 0);
-        run.filter(move |&cell| tag_of(cell) == tag).map(|cell| cell as Slot - 1)
+        page.find(tag, wanted).map(|(bucket, lane)| page.0[bucket].slots[lane])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, tag: Tag) {
-        prefetch(&self.pages[self.page_of(tag)][home(tag)]);
+        prefetch(&self.pages[self.page_of(tag)].0[home(tag)]);
     }
 
     #[inline]
     pub fn insert(&mut self, tag: Tag, slot: Slot) {
         loop {
             let page = self.page_of(tag);
-            if self.loads[page as usize].cells < capacity(page) {
-                self.loads[page as usize].cells += 1;
-                return place(&mut self.pages[page], cell(tag, slot));
+            if self.loads[page as usize].tags < capacity(page) {
+                self.loads[page as usize].tags += 1;
+                return self.pages[page].insert(tag, slot);
             }
             self.split(page, tag);
         }
     }
 
     pub fn remove(&mut self, tag: Tag, slot: Slot) {
-        let number = self.page_of(tag);
-        self.loads[number as usize].cells -= 1;
-        let page = &mut self.pages[number];
-        let mut hole = probe(home(tag)).find(|&at| page[at] == cell(tag, slot)).expect("it was inserted");
-        // Close the hole with each later cell that had to step over it, so that no tombstones build up.
-        for at in probe(hole + 1) {
-            if page[at] == 0 {
-                break;
-            }
-            let back_to = |earlier: usize| at.wrapping_sub(earlier) % CELLS;
-            if back_to(home(tag_of(page[at]))) >= back_to(hole) {
-                page[hole] = page[at];
-                hole = at;
-            }
-        }
-        page[hole] = 0;
+        let page = self.page_of(tag);
+        self.loads[page as usize].tags -= 1;
+        self.pages[page].remove(tag, slot);
     }
 
-    #[inline]
+    #[inline(always)]
     fn page_of(&self, tag: Tag) -> u32 {
         self.directory[tag as usize & (self.directory.len() - 1)]
     }
 
     /// Divides the page that `tag` belongs to, by the next bit of its tags.
-    #[cold]
     #[inline(never)]
     fn split(&mut self, old: u32, tag: Tag) {
         let depth = self.loads[old as usize].depth;
-        assert!(u32::from(depth) + CELL_BITS < Tag::BITS, "a table holds at most about two billion records");
+        assert!(u32::from(depth) + BUCKET_BITS < Tag::BITS, "thousands of keys have one hash");
         let bit = 1 << depth;
         if self.directory.len() == bit {
             self.directory.extend_from_within(..);
         }
-        let mut halves = [[0; CELLS]; 2];
-        let mut loads = [Load { cells: 0, depth: depth + 1 }; 2];
-        for &cell in self.pages[old].iter().filter(|&&cell| cell != 0) {
-            let half = usize::from(tag_of(cell) as usize & bit != 0);
-            place(&mut halves[half], cell);
-            loads[half].cells += 1;
+        let mut halves = [Page::EMPTY; 2];
+        let mut loads = [Load { tags: 0, depth: depth + 1 }; 2];
+        for bucket in &self.pages[old].0 {
+            for (&tag, &slot) in bucket.tags.iter().zip(&bucket.slots[..bucket.len.into()]) {
+                let half = usize::from(tag as usize & bit != 0);
+                halves[half].insert(tag, slot);
+                loads[half].tags += 1;
+            }
         }
         self.pages[old] = halves[0];
         self.loads[old as usize] = loads[0];
@@ -109,32 +94,86 @@ impl Index {
     }
 }
 
-/// From 55% to 80% of the cells. Pages fill in step, and with one limit for all they would split in step too.
+/// From 60% to 85% full. Pages fill in step, and with one limit for all they would split in step too.
 fn capacity(page: u32) -> u16 {
-    (CELLS * 55 / 100 + page as usize * 633 % (CELLS / 4)) as u16
+    const ROOM: usize = BUCKETS * BUCKET_SIZE;
+    (ROOM * 60 / 100 + page as usize * 555 % (ROOM / 4)) as u16
 }
 
-#[inline]
-fn place(page: &mut Page, cell: Cell) {
-    let free = probe(home(tag_of(cell))).find(|&at| page[at] == 0).expect("a page is never full");
-    page[free] = cell;
+#[derive(Clone, Copy)]
+struct Page([Bucket; BUCKETS]);
+
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Bucket {
+    /// One more than is used, so that they can be compared as vectors.
+    tags: [Tag; BUCKET_SIZE + 1],
+    slots: [Slot; BUCKET_SIZE],
+    len: u16,
+    /// How many tags found this bucket full and are in a later one. Unless some did, a search ends here.
+    passed: u16,
 }
 
-#[inline]
-fn probe(from: usize) -> impl Iterator<Item = usize> {
-    (from..from + CELLS).map(|at| at % CELLS)
+const _: () = assert!(size_of::<Bucket>() == 64);
+
+impl Page {
+    const EMPTY: Self = Self([Bucket { tags: [0; _], slots: [0; _], len: 0, passed: 0 }; _]);
+
+    /// The bucket, and the lane in it.
+    #[inline(always)]
+    fn find(&self, tag: Tag, wanted: impl Fn(Slot) -> bool) -> Option<(usize, usize)> {
+        for at in probe(tag) {
+            let bucket = &self.0[at];
+            let equal = (0..=BUCKET_SIZE).fold(0, |bits, lane| bits | u32::from(bucket.tags[lane] == tag) << lane);
+            let mut lanes = equal & ((1 << bucket.len) - 1);
+            while lanes != 0 {
+                let lane = lanes.trailing_zeros() as usize;
+                if wanted(bucket.slots[lane]) {
+                    return Some((at, lane));
+                }
+                lanes &= lanes - 1;
+            }
+            if bucket.passed == 0 {
+                break;
+            }
+        }
+        None
+    }
+
+    #[inline]
+    fn insert(&mut self, tag: Tag, slot: Slot) {
+        for at in probe(tag) {
+            let bucket = &mut self.0[at];
+            let lane = usize::from(bucket.len);
+            if lane < BUCKET_SIZE {
+                (bucket.tags[lane], bucket.slots[lane]) = (tag, slot);
+                bucket.len += 1;
+                return;
+            }
+            bucket.passed += 1;
+        }
+        unreachable!("a page splits before it is full");
+    }
+
+    fn remove(&mut self, tag: Tag, slot: Slot) {
+        let (found, lane) = self.find(tag, |other| other == slot).expect("it was inserted");
+        probe(tag).take_while(|&at| at != found).for_each(|at| self.0[at].passed -= 1);
+        let bucket = &mut self.0[found];
+        bucket.len -= 1;
+        bucket.tags.swap(lane, bucket.len.into());
+        bucket.slots.swap(lane, bucket.len.into());
+    }
 }
 
+#[inline(always)]
 fn home(tag: Tag) -> usize {
-    (tag >> (Tag::BITS - CELL_BITS)) as usize
+    (tag >> (Tag::BITS - BUCKET_BITS)) as usize
 }
 
-fn cell(tag: Tag, slot: Slot) -> Cell {
-    Cell::from(tag) << Slot::BITS | Cell::from(slot + 1)
-}
-
-fn tag_of(cell: Cell) -> Tag {
-    (cell >> Slot::BITS) as Tag
+/// The buckets that a tag may be in, in the order in which they are tried.
+#[inline(always)]
+fn probe(tag: Tag) -> impl Iterator<Item = usize> {
+    (0..BUCKETS).map(move |step| (home(tag) + step) % BUCKETS)
 }
 
 #[cfg(test)]
@@ -147,7 +186,7 @@ mod tests {
         (0..count).for_each(|slot| index.insert(tag(slot), slot));
         (0..count).step_by(3).for_each(|slot| index.remove(tag(slot), slot));
         for slot in 0..count {
-            assert_eq!(index.candidates(tag(slot)).any(|found| found == slot), slot % 3 != 0, "slot {slot}");
+            assert_eq!(index.find(tag(slot), |found| found == slot).is_some(), slot % 3 != 0, "slot {slot}");
         }
     }
 
@@ -158,8 +197,8 @@ mod tests {
     }
 
     #[test]
-    fn equal_tags_may_run_over_the_end_of_a_page() {
-        insert_all_then_remove_a_third(300, |slot| (slot % 7).wrapping_sub(4) << (Tag::BITS - CELL_BITS));
+    fn full_buckets_may_spill_over_the_end_of_a_page() {
+        insert_all_then_remove_a_third(300, |slot| (slot % 7).wrapping_sub(4) << (Tag::BITS - BUCKET_BITS));
     }
 
     #[test]
