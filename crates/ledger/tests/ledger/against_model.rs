@@ -1,0 +1,160 @@
+//! Random histories, with scans and restores in the midst of them, checked against the model.
+//!
+//! Two ledgers with different seeds get every request. One is scanned in slices, and now and then replaced by its
+//! own snapshot. The other says what each snapshot should have been, by writing it all at once.
+
+use std::collections::BTreeSet;
+
+use fastrand::Rng;
+use mendlog_ledger::*;
+
+use crate::model::Model;
+use crate::world::*;
+
+const ACCOUNTS: u64 = 9;
+
+#[test]
+fn the_ledger_agrees_with_the_model_and_its_scans_ignore_what_happens_meanwhile() {
+    let (mut outcomes, mut scans_finished) = (BTreeSet::new(), 0);
+    for seed in 0..300 {
+        let mut run = Run::new(seed);
+        (0..150).for_each(|_| run.step());
+        outcomes.append(&mut run.outcomes);
+        scans_finished += run.scans_finished;
+    }
+    assert_eq!(
+        outcomes,
+        (0..=u8::MAX).filter_map(Outcome::from_number).collect(),
+        "some rule was never reached"
+    );
+    assert!(scans_finished > 500, "only {scans_finished} scans were finished");
+}
+
+struct Run {
+    seed: u64,
+    rng: Rng,
+    model: Model,
+    busy: World,
+    calm: World,
+    /// With what each has written, and what it should come to.
+    scans: Vec<(ScanId, Vec<u8>, Vec<u8>)>,
+    sent: Vec<Transfer>,
+    outcomes: BTreeSet<Outcome>,
+    scans_finished: usize,
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let mut run = Self {
+            seed,
+            rng: Rng::with_seed(seed),
+            model: Model::default(),
+            busy: World::new(seed),
+            calm: World::new(!seed),
+            scans: Vec::new(),
+            sent: vec![hold(1, 2, 1, 1)],
+            outcomes: BTreeSet::new(),
+            scans_finished: 0,
+        };
+        (0..12).for_each(|_| run.open_account());
+        run
+    }
+
+    fn step(&mut self) {
+        match self.rng.u8(..100) {
+            0..3 => self.open_account(),
+            3..45 => self.request(),
+            45..50 => self.expire(),
+            50..57 if self.scans.len() < 3 => {
+                self.scans.push((self.busy.ledger.begin_scan(), Vec::new(), self.calm.snapshot()));
+            }
+            57 => {
+                self.busy.ledger =
+                    restore(&self.busy.snapshot(), self.rng.usize(1..300), self.rng.u64(..)).unwrap();
+                self.scans.clear();
+            }
+            _ => self.scan(),
+        }
+        for id in (1..=ACCOUNTS).map(AccountId) {
+            assert_eq!(self.busy.ledger.account(id), self.model.standing(id), "seed {}", self.seed);
+        }
+    }
+
+    fn open_account(&mut self) {
+        let (id, limit) = (self.rng.u64(1..=ACCOUNTS), [0, 100, 1000, MAX_AMOUNT][self.rng.usize(..4)]);
+        let currency = Currency(if id == 1 { *b"EUR" } else { *b"GBP" });
+        let (caller, account) = (self.caller(), Account { currency, ..account(id, limit) });
+        let expected = self.model.open(caller, account);
+        self.apply(caller, &[Operation::Account(account)], &[expected.into()]);
+    }
+
+    fn request(&mut self) {
+        let mut transfers = Vec::from_iter((0..self.rng.usize(1..7)).map(|_| self.transfer()));
+        transfers.last_mut().unwrap().linked = false;
+        let caller = self.caller();
+        self.send(caller, &transfers);
+    }
+
+    fn transfer(&mut self) -> Transfer {
+        let debit = self.rng.u64(1..=ACCOUNTS);
+        let credit = (debit + self.rng.u64(..ACCOUNTS - 1)) % ACCOUNTS + 1;
+        let amount = if self.rng.u8(..8) == 0 { MAX_AMOUNT - self.rng.u64(..3) } else { self.rng.u64(1..50) };
+        let recent = self.sent[self.sent.len() - 1 - self.rng.usize(..self.sent.len().min(4))];
+        let held =
+            self.rng.choice(self.model.holds()).filter(|_| self.rng.bool()).map_or(recent, |(_, it)| it);
+        let transfer = match self.rng.u8(..20) {
+            0..5 => pay(debit, credit, amount),
+            5..13 => hold(debit, credit, amount, self.rng.u32(1..30)),
+            13..16 => post(held, held.amount.saturating_add_signed(self.rng.i64(-2..2)).clamp(1, MAX_AMOUNT)),
+            16..18 => void(held),
+            18 => Transfer { kind: void(held).kind, ..pay(debit, credit, held.amount) },
+            _ => recent,
+        };
+        self.sent.push(transfer);
+        Transfer { linked: self.rng.u8(..3) == 0, ..transfer }
+    }
+
+    fn expire(&mut self) {
+        let (seconds, limit) = (self.rng.u64(..5), self.rng.usize(1..4));
+        self.busy.wait(seconds);
+        self.calm.wait(seconds);
+        let (now, holds) = (self.busy.time, self.model.holds());
+        let overdue = holds.iter().filter(|&&(deadline, _)| deadline <= now).take(limit);
+        let expected = Vec::from_iter(overdue.map(|&(_, hold)| expire(hold)));
+        let due =
+            Vec::from_iter(self.busy.ledger.due(None, now, limit).into_iter().map(|(_, expiry)| expiry));
+        assert_eq!(due, expected, "seed {}", self.seed);
+        self.send(Caller::Operator, &due);
+    }
+
+    fn scan(&mut self) {
+        let Some(which) = self.rng.choice(0..self.scans.len()) else { return };
+        let (id, bytes, expected) = &mut self.scans[which];
+        if self.busy.ledger.scan(*id, bytes, self.rng.usize(..60)) {
+            assert_eq!(bytes, expected, "seed {}", self.seed);
+            self.busy.ledger.end_scan(self.scans.remove(which).0);
+            self.scans_finished += 1;
+        }
+    }
+
+    fn caller(&mut self) -> Caller {
+        if self.rng.u8(..5) == 0 {
+            Caller::Bank(BankId(self.rng.u32(1..=ACCOUNTS as u32)))
+        } else {
+            Caller::Operator
+        }
+    }
+
+    fn send(&mut self, caller: Caller, transfers: &[Transfer]) {
+        let expected = self.model.request(caller, self.busy.time, self.busy.next, transfers);
+        self.apply(caller, &Vec::from_iter(transfers.iter().copied().map(Operation::Transfer)), &expected);
+    }
+
+    fn apply(&mut self, caller: Caller, operations: &[Operation], expected: &[Posting]) {
+        for world in [&mut self.busy, &mut self.calm] {
+            world.caller = caller;
+            assert_eq!(world.apply(operations), expected, "seed {}: {operations:#?}", self.seed);
+        }
+        self.outcomes.extend(expected.iter().map(|posting| posting.outcome));
+    }
+}

@@ -1,0 +1,10 @@
+//! The ledger's tests. They use its public interface alone.
+
+mod against_model;
+mod clients;
+mod encoding;
+mod expiry;
+mod model;
+mod rules;
+mod snapshots;
+mod world;

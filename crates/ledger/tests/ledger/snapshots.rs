@@ -1,0 +1,113 @@
+//! Snapshots of the ledger: their bytes, their slices, and what a restore makes of bad ones.
+
+use fastrand::Rng;
+use mendlog_ledger::*;
+
+use crate::world::*;
+
+/// Two accounts, a payment and a hold.
+fn small_world() -> World {
+    let mut world = World::with_limits([100, 0]);
+    world.accept(pay(1, 2, 3));
+    world.accept(Transfer { id: TransferId(0xab), ..hold(1, 2, 9, 1) });
+    world
+}
+
+#[test]
+fn the_bytes_are_as_documented() {
+    let expected: &[&[u8]] = &[
+        &[2, 1],
+        b"\x01\0\0\0\0\0\0\0GBP",
+        &[1, 100, 5, 9, 2, 8],
+        b"\x02\0\0\0\0\0\0\0GBP",
+        &[2, 0, 6, 0, 2, 9],
+        &0xab_u128.to_be_bytes(),
+        &[0, 1, 9, 0x80, 0x94, 0xeb, 0xdc, 0x03, 4],
+    ];
+    assert_eq!(small_world().snapshot(), expected.concat());
+    assert_eq!(World::new(1).snapshot(), [0, 0]);
+}
+
+#[test]
+fn a_large_ledger_is_scanned_in_small_slices_while_it_grows_and_changes() {
+    const ACCOUNTS: u64 = 10_000;
+    let (mut world, mut rng) = (World::with_limits([1_000_000; ACCOUNTS as usize]), Rng::with_seed(1));
+    let mut pair = move || (rng.u64(1..=ACCOUNTS / 2) * 2, rng.u64(1..=ACCOUNTS / 2) * 2 - 1);
+    let mut holds =
+        Vec::from_iter((0..8000).map(|i| (pair(), i)).map(|((a, b), i)| hold(a, b, 5, i % 97 + 1)));
+    world.request(holds.clone());
+    let (expected, hint) = (world.snapshot(), world.ledger.scan_size_hint());
+    assert!((hint / 2..hint * 2).contains(&(expected.len() as u64)));
+
+    let (scan, mut bytes, mut written) = (world.ledger.begin_scan(), Vec::new(), 0);
+    while !world.ledger.scan(scan, &mut bytes, 200) {
+        assert!(bytes.len() - std::mem::replace(&mut written, bytes.len()) < 200 + 64);
+        let (a, b) = pair();
+        world.open([account(ACCOUNTS + world.next.0, 0)]);
+        let transfers = [pay(b, a, 1), hold(a, b, 1, 50), post(holds.pop().unwrap(), 2)];
+        assert_eq!(world.request(transfers), [Outcome::Accepted; 3]);
+    }
+    assert!(bytes == expected);
+
+    world.ledger = restore(&bytes, 4000, 2).unwrap();
+    assert!(world.snapshot() == expected);
+}
+
+#[test]
+fn a_scan_ends_however_fast_new_holds_arrive_ahead_of_it() {
+    let mut world = World::with_limits([1_000_000, 0]);
+    world.accept(hold(1, 2, 1, MAX_TIMEOUT_SECONDS));
+    let expected = world.snapshot();
+
+    let (scan, mut bytes) = (world.ledger.begin_scan(), Vec::new());
+    let done = (0..200).any(|_| {
+        world.request([(); 20].map(|()| hold(1, 2, 1, 60)));
+        world.ledger.scan(scan, &mut bytes, 1)
+    });
+    assert!(done && bytes == expected);
+}
+
+#[test]
+fn a_snapshot_that_is_cut_short_or_runs_on_is_refused() {
+    let bytes = small_world().snapshot();
+    for length in 0..bytes.len() {
+        assert!(restore(&bytes[..length], 5, 1).is_err(), "{length} bytes");
+    }
+    assert!(restore(&[&bytes[..], &[0]].concat(), 5, 1).is_err());
+}
+
+#[test]
+fn a_snapshot_of_a_ledger_that_cannot_be_is_refused() {
+    for (offset, byte, why) in [
+        (19, 1, "two accounts have one ID"),
+        (10, b'g', "an account could never have been opened"),
+        (14, 11, "an account is beyond its overdraft limit"),
+        (17, 5, "count of transfers does not fit"),
+        (16, 8, "not the sum of its holds"),
+        (16, 0, "not the sum of its holds"),
+        (53, 2, "a hold could never have been opened"),
+        (60, 5, "a hold could never have been opened"),
+    ] {
+        let mut bytes = small_world().snapshot();
+        bytes[offset] = byte;
+        let error = restore(&bytes, 5, 1).err().unwrap().to_string();
+        assert!(error.contains(why), "byte {offset}: {error}");
+    }
+}
+
+#[test]
+fn with_any_byte_changed_a_snapshot_is_refused_or_is_exactly_another_ledger() {
+    let mut world = small_world();
+    world.request([hold(1, 2, 1, 1), hold(2, 1, 1, 5)]);
+    let good = world.snapshot();
+    for (offset, byte) in (0..good.len()).flat_map(|offset| (0..=u8::MAX).map(move |byte| (offset, byte))) {
+        let mut bytes = good.clone();
+        bytes[offset] = byte;
+        let Ok(ledger) = restore(&bytes, 50, 1) else { continue };
+        let mut world = World::new(1);
+        (world.ledger, world.next.0) = (ledger, 1 << 40);
+        assert_eq!(world.snapshot(), bytes);
+        let due = world.ledger.due(None, mendlog_base::Timestamp(u64::MAX), 9);
+        assert_eq!(world.request(due.into_iter().map(|(_, expiry)| expiry)), [Outcome::Accepted; 3]);
+    }
+}

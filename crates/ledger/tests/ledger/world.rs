@@ -1,0 +1,128 @@
+//! A ledger with just enough around it to tell stories: a log position, a clock and the IDs in use.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::*;
+
+pub struct World {
+    pub ledger: Ledger,
+    pub caller: Caller,
+    pub time: Timestamp,
+    pub next: Position,
+    owned: BTreeSet<TransferId>,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let (ledger, caller) = (Ledger::new(seed), Caller::Operator);
+        Self { ledger, caller, time: Timestamp(0), next: Position(1), owned: BTreeSet::new() }
+    }
+
+    /// Accounts 1, 2 … with these overdraft limits.
+    pub fn with_limits(limits: impl IntoIterator<Item = u64>) -> Self {
+        let mut world = Self::new(1);
+        world.open((1..).zip(limits).map(|(id, limit)| account(id, limit)));
+        world
+    }
+
+    pub fn apply(&mut self, operations: &[Operation]) -> Vec<Posting> {
+        let transfers = operations.iter().map(Operation::as_transfer);
+        let taken =
+            Vec::from_iter(transfers.map(|it| it.is_some_and(|transfer| !self.owned.insert(transfer.id))));
+        // What is already in `out` must be left alone.
+        let mut out = vec![Outcome::Overflow.into()];
+        self.ledger.apply(self.caller, self.time, self.next, operations, &taken, &mut out);
+        self.next = self.next + operations.len() as u64;
+        assert_eq!(out.remove(0), Outcome::Overflow.into());
+        out
+    }
+
+    pub fn open(&mut self, accounts: impl IntoIterator<Item = Account>) -> Vec<Outcome> {
+        outcomes(self.apply(&Vec::from_iter(accounts.into_iter().map(Operation::Account))))
+    }
+
+    pub fn request(&mut self, transfers: impl IntoIterator<Item = Transfer>) -> Vec<Outcome> {
+        outcomes(self.apply(&Vec::from_iter(transfers.into_iter().map(Operation::Transfer))))
+    }
+
+    pub fn send(&mut self, transfer: Transfer) -> Outcome {
+        self.request([transfer])[0]
+    }
+
+    #[track_caller]
+    pub fn accept(&mut self, transfer: Transfer) -> Transfer {
+        assert_eq!(self.send(transfer), Outcome::Accepted);
+        transfer
+    }
+
+    pub fn as_bank(&mut self, bank: u32) -> &mut Self {
+        self.caller = Caller::Bank(BankId(bank));
+        self
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        self.time = self.time + Duration::from_secs(seconds);
+    }
+
+    /// The balance, and how much of it is held.
+    pub fn funds(&self, id: u64) -> (i64, u64) {
+        let state = self.ledger.account(AccountId(id)).unwrap().state;
+        (state.balance, state.held)
+    }
+
+    pub fn snapshot(&mut self) -> Vec<u8> {
+        let (scan, mut bytes) = (self.ledger.begin_scan(), Vec::new());
+        assert!(self.ledger.scan(scan, &mut bytes, usize::MAX));
+        self.ledger.end_scan(scan);
+        bytes
+    }
+}
+
+pub fn restore(bytes: &[u8], chunk: usize, seed: u64) -> Result<Ledger, BadSnapshot> {
+    let mut restore = Restore::new(seed);
+    bytes.chunks(chunk).try_for_each(|chunk| restore.feed(chunk))?;
+    restore.finish()
+}
+
+fn outcomes(postings: Vec<Posting>) -> Vec<Outcome> {
+    postings.iter().map(|posting| posting.outcome).collect()
+}
+
+/// An account in pounds, at the bank with its own number.
+pub fn account(id: u64, overdraft_limit: u64) -> Account {
+    Account { id: AccountId(id), bank: BankId(id as u32), currency: Currency(*b"GBP"), overdraft_limit }
+}
+
+/// An immediate transfer with a fresh ID.
+pub fn pay(debit: u64, credit: u64, amount: u64) -> Transfer {
+    let (debit, credit, kind) = (AccountId(debit), AccountId(credit), TransferKind::Immediate);
+    Transfer { id: fresh_id(), kind, debit, credit, amount, linked: false, reference: Reference::EMPTY }
+}
+
+pub fn hold(debit: u64, credit: u64, amount: u64, timeout_seconds: u32) -> Transfer {
+    Transfer { kind: TransferKind::Hold { timeout_seconds }, ..pay(debit, credit, amount) }
+}
+
+pub fn post(hold: Transfer, amount: u64) -> Transfer {
+    Transfer { id: fresh_id(), kind: TransferKind::Post { hold: hold.id }, amount, linked: false, ..hold }
+}
+
+pub fn void(hold: Transfer) -> Transfer {
+    Transfer { kind: TransferKind::Void { hold: hold.id }, ..post(hold, hold.amount) }
+}
+
+pub fn expire(hold: Transfer) -> Transfer {
+    Transfer { id: TransferId::NIL, kind: TransferKind::Expire { hold: hold.id }, ..void(hold) }
+}
+
+pub fn linked(transfer: Transfer) -> Transfer {
+    Transfer { linked: true, ..transfer }
+}
+
+fn fresh_id() -> TransferId {
+    thread_local!(static LAST: std::cell::Cell<u128> = const { std::cell::Cell::new(0) });
+    LAST.set(LAST.get() + 1);
+    TransferId(LAST.get())
+}
