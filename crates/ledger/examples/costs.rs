@@ -14,7 +14,8 @@ const BATCH: usize = 1000;
 const SLICE: usize = 32 << 10;
 
 fn main() {
-    let accounts = std::env::args().nth(1).map_or(40_000_000, |count| count.parse().expect("a number of accounts"));
+    let accounts =
+        std::env::args().nth(1).map_or(40_000_000, |count| count.parse().expect("a number of accounts"));
     let ledger = Ledger::new(1);
     let mut bench = Bench { ledger, accounts, rng: Rng::with_seed(1), next: Position(1), out: Vec::new() };
     bench.open_accounts();
@@ -43,7 +44,8 @@ impl Bench {
                 currency: Currency(*b"GBP"),
                 overdraft_limit: 1 << 40,
             };
-            let batch = Vec::from_iter((first..self.accounts).take(BATCH).map(account).map(Operation::Account));
+            let batch =
+                Vec::from_iter((first..self.accounts).take(BATCH).map(account).map(Operation::Account));
             timer.time(batch.len(), || self.apply(&batch));
         }
         timer.report("open accounts");
@@ -52,7 +54,9 @@ impl Bench {
 
     fn transfers(&mut self) {
         for (spread, zipf) in [("uniform", false), ("Zipf", true)] {
-            for (manner, request, prefetch) in [("batches", BATCH, false), ("singles", 1, false), ("singles, prefetched", 1, true)] {
+            for (manner, request, prefetch) in
+                [("batches", BATCH, false), ("singles", 1, false), ("singles, prefetched", 1, true)]
+            {
                 let mut timer = Timer::default();
                 for _ in 0..5000 {
                     let batch = self.batch(TransferKind::Immediate, zipf);
@@ -145,7 +149,15 @@ impl Bench {
             // The busy accounts are scattered over the table, and are not simply the oldest.
             let [debit, credit] = [debit, credit].map(|rank| account_id(rank * 1_000_003 % self.accounts));
             let (id, amount) = (TransferId(self.rng.u128(1..)), self.rng.u64(1..100_000));
-            Operation::Transfer(Transfer { id, kind, debit, credit, amount, linked: false, reference: Reference::EMPTY })
+            Operation::Transfer(Transfer {
+                id,
+                kind,
+                debit,
+                credit,
+                amount,
+                linked: false,
+                reference: Reference::EMPTY,
+            })
         };
         (0..BATCH).map(transfer).collect()
     }
@@ -187,7 +199,8 @@ fn account_id(number: u64) -> AccountId {
 /// The process's memory in bytes, on Linux.
 fn resident() -> f64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let kibibytes = status.split("VmRSS:").nth(1).and_then(|rest| rest.split_whitespace().next()?.parse().ok());
+    let kibibytes =
+        status.split("VmRSS:").nth(1).and_then(|rest| rest.split_whitespace().next()?.parse().ok());
     kibibytes.unwrap_or(f64::NAN) * 1024.0
 }
 
@@ -210,7 +223,10 @@ impl Timer {
         self.calls.sort();
         let total: Duration = self.calls.iter().sum();
         let each = total.as_nanos() / self.items.max(1) as u128;
-        let [median, rare, worst] = [500, 999, 1000].map(|rank| self.calls[(self.calls.len() - 1) * rank / 1000].as_micros());
-        println!("{what:42}{each:>7} ns each, {total:>8.2?} in all; calls: median {median} µs, p99.9 {rare}, worst {worst}");
+        let [median, rare, worst] =
+            [500, 999, 1000].map(|rank| self.calls[(self.calls.len() - 1) * rank / 1000].as_micros());
+        println!(
+            "{what:42}{each:>7} ns each, {total:>8.2?} in all; calls: median {median} µs, p99.9 {rare}, worst {worst}"
+        );
     }
 }

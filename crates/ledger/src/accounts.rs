@@ -2,7 +2,7 @@
 
 use mendlog_base::Position;
 
-use crate::table::{Hasher, Index, Slab, Slot, prefetch};
+use crate::table::{Burst, Hasher, Index, Slab, Slot};
 use crate::{Account, AccountId, AccountState, Link, Side, Standing, Trail};
 
 #[derive(Clone, Copy)]
@@ -94,15 +94,15 @@ impl Accounts {
 
     /// The first of a look-up's two cache misses.
     #[inline(always)]
-    pub fn prefetch_index(&self, id: AccountId) {
-        self.index.prefetch(self.hasher.tag([id.0]));
+    pub fn prefetch_index(&self, id: AccountId, burst: &mut Burst) {
+        self.index.prefetch(self.hasher.tag([id.0]), burst);
     }
 
     /// The second, which cannot start until the first is over.
     #[inline(always)]
-    pub fn prefetch_record(&self, id: AccountId) {
+    pub fn prefetch_record(&self, id: AccountId, burst: &mut Burst) {
         if let Some(slot) = self.index.find(self.hasher.tag([id.0]), |_| true) {
-            prefetch(&self.records[slot]);
+            burst.add(&self.records[slot]);
         }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use mendlog_base::{Position, Timestamp};
 
 use crate::TransferId;
-use crate::table::{Hasher, Index, Slab, Slot, Tag, prefetch};
+use crate::table::{Burst, Hasher, Index, Slab, Slot, Tag};
 
 /// A hold's place in the queue for expiry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,7 +40,8 @@ pub struct ExpiryCursor {
 
 pub(crate) struct Holds {
     records: Slab<Hold>,
-    free: Vec<Slot>,
+    /// The first vacant slot. Each names the next in its `debit`, and the last names itself.
+    vacant: Option<Slot>,
     index: Index,
     hasher: Hasher<2>,
     queue: BTreeMap<Turn, Slot>,
@@ -49,7 +50,7 @@ pub(crate) struct Holds {
 impl Holds {
     pub fn new(seed: u64) -> Self {
         let hasher = Hasher::new(seed);
-        Self { records: Slab::new(), free: Vec::new(), index: Index::new(), hasher, queue: BTreeMap::new() }
+        Self { records: Slab::new(), vacant: None, index: Index::new(), hasher, queue: BTreeMap::new() }
     }
 
     pub fn len(&self) -> usize {
@@ -61,9 +62,10 @@ impl Holds {
     }
 
     pub fn open(&mut self, hold: Hold) {
-        let slot = match self.free.pop() {
+        let slot = match self.vacant {
             Some(slot) => {
-                self.records[slot] = hold;
+                let next = std::mem::replace(&mut self.records[slot], hold).debit;
+                self.vacant = (next != slot).then_some(next);
                 slot
             }
             None => self.records.push(hold),
@@ -76,7 +78,7 @@ impl Holds {
         let slot = self.find(id).expect("only an open hold is closed");
         self.index.remove(self.tag(id), slot);
         self.queue.remove(&self.records[slot].turn);
-        self.free.push(slot);
+        self.records[slot].debit = self.vacant.replace(slot).unwrap_or(slot);
     }
 
     /// The holds in order of expiry, starting at `start`.
@@ -98,14 +100,14 @@ impl Holds {
         }))
     }
 
-    pub fn prefetch_index(&self, id: TransferId) {
-        self.index.prefetch(self.tag(id));
+    pub fn prefetch_index(&self, id: TransferId, burst: &mut Burst) {
+        self.index.prefetch(self.tag(id), burst);
     }
 
-    pub fn prefetch_record(&self, id: TransferId) {
+    pub fn prefetch_record(&self, id: TransferId, burst: &mut Burst) {
         if let Some(slot) = self.index.find(self.tag(id), |_| true) {
-            prefetch(&self.records[slot].id);
-            prefetch(&self.records[slot].turn);
+            burst.add(&self.records[slot].id);
+            burst.add(&self.records[slot].turn);
         }
     }
 

@@ -6,6 +6,7 @@ use crate::accounts::Accounts;
 use crate::holds::Holds;
 use crate::rules::Occasion;
 use crate::snapshot::Scans;
+use crate::table::Burst;
 use crate::{
     AccountId, BankId, Caller, ExpiryCursor, Operation, Posting, Reference, Standing, Transfer, TransferId,
     TransferKind,
@@ -78,35 +79,38 @@ impl Ledger {
         let mut operations = operations.into_iter().peekable();
         while let Some(&filler) = operations.peek() {
             let (mut window, mut count) = ([filler; WINDOW], 0);
-            for operation in operations.by_ref().take(WINDOW) {
-                self.prefetch_indexes(operation);
-                window[count] = operation;
-                count += 1;
-            }
-            window[..count].iter().filter_map(|op| op.as_transfer()).for_each(|it| self.prefetch_records(it));
+            Burst::of(|burst| {
+                for operation in operations.by_ref().take(WINDOW) {
+                    self.prefetch_indexes(operation, burst);
+                    window[count] = operation;
+                    count += 1;
+                }
+            });
+            let transfers = window[..count].iter().filter_map(|operation| operation.as_transfer());
+            Burst::of(|burst| transfers.for_each(|transfer| self.prefetch_records(transfer, burst)));
         }
     }
 
     #[inline]
-    fn prefetch_indexes(&self, operation: &Operation) {
+    fn prefetch_indexes(&self, operation: &Operation, burst: &mut Burst) {
         match operation {
-            Operation::Account(account) => self.accounts.prefetch_index(account.id),
+            Operation::Account(account) => self.accounts.prefetch_index(account.id, burst),
             Operation::Transfer(transfer) => {
-                self.accounts.prefetch_index(transfer.debit);
-                self.accounts.prefetch_index(transfer.credit);
+                self.accounts.prefetch_index(transfer.debit, burst);
+                self.accounts.prefetch_index(transfer.credit, burst);
                 if transfer.kind != TransferKind::Immediate {
-                    self.holds.prefetch_index(transfer.kind.closes().unwrap_or(transfer.id));
+                    self.holds.prefetch_index(transfer.kind.closes().unwrap_or(transfer.id), burst);
                 }
             }
         }
     }
 
     #[inline]
-    fn prefetch_records(&self, transfer: &Transfer) {
-        self.accounts.prefetch_record(transfer.debit);
-        self.accounts.prefetch_record(transfer.credit);
+    fn prefetch_records(&self, transfer: &Transfer, burst: &mut Burst) {
+        self.accounts.prefetch_record(transfer.debit, burst);
+        self.accounts.prefetch_record(transfer.credit, burst);
         if let Some(hold) = transfer.kind.closes() {
-            self.holds.prefetch_record(hold);
+            self.holds.prefetch_record(hold, burst);
         }
     }
 

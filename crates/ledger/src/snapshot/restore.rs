@@ -7,7 +7,7 @@ use super::feed::{BadSnapshot, Feed, require};
 use super::records::{Counts, take_account, take_hold};
 use crate::accounts::Record;
 use crate::holds::Turn;
-use crate::table::Slot;
+use crate::table::{Burst, Slot};
 use crate::{Ledger, MAX_AMOUNT, TransferId};
 
 /// How many accounts wait to be added, while their places in the index are fetched.
@@ -91,21 +91,26 @@ impl Reader {
             let slot = self.ledger.accounts.records.len() + self.waiting.len() as Slot;
             self.held.push((slot, std::mem::take(&mut figures.held)));
         }
-        self.ledger.accounts.prefetch_index(record.account.id);
         self.waiting.push(record);
         Ok(())
     }
 
     fn add_waiting(&mut self) -> Result<(), BadSnapshot> {
-        let all_new = self.waiting.drain(..).all(|record| self.ledger.accounts.add(record));
+        let accounts = &mut self.ledger.accounts;
+        Burst::of(|burst| {
+            self.waiting.iter().for_each(|record| accounts.prefetch_index(record.account.id, burst))
+        });
+        let all_new = self.waiting.drain(..).all(|record| accounts.add(record));
         require(all_new, "two accounts have one ID")
     }
 
     fn read_hold(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
         let hold = take_hold(bytes, self.last_hold).ok_or(BadSnapshot::UNREADABLE)?;
         let Ledger { accounts, holds, applied, .. } = &mut self.ledger;
-        let between_accounts =
-            hold.debit != hold.credit && hold.debit.max(hold.credit) < accounts.records.len();
+        let currency =
+            |slot| (slot < accounts.records.len()).then(|| accounts.records[slot].account.currency);
+        let between_accounts = hold.debit != hold.credit
+            && currency(hold.debit).is_some_and(|it| Some(it) == currency(hold.credit));
         let well_formed = hold.id != TransferId::NIL && (1..=MAX_AMOUNT).contains(&hold.amount);
         let logged = (1..=applied.0).contains(&hold.turn.position.0);
         require(between_accounts && well_formed && logged, "a hold could never have been opened")?;

@@ -5,7 +5,7 @@
 //! two, which takes microseconds however large the table is. Buckets hold whole tags, so a split never has to
 //! look at a record.
 
-use super::{Slab, Slot, Tag, prefetch};
+use super::{Burst, Slab, Slot, Tag};
 
 const BUCKET_BITS: u32 = 9;
 const BUCKETS: usize = 1 << BUCKET_BITS;
@@ -40,8 +40,8 @@ impl Index {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, tag: Tag) {
-        prefetch(&self.pages[self.page_of(tag)].0[home(tag)]);
+    pub fn prefetch(&self, tag: Tag, burst: &mut Burst) {
+        burst.add(&self.pages[self.page_of(tag)].0[home(tag)]);
     }
 
     #[inline]
@@ -124,7 +124,8 @@ impl Page {
     fn find(&self, tag: Tag, wanted: impl Fn(Slot) -> bool) -> Option<(usize, usize)> {
         for at in probe(tag) {
             let bucket = &self.0[at];
-            let equal = (0..=BUCKET_SIZE).fold(0, |bits, lane| bits | u32::from(bucket.tags[lane] == tag) << lane);
+            let equal =
+                (0..=BUCKET_SIZE).fold(0, |bits, lane| bits | u32::from(bucket.tags[lane] == tag) << lane);
             let mut lanes = equal & ((1 << bucket.len) - 1);
             while lanes != 0 {
                 let lane = lanes.trailing_zeros() as usize;

@@ -9,7 +9,7 @@ mod slab;
 
 pub(crate) use hasher::{Hasher, Tag};
 pub(crate) use index::Index;
-pub(crate) use mendlog_base::memory::prefetch;
+pub(crate) use mendlog_base::memory::Burst;
 pub(crate) use slab::Slab;
 
 /// A record's place in its table.

@@ -5,8 +5,9 @@
 
 use std::ops;
 
-use super::Slot;
 use mendlog_base::memory::prefer_huge_pages;
+
+use super::Slot;
 
 pub(crate) struct Slab<T> {
     /// Chunk `k` has room for 2^k.
