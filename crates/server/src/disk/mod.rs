@@ -1,0 +1,160 @@
+//! A [`Disk`] that is a directory of real files.
+//!
+//! Reads and writes go around the page cache where the file system allows it, since a scrub that reads
+//! the cache checks nothing. Files may be deleted or replaced while the replica runs, by an accident or by
+//! an operator putting bytes back, so every call first makes sure that its handle still has the name.
+
+mod directory;
+mod file;
+mod unflushed;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use mendlog_store::{Disk, FileName};
+use parking_lot::Mutex;
+
+use directory::Directory;
+pub use directory::DirectoryError;
+use file::{Access, OpenFile};
+use unflushed::Unflushed;
+
+/// A full disk has tens of thousands of files, of which a few dozen are busy.
+const MAX_HANDLES: usize = 256;
+
+pub struct FileDisk {
+    directory: Directory,
+    access: Access,
+    /// Each with the time of its last use.
+    handles: Mutex<BTreeMap<FileName, (Arc<OpenFile>, Instant)>>,
+    unflushed: Unflushed,
+}
+
+impl FileDisk {
+    /// Takes a directory for this process alone, making it if it is absent.
+    pub fn open(path: &Path) -> Result<Self, DirectoryError> {
+        let disk = Self::new(Directory::make(path)?.lock_exclusive()?, Access::Write);
+        if disk.list()?.is_empty()
+            && let Some(stranger) = disk.directory.names()?.pop()
+        {
+            return Err(DirectoryError::Foreign(stranger));
+        }
+        Ok(disk)
+    }
+
+    /// Reads a directory that no replica is using, and keeps any from starting on it meanwhile.
+    pub fn open_stopped(path: &Path) -> Result<Self, DirectoryError> {
+        Ok(Self::new(Directory::find(path)?.lock_shared()?, Access::Read))
+    }
+
+    /// Reads a directory whether or not a replica is changing it.
+    pub fn peek(path: &Path) -> Result<Self, DirectoryError> {
+        Ok(Self::new(Directory::find(path)?, Access::Read))
+    }
+
+    fn new(directory: Directory, access: Access) -> Self {
+        Self { directory, access, handles: Mutex::default(), unflushed: Unflushed::default() }
+    }
+
+    /// The file that has this name now, if any does.
+    fn find(&self, name: FileName) -> io::Result<Option<Arc<OpenFile>>> {
+        self.handle(name, self.access)
+    }
+
+    fn handle(&self, name: FileName, access: Access) -> io::Result<Option<Arc<OpenFile>>> {
+        let text = name.to_string();
+        loop {
+            let cached = self.handles.lock().get_mut(&name).map(|(file, used)| {
+                *used = Instant::now();
+                file.clone()
+            });
+            if let Some(file) = cached {
+                if self.directory.inode(&text)? == Some(file.inode()) {
+                    return Ok(Some(file));
+                }
+                self.forget(name, &file);
+                continue;
+            }
+            let Some(file) = OpenFile::open(&self.directory, &text, access)? else { return Ok(None) };
+            // Another thread may have opened it too. Going round again makes both use one handle.
+            self.remember(name, file);
+        }
+    }
+
+    /// Drops a handle whose file has lost its name, and with that whatever was written to it.
+    fn forget(&self, name: FileName, stale: &Arc<OpenFile>) {
+        let mut handles = self.handles.lock();
+        if handles.get(&name).is_some_and(|(file, _)| Arc::ptr_eq(file, stale)) {
+            handles.remove(&name);
+            self.unflushed.lose(name);
+        }
+    }
+
+    fn remember(&self, name: FileName, file: OpenFile) {
+        let mut handles = self.handles.lock();
+        // The kernel reports a failed write-back only to handles that were open at the time.
+        let idle = handles
+            .iter()
+            .filter(|&(&name, (file, _))| Arc::strong_count(file) == 1 && !self.unflushed.has(name));
+        let oldest = idle.min_by_key(|(_, (_, used))| *used).map(|(&name, _)| name);
+        let evicted = oldest.filter(|_| handles.len() >= MAX_HANDLES).and_then(|name| handles.remove(&name));
+        handles.entry(name).or_insert_with(|| (Arc::new(file), Instant::now()));
+        // Closing a file can block.
+        drop(handles);
+        drop(evicted);
+    }
+
+    fn check_writable(&self) -> io::Result<()> {
+        if self.access == Access::Read { Err(io::ErrorKind::ReadOnlyFilesystem.into()) } else { Ok(()) }
+    }
+}
+
+impl Disk for FileDisk {
+    fn read(&self, name: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
+        self.find(name)?.map_or(Ok(Bytes::new()), |file| file.read(first_block, blocks))
+    }
+
+    fn write(&self, name: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+        self.check_writable()?;
+        let file = self.handle(name, Access::Create)?.ok_or(io::ErrorKind::NotFound)?;
+        // Before, so that a loss during the write counts against it. After, in case a flush came between.
+        self.unflushed.note_write(name);
+        file.write(first_block, blocks)?;
+        self.unflushed.note_write(name);
+        Ok(())
+    }
+
+    fn flush(&self, name: FileName) -> io::Result<()> {
+        self.check_writable()?;
+        match self.find(name)? {
+            Some(file) => file.with_flush_lock(|| self.unflushed.flush(name, || file.flush(&self.directory))),
+            None => self.unflushed.flush(name, || Ok(())),
+        }
+    }
+
+    fn remove(&self, name: FileName) -> io::Result<()> {
+        self.check_writable()?;
+        let Some(file) = self.find(name)? else { return Ok(()) };
+        self.directory.unlink(&name.to_string())?;
+        self.forget(name, &file);
+        self.unflushed.forgive(name);
+        file.shrink_away()
+    }
+
+    fn list(&self) -> io::Result<Vec<FileName>> {
+        let mut files: Vec<_> = self.directory.names()?.iter().filter_map(|name| name.parse().ok()).collect();
+        files.sort();
+        Ok(files)
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.directory.free_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,107 @@
+use std::fs;
+
+use mendlog_store::BLOCK_SIZE;
+use tempfile::TempDir;
+
+use super::*;
+
+const FILE: FileName = FileName::Segment(0);
+
+fn block(byte: u8) -> Bytes {
+    vec![byte; BLOCK_SIZE].into()
+}
+
+fn disk() -> (TempDir, FileDisk) {
+    let directory = TempDir::new().unwrap();
+    let disk = FileDisk::open(directory.path()).unwrap();
+    (directory, disk)
+}
+
+#[test]
+fn holes_read_as_zeros_and_a_read_is_short_where_the_file_ends() {
+    let (directory, disk) = disk();
+    assert!(disk.read(FILE, 0, 1).unwrap().is_empty());
+    assert_eq!(disk.list().unwrap(), []);
+
+    disk.write(FILE, 1, &[block(1), block(2)]).unwrap();
+    assert_eq!(disk.read(FILE, 0, 9).unwrap(), [block(0), block(1), block(2)].concat());
+
+    let file = fs::File::options().write(true).open(directory.path().join(FILE.to_string())).unwrap();
+    file.set_len(BLOCK_SIZE as u64 + 7).unwrap();
+    assert_eq!(disk.read(FILE, 1, 2).unwrap(), [1; 7][..]);
+    assert!(disk.read(FILE, u64::MAX, 1).is_err());
+}
+
+#[test]
+fn a_file_that_is_replaced_under_it_is_read_anew() {
+    let (directory, disk) = disk();
+    disk.write(FILE, 0, &[block(1)]).unwrap();
+    disk.flush(FILE).unwrap();
+
+    fs::write(directory.path().join("copy"), block(2)).unwrap();
+    fs::rename(directory.path().join("copy"), directory.path().join(FILE.to_string())).unwrap();
+
+    assert_eq!(disk.read(FILE, 0, 1).unwrap(), block(2));
+    disk.flush(FILE).unwrap();
+}
+
+#[test]
+fn a_write_to_a_file_that_is_then_deleted_is_not_called_durable() {
+    let (directory, disk) = disk();
+    disk.write(FILE, 0, &[block(1)]).unwrap();
+    fs::remove_file(directory.path().join(FILE.to_string())).unwrap();
+    disk.write(FILE, 1, &[block(2)]).unwrap();
+
+    disk.flush(FILE).unwrap_err();
+
+    disk.write(FILE, 0, &[block(1), block(2)]).unwrap();
+    disk.flush(FILE).unwrap();
+}
+
+#[test]
+fn handles_are_bounded_but_one_with_unflushed_writes_is_kept() {
+    let (_directory, disk) = disk();
+    disk.write(FileName::Record, 0, &[block(1)]).unwrap();
+    for number in 0..MAX_HANDLES as u64 + 10 {
+        disk.handle(FileName::Segment(number), Access::Create).unwrap();
+    }
+    let handles = disk.handles.lock();
+    assert_eq!(handles.len(), MAX_HANDLES);
+    assert!(handles.contains_key(&FileName::Record));
+}
+
+#[test]
+fn removing_a_large_file_spares_a_hard_link_to_it() {
+    let (directory, disk) = disk();
+    disk.write(FILE, 10_000, &[block(1)]).unwrap();
+    let link = directory.path().join("backup");
+    fs::hard_link(directory.path().join(FILE.to_string()), &link).unwrap();
+
+    disk.remove(FILE).unwrap();
+
+    assert_eq!(disk.list().unwrap(), []);
+    assert_eq!(link.metadata().unwrap().len(), 10_001 * BLOCK_SIZE as u64);
+}
+
+#[test]
+fn a_directory_in_use_can_only_be_peeked_at() {
+    let (directory, disk) = disk();
+    assert!(matches!(FileDisk::open(directory.path()), Err(DirectoryError::InUse)));
+    assert!(matches!(FileDisk::open_stopped(directory.path()), Err(DirectoryError::InUse)));
+    FileDisk::peek(directory.path()).unwrap().write(FILE, 0, &[block(1)]).unwrap_err();
+
+    drop(disk);
+    FileDisk::open(directory.path()).unwrap();
+}
+
+#[test]
+fn a_directory_of_other_things_is_refused_but_a_new_file_system_is_not() {
+    let directory = TempDir::new().unwrap();
+    fs::create_dir(directory.path().join("lost+found")).unwrap();
+    FileDisk::open(directory.path()).unwrap();
+
+    fs::write(directory.path().join("notes.txt"), "keep").unwrap();
+    assert!(
+        matches!(FileDisk::open(directory.path()), Err(DirectoryError::Foreign(name)) if name == "notes.txt")
+    );
+}

@@ -1,0 +1,133 @@
+//! The one thread that owns the replica.
+//!
+//! It takes all the inputs that have gathered, polls once, hands the effects to the threads that will
+//! carry them out, and sleeps until there is more or the replica's deadline comes. It never waits for a
+//! disk or a socket. The busier the machine, the more each turn finds waiting, so batches grow by themselves.
+
+mod inbox;
+mod notes;
+mod pool;
+
+use std::collections::HashMap;
+use std::num::NonZero;
+use std::time::{Duration, SystemTime};
+use std::{io, thread};
+
+use mendlog_base::{Instant, ReplicaSet, Timestamp};
+use mendlog_replica::{Effect, Now, Replica, Ticket};
+use tokio::sync::oneshot;
+
+use crate::peers::Peers;
+use crate::rpc::{Replies, Waiter};
+pub use inbox::Handle;
+pub(crate) use inbox::Input;
+use notes::Notes;
+use pool::Pools;
+
+/// The kernel's default lets a sleep run 50 µs over, which would be added to every batch's wait.
+const TIMER_SLACK_NANOS: u64 = 1_000;
+
+#[derive(Clone, Copy)]
+pub struct Clock(std::time::Instant);
+
+impl Clock {
+    pub fn start() -> Self {
+        Self(std::time::Instant::now())
+    }
+
+    pub fn now(self) -> Now {
+        let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        Now { instant: Instant(0) + self.0.elapsed(), wall: Timestamp(0) + wall }
+    }
+
+    fn when(self, instant: Instant) -> std::time::Instant {
+        self.0 + Duration::from_nanos(instant.0)
+    }
+}
+
+pub struct Driver {
+    replica: Replica,
+    clock: Clock,
+    inbox: Handle,
+    peers: Peers,
+    replies: Replies,
+    pools: Pools,
+    notes: Notes,
+    next_ticket: u64,
+    waiters: HashMap<Ticket, Waiter>,
+    retiring: Option<oneshot::Sender<()>>,
+}
+
+impl Driver {
+    pub fn new(replica: Replica, clock: Clock, inbox: Handle, peers: Peers, replies: Replies) -> Self {
+        Self {
+            replica,
+            clock,
+            pools: Pools::new(&inbox),
+            inbox,
+            peers,
+            replies,
+            notes: Notes::default(),
+            next_ticket: 0,
+            waiters: HashMap::new(),
+            retiring: None,
+        }
+    }
+
+    pub fn spawn(self) -> io::Result<()> {
+        thread::Builder::new().name("driver".into()).spawn(|| self.run()).map(drop)
+    }
+
+    fn run(mut self) {
+        // Without it the replica is a little slower, and no less right.
+        rustix::thread::set_current_timer_slack(NonZero::new(TIMER_SLACK_NANOS)).ok();
+        let (mut inputs, mut effects) = (Vec::new(), Vec::new());
+        loop {
+            let now = self.clock.now();
+            inputs.drain(..).for_each(|input| self.take(now, input));
+            let deadline = self.replica.poll(now, &mut effects);
+            self.carry_out(&mut effects);
+            if let Some(retired) = self.retiring.take_if(|_| self.replica.has_retired()) {
+                retired.send(()).ok();
+            }
+            self.inbox.collect(&mut inputs, self.clock.when(deadline));
+        }
+    }
+
+    fn take(&mut self, now: Now, input: Input) {
+        match input {
+            Input::Calls(calls) => {
+                for (call, waiter) in calls {
+                    self.next_ticket += 1;
+                    self.waiters.insert(Ticket(self.next_ticket), waiter);
+                    self.replica.call(now, Ticket(self.next_ticket), call);
+                }
+            }
+            Input::Message { from, message, room: _room } => self.replica.receive(now, from, message),
+            Input::Done(done) => self.replica.finish(now, done),
+            Input::Disconnected(peer) => self.replica.disconnected(now, peer),
+            Input::Status(asker) => drop(asker.send(self.replica.status())),
+            Input::Retire(retired) => {
+                self.replica.retire(now);
+                self.retiring = Some(retired);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, effects: &mut Vec<Effect>) {
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Send(peer, message) => self.peers.push(ReplicaSet::NONE.with(peer), message),
+                Effect::Broadcast(peers, message) => self.peers.push(peers, message),
+                Effect::Reply(ticket, reply) => {
+                    let waiter = self.waiters.remove(&ticket).expect("a call gets exactly one reply");
+                    self.replies.push(waiter, reply);
+                }
+                Effect::Run(job) => self.pools.run(job),
+                Effect::Note(note) => self.notes.log(&note),
+            }
+        }
+        self.peers.flush();
+        self.replies.flush();
+    }
+}

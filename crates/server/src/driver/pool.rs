@@ -1,0 +1,91 @@
+//! Threads for jobs: a pool for each lane, so that an append never waits behind a scrub.
+//!
+//! Jobs mostly wait for the disk, so a pool is as wide as its lane, whatever the number of cores. Threads
+//! are made when first needed, and the one that rested last is woken first: a few stay warm, and the
+//! stacks and heaps of the rest are never touched.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::thread::{self, Thread};
+
+use mendlog_replica::{Job, Lane};
+use parking_lot::Mutex;
+
+use super::{Handle, Input};
+
+fn width(lane: Lane) -> usize {
+    match lane {
+        Lane::Log | Lane::Record | Lane::Apply => 1,
+        Lane::Resolve => 8,
+        Lane::Read => 16,
+        Lane::Background => 12,
+    }
+}
+
+pub struct Pools {
+    inbox: Handle,
+    lanes: BTreeMap<Lane, Pool>,
+}
+
+#[derive(Default)]
+struct Pool {
+    threads: usize,
+    queue: Arc<Mutex<Queue>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<Job>,
+    resting: Vec<Thread>,
+}
+
+impl Pools {
+    pub fn new(inbox: &Handle) -> Self {
+        Self { inbox: inbox.clone(), lanes: BTreeMap::new() }
+    }
+
+    pub fn run(&mut self, job: Job) {
+        let lane = job.lane();
+        let pool = self.lanes.entry(lane).or_default();
+        let resting = {
+            let mut queue = pool.queue.lock();
+            queue.jobs.push_back(job);
+            queue.resting.pop()
+        };
+        if let Some(thread) = resting {
+            thread.unpark();
+        } else if pool.threads < width(lane) {
+            let (queue, inbox) = (pool.queue.clone(), self.inbox.clone());
+            let name = format!("{lane:?}-{}", pool.threads).to_lowercase();
+            match thread::Builder::new().name(name).spawn(move || work(&queue, &inbox)) {
+                Ok(_) => pool.threads += 1,
+                Err(error) => assert!(pool.threads > 0, "cannot start a thread for {lane:?} jobs: {error}"),
+            }
+        }
+    }
+}
+
+fn work(queue: &Mutex<Queue>, inbox: &Handle) {
+    let me = thread::current();
+    let mut done = None;
+    loop {
+        let job = {
+            let mut queue = queue.lock();
+            let job = queue.jobs.pop_front();
+            // A park can end for no reason, and leave this thread on the list.
+            queue.resting.retain(|thread| thread.id() != me.id());
+            if job.is_none() {
+                queue.resting.push(me.clone());
+            }
+            job
+        };
+        // Only now, so that a job which follows from the last finds this thread and does not make another.
+        if let Some(done) = done.take() {
+            inbox.send(Input::Done(done));
+        }
+        match job {
+            Some(job) => done = Some(job.run()),
+            None => thread::park(),
+        }
+    }
+}

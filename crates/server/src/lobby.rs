@@ -1,0 +1,118 @@
+//! Where a new connection waits until it has said who it is.
+//!
+//! Anyone can open connections and say nothing. Refusing newcomers once the lobby is full would let them
+//! lock everyone out, so the one that has waited longest is thrown out instead. An honest caller needs a
+//! round trip or two, and is through long before its turn comes.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::oneshot;
+
+use crate::throttle::Throttle;
+
+/// How long a connection has to say who it is.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Enough for every bank to come at once from a replica that has died.
+const BACKLOG: u32 = 4096;
+
+/// Listens on the first of a name's addresses that will have it.
+pub async fn listen(address: &str) -> io::Result<TcpListener> {
+    let bind = |address: SocketAddr| {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in tokio::net::lookup_host(address).await? {
+        result = result.or_else(|_| bind(address));
+    }
+    result
+}
+
+pub struct Lobby {
+    listener: TcpListener,
+    seats: usize,
+    /// Oldest first. Dropping one throws its connection out.
+    taken: VecDeque<oneshot::Sender<()>>,
+    complaints: Throttle<()>,
+}
+
+/// A place in the lobby.
+pub struct Seat(oneshot::Receiver<()>);
+
+impl Lobby {
+    pub fn new(listener: TcpListener, seats: usize) -> Self {
+        Self {
+            listener,
+            seats,
+            taken: VecDeque::new(),
+            complaints: Throttle::new(1, Duration::from_secs(10)),
+        }
+    }
+
+    pub async fn accept(&mut self) -> (TcpStream, SocketAddr, Seat) {
+        loop {
+            match self.listener.accept().await {
+                Ok((socket, address)) if socket.set_nodelay(true).is_ok() => {
+                    return (socket, address, self.seat());
+                }
+                Ok(_) => {}
+                Err(error) => {
+                    if let Some(skipped) = self.complaints.admit((), Instant::now()) {
+                        tracing::warn!(%error, skipped, "cannot accept a connection");
+                    }
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            }
+        }
+    }
+
+    fn seat(&mut self) -> Seat {
+        self.taken.retain(|seat| !seat.is_closed());
+        if self.taken.len() >= self.seats {
+            self.taken.pop_front();
+        }
+        let (held, seat) = oneshot::channel();
+        self.taken.push_back(held);
+        Seat(seat)
+    }
+}
+
+impl Seat {
+    /// Runs a handshake, unless it takes too long or the seat is needed.
+    pub async fn greet<T>(self, handshake: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            greeted = tokio::time::timeout(PATIENCE, handshake) => greeted.ok(),
+            _ = self.0 => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_silent_make_way_for_newcomers_and_then_time_out() {
+        let mut lobby = Lobby::new(listen("127.0.0.1:0").await.unwrap(), 2);
+        let [oldest, older, newcomer] = [(); 3].map(|()| lobby.seat());
+
+        assert_eq!(oldest.greet(pending::<()>()).now_or_never(), Some(None));
+        assert_eq!(newcomer.greet(ready("hello")).await, Some("hello"));
+
+        let began = tokio::time::Instant::now();
+        assert_eq!(older.greet(pending::<()>()).await, None);
+        assert!(began.elapsed() >= PATIENCE);
+    }
+}

@@ -1,0 +1,140 @@
+//! The links between replicas.
+//!
+//! Each replica dials every other, and sends only on the connections that it dialled. So an address is
+//! just a way to reach someone, and who is speaking is settled by the [`hello`]. There are two connections
+//! to each peer, on two threads, so that a megabyte of catch-up is never ahead of an acknowledgment.
+//!
+//! The protocol repeats whatever matters, which lets a link be simple: when a queue is full or a peer is
+//! down, messages are dropped. After the hello, a connection carries frames: a length of four bytes, big
+//! end first, and then a message.
+
+mod dial;
+mod hello;
+mod listen;
+mod outbox;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::mem::take;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_replica::{Config, Message};
+use mendlog_store::ClusterId;
+use rustix::net::sockopt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime;
+use tokio::sync::mpsc;
+
+use crate::Security;
+use crate::driver::Handle;
+use dial::Link;
+
+/// How many of the driver's turns may be waiting to be encoded.
+const TURNS: usize = 4096;
+
+/// A connection is given up when its bytes go unacknowledged for this long. TCP alone would back off for
+/// minutes, and stay silent long after a partition had healed.
+const DEAD_AFTER: Duration = Duration::from_secs(2);
+
+const LENGTH_SIZE: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    Live = 0,
+    Bulk = 1,
+}
+
+/// What all of one replica's links share.
+struct Mesh {
+    cluster: ClusterId,
+    me: ReplicaId,
+    security: Security,
+    links: BTreeMap<(ReplicaId, Class), Link>,
+}
+
+/// The threads that the two classes of link run on.
+pub struct Runtimes {
+    pub live: runtime::Handle,
+    pub bulk: runtime::Handle,
+}
+
+impl Runtimes {
+    fn of(&self, class: Class) -> &runtime::Handle {
+        if class == Class::Live { &self.live } else { &self.bulk }
+    }
+}
+
+type Turn = Vec<(ReplicaSet, Message)>;
+
+/// The driver's end of the links. For each class, it gathers a turn's messages and hands them over at once.
+pub struct Peers([(Turn, mpsc::Sender<Turn>); 2]);
+
+impl Peers {
+    /// `listener` must belong to the live runtime.
+    pub fn start(
+        config: &Config,
+        addresses: &[String],
+        security: Security,
+        listener: TcpListener,
+        runtimes: Runtimes,
+        inbox: Handle,
+    ) -> Self {
+        let classes = [Class::Live, Class::Bulk];
+        let links = ReplicaSet::all(config.cluster.replicas)
+            .without(config.me)
+            .iter()
+            .flat_map(|peer| classes.map(|class| ((peer, class), Link::new(&addresses[peer.index()]))))
+            .collect();
+        let mesh = Arc::new(Mesh { cluster: config.cluster.id(), me: config.me, security, links });
+        for &(peer, class) in mesh.links.keys() {
+            runtimes.of(class).spawn(dial::keep_up(mesh.clone(), peer, class));
+        }
+        let peers = Self(classes.map(|class| {
+            let (sender, turns) = mpsc::channel(TURNS);
+            runtimes.of(class).spawn(encode(mesh.clone(), class, turns));
+            (Turn::new(), sender)
+        }));
+        runtimes.live.clone().spawn(listen::accept(mesh, listener, runtimes, inbox));
+        peers
+    }
+
+    pub fn push(&mut self, to: ReplicaSet, message: Message) {
+        let class = if message.is_bulk() { Class::Bulk } else { Class::Live };
+        self.0[class as usize].0.push((to, message));
+    }
+
+    pub fn flush(&mut self) {
+        for (turn, sender) in self.0.iter_mut().filter(|(turn, _)| !turn.is_empty()) {
+            sender.try_send(take(turn)).ok();
+        }
+    }
+}
+
+/// Makes each message into a frame, once however many peers it is for.
+async fn encode(mesh: Arc<Mesh>, class: Class, mut turns: mpsc::Receiver<Turn>) {
+    let mut buffer = Vec::new();
+    while let Some(turn) = turns.recv().await {
+        for (to, message) in turn {
+            buffer.clear();
+            buffer.extend([0; LENGTH_SIZE]);
+            message.encode(mesh.cluster, &mut buffer);
+            let length = (buffer.len() - LENGTH_SIZE) as u32;
+            buffer[..LENGTH_SIZE].copy_from_slice(&length.to_be_bytes());
+            let frame = Bytes::copy_from_slice(&buffer);
+            for link in to.iter().filter_map(|peer| mesh.links.get(&(peer, class))) {
+                link.outbox.push(frame.clone());
+            }
+        }
+    }
+}
+
+/// Has the kernel notice when the other end has vanished, even while there is nothing to say.
+fn watch_for_death(socket: &TcpStream) -> io::Result<()> {
+    sockopt::set_tcp_user_timeout(socket, DEAD_AFTER.as_millis() as u32)?;
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, Duration::from_secs(1))?;
+    Ok(sockopt::set_tcp_keepintvl(socket, Duration::from_secs(1))?)
+}

@@ -1,0 +1,85 @@
+//! Bounds the memory that calls hold while they wait, for each connection and for the whole replica.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+const REPLICA_BYTES: usize = 256 << 20;
+const CONNECTION_BYTES: usize = 64 << 20;
+
+/// Calls up to this size may use the last quarter of a budget, so that huge ones cannot shut them out.
+const SMALL: usize = 16 << 10;
+
+pub struct Budget {
+    limit: usize,
+    used: AtomicUsize,
+    within: Option<Arc<Budget>>,
+}
+
+/// Bytes taken from a budget, and given back when this is dropped.
+pub struct Charge {
+    budget: Arc<Budget>,
+    bytes: usize,
+}
+
+impl Budget {
+    pub fn for_replica() -> Arc<Self> {
+        Arc::new(Self { limit: REPLICA_BYTES, used: 0.into(), within: None })
+    }
+
+    pub fn for_connection(self: &Arc<Self>) -> Arc<Self> {
+        Arc::new(Self { limit: CONNECTION_BYTES, used: 0.into(), within: Some(self.clone()) })
+    }
+
+    pub fn charge(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
+        let mut fits = true;
+        for budget in self.and_above() {
+            let limit = if bytes <= SMALL { budget.limit } else { budget.limit / 4 * 3 };
+            fits &= budget.used.fetch_add(bytes, Relaxed) + bytes <= limit;
+        }
+        // One that does not fit is dropped here, which gives its bytes back.
+        Some(Charge { budget: self.clone(), bytes }).filter(|_| fits)
+    }
+
+    fn and_above(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |budget| budget.within.as_deref())
+    }
+}
+
+impl Charge {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        for budget in self.budget.and_above() {
+            budget.used.fetch_sub(self.bytes, Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HUGE: usize = 1 << 20;
+
+    fn exhaust(budget: &Arc<Budget>) -> Vec<Charge> {
+        std::iter::from_fn(|| budget.charge(HUGE)).collect()
+    }
+
+    #[test]
+    fn huge_calls_exhaust_their_own_connection_first_and_never_shut_out_small_ones() {
+        let replica = Budget::for_replica();
+        let mut charges = exhaust(&replica.for_connection());
+        assert!(replica.for_connection().charge(HUGE).is_some());
+
+        charges.extend((0..10).flat_map(|_| exhaust(&replica.for_connection())));
+        assert!(replica.for_connection().charge(HUGE).is_none());
+        assert!(replica.for_connection().charge(SMALL).is_some());
+
+        drop(charges);
+        assert_eq!(replica.used.load(Relaxed), 0);
+    }
+}

@@ -1,0 +1,122 @@
+//! From the API's messages to the ledger's types.
+//!
+//! This checks only what the ledger's types cannot express, such as an ID that is no UUID or a timeout on
+//! something that is not a hold. The rest of the rules of form are [`Request::new`]'s. Every error begins
+//! with the name of its field.
+
+use connectrpc::ConnectError;
+use mendlog_api as api;
+use mendlog_base::Position;
+use mendlog_books::Query;
+use mendlog_ledger::{
+    Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Reference, Request,
+    RequestId, Transfer, TransferId, TransferKind,
+};
+
+const DEFAULT_STATEMENT: usize = 100;
+
+type Result<T> = std::result::Result<T, ConnectError>;
+
+/// What is wrong with an item, in words that begin with the field's name.
+type Flaw = &'static str;
+
+pub fn accounts(caller: Caller, request: &api::CreateAccountsRequestView) -> Result<Request> {
+    let id = request_id(caller, request.client_id, request.request_number)?;
+    write(id, &list("accounts", &request.accounts, account)?)
+}
+
+pub fn transfers(caller: Caller, request: &api::CreateTransfersRequestView) -> Result<Request> {
+    let id = request_id(caller, request.client_id, request.request_number)?;
+    write(id, &list("transfers", &request.transfers, transfer)?)
+}
+
+pub fn account_ids(request: &api::GetAccountsRequestView) -> Result<Query> {
+    list("ids", &request.ids, |&id| Ok(AccountId(id))).map(Query::Accounts)
+}
+
+pub fn transfer_ids(request: &api::GetTransfersRequestView) -> Result<Query> {
+    let id = |text: &&str| api::id::parse(text).map(TransferId).ok_or(" must be a UUID, with its hyphens");
+    list("ids", &request.ids, id).map(Query::Transfers)
+}
+
+pub fn statement(request: &api::GetStatementRequestView) -> Result<Query> {
+    let limit = match request.limit as usize {
+        0 => DEFAULT_STATEMENT,
+        limit @ ..=MAX_ITEMS => limit,
+        _ => return Err(ConnectError::invalid_argument(format!("limit must be at most {MAX_ITEMS}"))),
+    };
+    let before = (request.before_position != 0).then_some(Position(request.before_position));
+    Ok(Query::Statement { account: AccountId(request.account), before, limit })
+}
+
+fn write(id: RequestId, operations: &[Operation]) -> Result<Request> {
+    Request::new(id, operations).map_err(|invalid| ConnectError::invalid_argument(invalid.0))
+}
+
+fn request_id(caller: Caller, client: &str, number: u64) -> Result<RequestId> {
+    let client = api::id::parse(client)
+        .ok_or_else(|| ConnectError::invalid_argument("client_id must be a UUID, with its hyphens"))?;
+    Ok(RequestId { caller, client: ClientId(client), number })
+}
+
+fn list<T, U>(
+    field: &str,
+    items: &[T],
+    decode: impl Fn(&T) -> std::result::Result<U, Flaw>,
+) -> Result<Vec<U>> {
+    if !(1..=MAX_ITEMS).contains(&items.len()) {
+        let message = format!("{field} must have from 1 to {MAX_ITEMS} items, not {}", items.len());
+        return Err(ConnectError::invalid_argument(message));
+    }
+    let mut decoded = Vec::with_capacity(items.len());
+    for (index, item) in items.iter().enumerate() {
+        let invalid = |flaw| ConnectError::invalid_argument(format!("{field}[{index}]{flaw}"));
+        decoded.push(decode(item).map_err(invalid)?);
+    }
+    Ok(decoded)
+}
+
+fn account(account: &api::AccountView) -> std::result::Result<Operation, Flaw> {
+    let currency = account.currency.as_bytes().try_into();
+    Ok(Operation::Account(Account {
+        id: AccountId(account.id),
+        bank: BankId(account.bank),
+        currency: Currency(currency.map_err(|_| ".currency must be three capital letters, such as GBP")?),
+        overdraft_limit: account.overdraft_limit,
+    }))
+}
+
+fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, Flaw> {
+    Ok(Operation::Transfer(Transfer {
+        kind: kind(transfer)?,
+        id: TransferId(api::id::parse(transfer.id).ok_or(".id must be a UUID, with its hyphens")?),
+        debit: AccountId(transfer.debit_account),
+        credit: AccountId(transfer.credit_account),
+        amount: transfer.amount,
+        linked: transfer.linked,
+        reference: Reference::new(transfer.reference).ok_or(".reference must be at most 35 bytes")?,
+    }))
+}
+
+fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw> {
+    use api::TransferKind::*;
+    let hold = || {
+        api::id::parse(transfer.hold_id)
+            .map(TransferId)
+            .ok_or(".hold_id must be the UUID of the hold to close")
+    };
+    let kind = match transfer.kind.as_known().ok_or(".kind is not one that this version knows")? {
+        TRANSFER_KIND_IMMEDIATE => TransferKind::Immediate,
+        TRANSFER_KIND_HOLD => TransferKind::Hold { timeout_seconds: transfer.timeout_seconds },
+        TRANSFER_KIND_POST => TransferKind::Post { hold: hold()? },
+        TRANSFER_KIND_VOID => TransferKind::Void { hold: hold()? },
+        TRANSFER_KIND_EXPIRE => return Err(".kind must not be an expiry, which only the cluster logs"),
+    };
+    if kind.closes().is_none() && !transfer.hold_id.is_empty() {
+        Err(".hold_id must be set only on a post or a void")
+    } else if !matches!(kind, TransferKind::Hold { .. }) && transfer.timeout_seconds != 0 {
+        Err(".timeout_seconds must be set only on a hold")
+    } else {
+        Ok(kind)
+    }
+}

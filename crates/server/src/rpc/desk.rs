@@ -1,0 +1,157 @@
+//! Where a door's calls leave for the driver, and its replies come back.
+//!
+//! Waking another thread costs a system call on one side and a trip through the scheduler on the other.
+//! So calls gather until the door has run out of ready connections, and a turn's replies come back as one
+//! list. Every call passes here once each way, which makes it the place to charge and to time them.
+
+use std::mem::take;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mendlog_books::{Entry, Query};
+use mendlog_ledger::{AccountState, RequestId};
+use mendlog_replica::{Call, Refusal, Reply};
+use parking_lot::Mutex;
+use tokio::runtime;
+use tokio::sync::{Notify, mpsc, oneshot};
+
+use super::budget::Charge;
+use super::{House, Visitor};
+use crate::driver::Input;
+
+/// Roughly what a call holds besides its items, here and in the replica.
+const OVERHEAD: usize = 512;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum CallKind {
+    Write,
+    Read,
+    /// A page of the log, or a wait for one.
+    Feed,
+    /// A scrub or a state hash.
+    Upkeep,
+}
+
+/// Sees every call end, on the thread that serves it. It must be quick.
+pub trait Observer: Send + Sync {
+    fn answered(&self, kind: CallKind, latency: Duration, reply: &Result<Reply, Refusal>);
+}
+
+/// Nobody is watching.
+impl Observer for () {
+    fn answered(&self, _: CallKind, _: Duration, _: &Result<Reply, Refusal>) {}
+}
+
+/// A reply, which stays charged to its connection until it has been encoded.
+pub struct Answered {
+    pub reply: Result<Reply, Refusal>,
+    pub charge: Charge,
+}
+
+pub enum ReplyTo {
+    Call(oneshot::Sender<Answered>),
+    Stream(RequestId, mpsc::UnboundedSender<(RequestId, Answered)>),
+}
+
+/// What the driver keeps of a call until the replica has replied.
+pub struct Waiter {
+    door: usize,
+    to: ReplyTo,
+    kind: CallKind,
+    since: Instant,
+    charge: Charge,
+}
+
+type Turn = Vec<(Waiter, Result<Reply, Refusal>)>;
+
+/// The driver's end of the desks. For each door, it gathers a turn's replies and hands them over at once.
+#[derive(Default)]
+pub struct Replies(Vec<(Turn, mpsc::UnboundedSender<Turn>)>);
+
+impl Replies {
+    pub fn push(&mut self, waiter: Waiter, reply: Result<Reply, Refusal>) {
+        self.0[waiter.door].0.push((waiter, reply));
+    }
+
+    pub fn flush(&mut self) {
+        for (turn, door) in self.0.iter_mut().filter(|(turn, _)| !turn.is_empty()) {
+            door.send(take(turn)).ok();
+        }
+    }
+}
+
+pub struct Desk {
+    door: usize,
+    house: Arc<House>,
+    calls: Mutex<Vec<(Call, Waiter)>>,
+    called: Notify,
+}
+
+impl Desk {
+    pub fn open(house: &Arc<House>, runtime: &runtime::Handle, replies: &mut Replies) -> Arc<Self> {
+        let (door, house) = (replies.0.len(), house.clone());
+        let desk = Arc::new(Self { door, house, calls: Mutex::default(), called: Notify::new() });
+        let (sender, turns) = mpsc::unbounded_channel();
+        replies.0.push((Turn::new(), sender));
+        runtime.spawn(desk.clone().send_calls());
+        runtime.spawn(desk.clone().deliver_replies(turns));
+        desk
+    }
+
+    pub(super) async fn call(&self, visitor: &Visitor, call: Call) -> Result<Reply, Refusal> {
+        let (sender, answered) = oneshot::channel();
+        self.submit(visitor, call, ReplyTo::Call(sender))?;
+        answered.await.map_err(|_| Refusal::Unavailable)?.reply
+    }
+
+    /// Gives the bytes that the call was charged.
+    pub(super) fn submit(&self, visitor: &Visitor, call: Call, to: ReplyTo) -> Result<usize, Refusal> {
+        let (kind, bytes) = size_up(&call);
+        let Some(charge) = visitor.budget.charge(OVERHEAD + bytes) else {
+            self.house.observer.answered(kind, Duration::ZERO, &Err(Refusal::Overloaded));
+            return Err(Refusal::Overloaded);
+        };
+        self.calls.lock().push((call, Waiter { door: self.door, to, kind, since: Instant::now(), charge }));
+        self.called.notify_one();
+        Ok(OVERHEAD + bytes)
+    }
+
+    /// A woken task joins the back of its thread's queue, so this runs after all that were ready.
+    async fn send_calls(self: Arc<Self>) {
+        loop {
+            self.called.notified().await;
+            let calls = take(&mut *self.calls.lock());
+            if !calls.is_empty() {
+                self.house.replica.send(Input::Calls(calls));
+            }
+        }
+    }
+
+    async fn deliver_replies(self: Arc<Self>, mut turns: mpsc::UnboundedReceiver<Turn>) {
+        while let Some(turn) = turns.recv().await {
+            let now = Instant::now();
+            for (Waiter { to, kind, since, charge, .. }, reply) in turn {
+                self.house.observer.answered(kind, now - since, &reply);
+                // The caller may have gone.
+                match to {
+                    ReplyTo::Call(call) => drop(call.send(Answered { reply, charge })),
+                    ReplyTo::Stream(id, stream) => drop(stream.send((id, Answered { reply, charge }))),
+                }
+            }
+        }
+    }
+}
+
+/// A write holds its items, and a read will hold its answer.
+fn size_up(call: &Call) -> (CallKind, usize) {
+    let entries = |count: usize| count * size_of::<Entry>();
+    match call {
+        Call::Write(request) => (CallKind::Write, request.size()),
+        Call::Read(_, Query::Accounts(ids)) => (CallKind::Read, ids.len() * size_of::<AccountState>()),
+        Call::Read(_, Query::Transfers(ids)) => (CallKind::Read, entries(ids.len())),
+        Call::Read(_, Query::Statement { limit, .. }) => (CallKind::Read, entries(*limit)),
+        Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),
+        Call::Await(_) => (CallKind::Feed, 0),
+        Call::StateHash | Call::Scrub => (CallKind::Upkeep, 0),
+    }
+}

@@ -1,0 +1,102 @@
+//! From the ledger's types to the API's messages.
+
+use buffa::EnumValue;
+use connectrpc::{ConnectError, ErrorCode};
+use mendlog_api as api;
+use mendlog_books::Entry;
+use mendlog_ledger::{
+    Account, AccountState, Caller, Operation, Outcome, RequestId, Transfer, TransferId, TransferKind,
+};
+use mendlog_replica::{Refusal, Reply};
+
+pub fn refusal(refusal: Refusal) -> ConnectError {
+    let code = match refusal {
+        Refusal::NumberUsed => ErrorCode::AlreadyExists,
+        Refusal::Overloaded | Refusal::DisksFull => ErrorCode::ResourceExhausted,
+        Refusal::Unavailable => ErrorCode::Unavailable,
+        Refusal::DataLoss => ErrorCode::DataLoss,
+    };
+    ConnectError::new(code, refusal.to_string())
+}
+
+/// For a reply that is not of its call's kind, which would be a bug in the replica.
+pub fn mismatch() -> ConnectError {
+    ConnectError::internal("the replica's reply does not fit the call")
+}
+
+pub fn written(id: RequestId, reply: Result<Reply, Refusal>) -> Result<api::WriteResponse, ConnectError> {
+    let Reply::Written(receipt) = reply.map_err(refusal)? else { return Err(mismatch()) };
+    Ok(api::WriteResponse {
+        client_id: api::id::format(id.client.0),
+        request_number: id.number,
+        first_position: receipt.first.0,
+        outcomes: receipt.outcomes.into_iter().map(outcome).collect(),
+        ..Default::default()
+    })
+}
+
+pub fn account_state(state: AccountState) -> api::AccountState {
+    let AccountState { balance, held, .. } = state;
+    api::AccountState { account: account(state.account).into(), balance, held, ..Default::default() }
+}
+
+pub fn entries(entries: Vec<Entry>) -> Vec<api::Entry> {
+    entries.into_iter().map(entry).collect()
+}
+
+fn entry(entry: Entry) -> api::Entry {
+    let mut message = api::Entry { position: entry.position.0, time: entry.time.0, ..Default::default() };
+    if let Some(request) = entry.request {
+        message.client_id = api::id::format(request.client.0);
+        message.request_number = request.number;
+        if let Caller::Bank(bank) = request.caller {
+            message.sender_bank = bank.0;
+        }
+    }
+    if let Some((operation, result)) = entry.result {
+        message.outcome = outcome(result);
+        message.operation = match operation {
+            Operation::Account(opened) => account(opened).into(),
+            Operation::Transfer(made) => transfer(made).into(),
+        };
+    }
+    message
+}
+
+fn outcome(outcome: Outcome) -> EnumValue<api::Outcome> {
+    i32::from(outcome as u8).into()
+}
+
+fn account(account: Account) -> api::Account {
+    api::Account {
+        id: account.id.0,
+        bank: account.bank.0,
+        currency: String::from_utf8_lossy(&account.currency.0).into_owned(),
+        overdraft_limit: account.overdraft_limit,
+        ..Default::default()
+    }
+}
+
+fn transfer(transfer: Transfer) -> api::Transfer {
+    use api::TransferKind::*;
+    let (kind, timeout_seconds) = match transfer.kind {
+        TransferKind::Immediate => (TRANSFER_KIND_IMMEDIATE, 0),
+        TransferKind::Hold { timeout_seconds } => (TRANSFER_KIND_HOLD, timeout_seconds),
+        TransferKind::Post { .. } => (TRANSFER_KIND_POST, 0),
+        TransferKind::Void { .. } => (TRANSFER_KIND_VOID, 0),
+        TransferKind::Expire { .. } => (TRANSFER_KIND_EXPIRE, 0),
+    };
+    let spell = |id: TransferId| if id == TransferId::NIL { String::new() } else { api::id::format(id.0) };
+    api::Transfer {
+        id: spell(transfer.id),
+        kind: kind.into(),
+        debit_account: transfer.debit.0,
+        credit_account: transfer.credit.0,
+        amount: transfer.amount,
+        hold_id: transfer.kind.closes().map(spell).unwrap_or_default(),
+        timeout_seconds,
+        linked: transfer.linked,
+        reference: transfer.reference.as_str().to_owned(),
+        ..Default::default()
+    }
+}

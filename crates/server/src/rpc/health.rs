@@ -1,0 +1,52 @@
+//! The standard gRPC health service, for load balancers.
+//!
+//! The ledger is serving here while this replica leads or follows, and knows of no reason to refuse writes.
+//! `ReplicaService` always is.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use connectrpc::{ConnectError, Router};
+use connectrpc_health::{Checker, HealthService, Status, StatusStream, apply_request_limits, request_limits};
+use mendlog_api::{LEDGER_SERVICE_SERVICE_NAME, REPLICA_SERVICE_SERVICE_NAME};
+use mendlog_replica::Role;
+
+use crate::driver::Handle;
+
+const WATCH_EVERY: Duration = Duration::from_millis(100);
+
+pub fn install(router: Router, replica: Handle) -> Router {
+    apply_request_limits(router.add_service(Arc::new(HealthService::new(Health(replica)))), request_limits())
+}
+
+#[derive(Clone)]
+struct Health(Handle);
+
+impl Checker for Health {
+    async fn check(&self, service: &str) -> Result<Status, ConnectError> {
+        match service {
+            "" | LEDGER_SERVICE_SERVICE_NAME => {
+                let status = self.0.status().await;
+                let serving =
+                    matches!(status.role, Role::Primary | Role::Backup) && status.trouble.is_empty();
+                Ok(if serving { Status::Serving } else { Status::NotServing })
+            }
+            REPLICA_SERVICE_SERVICE_NAME => Ok(Status::Serving),
+            _ => Err(ConnectError::not_found(format!("there is no service {service:?}"))),
+        }
+    }
+
+    async fn watch(&self, service: &str) -> Result<StatusStream, ConnectError> {
+        self.check(service).await?;
+        let start = (self.clone(), service.to_owned(), None);
+        Ok(StatusStream::new(futures::stream::unfold(start, |(health, service, told)| async move {
+            loop {
+                let status = health.check(&service).await.ok()?;
+                if told != Some(status) {
+                    return Some((status, (health, service, Some(status))));
+                }
+                tokio::time::sleep(WATCH_EVERY).await;
+            }
+        })))
+    }
+}

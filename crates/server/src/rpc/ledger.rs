@@ -1,0 +1,119 @@
+//! `LedgerService`: each call is decoded, put to the replica, and encoded.
+
+#![allow(refining_impl_trait, reason = "naming the messages is clearer than the generated bounds")]
+
+use std::sync::Arc;
+
+use connectrpc::{
+    ConnectError, InboundStream, RequestContext, Response, ServiceRequest, ServiceResult, ServiceStream,
+};
+use futures::StreamExt;
+use mendlog_api as api;
+use mendlog_books::{Answer, Found, Query};
+use mendlog_ledger::Request;
+use mendlog_replica::{Call, Reply};
+
+use super::desk::Desk;
+use super::feed::Feed;
+use super::pipeline::Pipeline;
+use super::{Visitor, decode, encode};
+
+pub struct Ledger {
+    pub desk: Arc<Desk>,
+}
+
+impl Ledger {
+    async fn write(&self, visitor: &Visitor, request: Request) -> ServiceResult<api::WriteResponse> {
+        let id = request.id();
+        Response::ok(encode::written(id, self.desk.call(visitor, Call::Write(request)).await)?)
+    }
+}
+
+pub(super) async fn read(desk: &Desk, visitor: &Visitor, query: Query) -> Result<Answer, ConnectError> {
+    match desk.call(visitor, Call::Read(visitor.caller, query)).await.map_err(encode::refusal)? {
+        Reply::Read(answer) => Ok(answer),
+        _ => Err(encode::mismatch()),
+    }
+}
+
+impl api::LedgerService for Ledger {
+    async fn create_accounts(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::CreateAccountsRequest>,
+    ) -> ServiceResult<api::WriteResponse> {
+        let visitor = Visitor::of(&context)?;
+        self.write(visitor, decode::accounts(visitor.caller, request.view())?).await
+    }
+
+    async fn create_transfers(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::CreateTransfersRequest>,
+    ) -> ServiceResult<api::WriteResponse> {
+        let visitor = Visitor::of(&context)?;
+        self.write(visitor, decode::transfers(visitor.caller, request.view())?).await
+    }
+
+    async fn stream_transfers(
+        &self,
+        context: RequestContext,
+        messages: InboundStream<api::CreateTransfersRequest>,
+    ) -> ServiceResult<ServiceStream<api::WriteResponse>> {
+        let visitor = Visitor::of(&context)?.clone();
+        let caller = visitor.caller;
+        let requests = messages.map(move |message| decode::transfers(caller, message?.view()));
+        Response::stream_ok(Pipeline::new(self.desk.clone(), visitor, requests))
+    }
+
+    async fn get_accounts(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::GetAccountsRequest>,
+    ) -> ServiceResult<api::GetAccountsResponse> {
+        let answer = read(&self.desk, Visitor::of(&context)?, decode::account_ids(request.view())?).await?;
+        let Found::Accounts(states) = answer.found else { return Err(encode::mismatch()) };
+        let accounts = states.into_iter().map(encode::account_state).collect();
+        Response::ok(api::GetAccountsResponse { position: answer.position.0, accounts, ..Default::default() })
+    }
+
+    async fn get_transfers(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::GetTransfersRequest>,
+    ) -> ServiceResult<api::GetTransfersResponse> {
+        let answer = read(&self.desk, Visitor::of(&context)?, decode::transfer_ids(request.view())?).await?;
+        let Found::Transfers(entries) = answer.found else { return Err(encode::mismatch()) };
+        let entries = encode::entries(entries);
+        Response::ok(api::GetTransfersResponse { position: answer.position.0, entries, ..Default::default() })
+    }
+
+    async fn get_statement(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::GetStatementRequest>,
+    ) -> ServiceResult<api::GetStatementResponse> {
+        let answer = read(&self.desk, Visitor::of(&context)?, decode::statement(request.view())?).await?;
+        match answer.found {
+            Found::Statement(state, entries) => Response::ok(api::GetStatementResponse {
+                position: answer.position.0,
+                account: encode::account_state(state).into(),
+                entries: encode::entries(entries),
+                ..Default::default()
+            }),
+            Found::NoAccount => {
+                Err(ConnectError::not_found(format!("there is no account {}", request.view().account)))
+            }
+            _ => Err(encode::mismatch()),
+        }
+    }
+
+    async fn read_log(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::ReadLogRequest>,
+    ) -> ServiceResult<ServiceStream<api::ReadLogResponse>> {
+        let feed = Feed::new(self.desk.clone(), Visitor::of(&context)?.clone(), request.view());
+        Response::stream_ok(feed.into_stream())
+    }
+}

@@ -1,0 +1,163 @@
+//! The API: gRPC, and JSON for `curl`, on one port.
+//!
+//! Connections are dealt out among a few *doors*. A door is a thread that does all the work of its
+//! connections, from HTTP to checking each transfer, and reaches the driver through its [`desk`].
+
+mod budget;
+mod decode;
+mod desk;
+mod encode;
+mod feed;
+mod health;
+mod ledger;
+mod pipeline;
+mod replica;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use connectrpc::{ConnectError, ConnectRpcService, Limits, RequestContext, Router};
+use connectrpc_reflection::Reflector;
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use mendlog_ledger::Caller;
+use mendlog_replica::Config;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime;
+use tokio::sync::Semaphore;
+use tower_service::Service;
+
+use crate::driver::Handle;
+use crate::lobby::{Lobby, Seat};
+use crate::security::Wire;
+use crate::{Security, threads};
+use budget::Budget;
+use desk::Desk;
+pub use desk::{CallKind, Observer, Replies, Waiter};
+
+/// The largest request is 10,000 transfers: 1.6 MB, or about twice that as JSON.
+const MAX_MESSAGE: usize = 4 << 20;
+
+/// HTTP/2 windows in which the largest request crosses in one round trip.
+const STREAM_WINDOW: u32 = 2 << 20;
+const CONNECTION_WINDOW: u32 = 8 << 20;
+const MAX_FRAME: u32 = 256 << 10;
+const MAX_STREAMS: u32 = 1024;
+
+/// A connection that is this silent is asked whether it is still there, and has as long again to answer.
+const SILENCE: Duration = Duration::from_secs(20);
+
+const MAX_CONNECTIONS: u64 = 16_384;
+const LOBBY_SEATS: u64 = 2048;
+
+/// What all the doors share.
+pub struct House {
+    config: Config,
+    replica: Handle,
+    security: Security,
+    observer: Arc<dyn Observer>,
+    budget: Arc<Budget>,
+    connections: Semaphore,
+    lobby_seats: usize,
+}
+
+impl House {
+    pub fn new(
+        config: Config,
+        replica: Handle,
+        security: Security,
+        observer: Arc<dyn Observer>,
+        open_files: u64,
+    ) -> Arc<Self> {
+        // However many clients come, there must be descriptors left for the disk and the peers.
+        let connections = Semaphore::new(MAX_CONNECTIONS.min(open_files / 3) as usize);
+        let lobby_seats = LOBBY_SEATS.min(open_files / 8) as usize;
+        let budget = Budget::for_replica();
+        Arc::new(Self { config, replica, security, observer, budget, connections, lobby_seats })
+    }
+}
+
+/// Who is on a connection, and how much it may have under way.
+#[derive(Clone)]
+struct Visitor {
+    caller: Caller,
+    budget: Arc<Budget>,
+}
+
+impl Visitor {
+    fn of(context: &RequestContext) -> Result<&Self, ConnectError> {
+        context.extensions().get().ok_or_else(|| ConnectError::unauthenticated("the caller is unknown"))
+    }
+}
+
+struct Door {
+    house: Arc<House>,
+    runtime: runtime::Handle,
+    service: ConnectRpcService,
+}
+
+/// Opens the doors, and accepts connections for them on the runtime that `listener` belongs to.
+pub fn start(house: Arc<House>, listener: TcpListener, acceptor: &runtime::Handle) -> io::Result<Replies> {
+    let (mut doors, mut replies) = (Vec::new(), Replies::default());
+    for number in 0..threads::doors() {
+        let runtime = threads::spawn_runtime(format!("door-{number}"))?;
+        let desk = Desk::open(&house, &runtime, &mut replies);
+        doors.push(Arc::new(Door { house: house.clone(), runtime, service: service(&house, desk) }));
+    }
+    acceptor.spawn(async move {
+        let mut lobby = Lobby::new(listener, house.lobby_seats);
+        for door in doors.iter().cycle() {
+            let (socket, _, seat) = lobby.accept().await;
+            if let Ok(socket) = socket.into_std() {
+                door.runtime.spawn(door.clone().admit(socket, seat));
+            }
+        }
+    });
+    Ok(replies)
+}
+
+fn service(house: &Arc<House>, desk: Arc<Desk>) -> ConnectRpcService {
+    let router = Router::new()
+        .add_service(Arc::new(ledger::Ledger { desk: desk.clone() }))
+        .add_service(Arc::new(replica::Replica { house: house.clone(), desk }));
+    let reflector = Reflector::from_descriptor_set_bytes(mendlog_api::FILE_DESCRIPTOR_SET)
+        .expect("the descriptors were made by the build");
+    let router = connectrpc_reflection::install(health::install(router, house.replica.clone()), reflector);
+    let limits = Limits::default().with_max_message_size(MAX_MESSAGE).with_max_request_body_size(MAX_MESSAGE);
+    ConnectRpcService::new(router).with_limits(limits)
+}
+
+impl Door {
+    async fn admit(self: Arc<Self>, socket: std::net::TcpStream, seat: Seat) {
+        let greet = async { self.house.security.accept_client(TcpStream::from_std(socket)?).await };
+        if let Some(Ok((wire, caller))) = seat.greet(greet).await
+            && let Ok(_place) = self.house.connections.try_acquire()
+        {
+            self.serve(wire, Visitor { caller, budget: self.house.budget.for_connection() }).await;
+        }
+    }
+
+    async fn serve(&self, wire: impl Wire, visitor: Visitor) {
+        let mut http = auto::Builder::new(TokioExecutor::new());
+        http.http1().timer(TokioTimer::new()).header_read_timeout(SILENCE);
+        http.http2()
+            .timer(TokioTimer::new())
+            .initial_stream_window_size(STREAM_WINDOW)
+            .initial_connection_window_size(CONNECTION_WINDOW)
+            .max_frame_size(MAX_FRAME)
+            .max_concurrent_streams(MAX_STREAMS)
+            .keep_alive_interval(SILENCE)
+            .keep_alive_timeout(SILENCE);
+        let service = self.service.clone();
+        let route = service_fn(move |mut request: hyper::Request<Incoming>| {
+            request.extensions_mut().insert(visitor.clone());
+            service.clone().call(request)
+        });
+        if let Err(error) = http.serve_connection(TokioIo::new(wire), route).await {
+            tracing::debug!(%error, "a client's connection broke");
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! `StreamTransfers`: many requests under way at once, each answered as soon as it can be.
+//!
+//! A stream that has its fill under way is not read, so HTTP/2 holds its sender back. An error ends the
+//! stream, but first the other requests get a moment to be answered: each one that is not will be sent again.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use connectrpc::ConnectError;
+use futures::{Stream, StreamExt};
+use mendlog_api as api;
+use mendlog_ledger::{Request, RequestId};
+use mendlog_replica::Call;
+use tokio::sync::mpsc;
+use tokio::time::Sleep;
+
+use super::desk::{Answered, Desk, ReplyTo};
+use super::{Visitor, encode};
+
+/// In the budget's bytes: about 15,000 single transfers, or 16 full requests.
+const MAX_UNDER_WAY: usize = 8 << 20;
+
+const GRACE: Duration = Duration::from_millis(100);
+
+pub struct Pipeline<Requests> {
+    desk: Arc<Desk>,
+    visitor: Visitor,
+    /// `None` once no more will be read.
+    requests: Option<Requests>,
+    under_way: usize,
+    sender: mpsc::UnboundedSender<(RequestId, Answered)>,
+    answers: mpsc::UnboundedReceiver<(RequestId, Answered)>,
+    /// The first error, and the end of the others' grace.
+    failure: Option<(ConnectError, Pin<Box<Sleep>>)>,
+}
+
+impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Requests> {
+    pub(super) fn new(desk: Arc<Desk>, visitor: Visitor, requests: Requests) -> Self {
+        let (sender, answers) = mpsc::unbounded_channel();
+        Self { desk, visitor, requests: Some(requests), under_way: 0, sender, answers, failure: None }
+    }
+
+    fn take_requests(&mut self, context: &mut Context) {
+        while self.under_way < MAX_UNDER_WAY
+            && let Some(requests) = &mut self.requests
+            && let Poll::Ready(next) = requests.poll_next_unpin(context)
+        {
+            match next.map(|request| self.submit(request?)) {
+                Some(Ok(bytes)) => self.under_way += bytes,
+                Some(Err(error)) => self.fail(error),
+                None => self.requests = None,
+            }
+        }
+    }
+
+    fn submit(&self, request: Request) -> Result<usize, ConnectError> {
+        let to = ReplyTo::Stream(request.id(), self.sender.clone());
+        self.desk.submit(&self.visitor, Call::Write(request), to).map_err(encode::refusal)
+    }
+
+    fn fail(&mut self, error: ConnectError) {
+        self.requests = None;
+        self.failure.get_or_insert_with(|| (error, Box::pin(tokio::time::sleep(GRACE))));
+    }
+}
+
+impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream for Pipeline<Requests> {
+    type Item = Result<api::WriteResponse, ConnectError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        while let Poll::Ready(Some((id, answered))) = self.answers.poll_recv(context) {
+            self.under_way -= answered.charge.bytes();
+            match encode::written(id, answered.reply) {
+                Ok(response) => return Poll::Ready(Some(Ok(response))),
+                Err(error) => self.fail(naming(id, error)),
+            }
+        }
+        self.take_requests(context);
+        if self.requests.is_some() || self.under_way > 0 {
+            let Some((_, grace)) = &mut self.failure else { return Poll::Pending };
+            ready!(grace.as_mut().poll(context));
+        }
+        Poll::Ready(self.failure.take().map(|(error, _)| Err(error)))
+    }
+}
+
+/// Says which of a stream's requests an error is about.
+fn naming(id: RequestId, mut error: ConnectError) -> ConnectError {
+    error.message = error.message.map(|message| format!("request {}: {message}", id.number));
+    error
+}

@@ -1,0 +1,119 @@
+//! `ReplicaService`: one replica's own condition.
+
+#![allow(refining_impl_trait, reason = "naming the messages is clearer than the generated bounds")]
+
+use std::sync::Arc;
+
+use connectrpc::{ConnectError, RequestContext, Response, ServiceRequest, ServiceResult};
+use mendlog_api as api;
+use mendlog_replica::{Call, CatchUp, Config, PeerStatus, Reply, Role, Status};
+
+use super::desk::Desk;
+use super::{House, Visitor, encode};
+
+pub struct Replica {
+    pub house: Arc<House>,
+    pub desk: Arc<Desk>,
+}
+
+impl Replica {
+    async fn call(&self, context: &RequestContext, call: Call) -> Result<Reply, ConnectError> {
+        self.desk.call(Visitor::of(context)?, call).await.map_err(encode::refusal)
+    }
+}
+
+impl api::ReplicaService for Replica {
+    async fn get_status(
+        &self,
+        _: RequestContext,
+        _: ServiceRequest<'_, api::GetStatusRequest>,
+    ) -> ServiceResult<api::GetStatusResponse> {
+        Response::ok(status(&self.house.config, self.house.replica.status().await))
+    }
+
+    async fn get_state_hash(
+        &self,
+        context: RequestContext,
+        _: ServiceRequest<'_, api::GetStateHashRequest>,
+    ) -> ServiceResult<api::GetStateHashResponse> {
+        let Reply::StateHash(position, hash) = self.call(&context, Call::StateHash).await? else {
+            return Err(encode::mismatch());
+        };
+        Response::ok(api::GetStateHashResponse {
+            position: position.0,
+            hash: hash.to_string(),
+            ..Default::default()
+        })
+    }
+
+    async fn scrub(
+        &self,
+        context: RequestContext,
+        _: ServiceRequest<'_, api::ScrubRequest>,
+    ) -> ServiceResult<api::ScrubResponse> {
+        let Reply::Scrubbed(report) = self.call(&context, Call::Scrub).await? else {
+            return Err(encode::mismatch());
+        };
+        Response::ok(api::ScrubResponse {
+            checked_blocks: report.checked,
+            damaged_blocks: report.damaged,
+            repaired_blocks: report.repaired,
+            ..Default::default()
+        })
+    }
+}
+
+fn status(config: &Config, status: Status) -> api::GetStatusResponse {
+    api::GetStatusResponse {
+        cluster: config.cluster.name.clone(),
+        replica: config.me.0.into(),
+        replicas: config.cluster.replicas.into(),
+        view: status.view.0,
+        role: role(status.role).into(),
+        durable_position: status.durable.0,
+        commit_position: status.commit.0,
+        applied_position: status.applied.0,
+        checkpoint_position: status.checkpoint.0,
+        damaged_blocks: status.damaged_blocks,
+        missing_blocks: status.missing_blocks,
+        found_damaged_blocks: status.counters.found_damaged_blocks,
+        repaired_blocks: status.counters.repaired_blocks,
+        repair_bytes: status.counters.repair_bytes,
+        catch_up_bytes: status.counters.catch_up_bytes,
+        trouble: status.trouble,
+        catch_up: status.catch_up.map(catch_up).into(),
+        scrub_progress: status.scrub_progress,
+        stored_bytes: status.stored_bytes,
+        free_bytes: status.free_bytes,
+        peers: status.peers.into_iter().map(peer).collect(),
+        ..Default::default()
+    }
+}
+
+fn catch_up(catch_up: CatchUp) -> api::CatchUp {
+    let seconds_left = catch_up.time_left.map(|left| left.as_secs());
+    api::CatchUp { progress: catch_up.progress, seconds_left, ..Default::default() }
+}
+
+fn peer(peer: PeerStatus) -> api::PeerStatus {
+    api::PeerStatus {
+        replica: peer.replica.0.into(),
+        silent_milliseconds: peer.silent_for.as_millis() as u64,
+        view: peer.view.0,
+        role: role(peer.role).into(),
+        applied_position: peer.applied.0,
+        damaged_blocks: peer.damaged_blocks,
+        missing_blocks: peer.missing_blocks,
+        disk_full: peer.full,
+        ..Default::default()
+    }
+}
+
+fn role(role: Role) -> api::Role {
+    match role {
+        Role::Primary => api::Role::ROLE_PRIMARY,
+        Role::Backup => api::Role::ROLE_BACKUP,
+        Role::ChangingView => api::Role::ROLE_CHANGING_VIEW,
+        Role::Recovering => api::Role::ROLE_RECOVERING,
+    }
+}

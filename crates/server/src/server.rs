@@ -1,0 +1,110 @@
+//! Puts the pieces together, in an order that lets a refused start change nothing.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_replica::{Config, OpenError, Replica};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::runtime;
+
+use crate::driver::{Clock, Driver, Handle};
+use crate::peers::{Peers, Runtimes};
+use crate::threads::spawn_runtime;
+use crate::{DirectoryError, FileDisk, Observer, Security, lobby, rpc};
+
+/// How long a replica that is told to stop waits for another to take over.
+const HANDOVER: Duration = Duration::from_secs(1);
+
+/// Time for the last replies and messages to reach their sockets.
+const LAST_WORDS: Duration = Duration::from_millis(20);
+
+pub struct Options {
+    pub config: Config,
+    pub data: PathBuf,
+    /// A `host:port` for each replica of the cluster, this one included.
+    pub peers: Vec<String>,
+    pub peer_listen: String,
+    pub listen: String,
+    pub security: Security,
+    pub observer: Arc<dyn Observer>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot listen for {whom} on {address}: {source}")]
+    Listen { whom: &'static str, address: String, source: io::Error },
+    #[error(transparent)]
+    Directory(#[from] DirectoryError),
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    #[error(transparent)]
+    System(#[from] io::Error),
+}
+
+/// A running replica. Its threads run until the process ends: a replica must survive being killed at any
+/// moment, so there is nothing to put away.
+pub struct Server {
+    handle: Handle,
+    address: SocketAddr,
+}
+
+impl Server {
+    pub async fn start(options: Options) -> Result<Self, StartError> {
+        let Options { config, data, peers, peer_listen, listen, security, observer } = options;
+        assert_eq!(peers.len(), usize::from(config.cluster.replicas));
+        let open_files = raise_open_file_limit();
+        let runtimes = Runtimes { live: spawn_runtime("live".into())?, bulk: spawn_runtime("bulk".into())? };
+        let peer_listener = bind(&runtimes.live, "peers", peer_listen).await?;
+        let client_listener = bind(&runtimes.bulk, "clients", listen).await?;
+        let address = client_listener.local_addr()?;
+
+        let (disk, clock) = (Arc::new(FileDisk::open(&data)?), Clock::start());
+        let seed = getrandom::u64().map_err(io::Error::from)?;
+        let replica = Replica::open(config.clone(), disk, seed, clock.now())?;
+
+        let handle = Handle::default();
+        let house = rpc::House::new(config.clone(), handle.clone(), security.clone(), observer, open_files);
+        let replies = rpc::start(house, client_listener, &runtimes.bulk)?;
+        let peers = Peers::start(&config, &peers, security, peer_listener, runtimes, handle.clone());
+        Driver::new(replica, clock, handle.clone(), peers, replies).spawn()?;
+        Ok(Self { handle, address })
+    }
+
+    pub fn handle(&self) -> Handle {
+        self.handle.clone()
+    }
+
+    /// Where clients connect.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Hands over to another replica, if that can be done soon. The process should then exit.
+    pub async fn retire(self) {
+        tokio::time::timeout(HANDOVER, self.handle.retire()).await.ok();
+        tokio::time::sleep(LAST_WORDS).await;
+    }
+}
+
+/// A socket belongs to the runtime on which it was made.
+async fn bind(
+    runtime: &runtime::Handle,
+    whom: &'static str,
+    address: String,
+) -> Result<TcpListener, StartError> {
+    let listen = async move {
+        lobby::listen(&address).await.map_err(|source| StartError::Listen { whom, address, source })
+    };
+    runtime.spawn(listen).await.map_err(io::Error::from)?
+}
+
+/// The usual limit of 1,024 is less than a connection for each bank. Gives the limit now in force.
+fn raise_open_file_limit() -> u64 {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}

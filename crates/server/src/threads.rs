@@ -1,0 +1,21 @@
+//! Threads that own sockets.
+//!
+//! Each runs a runtime of its own rather than sharing one that steals work. The tasks of one connection
+//! then wake each other without leaving the thread, and a batch from the driver costs one wake-up.
+
+use std::{future, io, thread};
+
+use tokio::runtime::{Builder, Handle};
+
+/// Starts a thread that runs whatever is spawned on it, for as long as the process lives.
+pub fn spawn_runtime(name: String) -> io::Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    thread::Builder::new().name(name).spawn(move || runtime.block_on(future::pending::<()>()))?;
+    Ok(handle)
+}
+
+/// How many threads serve clients. Past four, the replica is busy before they are.
+pub fn doors() -> usize {
+    (thread::available_parallelism().map_or(1, usize::from) / 2).clamp(1, 4)
+}

@@ -1,0 +1,52 @@
+//! Keeps a flood of like events from becoming a flood of log lines.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::time::{Duration, Instant};
+
+/// Lets a burst of lines of each kind through, and then one to an interval.
+pub struct Throttle<Kind> {
+    burst: u32,
+    interval: Duration,
+    kinds: HashMap<Kind, Bucket>,
+}
+
+struct Bucket {
+    /// When the lines so far will have been paid for, at one to an interval.
+    paid_at: Instant,
+    skipped: u64,
+}
+
+impl<Kind: Hash + Eq> Throttle<Kind> {
+    pub fn new(burst: u32, interval: Duration) -> Self {
+        Self { burst, interval, kinds: HashMap::new() }
+    }
+
+    /// `None` if this line should be skipped. Otherwise, how many were since the last one, if any.
+    pub fn admit(&mut self, kind: Kind, now: Instant) -> Option<Option<u64>> {
+        let bucket = self.kinds.entry(kind).or_insert(Bucket { paid_at: now, skipped: 0 });
+        let paid_at = bucket.paid_at.max(now) + self.interval;
+        if paid_at > now + self.interval * self.burst {
+            bucket.skipped += 1;
+            return None;
+        }
+        bucket.paid_at = paid_at;
+        Some(Some(std::mem::take(&mut bucket.skipped)).filter(|&skipped| skipped > 0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_is_cut_short_and_counted_and_does_not_hide_other_kinds() {
+        let (second, now) = (Duration::from_secs(1), Instant::now());
+        let mut throttle = Throttle::new(3, second);
+
+        assert_eq!((0..100).filter_map(|_| throttle.admit("damage", now)).count(), 3);
+        assert_eq!(throttle.admit("view", now), Some(None));
+        assert_eq!(throttle.admit("damage", now + second), Some(Some(97)));
+        assert_eq!(throttle.admit("damage", now + second), None);
+    }
+}
