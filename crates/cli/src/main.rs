@@ -5,10 +5,15 @@
 
 mod commands;
 mod connect;
+mod data;
 mod error;
+mod local;
+mod logging;
 mod once;
 mod output;
 mod payment;
+mod signals;
+mod tuning;
 
 use std::process::ExitCode;
 

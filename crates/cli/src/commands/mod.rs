@@ -3,20 +3,29 @@
 mod account;
 mod bench;
 mod completions;
+mod demo;
+mod dev;
+mod format;
 mod hold;
 mod import;
+mod inspect;
 mod log;
 mod lookup;
 mod pay;
 mod post;
 mod scrub;
+mod start;
 mod statement;
+mod status;
+mod verify;
 mod void;
 
 use crate::error::Result;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Demo(demo::Args),
+    Dev(dev::Args),
     Account(account::Args),
     Pay(pay::Args),
     Hold(hold::Args),
@@ -26,7 +35,12 @@ pub enum Command {
     Statement(statement::Args),
     Log(log::Args),
     Import(import::Args),
+    Format(format::Args),
+    Start(start::Args),
+    Status(status::Args),
     Scrub(scrub::Args),
+    Verify(verify::Args),
+    Inspect(inspect::Args),
     Bench(bench::Args),
     Completions(completions::Args),
 }
@@ -34,6 +48,8 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result {
         match self {
+            Self::Demo(args) => block_on(demo::run(args)),
+            Self::Dev(args) => block_on(dev::run(args)),
             Self::Account(args) => block_on(account::run(args)),
             Self::Pay(args) => block_on(pay::run(args)),
             Self::Hold(args) => block_on(hold::run(args)),
@@ -43,7 +59,12 @@ impl Command {
             Self::Statement(args) => block_on(statement::run(args)),
             Self::Log(args) => block_on(log::run(args)),
             Self::Import(args) => block_on(import::run(args)),
+            Self::Format(args) => format::run(args),
+            Self::Start(args) => block_on(start::run(args)),
+            Self::Status(args) => block_on(status::run(args)),
             Self::Scrub(args) => block_on(scrub::run(args)),
+            Self::Verify(args) => verify::run(args),
+            Self::Inspect(args) => inspect::run(args),
             Self::Bench(args) => block_on(bench::run(args)),
             Self::Completions(args) => completions::run(args),
         }

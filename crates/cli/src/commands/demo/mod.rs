@@ -1,0 +1,162 @@
+//! `mendlog demo`: six real processes, real payments and real damage, checked at the end.
+//!
+//! Nothing is staged. The faults are made from outside, as a disk or a power supply would make them, and
+//! each claim that is printed has been read back from the replicas or their files.
+
+mod banks;
+mod vandal;
+
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use crate::error::{Context, Error, Result};
+use crate::local::{LocalCluster, Ports};
+use crate::output::print;
+use crate::signals;
+use banks::Banks;
+use vandal::Wound;
+
+const REPLICAS: usize = 6;
+
+/// Time to read a step, and for payments to pile up behind it.
+const BREATH: Duration = Duration::from_secs(1);
+
+/// Watch six replicas take payments while their disks are damaged and their primary is killed
+///
+/// It runs in a temporary directory, on free ports, and ends by checking every acknowledged payment.
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub async fn run(_: Args) -> Result {
+    let stop = signals::stop()?;
+    let root =
+        tempfile::Builder::new().prefix("mendlog-demo-").tempdir().context("cannot make a directory")?;
+    let mut cluster = LocalCluster::new("demo", root.path().into(), free_ports()?)?;
+    let result = tokio::select! {
+        () = stop => Ok(()),
+        result = perform(&mut cluster) => result,
+    };
+    for replica in 0..REPLICAS {
+        cluster.kill(replica).await?;
+    }
+    result.map_err(|error| {
+        error.help(format!("the replicas' data and logs are kept in {}", root.keep().display()))
+    })
+}
+
+fn free_ports() -> Result<Vec<Ports>> {
+    let listeners =
+        (0..2 * REPLICAS).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<Vec<_>, _>>()?;
+    let ports =
+        |pair: &[TcpListener]| Ok(Ports { clients: pair[0].local_addr()?, peers: pair[1].local_addr()? });
+    listeners.chunks(2).map(ports).collect()
+}
+
+fn step(title: &str) -> Result {
+    print(format!("\n{title}"))
+}
+
+fn tell(line: String) -> Result {
+    print(format!("   {line}"))
+}
+
+async fn perform(cluster: &mut LocalCluster) -> Result {
+    let began = Instant::now();
+    print("1. Start six replicas, each a process with a directory of its own")?;
+    cluster.format()?;
+    cluster.start_all().await?;
+    tell(format!("replica {} is the primary", cluster.settle().await?.replica))?;
+
+    step("2. Open accounts, and keep paying from here to the end")?;
+    let banks = Banks::open(cluster.client()?).await?;
+    sleep(2 * BREATH).await;
+    tell(format!("{} payments acknowledged so far, each on at least four disks", banks.acknowledged()))?;
+
+    flip_bits(cluster, &banks).await?;
+    misdirect_a_write(cluster, &banks).await?;
+    kill_the_primary(cluster, &banks).await?;
+
+    step("6. Stop paying, and check")?;
+    let checked = banks.close_and_check().await?;
+    tell(format!("all {checked} acknowledged payments are at their positions, and every balance agrees"))?;
+    compare_hashes(cluster).await?;
+    print(format!(
+        "\nNothing was lost, in {:.0?}. For a cluster of your own, run `mendlog dev`.",
+        began.elapsed()
+    ))
+}
+
+async fn flip_bits(cluster: &LocalCluster, banks: &Banks) -> Result {
+    let position = banks.settled_position(0.5)?;
+    step(&format!("3. Flip a bit in the payment at position {position}, on five of the six disks"))?;
+    let flip = |replica| Wound::flip_bit(&cluster.data(replica), position);
+    let wounds = (0..REPLICAS - 1).map(flip).collect::<Result<Vec<_>>>()?;
+    for (replica, wound) in wounds.iter().enumerate() {
+        mend(cluster, replica, wound).await?;
+    }
+    sleep(BREATH).await;
+    Ok(())
+}
+
+async fn misdirect_a_write(cluster: &LocalCluster, banks: &Banks) -> Result {
+    step("4. Misdirect a write: put a block, with a good checksum, where another belongs")?;
+    let replica = REPLICAS - 1;
+    let wound = Wound::misdirect(&cluster.data(replica), banks.settled_position(0.1)?)?;
+    mend(cluster, replica, &wound).await?;
+    sleep(BREATH).await;
+    Ok(())
+}
+
+/// A scrub finds now what the background scrubber, or the first read, would have found later.
+async fn mend(cluster: &LocalCluster, replica: usize, wound: &Wound) -> Result {
+    let victim = &cluster.replicas()[replica];
+    victim.scrub().await?;
+    let status = victim.status().await?;
+    if !wound.has_healed()? {
+        return Err(Error::new(format!("replica {replica} did not mend {wound}")));
+    }
+    tell(format!(
+        "replica {replica} found it in {wound}, and mended it with {} bytes from a peer",
+        status.repair_bytes
+    ))
+}
+
+async fn kill_the_primary(cluster: &mut LocalCluster, banks: &Banks) -> Result {
+    let old = cluster.settle().await?.replica as usize;
+    step(&format!("5. Kill the primary, replica {old}, with SIGKILL"))?;
+    banks.take_longest_pause();
+    cluster.kill(old).await?;
+    let new = cluster.settle().await?;
+    sleep(BREATH).await;
+    let pause = banks.take_longest_pause();
+    tell(format!("replica {} leads view {}; payments paused for {pause:.0?}", new.replica, new.view))?;
+
+    cluster.start(old)?;
+    cluster.settle().await?;
+    tell(format!("replica {old} was started again, and has caught up"))?;
+    sleep(BREATH).await;
+    Ok(())
+}
+
+async fn compare_hashes(cluster: &mut LocalCluster) -> Result {
+    let began = Instant::now();
+    let hashes = loop {
+        let hashes = try_join_all(cluster.replicas().iter().map(|replica| replica.state_hash())).await?;
+        // A backup hears of the last commit a moment after the client does.
+        if hashes.iter().all(|hash| hash.position == hashes[0].position) || began.elapsed() > 10 * BREATH {
+            break hashes;
+        }
+        sleep(BREATH / 20).await;
+    };
+    for (replica, hash) in hashes.iter().enumerate() {
+        tell(format!("replica {replica} has state hash {} at position {}", hash.hash, hash.position))?;
+    }
+    if hashes.iter().all(|hash| *hash == hashes[0]) {
+        Ok(())
+    } else {
+        Err(Error::new("the state hashes differ"))
+    }
+}

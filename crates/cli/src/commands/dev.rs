@@ -1,0 +1,130 @@
+//! `mendlog dev`: a cluster on this machine, to try things against.
+
+use std::fs;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::error::{Context, Error, Result};
+use crate::local::{LocalCluster, Ports};
+use crate::output::{print, table};
+use crate::signals;
+
+const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
+const DEFAULT_REPLICAS: u8 = 6;
+const PEER_PORTS_ABOVE: u16 = 100;
+
+/// Long enough to see the others carry on without it.
+const RESTART_AFTER: Duration = Duration::from_secs(5);
+
+/// Run a cluster on this machine until Ctrl-C, without TLS
+///
+/// Its data is kept between runs. A replica that you kill is started again after five seconds.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog dev
+  mendlog dev --replicas 1 --data small")]
+pub struct Args {
+    /// How many replicas to run [default: as many as last time, or 6]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=16))]
+    replicas: Option<u8>,
+    /// Where to keep their data and logs
+    #[arg(long, value_name = "DIR", default_value = "mendlog-data")]
+    data: PathBuf,
+    /// Where the first listens for clients. The rest take the next ports, and peers those 100 higher
+    #[arg(long, value_name = "IP:PORT", default_value = DEFAULT_LISTEN)]
+    listen: SocketAddr,
+}
+
+pub async fn run(args: Args) -> Result {
+    let stop = signals::stop()?;
+    let mut cluster = args.open()?;
+    let result = tokio::select! {
+        () = stop => Ok(()),
+        result = serve(&args, &mut cluster) => result,
+    };
+    cluster.stop_all().await;
+    result?;
+    print(format!("\nStopped. The data is kept in {}.", args.data.display()))
+}
+
+impl Args {
+    /// Founds the cluster if this is the first run.
+    fn open(&self) -> Result<LocalCluster> {
+        // Written once all are formatted. From then on, an empty directory is a lost disk.
+        let founded = self.data.join("replicas");
+        let last_time = fs::read_to_string(&founded).ok().and_then(|text| text.trim().parse().ok());
+        let replicas = self.replicas.or(last_time).unwrap_or(DEFAULT_REPLICAS);
+        let another =
+            format!("delete {} to start afresh, or give --data another directory", self.data.display());
+        if let Some(last_time) = last_time.filter(|&last_time| last_time != replicas) {
+            let error = format!("{} holds a cluster of {last_time}, not {replicas}", self.data.display());
+            return Err(Error::new(error).help(another));
+        }
+        let ports = (0..replicas.into()).map(|replica| {
+            Ok(Ports { clients: self.port(replica)?, peers: self.port(replica + PEER_PORTS_ABOVE)? })
+        });
+        let cluster = LocalCluster::new("dev", self.data.clone(), ports.collect::<Result<_>>()?)?;
+        if last_time.is_none() {
+            cluster.format().map_err(|error| error.help(another))?;
+            fs::write(&founded, format!("{replicas}\n"))
+                .context(format!("cannot write {}", founded.display()))?;
+        }
+        Ok(cluster)
+    }
+
+    fn port(&self, above: u16) -> Result<SocketAddr> {
+        let port =
+            self.listen.port().checked_add(above).ok_or_else(|| Error::new("--listen's port is too high"))?;
+        let address = SocketAddr::new(self.listen.ip(), port);
+        TcpListener::bind(address).context(format!("cannot listen on {address}")).map_err(|error| {
+            error.help("if `mendlog dev` is already running, use that one; or give --listen another port")
+        })?;
+        Ok(address)
+    }
+}
+
+async fn serve(args: &Args, cluster: &mut LocalCluster) -> Result {
+    cluster.start_all().await?;
+    print(welcome(args, cluster))?;
+    loop {
+        let replica = cluster.next_exit().await;
+        print(format!("Replica {replica} stopped. Starting it again in {RESTART_AFTER:?}."))?;
+        tokio::time::sleep(RESTART_AFTER).await;
+        cluster.start(replica)?;
+        print(format!("Replica {replica} is now process {}.", cluster.process(replica).unwrap_or_default()))?;
+    }
+}
+
+fn welcome(args: &Args, cluster: &LocalCluster) -> String {
+    let addresses: Vec<_> = cluster.replicas().iter().map(|replica| replica.address()).collect();
+    let rows = addresses.iter().enumerate().map(|(replica, address)| {
+        let process = cluster.process(replica).unwrap_or_default();
+        [
+            replica.to_string(),
+            address.to_string(),
+            process.to_string(),
+            cluster.log(replica).display().to_string(),
+        ]
+    });
+    let export = match args.listen.to_string() == DEFAULT_LISTEN {
+        true => String::new(),
+        false => format!("  export MENDLOG_ADDRESSES={}\n", addresses.join(",")),
+    };
+    format!(
+        "{}
+
+The cluster is ready. In another terminal, try:
+
+{export}  mendlog account create 1 2 --bank 1 --currency GBP --overdraft-limit 10000
+  mendlog pay --from 1 --to 2 --amount 2500
+  mendlog status
+  curl -H 'content-type: application/json' -d '{{\"ids\": [1, 2]}}' \\
+      http://{}/mendlog.v1.LedgerService/GetAccounts
+
+Press Ctrl-C to stop it.",
+        table([">REPLICA", "ADDRESS", ">PROCESS", "LOG"], rows),
+        args.listen
+    )
+}

@@ -1,0 +1,139 @@
+//! `mendlog status`: a table of all replicas.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use futures::future::join_all;
+use mendlog_client::Replica;
+use mendlog_client::api::{GetStatusResponse, Role};
+use serde::Serialize;
+
+use crate::connect::Cluster;
+use crate::error::{Error, Exit, Result};
+use crate::output::{Format, table};
+
+/// A replica answers from memory, so one that takes longer is worth showing as silent.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Show each replica's role, progress and health
+///
+/// It exits with 0 if a primary is among those that answer, and with 5 if not.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog status
+  mendlog status --addresses a:7400,b:7400,c:7400 --json")]
+pub struct Args {
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    pub address: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub status: Option<GetStatusResponse>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+pub async fn run(args: Args) -> Result {
+    let mut reports = ask(&args.cluster.replicas()?).await;
+    drop_surplus(&mut reports);
+    args.format.print(&reports, describe)?;
+    let mut statuses = reports.iter().flat_map(|report| &report.status).peekable();
+    let error = if statuses.peek().is_none() {
+        Error::new("no replica answered")
+            .help("check --addresses, or start a local cluster with `mendlog dev`")
+    } else if !statuses.any(|status| status.role == Role::ROLE_PRIMARY) {
+        Error::new("none of these replicas is the primary")
+            .help("if that is all of them, start those that are down")
+    } else {
+        return Ok(());
+    };
+    Err(error.exit(Exit::NoAnswer))
+}
+
+pub async fn ask(replicas: &[Replica]) -> Vec<Report> {
+    join_all(replicas.iter().map(async |replica| {
+        let answer = match tokio::time::timeout(PATIENCE, replica.status()).await {
+            Ok(answer) => answer.map_err(|error| error.to_string()),
+            Err(_) => Err(format!("{} was silent for {PATIENCE:?}", replica.address())),
+        };
+        Report {
+            address: replica.address().into(),
+            error: answer.as_ref().err().cloned(),
+            status: answer.ok(),
+        }
+    }))
+    .await
+}
+
+/// The default addresses are six, but `mendlog dev` may be running fewer.
+fn drop_surplus(reports: &mut Vec<Report>) {
+    if let Some(replicas) =
+        reports.iter().flat_map(|report| &report.status).map(|status| status.replicas).max()
+    {
+        while reports.len() > replicas as usize
+            && reports.last().is_some_and(|report| report.status.is_none())
+        {
+            reports.pop();
+        }
+    }
+}
+
+fn describe(reports: &[Report]) -> String {
+    let headings = [
+        "ADDRESS", ">REPLICA", "ROLE", ">VIEW", ">COMMIT", ">APPLIED", ">DAMAGED", ">MISSING", ">MENDED",
+        ">STORED", ">FREE",
+    ];
+    let remarks = reports.iter().flat_map(|report| match &report.status {
+        Some(status) => remarks(status),
+        None => report.error.iter().cloned().collect(),
+    });
+    [table(headings, reports.iter().map(row))].into_iter().chain(remarks).collect::<Vec<_>>().join("\n")
+}
+
+fn row(report: &Report) -> [String; 11] {
+    let Some(status) = &report.status else {
+        let mut row = std::array::from_fn(|_| "-".into());
+        (row[0], row[2]) = (report.address.clone(), "no answer".into());
+        return row;
+    };
+    let role = match status.role.as_known() {
+        Some(Role::ROLE_PRIMARY) => "primary",
+        Some(Role::ROLE_BACKUP) => "backup",
+        Some(Role::ROLE_CHANGING_VIEW) => "changing view",
+        Some(Role::ROLE_RECOVERING) => "recovering",
+        _ => "unknown",
+    };
+    [
+        report.address.clone(),
+        status.replica.to_string(),
+        role.into(),
+        status.view.to_string(),
+        status.commit_position.to_string(),
+        status.applied_position.to_string(),
+        status.damaged_blocks.to_string(),
+        status.missing_blocks.to_string(),
+        status.repaired_blocks.to_string(),
+        ByteSize(status.stored_bytes).to_string(),
+        ByteSize(status.free_bytes).to_string(),
+    ]
+}
+
+fn remarks(status: &GetStatusResponse) -> Vec<String> {
+    let catch_up = status.catch_up.as_option().map(|catch_up| {
+        let left = catch_up.seconds_left.map(|left| humantime::format_duration(Duration::from_secs(left)));
+        let left = left.map(|left| format!(", about {left} left")).unwrap_or_default();
+        format!("catching up, {:.0}% done{left}", (100.0 * catch_up.progress).floor())
+    });
+    let trouble = Some(status.trouble.clone()).filter(|trouble| !trouble.is_empty());
+    catch_up
+        .into_iter()
+        .chain(trouble)
+        .map(|remark| format!("replica {}: {remark}", status.replica))
+        .collect()
+}

@@ -1,0 +1,64 @@
+//! `mendlog verify`: checks a stopped replica's disk.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use mendlog_replica::Verification;
+use mendlog_server::FileDisk;
+use serde_json::json;
+
+use crate::data;
+use crate::error::{Error, Exit, Result};
+use crate::output::{Format, table};
+
+/// Check all that a stopped replica stores, and list the damage
+///
+/// It changes nothing. It exits with 0 if there is no damage, 1 if there is some, and 2 if the directory
+/// cannot be opened. For a running replica, use `mendlog scrub`, which also mends what it finds.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog verify --data /var/lib/mendlog")]
+pub struct Args {
+    /// The replica's data directory
+    #[arg(long, value_name = "DIR", env = "MENDLOG_DATA")]
+    data: PathBuf,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(Args { data, format }: Args) -> Result {
+    let disk =
+        FileDisk::open_stopped(&data).map_err(|error| data::unusable(&data, error).exit(Exit::Usage))?;
+    let found = mendlog_replica::verify(Arc::new(disk)).map_err(|error| data::unreadable(&data, error))?;
+
+    let damage = found
+        .damage
+        .iter()
+        .map(|at| json!({"file": at.file.to_string(), "offset": at.offset, "what": at.what}));
+    let report = json!({
+        "checked_blocks": found.checked_blocks,
+        "missing_blocks": found.missing_blocks,
+        "damage": damage.collect::<Vec<_>>(),
+    });
+    format.print_one(&report, || describe(&found))?;
+
+    if found.damage.is_empty() {
+        return Ok(());
+    }
+    Err(Error::new(format!("{} is damaged", data.display()))
+        .help("start the replica and run `mendlog scrub`, and it will mend itself from its peers"))
+}
+
+fn describe(Verification { checked_blocks, missing_blocks, damage }: &Verification) -> String {
+    let mut lines = Vec::new();
+    if !damage.is_empty() {
+        let rows = damage.iter().map(|at| [at.file.to_string(), at.offset.to_string(), at.what.clone()]);
+        lines.push(table(["FILE", ">OFFSET", "DAMAGE"], rows));
+    }
+    lines.push(format!("Checked {checked_blocks} blocks: {} damaged.", damage.len()));
+    if *missing_blocks > 0 {
+        lines.push(format!("It has yet to fetch {missing_blocks} more, which is a gap and not damage."));
+    }
+    lines.join("\n")
+}

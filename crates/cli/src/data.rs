@@ -1,0 +1,111 @@
+//! What the commands that touch a data directory have in common: its flags, and what to say when it is wrong.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use mendlog_base::ReplicaId;
+use mendlog_replica::{Cluster, OpenError};
+use mendlog_server::{DirectoryError, FileDisk};
+
+use crate::error::{Error, Exit, Result};
+
+/// One replica of one cluster.
+#[derive(clap::Args)]
+pub struct Member {
+    /// The replica's data directory
+    #[arg(long, value_name = "DIR", env = "MENDLOG_DATA")]
+    pub data: PathBuf,
+    /// The cluster's name, the same on all its replicas
+    #[arg(long, value_name = "NAME", env = "MENDLOG_CLUSTER", value_parser = cluster_name)]
+    pub cluster: String,
+    /// This replica's number, from 0
+    #[arg(long, value_name = "I", env = "MENDLOG_REPLICA")]
+    pub replica: u8,
+}
+
+fn cluster_name(name: &str) -> Result<String, String> {
+    if (1..=Cluster::MAX_NAME).contains(&name.len()) && !name.contains(char::is_control) {
+        Ok(name.into())
+    } else {
+        Err(format!("a name is from 1 to {} bytes of printable text", Cluster::MAX_NAME))
+    }
+}
+
+impl Member {
+    pub fn id(&self) -> ReplicaId {
+        ReplicaId(self.replica)
+    }
+
+    /// Its cluster, given the number of replicas and the flag that this came from.
+    pub fn cluster(&self, replicas: usize, flag: &str) -> Result<Cluster> {
+        if !(1..=usize::from(ReplicaId::LIMIT)).contains(&replicas) {
+            let error =
+                format!("{flag} gives {replicas} replicas, but a cluster has from 1 to {}", ReplicaId::LIMIT);
+            return Err(Error::new(error).exit(Exit::Usage));
+        }
+        if usize::from(self.replica) >= replicas {
+            return Err(Error::new(format!(
+                "--replica is {}, but {flag} gives only {replicas}",
+                self.replica
+            ))
+            .help(format!("replicas are numbered from 0 to {}", replicas - 1))
+            .exit(Exit::Usage));
+        }
+        Ok(Cluster { name: self.cluster.clone(), replicas: replicas as u8, geometry: Default::default() })
+    }
+
+    /// Makes it a founding member.
+    pub fn format(&self, cluster: &Cluster) -> Result {
+        let disk = FileDisk::open(&self.data).map_err(|error| unusable(&self.data, error))?;
+        mendlog_replica::format(&disk, cluster, self.id()).map_err(|error| unreadable(&self.data, error))
+    }
+
+    /// Explains why it cannot start as a member of `wanted`.
+    pub fn explain(&self, wanted: &Cluster, error: OpenError) -> Error {
+        let OpenError::Mismatch { cluster, replica } = error else { return unreadable(&self.data, error) };
+        let (owner, me) = (
+            format!("{} belongs to replica {replica} of {:?}", self.data.display(), cluster.name),
+            self.replica,
+        );
+        let or_rebuild = format!("or give replica {me} an empty directory to rebuild from its peers");
+        if cluster.name != wanted.name {
+            Error::new(format!("{owner}, but --cluster is {:?}", wanted.name))
+                .help(format!("start it with --cluster {}, {or_rebuild}", cluster.name))
+        } else if replica != self.id() {
+            Error::new(format!("{owner}, but --replica is {me}"))
+                .help(format!("start it with --replica {replica}, {or_rebuild}"))
+        } else if cluster.replicas != wanted.replicas {
+            Error::new(format!(
+                "{owner}, a cluster of {}, but --peers has {}",
+                cluster.replicas, wanted.replicas
+            ))
+            .help("give --peers an address for each replica, this one included, in order")
+        } else {
+            Error::new(format!("{owner}, but was formatted with other block and file sizes"))
+                .help("run the build of mendlog that formatted it")
+        }
+    }
+}
+
+pub fn unusable(data: &Path, error: DirectoryError) -> Error {
+    let failure = Error::new(format!("cannot use {}: {error}", data.display()));
+    failure.help(match error {
+        DirectoryError::InUse => "stop the replica that is running on it; each needs a directory of its own",
+        DirectoryError::Foreign(_) => "give --data a directory that is empty or absent",
+        DirectoryError::Io(error) if error.kind() == ErrorKind::PermissionDenied => {
+            "run mendlog as the user who owns the directory"
+        }
+        DirectoryError::Io(_) => "check that --data is a replica's directory, and that its disk is mounted",
+    })
+}
+
+pub fn unreadable(data: &Path, error: OpenError) -> Error {
+    let failure = Error::new(format!("cannot use {}: {error}", data.display()));
+    failure.help(match error {
+        OpenError::NotEmpty => "a replica is formatted only once; to run this one, use `mendlog start`",
+        OpenError::Version(_) => "run the version of mendlog that wrote it, or a newer one",
+        OpenError::NoRecord => "if --data is right, start the replica, and it will rebuild from its peers",
+        OpenError::Mismatch { .. } | OpenError::ForeignLog => "check --data and --cluster",
+        OpenError::Io(_) => "check the disk; if it has failed, start the replica on an empty directory",
+    })
+}

@@ -1,0 +1,61 @@
+//! The flags for a replica's waits and bounds. No promise depends on them.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use mendlog_replica::Tuning;
+use mendlog_store::BLOCK_SIZE;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Tuning")]
+pub struct TuningFlags {
+    /// The silence after which a primary is replaced. Keep it well above the longest round trip
+    #[arg(long, value_name = "TIME", env = "MENDLOG_TIMEOUT", value_parser = some_time)]
+    #[arg(default_value = spell(Tuning::default().timeout))]
+    timeout: Duration,
+    /// The least time between two small batches. A longer one wastes less disk on padding
+    #[arg(long, value_name = "TIME", env = "MENDLOG_LINGER", value_parser = humantime::parse_duration)]
+    #[arg(default_value = spell(Tuning::default().linger))]
+    linger: Duration,
+    /// How often the background scrubber reads back everything
+    #[arg(long, value_name = "TIME", env = "MENDLOG_SCRUB_PERIOD", value_parser = some_time)]
+    #[arg(default_value = spell(Tuning::default().scrub_period))]
+    scrub_period: Duration,
+    /// Let catch-up, scrubbing and checkpoints run flat out, whatever that costs live traffic
+    #[arg(long, env = "MENDLOG_NO_BUDGET", value_parser = clap::builder::BoolishValueParser::new())]
+    no_budget: bool,
+    /// With less free space than this, the disk counts as full
+    #[arg(long, value_name = "SIZE", env = "MENDLOG_RESERVE")]
+    #[arg(default_value_t = ByteSize(Tuning::default().reserve_bytes))]
+    reserve: ByteSize,
+    /// Memory for blocks that were read lately
+    #[arg(long, value_name = "SIZE", env = "MENDLOG_CACHE")]
+    #[arg(default_value_t = ByteSize((Tuning::default().cache_blocks * BLOCK_SIZE) as u64))]
+    cache: ByteSize,
+}
+
+impl TuningFlags {
+    pub fn tuning(&self) -> Tuning {
+        let usual = Tuning::default();
+        Tuning {
+            timeout: self.timeout,
+            // A short timeout must still span several heartbeats.
+            heartbeat: usual.heartbeat.min(self.timeout / 4),
+            linger: self.linger,
+            scrub_period: self.scrub_period,
+            budget: !self.no_budget,
+            reserve_bytes: self.reserve.0,
+            cache_blocks: self.cache.0 as usize / BLOCK_SIZE,
+            ..usual
+        }
+    }
+}
+
+fn spell(time: Duration) -> String {
+    humantime::format_duration(time).to_string()
+}
+
+fn some_time(text: &str) -> Result<Duration, String> {
+    let time = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    if time < Duration::from_millis(10) { Err("it must be at least 10ms".into()) } else { Ok(time) }
+}

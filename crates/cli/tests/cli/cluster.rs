@@ -1,0 +1,285 @@
+//! Clusters of real processes, for all the tests in this binary.
+//!
+//! Each test process has a loopback address of its own, made from its ID, and each cluster a range of ports
+//! on it. So nothing can take a port while its replica is down, even with other copies of the tests running.
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use mendlog_client::api::{GetStatusResponse, Role};
+use mendlog_client::{Client, Options, Replica};
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use tempfile::TempDir;
+
+/// Only a failure waits this long, so it can be generous to a small and busy machine.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub const NAME: &str = "test";
+
+pub fn host() -> Ipv4Addr {
+    Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 0).to_bits() + std::process::id())
+}
+
+/// The first of 300 ports on [`host`] that no other test will use.
+pub fn ports() -> u16 {
+    static NEXT: AtomicU16 = AtomicU16::new(10_000);
+    NEXT.fetch_add(300, Ordering::Relaxed)
+}
+
+/// The binary, deaf to the developer's own settings, and bound to die with the test's thread.
+pub fn mendlog() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_mendlog"));
+    for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("MENDLOG_")) {
+        command.env_remove(name);
+    }
+    // SAFETY: between fork and exec this makes one system call, and neither allocates nor locks.
+    unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+    command.stdin(Stdio::null());
+    command
+}
+
+/// A command that has ended.
+#[derive(Debug)]
+pub struct Ran {
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Ran {
+    pub fn of(command: &mut Command) -> Self {
+        let output = command.output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        Self { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
+    }
+
+    /// Gives its standard output.
+    #[track_caller]
+    pub fn assert_ok(self) -> String {
+        assert_eq!(self.code, Some(0), "{self:#?}");
+        self.stdout
+    }
+
+    #[track_caller]
+    pub fn assert_fails(self, code: i32, saying: &str) -> Self {
+        assert!(self.code == Some(code) && self.stderr.contains(saying), "not {code}, {saying:?}: {self:#?}");
+        self
+    }
+}
+
+/// Asks until the answer is `Ok`. The last `Err` says what stood in the way.
+pub async fn eventually<T>(mut ask: impl AsyncFnMut() -> Result<T, String>) -> T {
+    let began = Instant::now();
+    loop {
+        match ask().await {
+            Ok(answer) => return answer,
+            Err(obstacle) => assert!(began.elapsed() < PATIENCE, "gave up waiting: {obstacle}"),
+        }
+        tokio::time::sleep(Duration::from_millis(25)).await;
+    }
+}
+
+pub fn signal(child: &Child, signal: Signal) {
+    kill_process(Pid::from_child(child), signal).unwrap();
+}
+
+pub struct Cluster {
+    root: TempDir,
+    ports: u16,
+    children: Vec<Option<Child>>,
+    /// What a replica is started with besides its place in the cluster: `--insecure`, unless changed.
+    pub flags: Box<dyn Fn(usize) -> Vec<String>>,
+    /// What its clients are made with.
+    pub options: Options,
+}
+
+impl Cluster {
+    /// Formatted, started and whole.
+    pub async fn of(replicas: usize) -> Self {
+        let mut cluster = Self::formatted(replicas);
+        cluster.start(0..replicas).settle().await;
+        cluster
+    }
+
+    pub fn formatted(replicas: usize) -> Self {
+        let cluster = Self {
+            root: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
+            ports: ports(),
+            children: (0..replicas).map(|_| None).collect(),
+            flags: Box::new(|_| vec!["--insecure".into()]),
+            options: Options { deadline: PATIENCE, ..Options::default() },
+        };
+        for replica in cluster.all() {
+            Ran::of(cluster.member("format", replica).args(["--replicas", &replicas.to_string()]))
+                .assert_ok();
+        }
+        cluster
+    }
+
+    pub fn all(&self) -> std::ops::Range<usize> {
+        0..self.children.len()
+    }
+
+    /// A directory for the test's own files, which goes when the cluster does.
+    pub fn root(&self) -> &Path {
+        self.root.path()
+    }
+
+    pub fn data(&self, replica: usize) -> PathBuf {
+        self.root().join(replica.to_string())
+    }
+
+    pub fn log(&self, replica: usize) -> String {
+        fs::read_to_string(self.data(replica).with_extension("log")).unwrap_or_default()
+    }
+
+    pub fn address(&self, replica: usize) -> String {
+        format!("{}:{}", host(), usize::from(self.ports) + replica)
+    }
+
+    pub fn peer_address(&self, replica: usize) -> String {
+        self.address(100 + replica)
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.all().map(|replica| self.address(replica)).collect()
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(self.addresses(), self.options.clone()).unwrap()
+    }
+
+    /// A client that knows of one replica only.
+    pub fn client_of(&self, replica: usize) -> Client {
+        Client::new([self.address(replica)], self.options.clone()).unwrap()
+    }
+
+    pub fn replica(&self, replica: usize) -> Replica {
+        Replica::new(&self.address(replica), &self.options).unwrap()
+    }
+
+    /// The binary, pointed at this cluster.
+    pub fn command(&self) -> Command {
+        let mut command = mendlog();
+        command.env("MENDLOG_ADDRESSES", self.addresses().join(",")).env("MENDLOG_DEADLINE", "60s");
+        command.current_dir(self.root());
+        command
+    }
+
+    /// Runs a command line whose arguments have no spaces in them. Replica 2's directory is `2`.
+    pub fn run(&self, line: &str) -> Ran {
+        Ran::of(self.command().args(line.split_whitespace()))
+    }
+
+    fn member(&self, verb: &str, replica: usize) -> Command {
+        let mut command = mendlog();
+        command.arg(verb).arg("--data").arg(self.data(replica));
+        command.args(["--cluster", NAME, "--replica", &replica.to_string()]);
+        command
+    }
+
+    pub fn start_command(&self, replica: usize) -> Command {
+        let peers: Vec<_> = self.all().map(|peer| self.peer_address(peer)).collect();
+        let mut command = self.member("start", replica);
+        command.args(["--peers", &peers.join(","), "--listen", &self.address(replica)]);
+        command.args((self.flags)(replica));
+        command
+    }
+
+    pub fn start(&mut self, replicas: impl IntoIterator<Item = usize>) -> &mut Self {
+        for replica in replicas {
+            let log =
+                File::options().create(true).append(true).open(self.data(replica).with_extension("log"));
+            let child = self.start_command(replica).stderr(log.unwrap()).spawn().unwrap();
+            assert!(self.children[replica].replace(child).is_none(), "replica {replica} was running");
+        }
+        self
+    }
+
+    pub fn signal(&self, replica: usize, which: Signal) {
+        signal(self.children[replica].as_ref().expect("it is running"), which);
+    }
+
+    /// SIGKILL, to all of them at once.
+    pub fn kill(&mut self, replicas: impl IntoIterator<Item = usize>) -> &mut Self {
+        self.end(replicas, Signal::KILL);
+        self
+    }
+
+    /// SIGTERM, after which each must exit with 0.
+    pub fn stop(&mut self, replicas: impl IntoIterator<Item = usize>) -> &mut Self {
+        let exits = self.end(replicas, Signal::TERM);
+        assert!(exits.iter().all(ExitStatus::success), "{exits:?}");
+        self
+    }
+
+    fn end(&mut self, replicas: impl IntoIterator<Item = usize>, how: Signal) -> Vec<ExitStatus> {
+        self.assert_alive();
+        let mut children: Vec<_> = replicas.into_iter().filter_map(|at| self.children[at].take()).collect();
+        children.iter().for_each(|child| signal(child, how));
+        children.iter_mut().map(|child| child.wait().unwrap()).collect()
+    }
+
+    fn assert_alive(&mut self) {
+        for (replica, child) in self.children.iter_mut().enumerate() {
+            let exit = child.as_mut().and_then(|child| child.try_wait().unwrap());
+            assert_eq!(exit, None, "replica {replica} died by itself");
+        }
+    }
+
+    fn running(&self) -> Vec<Replica> {
+        self.all().filter(|&at| self.children[at].is_some()).map(|at| self.replica(at)).collect()
+    }
+
+    /// Waits until all that are running are whole and follow one primary, and gives that one.
+    pub async fn settle(&mut self) -> usize {
+        let replicas = self.running();
+        eventually(async || {
+            self.assert_alive();
+            let statuses = join_all(replicas.iter().map(Replica::status)).await;
+            let statuses: Vec<_> =
+                statuses.into_iter().collect::<Result<_, _>>().map_err(|e| e.to_string())?;
+            let whole = |status: &GetStatusResponse| {
+                (status.role == Role::ROLE_PRIMARY || status.role == Role::ROLE_BACKUP)
+                    && (status.view, status.damaged_blocks, status.missing_blocks) == (statuses[0].view, 0, 0)
+                    && status.trouble.is_empty()
+            };
+            let primary = statuses.iter().find(|status| status.role == Role::ROLE_PRIMARY);
+            let primary = primary.filter(|_| statuses.iter().all(whole));
+            primary.map(|status| status.replica as usize).ok_or_else(|| format!("{statuses:#?}"))
+        })
+        .await
+    }
+
+    /// With no writes under way: all that are running reach one position, and have one state hash there.
+    pub async fn assert_converges(&mut self) {
+        self.settle().await;
+        let replicas = self.running();
+        let hashes = eventually(async || {
+            let hashes = join_all(replicas.iter().map(Replica::state_hash)).await;
+            let hashes: Vec<_> = hashes.into_iter().collect::<Result<_, _>>().map_err(|e| e.to_string())?;
+            let level = hashes.iter().all(|hash| hash.position == hashes[0].position);
+            if level { Ok(hashes) } else { Err(format!("{hashes:#?}")) }
+        })
+        .await;
+        assert!(hashes.iter().all(|hash| hash.hash == hashes[0].hash), "{hashes:#?}");
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for mut child in self.children.iter_mut().filter_map(Option::take) {
+            child.kill().ok();
+            child.wait().ok();
+        }
+        if std::thread::panicking() {
+            self.all().for_each(|replica| eprintln!("--- replica {replica}\n{}", self.log(replica)));
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Real processes are killed, frozen, wiped and damaged under load, and nothing acknowledged is lost.
+//!
+//! The simulator searches the protocol far more widely. These show that the real sockets, files and signals
+//! give it the world that it expects.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use mendlog_client::{AccountId, Transfer};
+use rustix::process::Signal;
+
+use crate::cluster::{Cluster, eventually};
+use crate::load::{Load, open_accounts};
+
+#[tokio::test]
+async fn clusters_of_every_size_outlive_the_killing_of_all_their_replicas() {
+    for replicas in [1, 3, 5, 6] {
+        let mut cluster = Cluster::of(replicas).await;
+        let load = Load::start(&cluster).await;
+
+        cluster.kill(cluster.all());
+        for replica in cluster.all() {
+            cluster.run(&format!("verify --data {replica}")).assert_ok();
+        }
+        cluster.start(cluster.all());
+
+        load.assert_goes_on().await;
+        load.assert_nothing_lost(&mut cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn four_carry_on_when_two_primaries_in_turn_are_killed() {
+    let mut cluster = Cluster::of(6).await;
+    let load = Load::start(&cluster).await;
+
+    let mut killed = Vec::new();
+    for _ in 0..2 {
+        let primary = cluster.settle().await;
+        cluster.kill([primary]);
+        killed.push(primary);
+        load.assert_goes_on().await;
+    }
+
+    cluster.start(killed).settle().await;
+    load.assert_nothing_lost(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn a_frozen_primary_is_replaced_and_gives_no_stale_answer_when_it_wakes() {
+    let mut cluster = Cluster::of(3).await;
+    let load = Load::start(&cluster).await;
+    let primary = cluster.settle().await;
+    let (reader, payment) = (cluster.client_of(primary), Transfer::new(AccountId(1), AccountId(2), 1));
+    assert_eq!(reader.transfer(payment.id).await.unwrap(), None);
+
+    cluster.signal(primary, Signal::STOP);
+    load.assert_goes_on().await;
+    let newcomer = mendlog_client::Account::new(AccountId(99), 1, "GBP");
+    cluster.client().create_accounts(vec![newcomer]).await.unwrap().all_accepted().unwrap();
+    cluster.signal(primary, Signal::CONT);
+
+    assert!(reader.account(AccountId(99)).await.unwrap().is_some());
+    load.assert_nothing_lost(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn each_replica_in_turn_is_stopped_and_started_under_load() {
+    let mut cluster = Cluster::of(3).await;
+    let load = Load::start(&cluster).await;
+
+    for replica in cluster.all() {
+        cluster.stop([replica]);
+        load.assert_goes_on().await;
+        cluster.start([replica]).settle().await;
+    }
+
+    load.assert_nothing_lost(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn a_wiped_replica_rebuilds_and_can_then_be_relied_on() {
+    let mut cluster = Cluster::of(3).await;
+    let load = Load::start(&cluster).await;
+
+    cluster.kill([0]);
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    cluster.start([0]).settle().await;
+
+    cluster.kill([1]);
+    load.assert_goes_on().await;
+    load.assert_nothing_lost(&mut cluster).await;
+    cluster.stop([0]).run("verify --data 0").assert_ok();
+}
+
+/// The file and offset of an entry's first byte.
+fn locate(cluster: &Cluster, replica: usize, position: u64) -> (PathBuf, u64) {
+    let place = cluster.run(&format!("inspect --data {replica} --position {position} --json")).assert_ok();
+    let place: serde_json::Value = serde_json::from_str(&place).unwrap();
+    (cluster.data(replica).join(place["file"].as_str().unwrap()), place["offset"].as_u64().unwrap())
+}
+
+/// Doing it twice undoes it.
+fn flip_bit((path, offset): &(PathBuf, u64)) {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, *offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], *offset).unwrap();
+}
+
+/// A stopped cluster of three, and where each holds one payment from the middle of its log.
+async fn stopped_with_history() -> (Cluster, Vec<(PathBuf, u64)>) {
+    let mut cluster = Cluster::of(3).await;
+    Load::start(&cluster).await.assert_nothing_lost(&mut cluster).await;
+    cluster.stop(cluster.all());
+    let places = cluster.all().map(|replica| locate(&cluster, replica, 50)).collect();
+    (cluster, places)
+}
+
+#[tokio::test]
+async fn a_scrub_mends_an_entry_from_the_one_intact_copy_and_fetches_little_else() {
+    let (mut cluster, places) = stopped_with_history().await;
+    cluster.start(cluster.all()).assert_converges().await;
+
+    places[..2].iter().for_each(flip_bit);
+    for replica in [0, 1].map(|replica| cluster.replica(replica)) {
+        replica.scrub().await.unwrap();
+        let status = replica.status().await.unwrap();
+        assert_eq!((status.repaired_blocks, status.damaged_blocks), (1, 0));
+        assert!(status.repair_bytes <= 8192, "{status:?}");
+    }
+
+    cluster.stop(cluster.all());
+    for replica in cluster.all() {
+        cluster.run(&format!("verify --data {replica}")).assert_ok();
+    }
+}
+
+#[tokio::test]
+async fn with_no_intact_copy_the_status_says_so_until_one_is_put_back() {
+    let (mut cluster, places) = stopped_with_history().await;
+    places.iter().for_each(flip_bit);
+    let report = cluster.run("verify --data 0").assert_fails(1, "is damaged").stdout;
+    assert!(report.contains(places[0].0.file_name().unwrap().to_str().unwrap()), "{report}");
+
+    cluster.start(cluster.all());
+    eventually(async || {
+        let status = cluster.replica(0).status().await.map_err(|error| error.to_string())?;
+        if status.damaged_blocks > 0 && !status.trouble.is_empty() {
+            Ok(())
+        } else {
+            Err(format!("{status:?}"))
+        }
+    })
+    .await;
+
+    flip_bit(&places[2]);
+    cluster.client().pay(Transfer::new(AccountId(1), AccountId(2), 1)).await.unwrap();
+    cluster.assert_converges().await;
+}
+
+#[tokio::test]
+async fn a_log_file_that_is_deleted_under_a_running_replica_is_fetched_again() {
+    let mut cluster = Cluster::of(3).await;
+    let load = Load::start(&cluster).await;
+
+    fs::remove_file(cluster.data(1).join("log-00000000")).unwrap();
+    load.assert_goes_on().await;
+    cluster.replica(1).scrub().await.unwrap();
+
+    load.assert_nothing_lost(&mut cluster).await;
+    cluster.stop([1]).run("verify --data 1").assert_ok();
+}
+
+#[tokio::test]
+async fn garbage_and_silence_on_every_port_keep_neither_banks_nor_peers_out() {
+    let mut cluster = Cluster::formatted(3);
+    cluster.start([0]);
+    eventually(async || cluster.replica(0).status().await.map_err(|error| error.to_string())).await;
+
+    let noise: Vec<u8> = (0..20_000_u32).map(|n| (n.wrapping_mul(0x9e37_79b9) >> 24) as u8).collect();
+    let http2 = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &noise[..]].concat();
+    let mut held_open = Vec::new();
+    for address in [cluster.address(0), cluster.peer_address(0)] {
+        let samples = [&noise[..], &noise[..3], &[0xff; 4096], &[0; 4096], b"mendlog\x01", &http2];
+        for sample in samples.into_iter().chain([&[][..]; 300]) {
+            let mut socket = TcpStream::connect(&address).unwrap();
+            socket.write_all(sample).ok();
+            held_open.push(socket);
+        }
+    }
+
+    cluster.start([1, 2]).settle().await;
+    open_accounts(&cluster.client_of(0)).await;
+    let complaints = cluster.log(0).matches("peer protocol").count();
+    assert!((1..5).contains(&complaints), "{}", cluster.log(0));
+}

@@ -1,0 +1,97 @@
+//! Payers that keep going while a test breaks things, and the check of all that they were told.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use mendlog_client::{Account, AccountId, Client, Outcome, Transfer};
+use tokio::task::JoinSet;
+
+use crate::cluster::{Cluster, eventually};
+
+const PAYERS: u64 = 12;
+
+/// Every payer's payee.
+const SHOP: AccountId = AccountId(PAYERS + 1);
+
+/// Acknowledged transfers, by position.
+type Paid = BTreeMap<u64, Transfer>;
+
+pub struct Load {
+    payers: JoinSet<Paid>,
+    progress: Arc<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    acknowledged: AtomicUsize,
+    ending: AtomicBool,
+}
+
+/// Opens accounts 1 to 13, each with a large overdraft.
+pub async fn open_accounts(client: &Client) {
+    let accounts = (1..=SHOP.0).map(|id| Account::new(AccountId(id), 1, "GBP").with_overdraft_limit(1 << 50));
+    client.create_accounts(accounts.collect()).await.unwrap().all_accepted().unwrap();
+}
+
+impl Load {
+    pub async fn start(cluster: &Cluster) -> Self {
+        open_accounts(&cluster.client()).await;
+        let progress = Arc::new(Progress::default());
+        let payers = (1..=PAYERS).map(|payer| pay(cluster.client(), payer, progress.clone())).collect();
+        let load = Self { payers, progress };
+        load.assert_goes_on().await;
+        load
+    }
+
+    /// Waits for more acknowledgments than can have been on their way already.
+    pub async fn assert_goes_on(&self) {
+        let goal = self.progress.acknowledged.load(Relaxed) + 10 * PAYERS as usize;
+        eventually(async || match self.progress.acknowledged.load(Relaxed) {
+            count if count < goal => Err(format!("payments stalled at {count}")),
+            _ => Ok(()),
+        })
+        .await;
+    }
+
+    /// Ends the load. The log must then hold exactly what was acknowledged, and the replicas must agree.
+    pub async fn assert_nothing_lost(self, cluster: &mut Cluster) {
+        self.progress.ending.store(true, Relaxed);
+        let mut paid = Paid::new();
+        for (position, transfer) in self.payers.join_all().await.into_iter().flatten() {
+            assert_eq!(paid.insert(position, transfer), None, "position {position} was given twice");
+        }
+
+        let (client, mut logged) = (cluster.client(), Paid::new());
+        let mut feed = client.read_log(0);
+        while let Some(page) = feed.next().await.unwrap() {
+            for entry in page.iter().filter(|entry| entry.transfer().is_some()) {
+                assert_eq!(entry.outcome, Some(Outcome::Accepted), "{entry:?}");
+                logged.insert(entry.position, entry.transfer().unwrap().clone());
+            }
+        }
+        assert_eq!(paid.iter().find(|&(position, transfer)| logged.get(position) != Some(transfer)), None);
+        assert_eq!(logged.len(), paid.len());
+
+        let takings = paid.values().map(|transfer| transfer.amount as i64).sum::<i64>();
+        assert_eq!(client.account(SHOP).await.unwrap().unwrap().balance, takings);
+        cluster.assert_converges().await;
+    }
+}
+
+async fn pay(client: Client, payer: u64, progress: Arc<Progress>) -> Paid {
+    let mut paid = Paid::new();
+    while !progress.ending.load(Relaxed) {
+        // One payer's requests span several blocks.
+        let count = if payer == 1 { 200 } else { 1 };
+        let transfers: Vec<_> =
+            (1..=count).map(|n| Transfer::new(AccountId(payer), SHOP, payer * n)).collect();
+        let first = client.submit(transfers.clone()).await.unwrap().first_position;
+        assert!(paid.last_key_value().is_none_or(|(&last, _)| last < first), "the log went backward");
+        paid.extend((first..).zip(transfers));
+        progress.acknowledged.fetch_add(1, Relaxed);
+        tokio::time::sleep(Duration::from_millis(count.clamp(2, 20))).await;
+    }
+    paid
+}

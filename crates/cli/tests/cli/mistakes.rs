@@ -1,0 +1,93 @@
+//! An operator's mistakes get a clear error, and cost nothing.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+
+use mendlog_client::api::Role;
+
+use crate::cluster::{Cluster, Ran, eventually};
+
+fn contents(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let files = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    files.map(|file| (file.clone(), fs::read(file).unwrap())).collect()
+}
+
+/// `start`, on ports that the cluster does not use.
+fn start(cluster: &Cluster, flags: &str, replicas: usize) -> Ran {
+    let peers: Vec<_> = (0..replicas).map(|replica| cluster.peer_address(50 + replica)).collect();
+    cluster.run(&format!("start --peers {} --listen {} {flags}", peers.join(","), cluster.address(50)))
+}
+
+#[test]
+fn the_wrong_directory_is_refused_and_left_as_it_was() {
+    let cluster = Cluster::formatted(3);
+    let before = contents(&cluster.data(2));
+
+    start(&cluster, "--insecure --data 2 --cluster test --replica 1", 3)
+        .assert_fails(1, "error: 2 belongs to replica 2 of \"test\", but --replica is 1")
+        .assert_fails(1, "help: start it with --replica 2");
+    start(&cluster, "--insecure --data 2 --cluster other --replica 2", 3)
+        .assert_fails(1, "--cluster is \"other\"");
+    start(&cluster, "--insecure --data 2 --cluster test --replica 2", 5).assert_fails(1, "--peers has 5");
+    start(&cluster, "--insecure --data 2 --cluster test --replica 3", 3).assert_fails(2, "from 0 to 2");
+    start(&cluster, "--data 2 --cluster test --replica 2", 3).assert_fails(2, "--insecure");
+    cluster.run("format --data 2 --cluster test --replica 2 --replicas 3").assert_fails(1, "only once");
+    cluster.run("verify --data 2").assert_ok();
+    cluster.run("inspect --data 2 --position 1").assert_fails(1, "does not hold position 1");
+
+    assert!(before == contents(&cluster.data(2)));
+}
+
+#[test]
+fn a_directory_of_other_things_is_not_taken_for_an_empty_disk() {
+    let cluster = Cluster::formatted(1);
+    fs::create_dir(cluster.root().join("home")).unwrap();
+    fs::write(cluster.root().join("home/notes.txt"), "keep").unwrap();
+
+    start(&cluster, "--insecure --data home --cluster test --replica 0", 3).assert_fails(1, "notes.txt");
+    cluster.run("format --data home --cluster test --replica 0 --replicas 3").assert_fails(1, "notes.txt");
+    cluster.run("verify --data absent").assert_fails(2, "cannot use absent");
+
+    assert_eq!(contents(&cluster.root().join("home")).len(), 1);
+    assert!(!cluster.root().join("absent").exists());
+}
+
+#[tokio::test]
+async fn a_directory_or_a_port_in_use_is_refused() {
+    let mut cluster = Cluster::of(1).await;
+    start(&cluster, "--insecure --data 0 --cluster test --replica 0", 1).assert_fails(1, "in use");
+    cluster.run("verify --data 0").assert_fails(2, "in use");
+
+    let _taken = TcpListener::bind(cluster.address(50)).unwrap();
+    start(&cluster, "--insecure --data new --cluster test --replica 0", 3)
+        .assert_fails(1, "give --listen another");
+
+    assert!(!cluster.root().join("new").exists());
+    cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_replica_of_another_cluster_is_kept_out_and_both_logs_say_why() {
+    let mut cluster = Cluster::formatted(3);
+    cluster.run("format --data stranger --cluster other --replica 2 --replicas 3").assert_ok();
+    let peers: Vec<_> = cluster.all().map(|replica| cluster.peer_address(replica)).collect();
+    let mut stranger = cluster.command();
+    stranger.args("start --data stranger --cluster other --replica 2 --insecure".split(' '));
+    stranger.args(["--peers", &peers.join(","), "--listen", &cluster.address(2)]);
+    let mut stranger =
+        stranger.stderr(fs::File::create(cluster.root().join("2.log")).unwrap()).spawn().unwrap();
+
+    cluster.start([0, 1]);
+    eventually(async || {
+        let logs = [0, 2].map(|replica| cluster.log(replica));
+        if logs.iter().all(|log| log.contains("another cluster")) { Ok(()) } else { Err(logs.concat()) }
+    })
+    .await;
+
+    let status = cluster.replica(2).status().await.unwrap();
+    assert!(status.peers.is_empty() && status.role != Role::ROLE_BACKUP, "{status:?}");
+    stranger.kill().unwrap();
+    stranger.wait().unwrap();
+}
