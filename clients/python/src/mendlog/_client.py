@@ -1,0 +1,130 @@
+"""The calls that a user of the ledger makes."""
+
+import random
+import threading
+from collections.abc import Generator, Iterable
+from typing import NamedTuple
+from uuid import uuid4
+
+from mendlog._errors import Denied, Invalid, OutcomeUnknown, Refused, Unavailable, Write
+from mendlog._feed import read_log
+from mendlog._route import Attempts, Route, Tls
+from mendlog._transfers import Id
+from mendlog.v1 import ledger_pb2 as api
+
+
+class Receipt(NamedTuple):
+    """The durable answer for one account or transfer. Refusals have a position too."""
+
+    position: int
+    outcome: api.Outcome
+
+    @property
+    def accepted(self) -> bool:
+        return self.outcome == api.OUTCOME_ACCEPTED
+
+
+class Client:
+    """A client of one cluster. Threads may share it. Like gRPC beneath it, it does not survive a fork.
+
+    `addresses` are the replicas' `host:port`. They are tried in a random order, which spreads clients over
+    the cluster, unless `in_order`. A call may take `deadline` seconds with all its retries. A silent replica
+    is left after `patience` seconds, or longer where answers are usually slow.
+    """
+
+    def __init__(
+        self,
+        addresses: Iterable[str],
+        *,
+        tls: Tls | None = None,
+        deadline: float = 10.0,
+        patience: float = 0.2,
+        in_order: bool = False,
+    ) -> None:
+        order = addresses.split(",") if isinstance(addresses, str) else list(addresses)
+        if not order:
+            raise Invalid("a client needs the address of at least one replica")
+        if not in_order:
+            random.shuffle(order)
+        self._route = Route(order, tls, deadline, patience)
+        self._id = str(uuid4())
+        self._number = 0
+        self._lock = threading.Lock()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._route.close()
+
+    def pay(self, transfer: api.Transfer) -> int:
+        """Makes one transfer, and returns its position. A refusal raises `Refused`."""
+        [receipt] = self.submit([transfer])
+        if not receipt.accepted:
+            raise Refused(*receipt)
+        return receipt.position
+
+    def submit(self, transfers: Iterable[api.Transfer]) -> list[Receipt]:
+        """Makes from 1 to 10,000 transfers, in order. Each is accepted or refused by itself, unless linked."""
+        request = api.CreateTransfersRequest(
+            client_id=self._id, request_number=self._next(), transfers=transfers
+        )
+        return self._write(request, sent_before=False)
+
+    def create_accounts(self, accounts: Iterable[api.Account]) -> list[Receipt]:
+        """Opens from 1 to 10,000 accounts. Only the operator may."""
+        request = api.CreateAccountsRequest(
+            client_id=self._id, request_number=self._next(), accounts=accounts
+        )
+        return self._write(request, sent_before=False)
+
+    def resolve(self, unknown: OutcomeUnknown) -> list[Receipt]:
+        """Sends the very same request again. If it ran, this is its original answer; if not, it runs now."""
+        return self._write(unknown.request, sent_before=True)
+
+    def accounts(self, ids: Iterable[int]) -> list[api.AccountState]:
+        """Those of the accounts that exist, in the order asked, all as they stood at one moment."""
+        request = api.GetAccountsRequest(ids=ids)
+        attempts = Attempts(self._route, len(request.ids))
+        return list(attempts.call("GetAccounts", request, api.GetAccountsResponse).accounts)
+
+    def transfers(self, ids: Iterable[Id]) -> list[api.Entry]:
+        """The entries, accepted or refused, that own any of the transfer IDs, in the order asked."""
+        request = api.GetTransfersRequest(ids=map(str, ids))
+        attempts = Attempts(self._route, len(request.ids))
+        return list(attempts.call("GetTransfers", request, api.GetTransfersResponse).entries)
+
+    def statement(self, account: int, *, before: int = 0, limit: int = 100) -> api.GetStatementResponse:
+        """The account and its accepted transfers, newest first. For more, pass the last one's position."""
+        request = api.GetStatementRequest(account=account, before_position=before, limit=limit)
+        return Attempts(self._route, limit).call("GetStatement", request, api.GetStatementResponse)
+
+    def read_log(self, after: int = 0, *, follow: bool = False) -> Generator[api.Entry, None, None]:
+        """Each committed entry after a position, once and in order, whichever replicas fail meanwhile.
+
+        With `follow` it waits for new entries, and raises `Unavailable` only once no replica has been
+        healthy for the deadline.
+        """
+        return read_log(self._route, after, follow)
+
+    def _next(self) -> int:
+        with self._lock:
+            self._number += 1
+            return self._number
+
+    def _write(self, request: Write, *, sent_before: bool) -> list[Receipt]:
+        if isinstance(request, api.CreateAccountsRequest):
+            method, attempts = "CreateAccounts", Attempts(self._route, len(request.accounts))
+        else:
+            method, attempts = "CreateTransfers", Attempts(self._route, len(request.transfers))
+        try:
+            answer = attempts.call(method, request, api.WriteResponse)
+        except (Unavailable, Denied) as error:
+            # Permission may have been withdrawn since an attempt that ran.
+            if sent_before or attempts.may_have_run:
+                raise OutcomeUnknown(request, error) from error
+            raise
+        return [Receipt(*item) for item in enumerate(answer.outcomes, answer.first_position)]

@@ -1,0 +1,52 @@
+"""The log as a stream that outlives any one replica.
+
+A quiet log and a frozen replica are both silent. So a silent replica is asked for a linearizable read: one
+that can answer it is in touch with a quorum, and one that is frozen or cut off cannot.
+"""
+
+from collections.abc import Generator
+from concurrent.futures import ThreadPoolExecutor, wait
+from uuid import uuid4
+
+import grpc
+
+from mendlog._route import LEDGER, Attempts, Route
+from mendlog.v1 import ledger_pb2 as api
+
+QUIET = 0.5
+
+
+def read_log(route: Route, after: int, follow: bool) -> Generator[api.Entry, None, None]:
+    attempts = Attempts(route)
+    # gRPC cannot wait for a stream's next message with a timeout, so another thread does the waiting.
+    with ThreadPoolExecutor(1) as reader:
+        while True:
+            link = route.link
+            start: grpc.UnaryStreamMultiCallable[bytes, bytes] = link.channel.unary_stream(LEDGER + "ReadLog")
+            stream = start(api.ReadLogRequest(after_position=after, follow=follow).SerializeToString())
+            try:
+                while True:
+                    reading = reader.submit(lambda: next(iter(stream), None))
+                    while not wait([reading], min(QUIET, route.deadline / 2)).done:
+                        probe = api.GetTransfersRequest(ids=[str(uuid4())])
+                        link.call(
+                            LEDGER + "GetTransfers",
+                            probe,
+                            api.GetTransfersResponse,
+                            QUIET + attempts.patience(),
+                        )
+                        attempts.restart()
+                    if (message := reading.result()) is None:
+                        break
+                    for entry in api.ReadLogResponse.FromString(message).entries:
+                        after = entry.position
+                        yield entry
+                    attempts.restart()
+                if not follow:
+                    return
+                code, details = grpc.StatusCode.UNAVAILABLE, "it ended the feed"
+            except grpc.RpcError as error:
+                code, details = error.code(), error.details() or ""
+            finally:
+                stream.cancel()
+            attempts.failed(link, code, details)

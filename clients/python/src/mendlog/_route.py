@@ -1,0 +1,159 @@
+"""Which replica a client talks to, how long it waits there, and when it moves on.
+
+Any replica takes any call, so a client stays where it is until an error or a silence, and then takes the
+next address. Moving needlessly is safe, since a write that is sent twice runs once.
+"""
+
+import os
+import random
+import threading
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+import grpc
+from google.protobuf.message import Message
+from grpc import StatusCode
+
+from mendlog._errors import Denied, Error, Invalid, NotFound, Unavailable
+from mendlog.v1 import ledger_pb2 as api
+
+Answer = TypeVar("Answer", bound=Message)
+
+LEDGER = "/mendlog.v1.LedgerService/"
+# A replica promises an answer or an error within 5 s.
+MAX_PATIENCE = 6.0
+PATIENCE_PER_ITEM = 50e-6
+OVERLOADS_BEFORE_MOVING = 4
+# Every replica would say the same, and nothing ran.
+FINAL: dict[StatusCode, type[Error]] = {
+    StatusCode.INVALID_ARGUMENT: Invalid,
+    StatusCode.ALREADY_EXISTS: Invalid,
+    StatusCode.NOT_FOUND: NotFound,
+    StatusCode.PERMISSION_DENIED: Denied,
+}
+
+
+@dataclass(frozen=True)
+class Tls:
+    """PEM files: the cluster's CA, and the caller's certificate and key."""
+
+    ca: str | os.PathLike[str]
+    cert: str | os.PathLike[str]
+    key: str | os.PathLike[str]
+
+
+class Link:
+    """One connection to one replica. It closes when the last call on it ends."""
+
+    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
+        self.address = address
+        self.greeted = False
+        # In gRPC's shared pool, a new channel would inherit an old one's long wait before dialling again.
+        options = [("grpc.use_local_subchannel_pool", 1)]
+        if credentials is None:
+            self.channel = grpc.insecure_channel(address, options)
+        else:
+            self.channel = grpc.secure_channel(address, credentials, options)
+
+    def greet(self, timeout: float) -> None:
+        """Nothing is written to a replica that has not answered, so that "nothing ran" can be known."""
+        if not self.greeted:
+            self.call(
+                "/mendlog.v1.ReplicaService/GetStatus", api.GetStatusRequest(), api.GetStatusResponse, timeout
+            )
+            self.greeted = True
+
+    def call(self, method: str, request: Message, answer: type[Answer], timeout: float) -> Answer:
+        send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(method)
+        return answer.FromString(send(request.SerializeToString(), timeout=timeout))
+
+
+class Route:
+    def __init__(self, addresses: Sequence[str], tls: Tls | None, deadline: float, patience: float) -> None:
+        self.addresses = addresses
+        self.deadline = deadline
+        self.patience = patience
+        # A moving average of how long answers take.
+        self.pace = 0.0
+        self._credentials = None
+        if tls is not None:
+            pems = (Path(file).read_bytes() for file in (tls.ca, tls.key, tls.cert))
+            self._credentials = grpc.ssl_channel_credentials(*pems)
+        self._lock = threading.Lock()
+        self._moves = 0
+        self._closed = False
+        self.link = Link(addresses[0], self._credentials)
+
+    def leave(self, failed: Link) -> None:
+        """Many calls see one link fail, and only the first of them moves the client."""
+        with self._lock:
+            if self.link is failed and not self._closed:
+                self._moves += 1
+                self.link = Link(self.addresses[self._moves % len(self.addresses)], self._credentials)
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed = True
+            self.link.channel.close()
+
+
+class Attempts:
+    """One call's tries, from now until its deadline."""
+
+    def __init__(self, route: Route, items: int = 0) -> None:
+        self.route = route
+        self.least_patience = route.patience + PATIENCE_PER_ITEM * items
+        self.may_have_run = False
+        self.restart()
+
+    def restart(self) -> None:
+        self.due = time.monotonic() + self.route.deadline
+        self.failures = self.silences = self.overloads = self.distrusts_in_a_row = 0
+
+    def patience(self) -> float:
+        patience = max(self.least_patience, 4 * self.route.pace) * 1.5 ** min(self.silences, 16)
+        return min(max(min(patience, MAX_PATIENCE), self.least_patience), self.due - time.monotonic())
+
+    def call(self, method: str, request: Message, answer: type[Answer]) -> Answer:
+        while True:
+            link, sent = self.route.link, False
+            try:
+                link.greet(self.patience())
+                sent, began = True, time.monotonic()
+                answered = link.call(LEDGER + method, request, answer, self.patience())
+                self.route.pace += (time.monotonic() - began - self.route.pace) / 8
+                return answered
+            except grpc.RpcError as error:
+                code, details = error.code(), error.details()
+            except ValueError as closed:
+                raise Unavailable("the client is closed") from closed
+            self.may_have_run |= sent and code not in FINAL and code != StatusCode.UNAUTHENTICATED
+            self.failed(link, code, details)
+
+    def failed(self, link: Link, code: StatusCode, details: str | None) -> None:
+        """Moves on and pauses as the failure calls for, or raises if there is no use in trying again."""
+        if code in FINAL:
+            raise FINAL[code](details)
+        replicas = len(self.route.addresses)
+        self.distrusts_in_a_row = self.distrusts_in_a_row + 1 if code == StatusCode.UNAUTHENTICATED else 0
+        if code == StatusCode.RESOURCE_EXHAUSTED:
+            self.overloads += 1
+            pauses, move = self.overloads, self.overloads % OVERLOADS_BEFORE_MOVING == 0
+        else:
+            self.failures += 1
+            self.silences += code == StatusCode.DEADLINE_EXCEEDED
+            # Each replica gets its turn at once, and each full round earns a longer pause.
+            pauses, move = 0 if self.failures % replicas else self.failures // replicas, True
+        if move:
+            self.route.leave(link)
+
+        if self.distrusts_in_a_row >= replicas:
+            raise Denied(f"{link.address}: {details}")
+        if pauses:
+            pause = min(0.005 * 2 ** min(pauses, 8), 0.25) * random.uniform(0.5, 1)
+            time.sleep(max(0, min(pause, self.due - time.monotonic())))
+        if time.monotonic() >= self.due:
+            raise Unavailable(f"no answer from the cluster: {link.address}: {details}")
