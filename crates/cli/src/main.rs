@@ -28,10 +28,20 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    abort_on_panic();
     match Cli::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => error.report(),
     }
+}
+
+/// A failed assertion is a bug of ours. Ending the process is safe; limping on with a thread gone is not.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
 }
 
 #[cfg(test)]

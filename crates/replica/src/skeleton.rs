@@ -175,6 +175,11 @@ impl Replica {
         todo!()
     }
 
+    /// The most of the log that this replica knows to be committed.
+    pub fn committed(&self) -> mendlog_base::Head {
+        todo!()
+    }
+
     pub fn status(&self) -> Status {
         todo!()
     }

@@ -14,6 +14,7 @@ mod lookup;
 mod pay;
 mod post;
 mod scrub;
+mod simulate;
 mod start;
 mod statement;
 mod status;
@@ -42,6 +43,7 @@ pub enum Command {
     Verify(verify::Args),
     Inspect(inspect::Args),
     Bench(bench::Args),
+    Simulate(simulate::Args),
     Completions(completions::Args),
 }
 
@@ -66,6 +68,7 @@ impl Command {
             Self::Verify(args) => verify::run(args),
             Self::Inspect(args) => inspect::run(args),
             Self::Bench(args) => block_on(bench::run(args)),
+            Self::Simulate(args) => simulate::run(args),
             Self::Completions(args) => completions::run(args),
         }
     }

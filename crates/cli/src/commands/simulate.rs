@@ -1,0 +1,203 @@
+//! `mendlog simulate`: many whole clusters, on every core, on disks that lie.
+//!
+//! Each cluster is a function of its seed and runs on one thread. Results are only ever added up, so
+//! the digest and the tables are the same on any number of cores.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use clap::builder::TypedValueParser;
+use mendlog_sim::{Run, Tally, Trace};
+use serde_json::json;
+
+use crate::error::{Error, Result};
+use crate::output;
+
+/// Run simulated clusters through seeded faults, and check every promise
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog simulate --clusters 1000
+  mendlog simulate --clusters 1 --seed 42 --trace")]
+pub struct Args {
+    /// How many clusters to run
+    #[arg(long, default_value_t = 1000, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    clusters: u64,
+    /// The first cluster's seed; the others count up from it [default: a random one]
+    #[arg(long, value_name = "S")]
+    seed: Option<u64>,
+    /// Replicas in each cluster
+    #[arg(long, default_value = "6", value_name = "R", value_parser = cluster_sizes())]
+    replicas: u8,
+    /// How many clusters to run at once [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    /// Tell each cluster's story as it happens; twice, with every message and job
+    #[arg(long, action = clap::ArgAction::Count)]
+    trace: u8,
+    /// Print one JSON object instead of tables
+    #[arg(long)]
+    json: bool,
+}
+
+fn cluster_sizes() -> impl TypedValueParser<Value = u8> {
+    clap::builder::PossibleValuesParser::new(["1", "3", "5", "6"]).try_map(|size| size.parse::<u8>())
+}
+
+/// Failures beyond these are counted, and their seeds listed, but not told.
+const FAILURES_TOLD: usize = 10;
+
+#[derive(Default)]
+struct Totals {
+    digest: u64,
+    tally: Tally,
+    entries: u64,
+    simulated: Duration,
+    /// Summed over the threads.
+    busy: Duration,
+    slowest_recovery: Duration,
+    /// Clusters that committed nothing while faults were being dealt.
+    idle: u64,
+    failures: BTreeMap<u64, String>,
+}
+
+pub fn run(args: Args) -> Result {
+    let first = args.seed.unwrap_or_else(|| u64::from(rand::random::<u32>()) * 1_000_000);
+    let began = Instant::now();
+    let totals = run_all(&args, first);
+    if args.json {
+        output::print(to_json(&args, first, &totals))?;
+    } else {
+        output::print(tables(&totals.tally))?;
+        output::print(summary(&args, first, &totals, began.elapsed()))?;
+    }
+    for (seed, why) in totals.failures.iter().take(FAILURES_TOLD) {
+        eprintln!("\nseed {seed} failed: {why}");
+    }
+    let Some(seed) = totals.failures.keys().next() else { return Ok(()) };
+    let error = Error::new(format!("{} of {} clusters failed", totals.failures.len(), args.clusters));
+    Err(error.help(format!("replay one with: {}", replay(&args, *seed))))
+}
+
+fn replay(args: &Args, seed: u64) -> String {
+    format!("mendlog simulate --clusters 1 --seed {seed} --replicas {} --trace", args.replicas)
+}
+
+thread_local! {
+    /// Why this thread's cluster has failed.
+    static FAILURE: Cell<String> = const { Cell::new(String::new()) };
+}
+
+fn run_all(args: &Args, first: u64) -> Totals {
+    let trace = [Trace::Off, Trace::Story, Trace::Everything][usize::from(args.trace.min(2))];
+    let cores = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let (threads, bar) = match trace {
+        Trace::Off => (cores, output::progress("simulating", args.clusters)),
+        _ => (1, indicatif::ProgressBar::hidden()),
+    };
+    let (next, totals) = (AtomicU64::new(0), Mutex::new(Totals::default()));
+    let work = || {
+        let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        for seed in numbers.take_while(|&nth| nth < args.clusters).map(|nth| first.wrapping_add(nth)) {
+            let began = Instant::now();
+            let run = std::panic::catch_unwind(|| mendlog_sim::simulate(seed, args.replicas, trace));
+            let run = run.map_err(|_| FAILURE.take());
+            totals.lock().expect("adding up cannot panic").add(seed, run, began.elapsed());
+            bar.inc(1);
+        }
+    };
+    let abort = std::panic::take_hook();
+    std::panic::set_hook(Box::new(|panic| {
+        let place = panic.location().map(ToString::to_string).unwrap_or_default();
+        FAILURE.set(format!("{}\n  at {place}", panic.payload_as_str().unwrap_or("a panic")));
+    }));
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    std::panic::set_hook(abort);
+    bar.finish_and_clear();
+    totals.into_inner().expect("adding up cannot panic")
+}
+
+impl Totals {
+    fn add(&mut self, seed: u64, run: std::result::Result<Run, String>, took: Duration) {
+        let run = match run {
+            Ok(run) => run,
+            Err(why) => {
+                self.digest = self.digest.wrapping_add(!seed);
+                self.failures.insert(seed, why);
+                return;
+            }
+        };
+        self.digest = self.digest.wrapping_add(run.digest);
+        self.tally.add(&run.tally);
+        self.entries += run.entries;
+        self.simulated += run.simulated;
+        self.busy += took;
+        self.slowest_recovery = self.slowest_recovery.max(run.slowest_recovery);
+        self.idle += u64::from(run.entries_in_storms == 0);
+    }
+
+    /// Simulated time to real time, on one core.
+    fn speed(&self) -> f64 {
+        self.simulated.as_secs_f64() / self.busy.as_secs_f64().max(1e-9)
+    }
+}
+
+fn tables(tally: &Tally) -> String {
+    let cells = |(name, count): (&str, u64)| [name.replace('_', " "), count.to_string()];
+    let (mut faults, mut marks) = (tally.faults().map(cells), tally.marks().map(cells));
+    let rows = std::iter::from_fn(|| match (faults.next(), marks.next()) {
+        (None, None) => None,
+        (fault, mark) => {
+            let ([fault, injected], [mark, reached]) = (fault.unwrap_or_default(), mark.unwrap_or_default());
+            Some([fault, injected, mark, reached])
+        }
+    });
+    output::table(["injected", ">times", "detected, repaired, reached", ">times"], rows)
+}
+
+fn summary(args: &Args, first: u64, totals: &Totals, took: Duration) -> String {
+    let Totals { entries, slowest_recovery, digest, idle, .. } = totals;
+    let failed = totals.failures.len() as u64;
+    let mut text = format!(
+        "\n{} clusters of {} from seed {first}: {} kept every promise, {failed} failed\n\
+         {entries} entries checked; the slowest recovery took {slowest_recovery:.1?}\n\
+         {:.1} hours simulated in {took:.1?}, {:.0} times real time on each core\n\
+         digest {digest:016x}",
+        args.clusters,
+        args.replicas,
+        args.clusters - failed,
+        totals.simulated.as_secs_f64() / 3600.0,
+        totals.speed(),
+    );
+    if *idle > 0 {
+        text += &format!("\n{idle} committed nothing while faults were being dealt, and so prove little");
+    }
+    text
+}
+
+fn to_json(args: &Args, first: u64, totals: &Totals) -> serde_json::Value {
+    let failures = totals.failures.iter();
+    let failures =
+        failures.map(|(&seed, why)| json!({ "seed": seed, "why": why, "replay": replay(args, seed) }));
+    let outcomes = totals.tally.outcomes().map(|(outcome, count)| (format!("{outcome:?}"), count));
+    json!({
+        "clusters": args.clusters,
+        "replicas": args.replicas,
+        "seed": first,
+        "failed": totals.failures.len(),
+        "failures": failures.collect::<Vec<_>>(),
+        "idle": totals.idle,
+        "digest": format!("{:016x}", totals.digest),
+        "entries": totals.entries,
+        "faults": totals.tally.faults().collect::<BTreeMap<_, _>>(),
+        "marks": totals.tally.marks().collect::<BTreeMap<_, _>>(),
+        "outcomes": outcomes.collect::<BTreeMap<_, _>>(),
+        "simulated_seconds": totals.simulated.as_secs_f64(),
+        "slowest_recovery_seconds": totals.slowest_recovery.as_secs_f64(),
+        "times_real_time": totals.speed(),
+    })
+}

@@ -1,0 +1,267 @@
+//! All that clients sent and got back, held to the promises.
+//!
+//! Every answer names a position, so linearizability needs no search. As answers arrive, each is checked
+//! against the furthest position that any client had seen when its call began. At the end the whole log is
+//! read as a client would read it and run through the model, and every answer that was ever given must be
+//! what the model has at its position.
+
+use std::collections::BTreeMap;
+
+use mendlog_base::{Hash, Position, ReplicaId, Timestamp};
+use mendlog_books::{Answer, Entry, Query, Receipt};
+use mendlog_ledger::{Caller, Operation, Outcome, Request, RequestId, TransferKind};
+use mendlog_replica::{Call, Refusal, Reply, Ticket};
+
+use super::model::Model;
+use super::{Brief, Promise, ensure, reads};
+use crate::{Mark, Response, Tally};
+
+#[derive(Default)]
+pub struct History {
+    calls: Vec<Begun>,
+    writes: BTreeMap<RequestId, Write>,
+    reads: Vec<(Ticket, Answer)>,
+    hashes: BTreeMap<Position, Hash>,
+    /// The furthest position that any client has been told of.
+    seen: Position,
+}
+
+struct Begun {
+    replica: ReplicaId,
+    call: Call,
+    seen: Position,
+}
+
+/// All that was sent under one name.
+#[derive(Default)]
+struct Write {
+    /// Each different request, and what had been seen when it was first sent.
+    contents: Vec<(Request, Position)>,
+    acknowledged: Option<(Request, Receipt)>,
+    told_number_used: Vec<Request>,
+}
+
+impl History {
+    /// The furthest position that any client has been told of.
+    pub fn seen(&self) -> Position {
+        self.seen
+    }
+
+    pub(crate) fn begin(&mut self, replica: ReplicaId, call: Call) -> Ticket {
+        if let Call::Write(request) = &call {
+            let contents = &mut self.writes.entry(request.id()).or_default().contents;
+            if contents.iter().all(|(earlier, _)| earlier != request) {
+                contents.push((request.clone(), self.seen));
+            }
+        }
+        self.calls.push(Begun { replica, call, seen: self.seen });
+        Ticket(self.calls.len() as u64 - 1)
+    }
+
+    pub(crate) fn end(&mut self, ticket: Ticket, response: &Response, tally: &mut Tally) {
+        let Begun { replica, ref call, seen } = self.calls[ticket.0 as usize];
+        match (call, response) {
+            (Call::Write(request), Ok(Reply::Written(receipt))) => {
+                let write = self.writes.get_mut(&request.id()).expect("it was sent");
+                tally.reach(if write.acknowledged.is_some() {
+                    Mark::RetryAnswered
+                } else {
+                    Mark::WriteAcknowledged
+                });
+                write.acknowledge(request, receipt);
+                self.seen = self.seen.max(receipt.first + (request.count() as u64 - 1));
+            }
+            (Call::Write(request), Err(Refusal::NumberUsed)) => {
+                tally.reach(Mark::RefusedNumberUsed);
+                self.writes.entry(request.id()).or_default().told_number_used.push(request.clone());
+            }
+            (Call::Read(..), Ok(Reply::Read(answer))) => {
+                tally.reach(Mark::ReadAnswered);
+                ensure!(
+                    answer.position >= seen,
+                    Promise::Ordered,
+                    "replica {replica} answered call {} as of position {}, but {seen} was seen before it began",
+                    ticket.0,
+                    answer.position
+                );
+                self.seen = self.seen.max(answer.position);
+                self.reads.push((ticket, answer.clone()));
+            }
+            (Call::StateHash, &Ok(Reply::StateHash(position, hash))) => {
+                let agreed = *self.hashes.entry(position).or_insert(hash) == hash;
+                ensure!(
+                    agreed,
+                    Promise::Convergent,
+                    "replica {replica} has its own state hash at {position}"
+                );
+            }
+            (Call::Await(_), Ok(Reply::Awaited)) | (Call::Scrub, Ok(Reply::Scrubbed(_))) => {}
+            (_, &Err(refusal)) if refusal != Refusal::NumberUsed => tally.reach(Mark::of_refusal(refusal)),
+            _ => {
+                Promise::Prompt.broken(format_args!("{} was answered with {}", Brief(call), Brief(response)))
+            }
+        }
+    }
+
+    /// Checks every answer so far against the whole log, which must have been read after them all. No hold
+    /// may still be open whose deadline is before `overdue`.
+    pub(crate) fn check(&self, log: &[Entry], overdue: Timestamp, tally: &mut Tally) {
+        let end = Position(log.len() as u64);
+        ensure!(end >= self.seen, Promise::Durable, "the log ends at {end}, but {} was seen", self.seen);
+        let mut replay =
+            Replay { history: self, log, model: Model::default(), ran: BTreeMap::new(), done: 0 };
+        let mut reads: Vec<_> = self.reads.iter().collect();
+        reads.sort_by_key(|(_, answer)| answer.position);
+        for (ticket, answer) in reads {
+            replay.run_to(answer.position, tally);
+            let Call::Read(caller, query) = &self.calls[ticket.0 as usize].call else { unreachable!() };
+            replay.check_read(*ticket, (*caller, query), answer);
+        }
+        replay.run_to(end, tally);
+        for (id, write) in &self.writes {
+            write.check(id, replay.ran.get(id));
+        }
+        if let Some((hold, _)) = replay.model.deadlines().find(|&(_, deadline)| deadline < overdue) {
+            Promise::Ledger
+                .broken(format_args!("hold {:x} is long past its timeout, and still open", hold.0));
+        }
+    }
+}
+
+impl Write {
+    fn acknowledge(&mut self, request: &Request, receipt: &Receipt) {
+        let (id, first) = (request.id(), receipt.first);
+        let (ran, original) = self.acknowledged.get_or_insert_with(|| (request.clone(), receipt.clone()));
+        ensure!(ran == request, Promise::Once, "{} was acknowledged for two different contents", Brief(&id));
+        ensure!(original == receipt, Promise::Once, "{} got {original:?}, and then {receipt:?}", Brief(&id));
+        let &(_, seen) = self.contents.iter().find(|(sent, _)| sent == request).expect("it was sent");
+        ensure!(
+            first > seen,
+            Promise::Ordered,
+            "{} is at {first}, but was sent after {seen} was seen",
+            Brief(&id)
+        );
+    }
+
+    fn check(&self, id: &RequestId, ran: Option<&(Request, Receipt)>) {
+        if let Some((_, receipt)) = &self.acknowledged {
+            ensure!(
+                ran == self.acknowledged.as_ref(),
+                Promise::Durable,
+                "{} was acknowledged at position {}, but the log has {:?}",
+                Brief(id),
+                receipt.first,
+                ran.map(|(_, receipt)| receipt)
+            );
+        }
+        for refused in &self.told_number_used {
+            let rightly = ran.is_some_and(|(other, _)| other != refused);
+            ensure!(
+                rightly,
+                Promise::Once,
+                "{} was told that its number had been used for other contents",
+                Brief(id)
+            );
+        }
+    }
+}
+
+/// The log, part of the way through the model.
+struct Replay<'a> {
+    history: &'a History,
+    log: &'a [Entry],
+    model: Model,
+    ran: BTreeMap<RequestId, (Request, Receipt)>,
+    done: usize,
+}
+
+impl Replay<'_> {
+    fn run_to(&mut self, position: Position, tally: &mut Tally) {
+        while self.done < position.0 as usize {
+            let entry = &self.log[self.done];
+            let count = match (entry.request, entry.result) {
+                (Some(id), Some(_)) => self.run_request(id, tally),
+                (None, Some(_)) => self.run_expiry(tally),
+                (id, None) => {
+                    tally.reach(Mark::RetryReachedLog);
+                    let is_retry = id.is_none_or(|id| self.ran.contains_key(&id));
+                    ensure!(is_retry, Promise::Once, "{entry:?} holds a place for a request that never ran");
+                    1
+                }
+            };
+            for nth in self.done..self.done + count {
+                let (entry, before) = (&self.log[nth], &self.log[nth.saturating_sub(1)]);
+                ensure!(
+                    entry.position.0 == nth as u64 + 1,
+                    Promise::Ordered,
+                    "{entry:?} is entry {}",
+                    nth + 1
+                );
+                ensure!(entry.time >= before.time, Promise::Ordered, "time runs backward at {entry:?}");
+            }
+            self.done += count;
+        }
+    }
+
+    fn run_request(&mut self, id: RequestId, tally: &mut Tally) -> usize {
+        let (rest, first) = (&self.log[self.done..], self.log[self.done].position);
+        ensure!(!self.ran.contains_key(&id), Promise::Once, "{} ran again, at position {first}", Brief(&id));
+        let entries = rest.iter().take_while(|entry| entry.request == Some(id));
+        let operations: Vec<Operation> = entries.map_while(|entry| Some(entry.result?.0)).collect();
+        let mut sent = self.history.writes.get(&id).into_iter().flat_map(|write| &write.contents);
+        let Some((request, _)) =
+            sent.find(|(request, _)| request.operations().eq(operations.iter().copied()))
+        else {
+            Promise::Verified.broken(format_args!("no client sent the request at position {first}"));
+        };
+        let outcomes = self.run(id.caller, &operations, tally);
+        if outcomes.contains(&Outcome::ChainFailed) {
+            tally.reach(Mark::ChainUndone);
+        }
+        if outcomes.len() == mendlog_ledger::MAX_ITEMS {
+            tally.reach(Mark::LargestRequest);
+        }
+        self.ran.insert(id, (request.clone(), Receipt { first, outcomes }));
+        operations.len()
+    }
+
+    fn run_expiry(&mut self, tally: &mut Tally) -> usize {
+        let entry = &self.log[self.done];
+        let Some((operation @ Operation::Transfer(transfer), _)) = entry.result else {
+            Promise::Verified.broken(format_args!("no client sent {entry:?}"));
+        };
+        let early =
+            |hold| self.model.deadlines().any(|(open, deadline)| open == hold && entry.time < deadline);
+        let is_due = matches!(transfer.kind, TransferKind::Expire { hold } if !early(hold));
+        ensure!(is_due, Promise::Ledger, "the cluster wrote {entry:?}, which is not an expiry that was due");
+        if self.run(Caller::Operator, &[operation], tally) == [Outcome::Accepted] {
+            tally.reach(Mark::HoldExpired);
+        }
+        1
+    }
+
+    fn run(&mut self, caller: Caller, operations: &[Operation], tally: &mut Tally) -> Vec<Outcome> {
+        let entries = &self.log[self.done..];
+        let outcomes = self.model.run(caller, (entries[0].position, entries[0].time), operations);
+        for (entry, &outcome) in entries.iter().zip(&outcomes) {
+            tally.check(outcome);
+            let agrees = entry.result.is_some_and(|(_, logged)| logged == outcome);
+            ensure!(agrees, Promise::Ledger, "the model gives {outcome:?} for {entry:?}");
+        }
+        outcomes
+    }
+
+    fn check_read(&self, ticket: Ticket, (caller, query): (Caller, &Query), answer: &Answer) {
+        let (Answer { position, found }, call) = (answer, ticket.0);
+        ensure!(
+            position.0 == self.done as u64,
+            Promise::Ordered,
+            "call {call} saw half a request, at {position}"
+        );
+        ensure!(
+            reads::is_right(&self.model, &self.log[..self.done], caller, query, found),
+            Promise::Verified,
+            "call {call}, {query:?} by {caller:?}, got an answer that the log does not bear out: {answer:?}"
+        );
+    }
+}

@@ -1,0 +1,176 @@
+//! What is really committed, and where its bytes really are.
+//!
+//! Every log block that becomes durable anywhere is noted, with who has held it. When a replica takes a
+//! head for committed, that head must lie on the one committed chain, and a quorum of disks must have
+//! flushed it. So a fork or an early acknowledgment is caught at once, not only if a crash later exposes it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use mendlog_base::{Hash, Head, Position, ReplicaId, ReplicaSet};
+use mendlog_store::{Address, Block, FileName, Geometry, LogBlock};
+
+use super::{Promise, ensure};
+use crate::{Setup, Spot, World};
+
+pub struct Truth {
+    geometry: Geometry,
+    quorum: usize,
+    /// Every block that has ever been durable, and on whose disks.
+    blocks: BTreeMap<Hash, (LogBlock, ReplicaSet)>,
+    committed: Vec<LogBlock>,
+}
+
+/// An entry whose own bytes are intact on none of some replicas.
+#[derive(Clone, Debug)]
+pub struct Loss {
+    pub position: Position,
+    pub spot: Spot,
+    pub span: Range<usize>,
+    /// Those of them that wrote it, and on which it can be put back.
+    pub holders: ReplicaSet,
+}
+
+impl Truth {
+    pub(crate) fn new(setup: &Setup) -> Self {
+        Self {
+            geometry: setup.geometry,
+            quorum: setup.quorum(),
+            blocks: BTreeMap::new(),
+            committed: Vec::new(),
+        }
+    }
+
+    /// The log, as far as any replica has ever known it to be committed.
+    pub fn committed(&self) -> &[LogBlock] {
+        &self.committed
+    }
+
+    pub fn commit_position(&self) -> Position {
+        self.committed.last().map_or(Position(0), LogBlock::last)
+    }
+
+    pub fn spot(&self, block: &LogBlock) -> Spot {
+        self.geometry.place(Address::Log(block.index()))
+    }
+
+    pub(crate) fn observe_durable(&mut self, replica: ReplicaId, bytes: Bytes) {
+        let claimed = Hash(*bytes.first_chunk().expect("a block starts with its hash"));
+        match self.blocks.get_mut(&claimed) {
+            Some((block, holders)) if *block.block().bytes() == bytes => holders.insert(replica),
+            // A torn write.
+            Some(_) => {}
+            None => self
+                .blocks
+                .extend(parse(bytes).map(|block| (claimed, (block, ReplicaSet::NONE.with(replica))))),
+        }
+    }
+
+    pub(crate) fn observe_commit(&mut self, replica: ReplicaId, head: Head) {
+        let (mut blocks, mut hash, mut newly) = (head.blocks as usize, head.hash, Vec::new());
+        while blocks > self.committed.len() {
+            let holders = self.blocks.get(&hash).map_or(ReplicaSet::NONE, |&(_, holders)| holders);
+            ensure!(
+                holders.len() >= self.quorum,
+                Promise::Durable,
+                "replica {replica} has committed {head:?}, but only {holders:?} have flushed block {}",
+                blocks - 1
+            );
+            let block = &self.blocks[&hash].0;
+            (blocks, hash) = (blocks - 1, block.block().parent());
+            newly.push(block.clone());
+        }
+        let agreed = blocks.checked_sub(1).map_or(Hash::ZERO, |last| self.committed[last].block().hash());
+        ensure!(
+            hash == agreed,
+            Promise::Durable,
+            "replica {replica} has committed {head:?}, which forks from what was committed before block {blocks}"
+        );
+        self.committed.extend(newly.into_iter().rev());
+    }
+}
+
+fn parse(bytes: Bytes) -> Option<LogBlock> {
+    LogBlock::parse(Block::verify(bytes).ok()?)
+}
+
+impl World {
+    /// Those of `among` that wrote a block and have not since replaced it, whatever damage it has come to.
+    pub fn holders(&self, block: &LogBlock, among: ReplicaSet) -> ReplicaSet {
+        let (spot, bytes) = (self.truth.spot(block), block.block().bytes());
+        among.iter().filter(|&replica| self.drive(replica).medium.intended(spot) == Some(bytes)).collect()
+    }
+
+    /// Those of `among` that would read all of a block back just as it should be.
+    pub fn intact(&self, block: &LogBlock, among: ReplicaSet) -> ReplicaSet {
+        among.iter().filter(|&replica| self.copy(block, replica) == block.block().bytes()).collect()
+    }
+
+    fn copy(&self, block: &LogBlock, replica: ReplicaId) -> Bytes {
+        let (file, index) = self.truth.spot(block);
+        self.drive(replica).medium.read(file, index, 1).unwrap_or_default()
+    }
+
+    /// The entries of a block that are intact on none of `among`.
+    pub fn losses(&self, block: &LogBlock, among: ReplicaSet) -> Vec<Loss> {
+        let right = block.block().bytes();
+        if among.iter().any(|replica| self.copy(block, replica) == right) {
+            return Vec::new();
+        }
+        let copies: Vec<Bytes> = among.iter().map(|replica| self.copy(block, replica)).collect();
+        let (spot, holders) = (self.truth.spot(block), self.holders(block, among));
+        let survives =
+            |span: &Range<usize>| copies.iter().any(|copy| copy.get(span.clone()) == right.get(span.clone()));
+        let lost = block.entries().filter(|entry| !survives(&entry.span));
+        lost.map(|entry| Loss { position: entry.position, spot, span: entry.span, holders }).collect()
+    }
+
+    pub fn put_back(&mut self, holder: ReplicaId, loss: &Loss) {
+        self.tell(format_args!("entry {} is put back on r{holder}", loss.position));
+        self.drive(holder).medium.put_back(loss.spot, loss.span.clone());
+    }
+
+    pub fn committed_losses(&self, among: ReplicaSet) -> Vec<Loss> {
+        self.truth.committed.iter().flat_map(|block| self.losses(block, among)).collect()
+    }
+
+    /// The blocks that any of `among` has written past the end of what is known to be committed.
+    pub fn uncommitted(&self, among: ReplicaSet) -> Vec<LogBlock> {
+        let mut found = BTreeMap::new();
+        for replica in among.iter() {
+            let medium = &self.drive(replica).medium;
+            let spots = (self.truth.committed.len() as u64..)
+                .map(|index| self.setup.geometry.place(Address::Log(index)));
+            let written = spots.map_while(|spot| medium.intended(spot).cloned()).filter_map(parse);
+            found.extend(written.map(|block| (block.block().hash(), block)));
+        }
+        found.into_values().collect()
+    }
+
+    /// The log block that a replica has written in some place, if it is one.
+    pub fn log_block(&self, replica: ReplicaId, spot: Spot) -> Option<LogBlock> {
+        let FileName::Segment(_) = spot.0 else { return None };
+        parse(self.drive(replica).medium.intended(spot)?.clone())
+    }
+
+    /// The block in which a replica has written an entry, committed or not, and the entry's own bytes in it.
+    pub fn find_entry(&self, replica: ReplicaId, position: Position) -> Option<(Spot, Range<usize>)> {
+        let only = ReplicaSet::NONE.with(replica);
+        let committed = self.truth.committed.iter().filter(|block| !self.holders(block, only).is_empty());
+        let blocks = self.uncommitted(only);
+        let mut blocks = committed.chain(&blocks).filter(|block| block.last() >= position);
+        blocks.find_map(|block| {
+            Some((self.truth.spot(block), block.entries().find(|entry| entry.position == position)?.span))
+        })
+    }
+
+    /// Whether every committed block would still be on some disk, if only damaged, without these.
+    pub fn can_spare(&self, victims: ReplicaSet) -> bool {
+        let others = self.setup.everyone().minus(victims);
+        self.truth.committed.iter().all(|block| {
+            let (spot, bytes) = (self.truth.spot(block), block.block().bytes());
+            others.iter().any(|other| self.drive(other).medium.durably_intended(spot) == Some(bytes))
+        })
+    }
+}

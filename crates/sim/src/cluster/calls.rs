@@ -1,0 +1,179 @@
+//! A script as a client.
+
+use std::time::Duration;
+
+use mendlog_base::{Position, ReplicaId, ReplicaSet};
+use mendlog_books::{Entry, Found, Query, Receipt};
+use mendlog_ledger::{
+    Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Outcome, Reference,
+    Request, RequestId, Transfer, TransferId, TransferKind,
+};
+use mendlog_replica::{Call, Reply, Ticket};
+
+use super::Cluster;
+use crate::check::{Brief, Promise, ensure};
+use crate::{Response, millis};
+
+pub fn account(id: u64) -> Account {
+    Account { id: AccountId(id), bank: BankId(1), currency: Currency(*b"GBP"), overdraft_limit: 1 << 50 }
+}
+
+/// It is given a fresh ID when it is sent.
+pub fn transfer(debit: u64, credit: u64, amount: u64) -> Transfer {
+    Transfer {
+        id: TransferId::NIL,
+        kind: TransferKind::Immediate,
+        debit: AccountId(debit),
+        credit: AccountId(credit),
+        amount,
+        linked: false,
+        reference: Reference::EMPTY,
+    }
+}
+
+pub fn hold(debit: u64, credit: u64, amount: u64, timeout_seconds: u32) -> Transfer {
+    Transfer { kind: TransferKind::Hold { timeout_seconds }, ..transfer(debit, credit, amount) }
+}
+
+/// A transfer that a client has been told is settled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Paid {
+    pub position: Position,
+    pub transfer: Transfer,
+}
+
+impl Cluster {
+    /// A new request, for a script that means to send it more than once.
+    pub fn request(&mut self, transfer: Transfer) -> Request {
+        self.request_all([Operation::Transfer(transfer)])
+    }
+
+    pub fn request_all(&mut self, operations: impl IntoIterator<Item = Operation>) -> Request {
+        self.requests += 1;
+        let id = RequestId { caller: Caller::Operator, client: ClientId(1), number: self.requests };
+        let name = |operation| match operation {
+            Operation::Transfer(transfer) if transfer.id == TransferId::NIL => {
+                Operation::Transfer(Transfer { id: TransferId(self.world.dice.uuid()), ..transfer })
+            }
+            other => other,
+        };
+        Request::new(id, &operations.into_iter().map(name).collect::<Vec<_>>())
+            .expect("a well-formed request")
+    }
+
+    /// Sends a transfer to one replica, and does not wait.
+    pub fn submit(&mut self, replica: u8, transfer: Transfer) -> Ticket {
+        let request = self.request(transfer);
+        self.call(replica, Call::Write(request))
+    }
+
+    /// Makes a call, and does not wait.
+    pub fn call(&mut self, replica: u8, call: Call) -> Ticket {
+        self.world.call(ReplicaId(replica), call)
+    }
+
+    pub fn is_answered(&self, ticket: Ticket) -> bool {
+        self.world.responses.contains_key(&ticket)
+    }
+
+    /// Waits for a call's response.
+    #[track_caller]
+    pub fn response(&mut self, ticket: Ticket) -> Response {
+        let longest = Self::RECOVERY * 4;
+        self.wait(longest, longest, |cluster| cluster.is_answered(ticket));
+        self.world.responses.remove(&ticket).unwrap_or_else(|| {
+            Promise::Live.broken(format_args!("call {} was never answered\n{}", ticket.0, self.describe()))
+        })
+    }
+
+    /// Makes a call of one replica, once, and waits.
+    #[track_caller]
+    pub fn ask(&mut self, replica: u8, call: Call) -> Response {
+        let ticket = self.call(replica, call);
+        self.response(ticket)
+    }
+
+    /// Makes a call of one replica after another, as a good client does, until one answers it.
+    #[track_caller]
+    pub fn insist(&mut self, among: ReplicaSet, call: &Call) -> Reply {
+        const SILENCE: Duration = millis(300);
+        let (deadline, mut tickets) = (self.world.now() + Self::RECOVERY, Vec::new());
+        let first = self.world.dice.below(among.len().max(1));
+        for replica in among.iter().cycle().skip(first) {
+            tickets.push(self.world.call(replica, call.clone()));
+            let succeeded =
+                |cluster: &Self, ticket| matches!(cluster.world.responses.get(&ticket), Some(Ok(_)));
+            self.wait(SILENCE, SILENCE, |cluster| tickets.iter().any(|&ticket| succeeded(cluster, ticket)));
+            if let Some(reply) = tickets.iter().find_map(|ticket| self.world.responses.remove(ticket)?.ok()) {
+                return reply;
+            }
+            if self.world.now() >= deadline {
+                break;
+            }
+        }
+        Promise::Live.broken(format_args!(
+            "none of {among:?} would answer: {}\n{}",
+            Brief(call),
+            self.describe()
+        ))
+    }
+
+    /// Sends a request through the running replicas until it is acknowledged.
+    #[track_caller]
+    pub fn write(&mut self, request: &Request) -> Receipt {
+        match self.insist(self.running(), &Call::Write(request.clone())) {
+            Reply::Written(receipt) => receipt,
+            _ => unreachable!("the history checks each reply's kind"),
+        }
+    }
+
+    /// Has a transfer accepted and acknowledged, in a batch of its own.
+    #[track_caller]
+    pub fn commit(&mut self, transfer: Transfer) -> Paid {
+        let request = self.request(transfer);
+        let receipt = self.write(&request);
+        assert_eq!(receipt.outcomes, [Outcome::Accepted]);
+        let Some(Operation::Transfer(transfer)) = request.operations().next() else { unreachable!() };
+        Paid { position: receipt.first, transfer }
+    }
+
+    /// Has one request of many entries acknowledged.
+    #[track_caller]
+    pub fn commit_all(&mut self, operations: impl IntoIterator<Item = Operation>) -> Receipt {
+        let request = self.request_all(operations);
+        self.write(&request)
+    }
+
+    /// Asks the running replicas until one answers.
+    #[track_caller]
+    pub fn read(&mut self, query: Query) -> Found {
+        match self.insist(self.running(), &Call::Read(Caller::Operator, query)) {
+            Reply::Read(answer) => answer.found,
+            _ => unreachable!("the history checks each reply's kind"),
+        }
+    }
+
+    #[track_caller]
+    pub fn balance(&mut self, account: u64) -> i64 {
+        match self.read(Query::Accounts(vec![AccountId(account)])) {
+            Found::Accounts(states) if states.len() == 1 => states[0].balance,
+            other => panic!("account {account} is not open: {other:?}"),
+        }
+    }
+
+    /// The whole log, as the running replicas serve it.
+    #[track_caller]
+    pub fn read_log(&mut self) -> Vec<Entry> {
+        let mut log: Vec<Entry> = Vec::new();
+        loop {
+            let page = self.read(Query::Log { after: Position(log.len() as u64), limit: MAX_ITEMS });
+            let Found::Log { entries, .. } = page else { panic!("asked for the log, and got {page:?}") };
+            if entries.is_empty() {
+                let seen = self.world.history.seen();
+                ensure!(log.len() as u64 >= seen.0, Promise::Durable, "the log ends before {seen}");
+                return log;
+            }
+            log.extend(entries);
+        }
+    }
+}

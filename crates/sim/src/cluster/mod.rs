@@ -1,0 +1,167 @@
+//! A cluster that a test tells what to do, one sentence at a time.
+//!
+//! ```no_run
+//! # use mendlog_sim::{Cluster, transfer};
+//! let mut cluster = Cluster::of(6);
+//! cluster.stop([4, 5]);
+//! let paid = cluster.commit(transfer(1, 2, 100));
+//! cluster.crash([0, 1, 2, 3]).damage([2, 3], paid.position);
+//!
+//! cluster.start([2, 3, 4, 5]).assert_refuses_writes();
+//! cluster.start([1]).assert_converges().assert_holds(paid);
+//! ```
+//!
+//! Faults take effect at once, and time passes only in `run_for`, `run_until`, calls and assertions.
+//! A test that fails prints the end of its trace. For every message and job as well, give it a [`Setup`]
+//! with [`Trace::Everything`](crate::Trace). Whatever a script lacks, it can do to the [`World`] itself.
+
+mod assertions;
+mod calls;
+mod faults;
+
+use std::time::Duration;
+
+pub use calls::{Paid, account, hold, transfer};
+pub use faults::Harm;
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_ledger::Operation;
+use mendlog_replica::{Note, Role, Status};
+
+use crate::check::{Promise, ensure};
+use crate::random::Clients;
+use crate::{Machine, Setup, World, millis, numbers, seconds};
+
+pub struct Cluster {
+    pub world: World,
+    /// In random runs, those who go on calling whatever the script is doing.
+    pub(crate) clients: Option<Clients>,
+    /// Requests that the script has made.
+    requests: u64,
+}
+
+impl Cluster {
+    /// The longest that a cluster may take to serve again, when the contract says that it must.
+    pub const RECOVERY: Duration = seconds(30);
+
+    /// A working cluster with the server's own sizes. Accounts 1 to 4 are open, and cannot run out of money.
+    pub fn of(replicas: u8) -> Self {
+        Self::with(Setup::of(replicas))
+    }
+
+    /// As [`of`](Self::of), with other sizes or waits.
+    pub fn with(setup: Setup) -> Self {
+        let mut cluster = Self::formatted(setup);
+        cluster.start(cluster.all());
+        cluster.commit_all((1..=4).map(|id| Operation::Account(account(id))));
+        cluster.assert_converges();
+        cluster
+    }
+
+    /// A cluster that has never been started.
+    pub fn formatted(setup: Setup) -> Self {
+        Self { world: World::new(setup), clients: None, requests: 0 }
+    }
+
+    pub fn all(&self) -> Vec<u8> {
+        numbers(self.world.setup.everyone())
+    }
+
+    pub fn all_but(&self, these: impl IntoIterator<Item = u8>) -> Vec<u8> {
+        numbers(self.world.setup.everyone().minus(crate::replicas(these)))
+    }
+
+    pub(crate) fn running(&self) -> ReplicaSet {
+        self.world.those(Machine::is_running)
+    }
+
+    #[track_caller]
+    pub fn status(&self, replica: u8) -> Status {
+        self.world.machines[usize::from(replica)].status().expect("the replica is down")
+    }
+
+    /// The running replica that believes that it leads the latest view, if any does.
+    pub fn leader(&self) -> Option<u8> {
+        let statuses = self.running().iter().map(|replica| (self.status(replica.0), replica.0));
+        let primaries = statuses.filter(|(status, _)| status.role == Role::Primary);
+        primaries.max_by_key(|(status, _)| status.view).map(|(_, replica)| replica)
+    }
+
+    /// The [`leader`](Self::leader), once there is one.
+    #[track_caller]
+    pub fn primary(&mut self) -> u8 {
+        self.run_until("there is a primary", |cluster| cluster.leader().is_some());
+        self.leader().expect("there is one")
+    }
+
+    /// All that a replica has noted, in all its boots.
+    pub fn notes(&self, replica: u8) -> impl Iterator<Item = &Note> {
+        self.world.notes.iter().filter(move |(by, _)| *by == ReplicaId(replica)).map(|(_, note)| note)
+    }
+
+    /// Whether any replica has noted such a thing.
+    pub fn noted(&self, wanted: impl Fn(&Note) -> bool) -> bool {
+        self.world.notes.iter().any(|(_, note)| wanted(note))
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> &mut Self {
+        self.wait(span, span, |_| false);
+        self
+    }
+
+    /// Fails the test if it has not come about within [`RECOVERY`](Self::RECOVERY). It looks after each
+    /// note and response, and otherwise more often than a message can cross the network.
+    #[track_caller]
+    pub fn run_until(&mut self, what: &str, has_come: impl Fn(&Self) -> bool) -> &mut Self {
+        let came = self.wait(Self::RECOVERY, self.world.setup.network_latency / 2, has_come);
+        ensure!(came, Promise::Live, "it never came about that {what}\n{}", self.describe());
+        self
+    }
+
+    /// Gives whether it came about in time.
+    pub(crate) fn wait(
+        &mut self,
+        longest: Duration,
+        glance: Duration,
+        has_come: impl Fn(&Self) -> bool,
+    ) -> bool {
+        let deadline = self.world.now() + longest;
+        while !has_come(self) {
+            if self.world.now() >= deadline {
+                return false;
+            }
+            self.step(deadline.min(self.world.now() + glance));
+        }
+        true
+    }
+
+    /// Lets time pass until `limit`, or until something happens.
+    pub(crate) fn step(&mut self, limit: Duration) {
+        let Some(clients) = &mut self.clients else { return self.world.advance(limit) };
+        self.world.advance(limit.min(clients.next_due()));
+        clients.act(&mut self.world);
+    }
+
+    /// Lets the messages and writes that are under way arrive.
+    pub fn settle(&mut self) -> &mut Self {
+        self.run_for(millis(10) + (self.world.setup.network_latency + self.world.setup.disk_latency) * 20)
+    }
+
+    /// A line on each replica, for a complaint.
+    pub fn describe(&self) -> String {
+        let line = |(replica, machine): (usize, &Machine)| {
+            let Some(status) = machine.status() else { return format!("  r{replica}: down") };
+            let Status { role, view, durable, commit, applied, checkpoint, .. } = status;
+            format!(
+                "  r{replica}: {role:?} in view {view}; durable {durable}, commit {commit}, applied {applied}, \
+                 checkpoint {checkpoint}; {} damaged, {} missing{}{}{} {}",
+                status.damaged_blocks,
+                status.missing_blocks,
+                if machine.is_running() { "" } else { "; paused" },
+                if machine.condition.old { "; old" } else { "" },
+                if machine.condition.empty { "; empty" } else { "" },
+                status.trouble,
+            )
+        };
+        self.world.machines.iter().enumerate().map(line).collect::<Vec<_>>().join("\n")
+    }
+}

@@ -1,0 +1,173 @@
+//! One random run: storms, and after each a calm in which the cluster owes what the contract promises.
+//!
+//! In a storm nothing is asked of the cluster but that it never be wrong. A calm picks a bare quorum or
+//! more, ends the passing faults among those alone, and puts back only the bytes without which they would
+//! not hold every entry. All else stays broken, and they must serve. The run ends with every replica
+//! mended, and with every answer checked against the log.
+
+mod clients;
+mod nemesis;
+mod trials;
+mod vandal;
+mod workload;
+
+use std::time::Duration;
+
+pub(crate) use clients::Clients;
+use mendlog_base::{Position, ReplicaId, ReplicaSet};
+use mendlog_store::BLOCK_SIZE;
+use nemesis::Nemesis;
+
+use crate::check::{Promise, ensure};
+use crate::{Cluster, Dice, Harm, Mark, Setup, Tally, Trace, World, millis, numbers, seconds};
+
+/// What came of a run that kept every promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    /// Of everything that happened.
+    pub digest: u64,
+    pub tally: Tally,
+    pub simulated: Duration,
+    /// How many entries were committed, and how many of those while faults were being dealt.
+    pub entries: u64,
+    pub entries_in_storms: u64,
+    /// The longest that a calm waited for service.
+    pub slowest_recovery: Duration,
+}
+
+/// Runs the cluster that a seed describes.
+///
+/// # Panics
+///
+/// If a promise is broken, or a replica panics.
+pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
+    let mut dice = Dice::new(!seed);
+    let setup = Setup { trace, ..Setup::draw(seed, replicas, &mut dice) };
+    let mut cluster = Cluster::formatted(setup.clone());
+    cluster.world.tell(format_args!("{:?}", setup.geometry));
+    cluster.world.tell(format_args!("{:?}", setup.tuning));
+    cluster
+        .world
+        .tell(format_args!("links take {:?}, and disks {:?}", setup.network_latency, setup.disk_latency));
+    for machine in &mut cluster.world.machines {
+        machine.clock.rate = dice.within(990..=1060);
+        machine.clock.skew = dice.scale(1..=2_000_000_000) as i64 * dice.of(&[-1, 1]);
+    }
+    let mut clients = Clients::draw(dice.fork());
+    if dice.one_in(100) {
+        clients.send_largest(dice.about(seconds(2)));
+    }
+    cluster.clients = Some(clients);
+    cluster.start(cluster.all());
+
+    let mut nemesis = Nemesis::draw(dice.fork(), replicas);
+    // Usually there is a log to damage before the first fault, but founding must survive them too.
+    cluster.run_for(dice.of(&[Duration::ZERO, seconds(1), seconds(1)]));
+    let (mut entries_in_storms, mut slowest_recovery) = (0, Duration::ZERO);
+    for _ in 0..dice.within(1..=3) {
+        let before = cluster.world.truth.commit_position();
+        nemesis.storm(&mut cluster, dice.about(seconds(3)));
+        entries_in_storms += cluster.world.truth.commit_position() - before;
+        slowest_recovery = slowest_recovery.max(nemesis.calm(&mut cluster));
+        if dice.one_in(4) {
+            nemesis.hold_trial(&mut cluster);
+        }
+    }
+    nemesis.finish(&mut cluster);
+    let world = &cluster.world;
+    let (digest, tally, entries) = (world.digest(), world.tally.clone(), world.truth.commit_position().0);
+    Run { digest, tally, simulated: world.now(), entries, entries_in_storms, slowest_recovery }
+}
+
+impl Nemesis {
+    /// Gives how long the cluster took to serve.
+    fn calm(&mut self, cluster: &mut Cluster) -> Duration {
+        let world = &cluster.world;
+        let size = world.setup.quorum() + if self.dice.one_in(3) { self.dice.below(3) } else { 0 };
+        let core = self.dice.several(size, world.those(|machine| !machine.condition.empty).iter());
+        let core = self.restore(cluster, core.into_iter().collect());
+        let began = cluster.world.now();
+        cluster.assert_served_by(numbers(core));
+        let took = cluster.world.now() - began;
+        // Once could be luck, such as a failing primary's last breath.
+        cluster.run_for(cluster.world.setup.tuning.timeout * 2).assert_served_by(numbers(core));
+        cluster.world.tally.reach(Mark::ServedWithFaultsInPlace);
+        took
+    }
+
+    /// Does the least after which the contract promises that these replicas serve. It may have to add
+    /// some to them, and gives them all.
+    fn restore(&mut self, cluster: &mut Cluster, mut core: ReplicaSet) -> ReplicaSet {
+        let world = &mut cluster.world;
+        for block in world.truth.committed() {
+            if world.holders(block, core).is_empty() {
+                let holder = self.dice.pick(world.holders(block, world.setup.everyone()).iter());
+                core.insert(holder.unwrap_or_else(|| {
+                    Promise::Durable.broken(format_args!("every replica has overwritten {:?}", block.block()))
+                }));
+            }
+        }
+        world.tell(format_args!("== a calm among {core:?}"));
+        self.spare(cluster, core);
+        self.put_back_what_is_needed(&mut cluster.world, core);
+        core.iter().for_each(|replica| self.start(cluster, replica));
+        core
+    }
+
+    fn put_back_what_is_needed(&mut self, world: &mut World, core: ReplicaSet) {
+        let mut losses = world.committed_losses(core);
+        let doubtful: Vec<_> =
+            world.uncommitted(core).iter().flat_map(|block| world.losses(block, core)).collect();
+        // If a quorum never wrote them, they were never acknowledged, and the cluster must find that out.
+        let sound = core.minus(world.those(|machine| machine.condition.empty));
+        if doubtful.iter().fold(sound, |rest, loss| rest.minus(loss.holders)).len() < world.setup.quorum() {
+            losses.extend(doubtful);
+        }
+        for loss in losses {
+            let holder = self.dice.pick(loss.holders.iter()).expect("the core holds every block");
+            world.put_back(holder, &loss);
+        }
+    }
+
+    fn finish(&mut self, cluster: &mut Cluster) {
+        self.restore(cluster, cluster.world.setup.everyone());
+        cluster.clients.iter_mut().for_each(Clients::wind_down);
+        let done = |cluster: &Cluster| cluster.clients.as_ref().is_none_or(Clients::are_done);
+        let served = cluster.wait(Cluster::RECOVERY * 2, millis(100), done);
+        ensure!(served, Promise::Live, "some clients were never served\n{}", cluster.describe());
+        cluster.assert_mends();
+
+        let now = cluster.world.now();
+        let walls = cluster.world.machines.iter().map(|machine| machine.clock.wall(now));
+        let overdue = walls.min().expect("there is a replica");
+        cluster.run_for(seconds(1)).check_history(overdue);
+        self.check_tools(cluster);
+    }
+
+    /// `inspect` must point at an entry's own bytes, and `verify` must notice one bit of them.
+    fn check_tools(&mut self, cluster: &mut Cluster) {
+        let replica = ReplicaId(self.dice.below(cluster.all().len()) as u8);
+        let position = Position(self.dice.within(1..=cluster.status(replica.0).durable.0));
+        cluster.crash([replica.0]);
+        let ((file, index), span) =
+            cluster.world.find_entry(replica, position).expect("it has the whole log");
+        let place =
+            cluster.inspect(replica.0, position).map(|place| (place.file, place.offset, place.length));
+        let truth = (file, index * BLOCK_SIZE as u64 + span.start as u64, span.len() as u64);
+        ensure!(
+            place == Some(truth),
+            Promise::Verified,
+            "inspect puts {position} at {place:?}, not {truth:?}"
+        );
+
+        Harm::FlipBit.apply(&mut cluster.world.drive(replica).medium, (file, index), span, &mut self.dice);
+        let found = cluster.verify(replica.0).damage;
+        let is_found =
+            found.iter().any(|finding| (finding.file, finding.offset / BLOCK_SIZE as u64) == (file, index));
+        ensure!(
+            is_found,
+            Promise::Verified,
+            "verify missed the damage to entry {position}, and found {found:?}"
+        );
+    }
+}

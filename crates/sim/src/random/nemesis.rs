@@ -1,0 +1,327 @@
+//! The storm: which faults a seed has, when they strike, whom, and for how long.
+//!
+//! Each seed switches on only some kinds, since a fault that is always there hides the bugs that need
+//! its absence. Faults are aimed as well as scattered: at the primary, into a rush of writes, and at a
+//! replica that has just noted something delicate, such as a new view or a checkpoint.
+
+use std::time::Duration;
+
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_replica::Note;
+
+use crate::{Cluster, Dice, Ending, Fault, Image, Link, Machine, Mark, SimulatedDisk, Weather, World};
+use crate::{millis, numbers, seconds};
+
+/// The faults that are dealt one at a time. The rest are weather, or follow from a crash.
+const DECK: [Fault; 31] = {
+    use Fault::*;
+    [
+        BitFlip,
+        GarbledSector,
+        ZeroedBlock,
+        UnreadableSector,
+        DamageOnEveryCopy,
+        LostWrite,
+        MisdirectedWrite,
+        MisdirectedRead,
+        FailedRead,
+        FailedWrite,
+        FailedFlush,
+        MissingFile,
+        TruncatedFile,
+        OverlongFile,
+        RuinedRecord,
+        LostRecordWrites,
+        SlowDisk,
+        StalledDisk,
+        FullDisk,
+        WipedDisk,
+        RolledBackDisk,
+        RolledBackFiles,
+        Retirement,
+        Pause,
+        ClockJump,
+        Partition,
+        OneWayPartition,
+        FlappingLink,
+        SlowLink,
+        ReplayedMessage,
+        Blackout,
+    ]
+};
+const CRASHES: [Fault; 3] = [Fault::Kill, Fault::PowerCut, Fault::CrashMidWrite];
+
+pub(super) struct Nemesis {
+    pub(super) dice: Dice,
+    /// This seed's faults, each as many times as it is likely.
+    hand: Vec<Fault>,
+    weather: Weather,
+    /// The mean time between faults, and the longest that one lasts.
+    gap: Duration,
+    longest: Duration,
+    /// Whether damage may take an entry's last intact copy.
+    pub(super) reckless: bool,
+    /// Earlier copies of each disk.
+    pub(super) images: Vec<Vec<Image>>,
+    plans: Vec<(Duration, Plan)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Plan {
+    Strike(ReplicaId),
+    Kill(ReplicaId),
+    Start(ReplicaId),
+    Resume(ReplicaId),
+    MendLinks(ReplicaSet, ReplicaSet),
+    Hasten(ReplicaId),
+    MakeRoom(ReplicaId),
+}
+
+impl Nemesis {
+    pub(super) fn draw(mut dice: Dice, replicas: u8) -> Self {
+        let (mut hand, odds) = (Vec::new(), dice.of(&[1, 2, 3, 6]));
+        for (fault, most) in DECK.map(|fault| (fault, 3)).into_iter().chain(CRASHES.map(|fault| (fault, 6))) {
+            if dice.one_in(odds) {
+                hand.extend(std::iter::repeat_n(fault, dice.scale(1..=most) as usize));
+            }
+        }
+        hand.push(dice.of(&CRASHES));
+        let weather = Weather {
+            loss: dice.of(&[0.0, 0.0, 0.005, 0.03, 0.2]),
+            repetition: dice.of(&[0.0, 0.02, 0.02, 0.1]),
+            delay: dice.of(&[0.0, 0.0, 0.01, 0.1]),
+            garbling: dice.of(&[0.0, 0.0, 0.002]),
+        };
+        Self {
+            hand,
+            weather,
+            gap: dice.span(millis(30), millis(600)),
+            longest: millis(dice.of(&[100, 600, 600, 3000])),
+            reckless: dice.one_in(6),
+            images: vec![Vec::new(); usize::from(replicas)],
+            plans: Vec::new(),
+            dice,
+        }
+    }
+
+    /// Deals faults for a while, and leaves in place those that have not run their course.
+    pub(super) fn storm(&mut self, cluster: &mut Cluster, span: Duration) {
+        let (mut next, end) = (cluster.world.now(), cluster.world.now() + span);
+        let mut heard = cluster.world.notes.len();
+        cluster.world.tell(format_args!("== a storm, with {:?}", self.weather));
+        cluster.world.network.weather = self.weather;
+        while cluster.world.now() < end {
+            cluster.step(self.plans.iter().map(|&(time, _)| time).fold(next.min(end), Duration::min));
+            let now = cluster.world.now();
+            for nth in std::mem::replace(&mut heard, cluster.world.notes.len())..heard {
+                self.overhear(&cluster.world, nth);
+            }
+            if now >= next {
+                next = now + self.dice.about(self.gap);
+                self.take_aim(cluster);
+            }
+            for (_, plan) in self.plans.extract_if(.., |&mut (time, _)| time <= now).collect::<Vec<_>>() {
+                self.carry_out(cluster, plan);
+            }
+            for replica in cluster.world.those(|machine| !machine.is_up()).iter() {
+                if self.plans.iter().all(|&(_, plan)| plan != Plan::Start(replica)) {
+                    self.later(now, Plan::Start(replica));
+                }
+            }
+        }
+    }
+
+    /// Ends every passing fault of these replicas and between them. Damage to their disks stays.
+    pub(super) fn spare(&mut self, cluster: &mut Cluster, core: ReplicaSet) {
+        let world = &mut cluster.world;
+        world.network.weather = Weather { repetition: self.weather.repetition, ..Weather::default() };
+        world.network.change(core, core, |link| *link = Link::default());
+        for replica in core.iter() {
+            let machine = world.machine(replica);
+            (machine.slowness, machine.stalled_until) = (1, Duration::ZERO);
+            let mut drive = world.drive(replica);
+            (drive.fuse, drive.capacity) = (None, SimulatedDisk::ROOMY);
+            drive.lies.clear();
+        }
+        for replica in core.iter() {
+            if self.plans.extract_if(.., |&mut (_, plan)| plan == Plan::Kill(replica)).count() > 0 {
+                cluster.world.end(replica, Ending::Kill);
+            }
+            self.carry_out(cluster, Plan::Resume(replica));
+        }
+    }
+
+    pub(super) fn start(&mut self, cluster: &mut Cluster, replica: ReplicaId) {
+        let machine = &cluster.world.machines[replica.index()];
+        let merely_crashed =
+            !machine.is_up() && !machine.condition.empty && !machine.disk.drive().medium.tampered;
+        if merely_crashed && self.dice.one_in(3) {
+            cluster.assert_verifies(replica.0).world.tally.reach(Mark::VerifiedAfterCrash);
+        }
+        cluster.world.start(replica);
+    }
+
+    /// About how long a write takes from call to reply.
+    fn round_trip(world: &World) -> Duration {
+        world.setup.network_latency * 4 + world.setup.disk_latency * 8 + world.setup.tuning.linger
+    }
+
+    fn take_aim(&mut self, cluster: &mut Cluster) {
+        let (now, round_trip) = (cluster.world.now(), Self::round_trip(&cluster.world));
+        let anyone = ReplicaId(self.dice.below(self.images.len()) as u8);
+        if self.dice.one_in(2) {
+            self.take_image(&cluster.world, anyone);
+        }
+        if let Some(clients) = cluster.clients.as_mut().filter(|_| self.dice.one_in(2)) {
+            clients.rush(now, round_trip);
+        }
+        let primary = cluster.leader().filter(|_| self.dice.one_in(4));
+        let victim = primary.map_or(ReplicaId(self.dice.below(self.images.len()) as u8), ReplicaId);
+        self.plans.push((now + self.dice.about(round_trip) - round_trip / 2, Plan::Strike(victim)));
+    }
+
+    pub(super) fn take_image(&mut self, world: &World, replica: ReplicaId) {
+        let (images, image) = (&mut self.images[replica.index()], world.machines[replica.index()].image());
+        if images.len() == 3 {
+            images.remove(self.dice.below(3));
+        }
+        images.push(image);
+    }
+
+    fn overhear(&mut self, world: &World, nth: usize) {
+        let (replica, note) = &world.notes[nth];
+        let odds = match note {
+            Note::Leading { .. } | Note::Adopting(_) | Note::Recomputing(_) | Note::SetAside(_) => 3,
+            Note::Truncated(_) | Note::Empty | Note::RecordRebuilt | Note::Resigned { .. } => 4,
+            Note::Following { .. } | Note::Confirmed(_) | Note::Damaged(_) => 16,
+            Note::Checkpointed(_) => 60,
+            _ => return,
+        };
+        if self.dice.one_in(odds) {
+            let delay = self.dice.span(world.setup.disk_latency / 8, Self::round_trip(world));
+            self.plans.push((world.now() + delay, Plan::Strike(*replica)));
+        }
+    }
+
+    fn later(&mut self, now: Duration, plan: Plan) {
+        self.plans.push((now + self.dice.span(self.longest / 64, self.longest), plan));
+    }
+
+    fn carry_out(&mut self, cluster: &mut Cluster, plan: Plan) {
+        let world = &mut cluster.world;
+        match plan {
+            Plan::Strike(victim) => self.strike(cluster, victim),
+            Plan::Kill(replica) => world.end(replica, Ending::Kill),
+            Plan::Start(replica) => self.start(cluster, replica),
+            Plan::Resume(replica) => world.resume(replica, self.dice.one_in(3)),
+            Plan::MendLinks(some, others) => {
+                world.tell(format_args!("the links between {some:?} and {others:?} are mended"));
+                world.network.change(some, others, |link| *link = Link::default());
+                world.network.change(others, some, |link| *link = Link::default());
+            }
+            Plan::Hasten(replica) => world.machine(replica).slowness = 1,
+            Plan::MakeRoom(replica) => world.drive(replica).capacity = SimulatedDisk::ROOMY,
+        }
+    }
+
+    fn strike(&mut self, cluster: &mut Cluster, victim: ReplicaId) {
+        use Fault::*;
+        let (fault, now) = (self.dice.of(&self.hand), cluster.world.now());
+        match fault {
+            Kill | PowerCut | CrashMidWrite | Blackout | Retirement | Pause => {
+                self.interrupt(&mut cluster.world, fault, victim);
+            }
+            Partition | OneWayPartition | FlappingLink | SlowLink => {
+                self.sever(&mut cluster.world, fault, victim)
+            }
+            ReplayedMessage => {
+                let world = &mut cluster.world;
+                for packet in self.dice.several(12, world.network.echoes.clone()) {
+                    world.inject(
+                        fault,
+                        format_args!("r{} <- r{} {:?}", packet.to, packet.from, packet.message),
+                    );
+                    world.deliver(packet, self.dice.span(Duration::ZERO, self.gap));
+                }
+            }
+            ClockJump => {
+                cluster.jump_clock([victim.0], self.dice.scale(1..=100_000) as i64 * self.dice.of(&[-1, 1]));
+            }
+            SlowDisk => {
+                cluster.slow_disk([victim.0], self.dice.of(&[10, 100, 100]));
+                self.later(now, Plan::Hasten(victim));
+            }
+            StalledDisk => {
+                let stall = self.dice.span(millis(50), seconds(4));
+                cluster.world.inject(fault, format_args!("r{victim}, for {stall:.1?}"));
+                cluster.world.machine(victim).stalled_until = now + stall;
+            }
+            FullDisk => {
+                let (victims, reserve) =
+                    (self.company(&cluster.world, victim), cluster.world.setup.tuning.reserve_bytes);
+                cluster.leave_room(numbers(victims), self.dice.of(&[0, 3, 8, 14]) * reserve / 12);
+                victims.iter().for_each(|victim| self.later(now, Plan::MakeRoom(victim)));
+            }
+            _ => self.vandalize(&mut cluster.world, fault, victim),
+        }
+    }
+
+    /// The victim, and as often as not some others.
+    pub(super) fn company(&mut self, world: &World, victim: ReplicaId) -> ReplicaSet {
+        let others = if self.dice.one_in(2) { 0 } else { self.dice.below(world.machines.len()) };
+        self.dice.several(others, world.setup.everyone().iter()).into_iter().chain([victim]).collect()
+    }
+
+    fn interrupt(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
+        let (now, ending) = (world.now(), if fault == Fault::Kill { Ending::Kill } else { Ending::PowerCut });
+        match fault {
+            Fault::CrashMidWrite => {
+                world.machine(victim).doom =
+                    self.dice.of(&[Ending::Kill, Ending::PowerCut, Ending::PowerCut]);
+                world.drive(victim).fuse = Some(self.dice.scale(0..=40) as u32);
+                return;
+            }
+            Fault::Retirement => {
+                world.retire(victim);
+                self.later(now, Plan::Kill(victim));
+            }
+            Fault::Pause => {
+                world.pause(victim);
+                self.later(now, Plan::Resume(victim));
+            }
+            Fault::Blackout => {
+                let victims = if self.dice.one_in(2) {
+                    world.those(Machine::is_up)
+                } else {
+                    self.company(world, victim)
+                };
+                victims.iter().for_each(|victim| world.end(victim, ending));
+                return world.inject(fault, format_args!("{victims:?}"));
+            }
+            _ => world.end(victim, ending),
+        }
+        world.inject(fault, format_args!("r{victim}"));
+    }
+
+    fn sever(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
+        let side = self.company(world, victim);
+        let rest = world.setup.everyone().minus(side);
+        // Sometimes a few replicas still reach both sides.
+        let rest =
+            if self.dice.one_in(3) { rest.iter().filter(|_| self.dice.one_in(2)).collect() } else { rest };
+        let (from, to) = self.dice.of(&[(side, rest), (rest, side)]);
+        let link = match fault {
+            Fault::FlappingLink => {
+                Link { flaps: Some(self.dice.span(millis(10), seconds(1))), ..Link::default() }
+            }
+            Fault::SlowLink => Link { delay: self.dice.span(millis(10), millis(500)), ..Link::default() },
+            _ => Link { cut: true, ..Link::default() },
+        };
+        world.inject(fault, format_args!("{from:?} to {to:?}, {link:?}"));
+        world.network.change(from, to, |old| *old = link);
+        if fault != Fault::OneWayPartition {
+            world.network.change(to, from, |old| *old = link);
+        }
+        self.later(world.now(), Plan::MendLinks(from, to));
+    }
+}

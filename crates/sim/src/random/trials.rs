@@ -1,0 +1,136 @@
+//! Faults that the contract covers only when all else is well, each staged on a healthy cluster under load.
+
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_books::Query;
+use mendlog_ledger::AccountId;
+use mendlog_replica::{Call, Refusal, Role};
+
+use super::nemesis::Nemesis;
+use crate::check::{Promise, ensure};
+use crate::{Cluster, Condition, Harm, Mark, SimulatedDisk, millis, numbers, seconds, transfer};
+
+impl Nemesis {
+    pub(super) fn hold_trial(&mut self, cluster: &mut Cluster) {
+        self.restore(cluster, cluster.world.setup.everyone());
+        await_health(cluster);
+        match self.dice.below(5) {
+            0 | 1 => self.lose_an_entry(cluster),
+            2 | 3 => self.roll_several_back(cluster),
+            _ => fill_every_disk(cluster),
+        }
+    }
+
+    /// With an entry gone from every disk the cluster must refuse writes and say why, and it must resume
+    /// when the bytes are put back under one running replica.
+    fn lose_an_entry(&mut self, cluster: &mut Cluster) {
+        let (everyone, committed) = (cluster.world.setup.everyone(), cluster.world.truth.committed());
+        let block = committed[self.dice.below(committed.len())].clone();
+        let position = self.dice.pick(block.entries()).expect("a block has an entry").position;
+        cluster.world.tell(format_args!("== entry {position} is to be lost"));
+        let holders = cluster.world.holders(&block, everyone);
+        let witness = self.dice.pick(holders.iter()).expect("it is committed").0;
+        // Let the last of them record it, as a scrub covers only what the record does.
+        cluster.run_until("it is durable", |cluster| cluster.status(witness).applied >= position).settle();
+        for holder in cluster.world.holders(&block, everyone).iter() {
+            cluster.damage_with(
+                [holder.0],
+                position,
+                self.dice.of(&[Harm::FlipBit, Harm::FlipBit, Harm::Zero]),
+            );
+        }
+        cluster.scrub(witness);
+        cluster.run_for(seconds(2));
+        if let Some(primary) = cluster.leader().filter(|&primary| primary != witness && self.dice.one_in(2)) {
+            cluster.stop([primary]).start([primary]).run_for(seconds(3));
+        }
+        let request = cluster.request(transfer(1, 2, 1));
+        let response = cluster.ask(self.dice.of(&cluster.all()), Call::Write(request));
+
+        // Some replica may have had the block in memory, and mended the rest.
+        let losses = cluster.world.losses(&block, everyone);
+        if losses.is_empty() {
+            return;
+        }
+        let refused = response == Err(Refusal::DataLoss) && !cluster.status(witness).trouble.is_empty();
+        ensure!(
+            refused,
+            Promise::Verified,
+            "{position} is lost, yet a write got {response:?}\n{}",
+            cluster.describe()
+        );
+        self.put_back_what_is_needed(&mut cluster.world, everyone);
+        cluster.assert_serves().world.tally.reach(Mark::ResumedAfterLoss);
+    }
+
+    /// Three old disks while the others run or, after a power cut, three among six or two among five.
+    fn roll_several_back(&mut self, cluster: &mut Cluster) {
+        let everyone = cluster.world.setup.everyone();
+        everyone.iter().for_each(|replica| self.take_image(&cluster.world, replica));
+        cluster.assert_serves().run_for(self.dice.span(millis(1), seconds(1)));
+        let (blackout, most) = (self.dice.one_in(2), cluster.world.setup.quorum() - 1);
+        let mut chosen = self.dice.several(most, everyone.iter());
+        let absent = if blackout && everyone.len() == 6 && self.dice.one_in(2) { chosen.pop() } else { None };
+        let absent: ReplicaSet = absent.into_iter().collect();
+        let victims: ReplicaSet = chosen.into_iter().collect();
+        if victims.is_empty() || !cluster.world.can_spare(victims) {
+            return;
+        }
+        cluster.world.tell(format_args!("== {victims:?} are to be rolled back together"));
+        cluster.crash(numbers(if blackout { everyone } else { victims }));
+        for victim in victims.iter() {
+            let images = self.images[victim.index()].iter().filter(|image| !image.condition.empty);
+            cluster.world.roll_back(victim, self.dice.pick(images).expect("one has just been taken"));
+        }
+        let witnesses = self.restore(cluster, everyone.minus(absent));
+        cluster.assert_served_by(numbers(witnesses));
+        self.restore(cluster, everyone);
+        await_health(cluster);
+        cluster.world.tally.reach(Mark::SeveralOldDisks);
+    }
+}
+
+/// Writes are refused for the right reason, reads go on, and room is all that it takes to resume.
+fn fill_every_disk(cluster: &mut Cluster) {
+    cluster.world.tell(format_args!("== every disk is to fill"));
+    let reserve = cluster.world.setup.tuning.reserve_bytes;
+    cluster.leave_room(cluster.all(), reserve * 7 / 8).run_for(seconds(3));
+    let (primary, request) = (cluster.primary(), cluster.request(transfer(1, 2, 1)));
+    let response = cluster.ask(primary, Call::Write(request));
+    // Dropping an old checkpoint may have made room.
+    let free = |replica: ReplicaId| {
+        let drive = cluster.world.drive(replica);
+        drive.capacity.saturating_sub(drive.medium.used_bytes())
+    };
+    if cluster.world.setup.everyone().iter().all(|replica| free(replica) < reserve * 7 / 8 + 4096) {
+        let refused = response == Err(Refusal::DisksFull);
+        ensure!(
+            refused,
+            Promise::Prompt,
+            "the disks are full, and a write got {response:?}\n{}",
+            cluster.describe()
+        );
+    }
+    cluster.read(Query::Accounts(vec![AccountId(1)]));
+    cluster.tamper(cluster.all(), |drive| drive.capacity = SimulatedDisk::ROOMY).assert_serves();
+}
+
+/// Waits until every replica counts, has all of history, and is neither old nor empty.
+fn await_health(cluster: &mut Cluster) {
+    let is_healthy =
+        |cluster: &Cluster| {
+            cluster.all().into_iter().map(|replica| cluster.status(replica)).all(|status| {
+                matches!(status.role, Role::Primary | Role::Backup) && status.missing_blocks == 0
+            })
+        };
+    let healthy = cluster.wait(Cluster::RECOVERY * 2, millis(50), is_healthy);
+    ensure!(healthy, Promise::Convergent, "not every replica caught up\n{}", cluster.describe());
+    for replica in cluster.world.those(|machine| machine.condition != Condition::default()).iter() {
+        // Only a scrub is sure to find a damaged copy of the record.
+        cluster.scrub(replica.0);
+    }
+    let sound = |cluster: &Cluster| {
+        cluster.world.those(|machine| machine.condition != Condition::default()).is_empty()
+    };
+    let sound = cluster.wait(Cluster::RECOVERY, millis(50), sound);
+    ensure!(sound, Promise::Convergent, "a scrub left a record damaged\n{}", cluster.describe());
+}

@@ -1,0 +1,201 @@
+//! Faults that harm a disk, and the budget that keeps them inside the contract.
+//!
+//! Damage to the log or a volume needs no budget: whatever it takes, the cluster must stay right, and it
+//! may only refuse. What the contract does limit is forgetting. So there is one old disk at a time, never
+//! so many empty ones that the rest are less than a quorum, and no disk is replaced that holds the last
+//! of a committed block. A fault that would go past one of those limits is not dealt.
+
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_store::{BLOCK_SIZE, FileName};
+
+use super::nemesis::Nemesis;
+use crate::{Condition, Ending, Fault, Files, Harm, Lie, Spot, World, is_record};
+
+const HARMS: [Harm; 5] = [Harm::FlipBit, Harm::FlipBit, Harm::GarbleSector, Harm::Zero, Harm::Unreadable];
+
+impl Nemesis {
+    pub(super) fn vandalize(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
+        use Fault::*;
+        match fault {
+            BitFlip => self.scatter(world, victim, Harm::FlipBit),
+            GarbledSector => self.scatter(world, victim, Harm::GarbleSector),
+            ZeroedBlock => self.scatter(world, victim, Harm::Zero),
+            UnreadableSector => self.scatter(world, victim, Harm::Unreadable),
+            DamageOnEveryCopy => self.damage_every_copy(world, victim),
+            MissingFile | TruncatedFile | OverlongFile => self.maim_file(world, fault, victim),
+            RuinedRecord => self.ruin_record(world, victim),
+            LostRecordWrites | WipedDisk | RolledBackDisk | RolledBackFiles => {
+                self.make_forget(world, fault, victim)
+            }
+            _ => {
+                for victim in self.company(world, victim).iter() {
+                    let files = self.dice.of(&[Files::Any, Files::Any, Files::Log, Files::Volumes]);
+                    let mut drive = world.drive(victim);
+                    // More failed reads than this could make a whole record look destroyed.
+                    if drive.lies.len() < 3 {
+                        drive.lies.push(Lie { fault, after: self.dice.scale(0..=12) as u32, files });
+                    }
+                }
+            }
+        }
+        if !self.reckless {
+            self.keep_a_copy_of_each_entry(world);
+        }
+    }
+
+    /// A block that a replica has written: often the end of its log, and the record only if that is whole.
+    fn spot(&mut self, world: &World, victim: ReplicaId) -> Option<Spot> {
+        let drive = world.drive(victim);
+        let (medium, files) = (&drive.medium, drive.medium.list().into_iter());
+        let mut segments = files.clone().filter(|file| matches!(file, FileName::Segment(_)));
+        let file = match self.dice.below(8) {
+            0..=2 => {
+                let file = segments.next_back()?;
+                let written = medium.written(file);
+                return Some((
+                    file,
+                    *written.iter().rev().take(self.dice.scale(1..=4) as usize).next_back()?,
+                ));
+            }
+            3 | 4 => self.dice.pick(segments)?,
+            5 | 6 => self.dice.pick(files.filter(|file| matches!(file, FileName::Volume(_))))?,
+            _ if medium.record_is_whole() && drive.lies.is_empty() => {
+                self.dice.pick(files.filter(|&file| is_record(file)))?
+            }
+            _ => return None,
+        };
+        Some((file, self.dice.pick(medium.written(file))?))
+    }
+
+    /// Most of a block is often padding, so aim at its header or an entry more often than chance would.
+    fn harm(&mut self, world: &mut World, victim: ReplicaId, harm: Harm, spot: Spot) {
+        let block = world.log_block(victim, spot).filter(|_| !self.dice.one_in(3));
+        let entry = block.and_then(|block| self.dice.pick(block.entries().map(|entry| entry.span)));
+        let span = entry.unwrap_or_else(|| 0..self.dice.of(&[64, BLOCK_SIZE]));
+        world.harm(victim, harm, spot, span);
+    }
+
+    fn scatter(&mut self, world: &mut World, victim: ReplicaId, harm: Harm) {
+        for victim in self.company(world, victim).iter() {
+            for _ in 0..self.dice.scale(1..=5) {
+                if let Some(spot) = self.spot(world, victim) {
+                    self.harm(world, victim, harm, spot);
+                }
+            }
+        }
+    }
+
+    fn damage_every_copy(&mut self, world: &mut World, victim: ReplicaId) {
+        let Some(spot) = self.spot(world, victim).filter(|&(file, _)| !is_record(file)) else { return };
+        world.inject(Fault::DamageOnEveryCopy, format_args!("block {} of {}", spot.1, spot.0));
+        for replica in world.setup.everyone().iter() {
+            let harm = self.dice.of(&HARMS);
+            self.harm(world, replica, harm, spot);
+        }
+    }
+
+    fn maim_file(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
+        let Some((file, _)) = self.spot(world, victim) else { return };
+        let victims =
+            if is_record(file) { ReplicaSet::NONE.with(victim) } else { self.company(world, victim) };
+        for victim in victims.iter() {
+            world.inject(fault, format_args!("r{victim}, {file}"));
+            let medium = &mut world.drive(victim).medium;
+            // Of the record, one copy of each pair must stay.
+            let least = if is_record(file) { 2 * BLOCK_SIZE as u64 } else { 0 };
+            match fault {
+                Fault::OverlongFile => medium.lengthen(file, &mut self.dice),
+                Fault::MissingFile if file != FileName::Record => medium.lose_file(file),
+                _ => medium.truncate(file, self.dice.within(least..=medium.length(file).max(least))),
+            }
+        }
+    }
+
+    /// Destroys copies of the record, up to all of them. None goes back to an earlier one, so the disk
+    /// may be beyond repair but is not old.
+    fn ruin_record(&mut self, world: &mut World, victim: ReplicaId) {
+        let whole = world.drive(victim).medium.record_is_whole();
+        if !whole || !world.may_worsen(victim, Condition { old: false, empty: true }) {
+            return;
+        }
+        world.inject(Fault::RuinedRecord, format_args!("r{victim}"));
+        world.machine(victim).condition.empty = true;
+        for (file, first) in [(FileName::Record, 0), (FileName::Record, 1), (FileName::SpareRecord, 0)] {
+            let twins = self.dice.of(&[&[][..], &[0], &[0, 256], &[0, 256]]);
+            for twin in twins {
+                world.harm(victim, self.dice.of(&[Harm::Zero, Harm::Unreadable]), (file, first + twin), 0..1);
+            }
+        }
+        if self.dice.one_in(4) {
+            world.drive(victim).medium.lose_file(FileName::Record);
+        }
+        if self.dice.one_in(2) {
+            world.end(victim, Ending::Kill);
+        }
+    }
+
+    fn make_forget(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
+        let image = self.dice.pick(&self.images[victim.index()]);
+        let only_blocks = fault == Fault::RolledBackFiles && self.dice.one_in(2);
+        let condition = match (fault, image) {
+            (Fault::WipedDisk, _) => Condition { old: false, empty: true },
+            (Fault::RolledBackDisk, Some(image)) => Condition { old: true, ..image.condition },
+            (Fault::RolledBackFiles, Some(_)) if only_blocks => Condition::default(),
+            // An old record over a newer log may speak of blocks that no disk has any more.
+            (Fault::RolledBackFiles, Some(_)) | (Fault::LostRecordWrites, _) => {
+                Condition { old: true, empty: true }
+            }
+            _ => return,
+        };
+        if !world.may_worsen(victim, condition) {
+            return;
+        }
+        match (fault, image) {
+            (Fault::RolledBackDisk, Some(image)) => return world.roll_back(victim, image),
+            (Fault::RolledBackFiles, Some(image)) => {
+                world.end(victim, Ending::PowerCut);
+                world.inject(
+                    fault,
+                    format_args!("r{victim}, {}", if only_blocks { "blocks" } else { "record" }),
+                );
+                world.drive(victim).medium.roll_back(&image.medium, |file| is_record(file) != only_blocks);
+            }
+            (Fault::WipedDisk, _) => return world.wipe(victim),
+            _ => {
+                world.inject(fault, format_args!("r{victim}"));
+                let (lie, count) = (
+                    Lie { fault: Fault::LostWrite, after: 0, files: Files::Record },
+                    self.dice.scale(2..=12),
+                );
+                let mut drive = world.drive(victim);
+                drive.lies.extend(std::iter::repeat_n(lie, count as usize));
+                drive.fuse = Some(self.dice.within(count..=3 * count) as u32);
+            }
+        }
+        let was = &mut world.machine(victim).condition;
+        *was = Condition { old: was.old || condition.old, empty: was.empty || condition.empty };
+    }
+
+    /// Takes back just so much of the damage that no committed entry is lost: the very edge of the contract.
+    fn keep_a_copy_of_each_entry(&mut self, world: &mut World) {
+        for loss in world.committed_losses(world.setup.everyone()) {
+            if let Some(holder) = self.dice.pick(loss.holders.iter()) {
+                world.put_back(holder, &loss);
+            }
+        }
+    }
+}
+
+impl World {
+    /// Whether the contract still holds if this disk is put in such a condition.
+    fn may_worsen(&self, victim: ReplicaId, condition: Condition) -> bool {
+        let (replicas, quorum) = (self.machines.len(), self.setup.quorum());
+        let old = self.those(|machine| machine.condition.old).with(victim);
+        let empty = self.those(|machine| machine.condition.empty).with(victim);
+        // An old disk is survived "whatever else happens" only if any two quorums share another replica.
+        let old_is_allowed = old.len() == 1 && 2 * quorum >= replicas + 2;
+        (!condition.old || old_is_allowed)
+            && (!condition.empty || replicas - empty.len() >= quorum)
+            && self.can_spare(ReplicaSet::NONE.with(victim))
+    }
+}

@@ -1,0 +1,104 @@
+//! The fixed facts of one world: how many replicas, their sizes and waits, and how fast the hardware is.
+
+use std::time::Duration;
+
+use mendlog_base::ReplicaSet;
+use mendlog_replica::{Cluster, Tuning};
+use mendlog_store::Geometry;
+
+use crate::{Dice, Trace, micros, millis, seconds};
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub replicas: u8,
+    pub geometry: Geometry,
+    pub tuning: Tuning,
+    /// The mean time that a message takes, one way.
+    pub network_latency: Duration,
+    /// The mean time that a call to a disk takes.
+    pub disk_latency: Duration,
+    /// The share of messages that are encoded and decoded on their way.
+    pub encoded: f64,
+    pub trace: Trace,
+}
+
+impl Setup {
+    /// The server's own sizes and waits on quick hardware, with no block cached, so that damage is met.
+    pub fn of(replicas: u8) -> Self {
+        Self {
+            seed: 0,
+            replicas,
+            geometry: Geometry::default(),
+            tuning: Tuning { cache_blocks: 0, ..Tuning::default() },
+            network_latency: micros(200),
+            disk_latency: micros(200),
+            encoded: 1.0,
+            trace: Trace::OnFailure,
+        }
+    }
+
+    /// Sizes so small that a few payments fill a segment, close a chapter and make a checkpoint.
+    pub fn tiny(mut self) -> Self {
+        self.geometry = Geometry {
+            segment_blocks: 4,
+            chapter_blocks: 2,
+            merge_width: 2,
+            milestone_gap: 2,
+            clients: 3,
+            client_ranges: 2,
+        };
+        self.tuning = Tuning { window_blocks: 4, stride_blocks: 2, ..self.tuning };
+        self
+    }
+
+    /// Draws everything from the seed, each size on its own, so that tiny ones meet large ones.
+    pub fn draw(seed: u64, replicas: u8, dice: &mut Dice) -> Self {
+        let geometry = Geometry {
+            segment_blocks: dice.of(&[1, 4, 4, 7, 32, 16_384]),
+            chapter_blocks: dice.of(&[2, 3, 8, 8, 16, 16, 40, 12_288]),
+            merge_width: dice.of(&[2, 2, 3, 8]),
+            milestone_gap: dice.of(&[1, 2, 5, 64]),
+            clients: dice.of(&[1, 3, 500_000]),
+            client_ranges: dice.of(&[1, 2, 1024]),
+        };
+        let heartbeat = millis(dice.of(&[25, 50, 50, 100]));
+        let tuning = Tuning {
+            heartbeat,
+            timeout: heartbeat * 7,
+            grace: heartbeat * 20,
+            patience: seconds(dice.of(&[1, 2, 4])),
+            linger: micros(dice.of(&[0, 700, 5_000])),
+            window_blocks: dice.of(&[4, 16, 4096]),
+            queue_bytes: dice.of(&[2 << 10, 64 << 10, 16 << 20]),
+            stride_blocks: dice.of(&[2, 9, 252]),
+            cache_blocks: dice.of(&[0, 0, 8, 16_384]),
+            scrub_period: seconds(dice.of(&[5, 20, 24 * 3600])),
+            budget: !dice.one_in(4),
+            reserve_bytes: dice.of(&[64 << 10, 1 << 20, 512 << 20]),
+        };
+        Self {
+            seed,
+            replicas,
+            geometry,
+            tuning,
+            network_latency: dice.span(micros(30), millis(6)),
+            disk_latency: dice.span(micros(30), millis(2)),
+            encoded: dice.of(&[0.02, 0.02, 0.1, 1.0]),
+            trace: Trace::Off,
+        }
+    }
+
+    pub fn cluster(&self) -> Cluster {
+        Cluster { name: "simulated".into(), replicas: self.replicas, geometry: self.geometry }
+    }
+
+    pub fn everyone(&self) -> ReplicaSet {
+        ReplicaSet::all(self.replicas)
+    }
+
+    /// How many must hold a write durably before it is acknowledged: four of six.
+    pub fn quorum(&self) -> usize {
+        usize::from(self.replicas) / 2 + 1
+    }
+}

@@ -1,0 +1,165 @@
+//! The disk that a replica is given: a [`Medium`] behind a controller that lies, fills up and dies.
+
+use std::io;
+
+use bytes::Bytes;
+use mendlog_store::{BLOCK_SIZE, Disk, FileName};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::medium::{Medium, Spot, is_record};
+use crate::{Dice, Fault};
+
+/// A fault that waits for a call to the disk, and strikes once.
+#[derive(Clone, Copy, Debug)]
+pub struct Lie {
+    /// One of the lost, misdirected and failed reads, writes and flushes.
+    pub fault: Fault,
+    /// How many calls that it could have struck to let pass first.
+    pub after: u32,
+    pub files: Files,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Files {
+    /// The record too, but only while all its copies are whole, so that the disk is never made old.
+    Any,
+    Log,
+    Volumes,
+    Record,
+}
+
+pub struct Drive {
+    pub medium: Medium,
+    pub lies: Vec<Lie>,
+    /// In bytes.
+    pub capacity: u64,
+    /// How many more writes, flushes and removals it lives to see. After those, every call fails.
+    pub fuse: Option<u32>,
+    pub(crate) dead: bool,
+    /// Calls made and blocks moved since the world last looked.
+    pub(crate) calls: u32,
+    pub(crate) blocks: u32,
+    pub(crate) dice: Dice,
+}
+
+pub struct SimulatedDisk(Mutex<Drive>);
+
+impl SimulatedDisk {
+    pub const ROOMY: u64 = 2 << 40;
+
+    pub fn new(medium: Medium, dice: Dice) -> Self {
+        let (lies, capacity) = (Vec::new(), Self::ROOMY);
+        Self(Mutex::new(Drive { medium, lies, capacity, fuse: None, dead: false, calls: 0, blocks: 0, dice }))
+    }
+
+    pub fn drive(&self) -> MutexGuard<'_, Drive> {
+        self.0.lock()
+    }
+
+    fn begin(&self, blocks: usize, changes: bool) -> io::Result<MutexGuard<'_, Drive>> {
+        let mut drive = self.drive();
+        if let (true, Some(left)) = (changes, drive.fuse) {
+            drive.fuse = left.checked_sub(1);
+            drive.dead |= left == 0;
+        }
+        drive.calls += 1;
+        drive.blocks += blocks as u32;
+        if drive.dead { Err(io::Error::other("the machine has stopped")) } else { Ok(drive) }
+    }
+}
+
+impl Drive {
+    /// Whether a lie of this kind strikes this call.
+    fn lies(&mut self, fault: Fault, file: FileName) -> bool {
+        let is_honest = matches!(fault, Fault::FailedWrite | Fault::FailedFlush);
+        let aims_here = |lie: &Lie| match lie.files {
+            Files::Any => is_honest || !is_record(file) || self.medium.record_is_whole(),
+            Files::Log => matches!(file, FileName::Segment(_)),
+            Files::Volumes => matches!(file, FileName::Volume(_)),
+            Files::Record => is_record(file),
+        };
+        let Some(nth) = self.lies.iter().position(|lie| lie.fault == fault && aims_here(lie)) else {
+            return false;
+        };
+        if let Some(after) = self.lies[nth].after.checked_sub(1) {
+            self.lies[nth].after = after;
+            return false;
+        }
+        self.lies.remove(nth);
+        self.medium.struck.push((fault, file));
+        true
+    }
+
+    /// Where a misdirected call goes: next door, or anywhere but the record.
+    fn astray(&mut self, (file, index): Spot) -> Option<Spot> {
+        if !is_record(file) && self.dice.one_in(2) {
+            return Some((file, index ^ 1 << self.dice.below(3)));
+        }
+        let file = self.dice.pick(self.medium.list().into_iter().filter(|&file| !is_record(file)))?;
+        Some((file, self.dice.pick(self.medium.written(file))?))
+    }
+
+    fn free_bytes(&self) -> u64 {
+        if self.capacity == SimulatedDisk::ROOMY {
+            return self.capacity;
+        }
+        self.capacity.saturating_sub(self.medium.used_bytes())
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
+        let mut drive = self.begin(blocks, false)?;
+        if drive.lies(Fault::FailedRead, file) {
+            return Err(io::Error::other("input/output error"));
+        }
+        let astray = drive.lies(Fault::MisdirectedRead, file).then(|| drive.astray((file, first_block)));
+        let (file, first_block) = astray.flatten().unwrap_or((file, first_block));
+        drive.medium.read(file, first_block, blocks)
+    }
+
+    fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+        let drive = &mut *self.begin(blocks.len(), true)?;
+        let fails_at = drive.lies(Fault::FailedWrite, file).then(|| drive.dice.below(blocks.len().max(1)));
+        let misdirected = drive.lies(Fault::MisdirectedWrite, file);
+        let astray = if misdirected { drive.astray((file, first_block)) } else { None };
+        let lands = !misdirected && !drive.lies(Fault::LostWrite, file);
+        for (nth, bytes) in blocks.iter().enumerate() {
+            let spot = (file, first_block + nth as u64);
+            if fails_at == Some(nth) {
+                return Err(io::Error::other("input/output error"));
+            }
+            if drive.medium.intended(spot).is_none() && drive.free_bytes() < BLOCK_SIZE as u64 {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            drive.medium.write(spot, bytes, lands);
+            if let Some((file, first)) = astray {
+                drive.medium.edit((file, first + nth as u64), |victim| victim.copy_from_slice(bytes));
+            }
+        }
+        Ok(())
+    }
+
+    fn flush(&self, file: FileName) -> io::Result<()> {
+        let drive = &mut *self.begin(0, true)?;
+        if drive.lies(Fault::FailedFlush, file) {
+            drive.medium.abandon_writes(file, &mut drive.dice);
+            return Err(io::Error::other("the flush failed"));
+        }
+        drive.medium.flush(file);
+        Ok(())
+    }
+
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        self.begin(0, true)?.medium.remove(file);
+        Ok(())
+    }
+
+    fn list(&self) -> io::Result<Vec<FileName>> {
+        Ok(self.begin(0, false)?.medium.list())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.begin(0, false)?.free_bytes())
+    }
+}

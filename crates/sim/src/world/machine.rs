@@ -1,0 +1,273 @@
+//! A machine: a disk, two clocks and, at times, a running replica.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_replica::{Config, Job, Lane, Now, Refusal, Replica, Status, Ticket};
+use parking_lot::MutexGuard;
+
+use super::disk::{Drive, SimulatedDisk};
+use super::medium::Medium;
+use super::{Event, Input, World};
+use crate::{Dice, Fault, millis};
+
+/// The start of 2027.
+const EPOCH: Duration = Duration::from_secs(1_798_761_600);
+
+pub struct Machine {
+    pub disk: Arc<SimulatedDisk>,
+    pub clock: Clock,
+    pub condition: Condition,
+    /// How many times longer than usual its disk takes.
+    pub slowness: u32,
+    /// No call to its disk returns before this.
+    pub stalled_until: Duration,
+    /// What happens when the disk's fuse burns down.
+    pub doom: Ending,
+    pub(super) stalled_lanes: Vec<Lane>,
+    pub(super) process: Option<Process>,
+    pub(super) boots: u64,
+}
+
+/// What the world has done to a disk that the contract puts a limit on. It lasts until the replica has
+/// been confirmed and has a whole record again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Condition {
+    /// It may have silently forgotten something.
+    pub old: bool,
+    /// It may be blank, or damaged beyond repair.
+    pub empty: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The process dies. Its unflushed writes stay unflushed, and its peers see their connections close.
+    Kill,
+    PowerCut,
+}
+
+/// A copy of a disk, to be put back later.
+#[derive(Clone)]
+pub struct Image {
+    pub medium: Medium,
+    pub condition: Condition,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    /// The monotonic clock's ticks in 1,024 of the world's.
+    pub rate: u64,
+    /// Nanoseconds by which the wall clock is ahead.
+    pub skew: i64,
+}
+
+pub(super) struct Process {
+    pub(super) replica: Replica,
+    pub(super) started: Duration,
+    pub(super) origin: Instant,
+    pub(super) confirmed: bool,
+    /// When it is next to be polled.
+    pub(super) alarm: Option<Duration>,
+    /// Handed out and not yet run.
+    pub(super) jobs: BTreeMap<u64, Job>,
+    /// The lanes of the jobs whose results it has yet to be given.
+    pub(super) busy: Vec<Lane>,
+    /// Unanswered calls, and for those with a time limit, when it ends.
+    pub(super) calls: BTreeMap<Ticket, Option<Duration>>,
+    pub(super) pause: Option<Pause>,
+}
+
+pub(super) struct Pause {
+    since: Duration,
+    pub(super) backlog: Vec<Event>,
+}
+
+impl Clock {
+    pub fn wall(&self, now: Duration) -> Timestamp {
+        Timestamp((Timestamp(0) + EPOCH + now).0.saturating_add_signed(self.skew))
+    }
+}
+
+impl Process {
+    pub(super) fn now(&self, clock: Clock, now: Duration) -> Now {
+        let ticks = (now - self.started).as_nanos() as u64 * clock.rate / 1024;
+        Now { instant: Instant(self.origin.0 + ticks), wall: clock.wall(now) }
+    }
+}
+
+impl Machine {
+    pub(super) fn new(dice: Dice) -> Self {
+        Self {
+            disk: Arc::new(SimulatedDisk::new(Medium::default(), dice)),
+            clock: Clock { rate: 1024, skew: 0 },
+            condition: Condition::default(),
+            slowness: 1,
+            stalled_until: Duration::ZERO,
+            doom: Ending::PowerCut,
+            stalled_lanes: Vec::new(),
+            process: None,
+            boots: 0,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// Up, and not paused.
+    pub fn is_running(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.pause.is_none())
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        Some(self.process.as_ref()?.replica.status())
+    }
+
+    pub fn image(&self) -> Image {
+        Image { medium: self.disk.drive().medium.clone(), condition: self.condition }
+    }
+
+    /// Lets a disk's condition lapse once the replica has made up for it.
+    pub(super) fn convalesce(&mut self) {
+        let Some(process) = self.process.as_ref().filter(|_| self.condition != Condition::default()) else {
+            return;
+        };
+        let drive = self.disk.drive();
+        let at_rest = !process.busy.contains(&Lane::Record) && drive.lies.is_empty();
+        if process.confirmed && at_rest && drive.medium.record_is_whole() {
+            self.condition = Condition::default();
+        }
+    }
+}
+
+impl World {
+    pub fn machine(&mut self, replica: ReplicaId) -> &mut Machine {
+        &mut self.machines[replica.index()]
+    }
+
+    pub fn drive(&self, replica: ReplicaId) -> MutexGuard<'_, Drive> {
+        self.machines[replica.index()].disk.drive()
+    }
+
+    pub fn those(&self, test: impl Fn(&Machine) -> bool) -> ReplicaSet {
+        self.setup.everyone().iter().filter(|replica| test(&self.machines[replica.index()])).collect()
+    }
+
+    /// Starts a replica, unless it is up already.
+    pub fn start(&mut self, me: ReplicaId) {
+        if self.machine(me).is_up() {
+            return;
+        }
+        self.tell(format_args!("r{me} starts"));
+        let config = Config { cluster: self.setup.cluster(), me, tuning: self.setup.tuning.clone() };
+        let (seed, origin) = (self.dice.any(), Instant(self.dice.scale(0..=1 << 50)));
+        let machine = &mut self.machines[me.index()];
+        let now = Now { instant: origin, wall: machine.clock.wall(self.now) };
+        let replica = Replica::open(config, machine.disk.clone(), seed, now)
+            .unwrap_or_else(|error| panic!("replica {me} would not start on its own disk: {error}"));
+        machine.boots += 1;
+        machine.process = Some(Process {
+            replica,
+            started: self.now,
+            origin,
+            confirmed: false,
+            alarm: None,
+            jobs: BTreeMap::new(),
+            busy: Vec::new(),
+            calls: BTreeMap::new(),
+            pause: None,
+        });
+        self.poll(me);
+    }
+
+    /// Ends a replica in the middle of whatever it is doing. A power cut also strikes a machine whose
+    /// replica is already down.
+    pub fn end(&mut self, me: ReplicaId, ending: Ending) {
+        let process = self.machine(me).process.take();
+        if let Some(process) = process {
+            self.tell(format_args!("r{me} ends: {ending:?}"));
+            let machine = &self.machines[me.index()];
+            for job in process.jobs.into_values().filter(|job| !machine.stalled_lanes.contains(&job.lane())) {
+                // Each was on its own thread, and had got somewhere.
+                (machine.disk.drive().fuse, machine.disk.drive().dead) =
+                    (Some(self.dice.below(6) as u32), false);
+                job.run();
+            }
+            process.calls.into_keys().for_each(|ticket| self.reply(ticket, Err(Refusal::Unavailable)));
+            for peer in self.setup.everyone().without(me).iter().filter(|_| ending == Ending::Kill) {
+                let delay = self.dice.span(self.setup.network_latency, millis(20));
+                if !self.network.link(me, peer).cut {
+                    self.schedule(delay, peer, Event::Input(Input::Disconnected(me)));
+                }
+            }
+        }
+        {
+            let drive = &mut *self.drive(me);
+            (drive.fuse, drive.dead) = (None, false);
+            if ending == Ending::PowerCut {
+                drive.medium.lose_power(&mut drive.dice);
+            }
+        }
+        self.observe_disk(me);
+    }
+
+    /// Tells a replica that it is about to be stopped.
+    pub fn retire(&mut self, me: ReplicaId) {
+        self.schedule(Duration::ZERO, me, Event::Input(Input::Retire));
+    }
+
+    pub fn pause(&mut self, me: ReplicaId) {
+        let since = self.now;
+        if let Some(process) = &mut self.machine(me).process {
+            process.pause.get_or_insert(Pause { since, backlog: Vec::new() });
+            self.tell(format_args!("r{me} is paused"));
+        }
+    }
+
+    /// A paused process finds that time has passed; a paused virtual machine may not even know that.
+    pub fn resume(&mut self, me: ReplicaId, clock_stood_still: bool) {
+        let (now, patience) = (self.now, self.time_limit());
+        let Some(process) = &mut self.machine(me).process else { return };
+        let Some(Pause { since, backlog }) = process.pause.take() else { return };
+        if clock_stood_still {
+            process.started += now - since;
+        }
+        process.calls.values_mut().flatten().for_each(|limit| *limit = now + patience);
+        process.alarm = None;
+        self.tell(format_args!("r{me} resumes"));
+        // Its threads wake in no particular order.
+        for event in backlog {
+            let delay = self.dice.span(Duration::ZERO, millis(1));
+            self.schedule(delay, me, event);
+        }
+        self.wake(me, millis(1));
+    }
+
+    /// Keeps a replica's jobs of one lane from starting, or lets them go again.
+    pub fn stall(&mut self, me: ReplicaId, lane: Lane, stalled: bool) {
+        let machine = self.machine(me);
+        machine.stalled_lanes.retain(|&other| other != lane);
+        machine.stalled_lanes.extend(stalled.then_some(lane));
+        let waiting: Vec<u64> =
+            machine.process.iter().flat_map(|process| process.jobs.keys()).copied().collect();
+        waiting.into_iter().for_each(|job| self.schedule(Duration::ZERO, me, Event::Run(job)));
+    }
+
+    /// Cuts the power, and leaves a blank disk.
+    pub fn wipe(&mut self, me: ReplicaId) {
+        self.end(me, Ending::PowerCut);
+        self.inject(Fault::WipedDisk, format_args!("r{me}"));
+        self.drive(me).medium = Medium::default();
+        self.machine(me).condition.empty = true;
+    }
+
+    /// Cuts the power, and leaves the disk as it was when the image was taken.
+    pub fn roll_back(&mut self, me: ReplicaId, image: &Image) {
+        self.end(me, Ending::PowerCut);
+        self.inject(Fault::RolledBackDisk, format_args!("r{me}"));
+        self.drive(me).medium = image.medium.clone();
+        self.machine(me).condition = Condition { old: true, ..image.condition };
+    }
+}

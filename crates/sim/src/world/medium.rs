@@ -1,0 +1,353 @@
+//! What is really on a disk.
+//!
+//! Every block is kept twice: as an honest disk would hold it, and as this one does. The difference is
+//! the damage, so the simulator never has to guess which copies are intact, and can put bytes back.
+//! Until a flush, the earlier contents of a block are kept as well, for a power cut to choose from.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use mendlog_store::{BLOCK_SIZE, FileName};
+
+use crate::{Dice, Fault};
+
+pub const SECTOR_SIZE: usize = 512;
+const BLOCK: u64 = BLOCK_SIZE as u64;
+static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
+
+/// A file, and the number of a block in it.
+pub type Spot = (FileName, u64);
+
+#[derive(Clone)]
+struct Slot {
+    intended: Bytes,
+    actual: Bytes,
+    unreadable: bool,
+}
+
+impl Default for Slot {
+    fn default() -> Self {
+        Self { intended: Bytes::from_static(&ZEROS), actual: Bytes::from_static(&ZEROS), unreadable: false }
+    }
+}
+
+impl Slot {
+    /// Each sector from any one of the versions.
+    fn torn(versions: &[Self], dice: &mut Dice) -> Self {
+        let (mut intended, mut actual) = (Vec::new(), Vec::new());
+        for start in (0..BLOCK_SIZE).step_by(SECTOR_SIZE) {
+            let version = &versions[dice.below(versions.len())];
+            intended.extend_from_slice(&version.intended[start..start + SECTOR_SIZE]);
+            actual.extend_from_slice(&version.actual[start..start + SECTOR_SIZE]);
+        }
+        Self { intended: intended.into(), actual: actual.into(), unreadable: versions[0].unreadable }
+    }
+}
+
+#[derive(Clone, Default)]
+struct File {
+    slots: BTreeMap<u64, Slot>,
+    /// What each unflushed block held before, starting with what is durable.
+    earlier: BTreeMap<u64, Vec<Slot>>,
+    /// In bytes.
+    length: u64,
+    durable_length: u64,
+    name_is_durable: bool,
+    /// A fault has taken it out of the directory.
+    missing: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct Medium {
+    files: BTreeMap<FileName, File>,
+    /// Removed since the directory was last flushed.
+    removed: BTreeMap<FileName, File>,
+    /// Whether any damage has ever been done, even if it has since been mended.
+    pub(crate) tampered: bool,
+    /// Blocks of the log that have become durable, and faults that have struck, since the world last looked.
+    pub(crate) settled: Vec<Bytes>,
+    pub(crate) struck: Vec<(Fault, FileName)>,
+}
+
+/// What a replica's calls do.
+impl Medium {
+    pub fn read(&self, name: FileName, first: u64, blocks: usize) -> io::Result<Bytes> {
+        let Some(file) = self.files.get(&name) else { return Ok(Bytes::new()) };
+        let length = file.length.saturating_sub(first.saturating_mul(BLOCK)).min(blocks as u64 * BLOCK);
+        let block = |index| match file.slots.get(&index) {
+            Some(slot) if slot.unreadable => Err(io::Error::other("unreadable sector")),
+            Some(slot) => Ok(slot.actual.clone()),
+            None => Ok(Bytes::from_static(&ZEROS)),
+        };
+        let bytes = match length.div_ceil(BLOCK) {
+            0 => Bytes::new(),
+            1 => block(first)?,
+            count => (first..first + count).map(block).collect::<io::Result<Vec<_>>>()?.concat().into(),
+        };
+        Ok(bytes.slice(..length as usize))
+    }
+
+    /// A write that does not `land` leaves the block as it was, and nobody is told.
+    pub(crate) fn write(&mut self, (name, index): Spot, bytes: &Bytes, lands: bool) {
+        assert_eq!(bytes.len(), BLOCK_SIZE, "disks are written in whole blocks");
+        let file = self.files.entry(name).or_default();
+        let slot = file.slots.entry(index).or_default();
+        file.earlier.entry(index).or_default().push(slot.clone());
+        slot.intended = bytes.clone();
+        if lands {
+            (slot.actual, slot.unreadable) = (bytes.clone(), false);
+        }
+        (file.length, file.missing) = (file.length.max((index + 1) * BLOCK), false);
+        self.tampered |= !lands;
+    }
+
+    pub(crate) fn flush(&mut self, name: FileName) {
+        let Some(file) = self.files.get_mut(&name) else { return };
+        let written = std::mem::take(&mut file.earlier);
+        if matches!(name, FileName::Segment(_)) {
+            self.settled.extend(written.keys().map(|index| file.slots[index].intended.clone()));
+        }
+        file.durable_length = file.length;
+        if !std::mem::replace(&mut file.name_is_durable, true) {
+            self.removed.clear();
+        }
+    }
+
+    pub(crate) fn remove(&mut self, name: FileName) {
+        if let Some(file) = self.files.remove(&name).filter(|file| file.name_is_durable) {
+            self.removed.insert(name, file);
+        }
+    }
+
+    pub fn list(&self) -> Vec<FileName> {
+        self.files.iter().filter(|(_, file)| !file.missing).map(|(&name, _)| name).collect()
+    }
+
+    pub(crate) fn used_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.slots.len() as u64 * BLOCK).sum()
+    }
+}
+
+/// What becomes of writes that were never flushed.
+impl Medium {
+    pub(crate) fn lose_power(&mut self, dice: &mut Dice) {
+        let unnamed = self.files.iter().filter(|(_, file)| !file.name_is_durable).map(|(&name, _)| name);
+        for name in unnamed.filter(|_| dice.one_in(2)).collect::<Vec<_>>() {
+            self.files.remove(&name);
+            self.struck.push((Fault::UndoneDirectoryChange, name));
+        }
+        for (name, file) in std::mem::take(&mut self.removed) {
+            if !self.files.contains_key(&name) && dice.one_in(2) {
+                self.files.insert(name, file);
+                self.struck.push((Fault::UndoneDirectoryChange, name));
+            }
+        }
+        for name in self.files.keys().copied().collect::<Vec<_>>() {
+            self.abandon_writes(name, dice);
+            self.flush(name);
+        }
+    }
+
+    /// Each unflushed block is kept, dropped, left as some earlier write made it, or torn.
+    pub(crate) fn abandon_writes(&mut self, name: FileName, dice: &mut Dice) {
+        let Some(file) = self.files.get_mut(&name).filter(|file| !file.earlier.is_empty()) else { return };
+        let (drop_all, mut needed) = (dice.one_in(4), file.durable_length);
+        for (&index, earlier) in &mut file.earlier {
+            let slot = file.slots.get_mut(&index).expect("it was written");
+            earlier.push(slot.clone());
+            let (fate, fault) = match if drop_all { 0 } else { dice.below(5) } {
+                0 => (earlier[0].clone(), Some(Fault::DroppedWrite)),
+                1 => (earlier[dice.below(earlier.len() - 1)].clone(), Some(Fault::DroppedWrite)),
+                2 => (Slot::torn(earlier, dice), Some(Fault::TornWrite)),
+                _ => (slot.clone(), None),
+            };
+            self.struck.extend(fault.map(|fault| (fault, name)));
+            if fate.intended != ZEROS[..] {
+                needed = needed.max((index + 1) * BLOCK);
+            }
+            *slot = fate;
+            earlier.truncate(1);
+        }
+        if dice.one_in(2) {
+            file.length = file.length.min(needed);
+        }
+    }
+}
+
+/// Damage, and the truth about it.
+impl Medium {
+    /// Changes a block's bytes behind the replica's back.
+    pub fn edit(&mut self, (name, index): Spot, edit: impl FnOnce(&mut [u8])) {
+        self.tampered = true;
+        let Some(file) = self.files.get_mut(&name).filter(|file| index * BLOCK < file.length) else { return };
+        let slot = file.slots.entry(index).or_default();
+        let mut bytes = slot.actual.to_vec();
+        edit(&mut bytes);
+        slot.actual = bytes.into();
+    }
+
+    /// Reads of it fail until it is written anew.
+    pub fn make_unreadable(&mut self, (name, index): Spot) {
+        self.tampered = true;
+        if let Some(slot) = self.files.get_mut(&name).and_then(|file| file.slots.get_mut(&index)) {
+            slot.unreadable = true;
+        }
+    }
+
+    pub fn truncate(&mut self, name: FileName, length: u64) {
+        for index in length / BLOCK..self.length(name).div_ceil(BLOCK) {
+            let kept = length.saturating_sub(index * BLOCK) as usize;
+            if self.files[&name].slots.contains_key(&index) {
+                self.edit((name, index), |bytes| bytes[kept..].fill(0));
+            }
+        }
+        if let Some(file) = self.files.get_mut(&name) {
+            file.length = file.length.min(length);
+            file.durable_length = file.durable_length.min(length);
+        }
+    }
+
+    pub fn lose_file(&mut self, name: FileName) {
+        self.truncate(name, 0);
+        if let Some(file) = self.files.get_mut(&name) {
+            file.missing = true;
+        }
+    }
+
+    /// Adds a block of junk at the end.
+    pub fn lengthen(&mut self, name: FileName, dice: &mut Dice) {
+        let Some(file) = self.files.get_mut(&name).filter(|file| !file.missing) else { return };
+        let index = file.length.div_ceil(BLOCK);
+        file.length = (index + 1) * BLOCK;
+        self.edit((name, index), |bytes| dice.fill(bytes));
+    }
+
+    /// Some of the files go back to how they were in an earlier image, and the rest stay.
+    pub fn roll_back(&mut self, image: &Self, which: impl Fn(FileName) -> bool) {
+        for name in self.list().into_iter().filter(|&name| which(name)) {
+            if image.length(name) == 0 {
+                self.lose_file(name);
+                continue;
+            }
+            for index in self.files[&name].slots.keys().copied().collect::<Vec<_>>() {
+                let old = image.files[&name].slots.get(&index).cloned().unwrap_or_default();
+                self.edit((name, index), |bytes| bytes.copy_from_slice(&old.actual));
+            }
+        }
+    }
+
+    /// Undoes the damage to some of a block's bytes, as an operator with a backup might.
+    pub fn put_back(&mut self, (name, index): Spot, span: Range<usize>) {
+        let Some(file) = self.files.get_mut(&name) else { return };
+        let Some(slot) = file.slots.get_mut(&index) else { return };
+        let mut bytes = slot.actual.to_vec();
+        bytes[span.clone()].copy_from_slice(&slot.intended[span]);
+        (slot.actual, slot.unreadable) = (bytes.into(), false);
+        (file.length, file.missing) = (file.length.max((index + 1) * BLOCK), false);
+        file.durable_length = file.durable_length.max((index + 1) * BLOCK);
+    }
+
+    pub fn length(&self, name: FileName) -> u64 {
+        self.files.get(&name).map_or(0, |file| file.length)
+    }
+
+    /// The blocks of a file that the replica has written.
+    pub fn written(&self, name: FileName) -> Vec<u64> {
+        let slots = self.files.get(&name).into_iter().flat_map(|file| &file.slots);
+        slots.filter(|(_, slot)| slot.intended != ZEROS[..]).map(|(&index, _)| index).collect()
+    }
+
+    /// What an honest disk would hold there.
+    pub fn intended(&self, (name, index): Spot) -> Option<&Bytes> {
+        Some(&self.files.get(&name)?.slots.get(&index)?.intended)
+    }
+
+    /// What an honest disk would hold there whatever a power cut did.
+    pub(crate) fn durably_intended(&self, spot: Spot) -> Option<&Bytes> {
+        let file = self.files.get(&spot.0).filter(|file| file.name_is_durable)?;
+        let earlier = file.earlier.get(&spot.1).into_iter().flatten();
+        self.intended(spot).filter(|&now| earlier.into_iter().all(|slot| slot.intended == now))
+    }
+
+    /// Whether all that was written to a file is there, and flushed.
+    pub fn is_whole(&self, name: FileName) -> bool {
+        self.files.get(&name).is_some_and(|file| {
+            let sound = |slot: &Slot| {
+                !slot.unreadable && (slot.actual == slot.intended || slot.intended == ZEROS[..])
+            };
+            file.earlier.is_empty() && file.slots.values().all(sound)
+        })
+    }
+
+    /// Whether every copy of the record is as it was written.
+    pub fn record_is_whole(&self) -> bool {
+        self.is_whole(FileName::Record) && self.is_whole(FileName::SpareRecord)
+    }
+}
+
+pub fn is_record(file: FileName) -> bool {
+    matches!(file, FileName::Record | FileName::SpareRecord)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    const FILE: FileName = FileName::Segment(0);
+
+    fn filled(byte: u8) -> Bytes {
+        vec![byte; BLOCK_SIZE].into()
+    }
+
+    #[test]
+    fn a_power_cut_keeps_what_was_flushed_and_does_anything_to_the_rest() {
+        let mut fates = BTreeSet::new();
+        for seed in 0..2000 {
+            let mut medium = Medium::default();
+            medium.write((FILE, 0), &filled(1), true);
+            medium.write((FILE, 1), &filled(1), true);
+            medium.flush(FILE);
+            medium.write((FILE, 1), &filled(2), true);
+            medium.write((FILE, 1), &filled(3), true);
+            medium.lose_power(&mut Dice::new(seed));
+
+            assert_eq!(medium.read(FILE, 0, 1).unwrap(), filled(1));
+            let second = medium.read(FILE, 1, 1).unwrap();
+            assert!(second.chunks(SECTOR_SIZE).all(|sector| sector.iter().all(|&byte| byte == sector[0])));
+            fates.insert(second.iter().copied().collect::<BTreeSet<u8>>());
+        }
+        assert_eq!(fates.len(), 7, "each version alone, and every mixture: {fates:?}");
+    }
+
+    #[test]
+    fn unflushed_changes_to_the_directory_may_be_undone() {
+        let listings: BTreeSet<_> = (0..50)
+            .map(|seed| {
+                let mut medium = Medium::default();
+                medium.write((FILE, 0), &filled(1), true);
+                medium.flush(FILE);
+                medium.remove(FILE);
+                medium.write((FileName::Segment(1), 0), &filled(1), true);
+                medium.lose_power(&mut Dice::new(seed));
+                medium.list()
+            })
+            .collect();
+        assert_eq!(listings.len(), 4);
+    }
+
+    #[test]
+    fn a_lost_file_can_be_put_back() {
+        let mut medium = Medium::default();
+        medium.write((FILE, 0), &filled(7), true);
+        medium.flush(FILE);
+        medium.lose_file(FILE);
+        assert!(medium.list().is_empty() && !medium.is_whole(FILE));
+
+        medium.put_back((FILE, 0), 0..BLOCK_SIZE);
+        assert_eq!(medium.read(FILE, 0, 2).unwrap(), filled(7));
+    }
+}

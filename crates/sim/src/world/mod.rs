@@ -1,0 +1,333 @@
+//! The world around the replicas: one queue of events in simulated time.
+//!
+//! It does for a [`Replica`](mendlog_replica::Replica) what the server does, handing it messages, calls
+//! and finished jobs and carrying out its effects, but with every delay drawn from the seed. A job runs
+//! all at once at a drawn moment, and its result arrives after as long as its calls to the disk would
+//! have taken. The world has no will of its own: a script or the random runs decide what goes wrong.
+
+mod disk;
+mod machine;
+mod medium;
+mod network;
+mod story;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::fmt::Arguments;
+use std::time::Duration;
+
+pub use disk::{Drive, Files, Lie, SimulatedDisk};
+pub use machine::{Clock, Condition, Ending, Image, Machine};
+pub use medium::{Medium, SECTOR_SIZE, Spot, is_record};
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_replica::{Call, Done, Effect, Job, Lane, Message, Note, Refusal, Reply, Ticket};
+use mendlog_store::ClusterId;
+pub use network::{Fate, Link, Messages, Network, Packet, Weather};
+use story::Story;
+pub use story::Trace;
+
+use crate::check::{Brief, History, Promise, Truth, ensure};
+use crate::{Dice, Fault, Mark, Setup, Tally, micros, millis};
+
+/// What a client gets back. A refused or broken connection is [`Refusal::Unavailable`].
+pub type Response = Result<Reply, Refusal>;
+
+enum Event {
+    Input(Input),
+    Wake,
+    Run(u64),
+}
+
+enum Input {
+    Message(ReplicaId, Message),
+    Call(Ticket, Call),
+    Done { boot: u64, lane: Lane, done: Done },
+    Disconnected(ReplicaId),
+    Retire,
+}
+
+pub struct World {
+    pub setup: Setup,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub dice: Dice,
+    pub tally: Tally,
+    pub truth: Truth,
+    pub history: History,
+    /// Every note so far, in order.
+    pub notes: Vec<(ReplicaId, Note)>,
+    /// Responses that nobody has collected yet.
+    pub responses: BTreeMap<Ticket, Response>,
+    cluster: ClusterId,
+    now: Duration,
+    /// When, in which order, for whom, and where in `events`.
+    queue: BinaryHeap<Reverse<(Duration, u64, ReplicaId, usize)>>,
+    events: Vec<Option<Event>>,
+    vacant: Vec<usize>,
+    sequence: u64,
+    effects: Vec<Effect>,
+    story: Story,
+}
+
+impl World {
+    /// No run needs a hundredth as many, so a cluster that gets here is spinning.
+    const EVENT_LIMIT: u64 = 50_000_000;
+
+    /// The disks are formatted, and no replica is started.
+    pub fn new(setup: Setup) -> Self {
+        let (mut dice, cluster) = (Dice::new(setup.seed).fork(), setup.cluster());
+        let machines: Vec<Machine> = (0..setup.replicas).map(|_| Machine::new(dice.fork())).collect();
+        for (machine, me) in machines.iter().zip(setup.everyone().iter()) {
+            mendlog_replica::format(&*machine.disk, &cluster, me).expect("a blank disk can be formatted");
+        }
+        Self {
+            machines,
+            network: Network::default(),
+            dice,
+            tally: Tally::default(),
+            truth: Truth::new(&setup),
+            history: History::default(),
+            notes: Vec::new(),
+            responses: BTreeMap::new(),
+            cluster: cluster.id(),
+            now: Duration::ZERO,
+            queue: BinaryHeap::new(),
+            events: Vec::new(),
+            vacant: Vec::new(),
+            sequence: 0,
+            effects: Vec::new(),
+            story: Story::new(setup.trace),
+            setup,
+        }
+    }
+
+    /// How long it has existed.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// Of everything that has happened.
+    pub fn digest(&self) -> u64 {
+        self.story.digest
+    }
+
+    /// Adds a line to the trace.
+    pub fn tell(&mut self, what: Arguments) {
+        self.story.tell(self.now, what);
+    }
+
+    fn detail(&mut self, what: Arguments) {
+        if self.story.trace == Trace::Everything {
+            self.tell(what);
+        }
+    }
+
+    /// Counts a fault, and tells of it.
+    pub fn inject(&mut self, fault: Fault, whom: Arguments) {
+        self.tally.inject(fault);
+        self.story.absorb(fault as u64);
+        self.tell(format_args!("!! {}: {whom}", <&str>::from(fault)));
+    }
+
+    /// Lets time pass until `limit`, or until there is a new response or note for someone to act on.
+    pub fn advance(&mut self, limit: Duration) {
+        let news = (self.responses.len(), self.notes.len());
+        while let Some(&Reverse((time, _, me, slot))) = self.queue.peek().filter(|next| next.0.0 <= limit) {
+            self.queue.pop();
+            self.vacant.push(slot);
+            self.now = time;
+            let event = self.events[slot].take().expect("each event is queued once");
+            self.story.absorb(time.as_nanos() as u64 ^ u64::from(me.0) << 56);
+            self.handle(me, event);
+            if news != (self.responses.len(), self.notes.len()) {
+                return;
+            }
+        }
+        self.now = self.now.max(limit);
+    }
+
+    /// Makes a call as a client would. The response turns up in [`responses`](Self::responses).
+    pub fn call(&mut self, me: ReplicaId, call: Call) -> Ticket {
+        let (ticket, limit) = (self.history.begin(me, call.clone()), self.now + self.time_limit());
+        self.tell(format_args!("call {} to r{me}: {}", ticket.0, Brief(&call)));
+        let Some(process) = &mut self.machine(me).process else {
+            self.reply(ticket, Err(Refusal::Unavailable));
+            return ticket;
+        };
+        process.calls.insert(ticket, (!matches!(call, Call::StateHash | Call::Scrub)).then_some(limit));
+        self.schedule(Duration::ZERO, me, Event::Input(Input::Call(ticket, call)));
+        ticket
+    }
+
+    /// A replica's patience, with allowance for a slow clock.
+    fn time_limit(&self) -> Duration {
+        self.setup.tuning.patience * 9 / 8 + millis(100)
+    }
+
+    fn schedule(&mut self, delay: Duration, me: ReplicaId, event: Event) {
+        self.sequence += 1;
+        ensure!(self.sequence < Self::EVENT_LIMIT, Promise::Live, "the cluster is busy without end");
+        let slot = self.vacant.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() - 1
+        });
+        self.events[slot] = Some(event);
+        self.queue.push(Reverse((self.now + delay, self.sequence, me, slot)));
+    }
+
+    fn handle(&mut self, me: ReplicaId, event: Event) {
+        let Some(process) = &mut self.machines[me.index()].process else { return };
+        match (&mut process.pause, event) {
+            (Some(pause), event) => pause.backlog.push(event),
+            (None, Event::Wake) if process.alarm == Some(self.now) => {
+                process.alarm = None;
+                self.poll(me);
+            }
+            (None, Event::Wake) => {}
+            (None, Event::Run(job)) => self.run(me, job),
+            (None, Event::Input(input)) => {
+                self.feed(me, input);
+                // The server polls once for all the inputs that were waiting, so sometimes let more come.
+                if self.dice.one_in(8) { self.wake(me, micros(50)) } else { self.poll(me) }
+            }
+        }
+    }
+
+    fn feed(&mut self, me: ReplicaId, input: Input) {
+        if let Input::Message(from, message) = &input {
+            self.detail(format_args!("r{me} <- r{from} {message:?}"));
+        }
+        let machine = &mut self.machines[me.index()];
+        let Some(process) = &mut machine.process else { return };
+        let (now, replica) = (process.now(machine.clock, self.now), &mut process.replica);
+        match input {
+            Input::Message(from, message) => replica.receive(now, from, message),
+            Input::Call(ticket, call) if process.calls.contains_key(&ticket) => {
+                replica.call(now, ticket, call)
+            }
+            Input::Done { boot, lane, done } if boot == machine.boots => {
+                let nth = process.busy.iter().position(|&busy| busy == lane).expect("it was handed out");
+                process.busy.swap_remove(nth);
+                replica.finish(now, done);
+            }
+            Input::Disconnected(peer) => replica.disconnected(now, peer),
+            Input::Retire => replica.retire(now),
+            // They were meant for an earlier process.
+            Input::Call(..) | Input::Done { .. } => {}
+        }
+    }
+
+    /// Sees to it that a replica is polled within `delay`.
+    fn wake(&mut self, me: ReplicaId, delay: Duration) {
+        let time = self.now + delay;
+        let Some(process) = &mut self.machine(me).process else { return };
+        if process.alarm.is_none_or(|alarm| time < alarm) {
+            process.alarm = Some(time);
+            self.schedule(delay, me, Event::Wake);
+        }
+    }
+
+    fn poll(&mut self, me: ReplicaId) {
+        let (machine, mut effects) = (&mut self.machines[me.index()], std::mem::take(&mut self.effects));
+        let Some(process) = &mut machine.process else { return };
+        let now = process.now(machine.clock, self.now);
+        let ticks = process.replica.poll(now, &mut effects).0.saturating_sub(now.instant.0).min(1 << 40);
+        let wait = Duration::from_nanos(ticks * 1024 / machine.clock.rate) + micros(1);
+        if let Some((ticket, _)) =
+            process.calls.iter().find(|(_, limit)| limit.is_some_and(|at| at < self.now))
+        {
+            Promise::Prompt.broken(format_args!("replica {me} has left call {} unanswered", ticket.0));
+        }
+        self.truth.observe_commit(me, process.replica.committed());
+        for effect in effects.drain(..) {
+            self.carry_out(me, effect);
+        }
+        self.effects = effects;
+        self.machine(me).convalesce();
+        self.wake(me, wait);
+    }
+
+    fn carry_out(&mut self, me: ReplicaId, effect: Effect) {
+        match effect {
+            Effect::Send(to, message) => self.send(me, ReplicaSet::NONE.with(to), message),
+            Effect::Broadcast(receivers, message) => self.send(me, receivers, message),
+            Effect::Reply(ticket, response) => {
+                let call =
+                    self.machine(me).process.as_mut().and_then(|process| process.calls.remove(&ticket));
+                ensure!(call.is_some(), Promise::Prompt, "replica {me} answered call {} twice", ticket.0);
+                self.reply(ticket, response);
+            }
+            Effect::Run(job) => self.hand_out(me, job),
+            Effect::Note(note) => self.note(me, note),
+        }
+    }
+
+    fn reply(&mut self, ticket: Ticket, response: Response) {
+        self.tell(format_args!("call {} gets {}", ticket.0, Brief(&response)));
+        self.story.absorb(ticket.0);
+        self.history.end(ticket, &response, &mut self.tally);
+        self.responses.insert(ticket, response);
+    }
+
+    fn note(&mut self, me: ReplicaId, note: Note) {
+        self.tell(format_args!("r{me}: {note}"));
+        Mark::of_note(&note).into_iter().for_each(|mark| self.tally.reach(mark));
+        let some_disk_is_old = !self.those(|machine| machine.is_up() && machine.condition.old).is_empty();
+        let machine = &mut self.machines[me.index()];
+        match note {
+            Note::Confirmed(_) => machine.process.iter_mut().for_each(|process| process.confirmed = true),
+            Note::Leading { cold_start: true, .. } if some_disk_is_old => {
+                self.tally.reach(Mark::ColdStartWithOldDisk);
+            }
+            Note::Empty => {
+                ensure!(machine.condition.empty, Promise::Durable, "replica {me} gave up a sound disk")
+            }
+            Note::Diverged(position) => {
+                Promise::Convergent.broken(format_args!("replica {me} computed its own books at {position}"));
+            }
+            _ => {}
+        }
+        self.notes.push((me, note));
+    }
+
+    fn hand_out(&mut self, me: ReplicaId, job: Job) {
+        let (number, delay) = (self.sequence, self.dice.about(self.setup.disk_latency));
+        let process = self.machine(me).process.as_mut().expect("it has just been polled");
+        process.busy.push(job.lane());
+        process.jobs.insert(number, job);
+        self.schedule(delay, me, Event::Run(number));
+    }
+
+    fn run(&mut self, me: ReplicaId, number: u64) {
+        let machine = &mut self.machines[me.index()];
+        let Some(process) = &mut machine.process else { return };
+        let may_start =
+            process.jobs.get(&number).is_some_and(|job| !machine.stalled_lanes.contains(&job.lane()));
+        let Some(job) = may_start.then(|| process.jobs.remove(&number)).flatten() else { return };
+        let (name, lane, boot) = (job.name(), job.lane(), machine.boots);
+        let done = job.run();
+
+        let mut drive = machine.disk.drive();
+        let (calls, blocks) = (std::mem::take(&mut drive.calls), std::mem::take(&mut drive.blocks));
+        let (dead, doom) = (drive.dead, machine.doom);
+        drop(drive);
+        let work = (self.setup.disk_latency * calls + micros(2) * blocks) * machine.slowness;
+        let stall = if calls > 0 { machine.stalled_until.saturating_sub(self.now) } else { Duration::ZERO };
+        self.detail(format_args!("r{me} runs {name}, with {calls} calls to the disk"));
+        self.observe_disk(me);
+        if dead {
+            self.inject(Fault::CrashMidWrite, format_args!("r{me}, in {name}"));
+            return self.end(me, doom);
+        }
+        let delay = stall + self.dice.about(work + micros(10));
+        self.schedule(delay, me, Event::Input(Input::Done { boot, lane, done }));
+    }
+
+    fn observe_disk(&mut self, me: ReplicaId) {
+        let mut drive = self.machines[me.index()].disk.drive();
+        drive.medium.settled.drain(..).for_each(|bytes| self.truth.observe_durable(me, bytes));
+        let struck = std::mem::take(&mut drive.medium.struck);
+        drop(drive);
+        struck.into_iter().for_each(|(fault, file)| self.inject(fault, format_args!("r{me}, {file}")));
+    }
+}

@@ -1,0 +1,190 @@
+//! The network: a link each way between every two replicas, and rules that single messages out.
+
+use std::time::Duration;
+
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_replica::Message;
+
+use super::{Event, Input, World};
+use crate::check::{Promise, ensure};
+use crate::{Fault, millis, replicas, seconds};
+
+#[derive(Clone, Debug)]
+pub struct Packet {
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub message: Message,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Link {
+    pub cut: bool,
+    pub delay: Duration,
+    /// If set, it is cut for this long, then whole for as long, and so on.
+    pub flaps: Option<Duration>,
+}
+
+/// The chance that each thing befalls any one message.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss: f64,
+    pub repetition: f64,
+    pub delay: f64,
+    pub garbling: f64,
+}
+
+/// Singles messages out: `Messages::of("promise").from([0, 1]).to([5])`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Messages {
+    kind: Option<&'static str>,
+    from: Option<ReplicaSet>,
+    to: Option<ReplicaSet>,
+}
+
+impl Messages {
+    pub fn all() -> Self {
+        Self::default()
+    }
+
+    /// Those of one [`Message::kind`].
+    pub fn of(kind: &'static str) -> Self {
+        Self { kind: Some(kind), ..Self::default() }
+    }
+
+    pub fn from(self, senders: impl IntoIterator<Item = u8>) -> Self {
+        Self { from: Some(replicas(senders)), ..self }
+    }
+
+    pub fn to(self, receivers: impl IntoIterator<Item = u8>) -> Self {
+        Self { to: Some(replicas(receivers)), ..self }
+    }
+
+    pub fn matches(&self, packet: &Packet) -> bool {
+        self.kind.is_none_or(|kind| kind == packet.message.kind())
+            && self.from.is_none_or(|from| from.contains(packet.from))
+            && self.to.is_none_or(|to| to.contains(packet.to))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Dropped,
+    Held,
+    /// Delivered, and a copy held as well.
+    Copied,
+    Delivered,
+}
+
+const LIMIT: usize = ReplicaId::LIMIT as usize;
+
+#[derive(Default)]
+pub struct Network {
+    links: [[Link; LIMIT]; LIMIT],
+    pub weather: Weather,
+    /// The last rule that matches a message decides its fate, whatever the state of its link.
+    pub rules: Vec<(Messages, Fate)>,
+    pub held: Vec<Packet>,
+    /// A few old messages of each kind, to be delivered again when they are long obsolete.
+    pub(crate) echoes: Vec<Packet>,
+}
+
+impl Network {
+    pub fn link(&mut self, from: ReplicaId, to: ReplicaId) -> &mut Link {
+        &mut self.links[from.index()][to.index()]
+    }
+
+    /// Changes each link from one of `senders` to one of `receivers`.
+    pub fn change(&mut self, senders: ReplicaSet, receivers: ReplicaSet, change: impl Fn(&mut Link)) {
+        for from in senders.iter() {
+            receivers.iter().for_each(|to| change(self.link(from, to)));
+        }
+    }
+}
+
+impl World {
+    pub(super) fn send(&mut self, from: ReplicaId, receivers: ReplicaSet, mut message: Message) {
+        if self.dice.chance(self.setup.encoded) {
+            let bytes = self.encode(&message);
+            self.story.absorb(xxhash_rust::xxh3::xxh3_64(&bytes));
+            let decoded = Message::decode(self.cluster, &bytes);
+            message =
+                decoded.unwrap_or_else(|_| panic!("replica {from} sent what no peer can read: {message:?}"));
+        }
+        for to in receivers.iter() {
+            assert!(to != from && to.0 < self.setup.replicas, "replica {from} sent {message:?} to {to}");
+            self.route(Packet { from, to, message: message.clone() });
+        }
+    }
+
+    fn route(&mut self, packet: Packet) {
+        let rule = self.network.rules.iter().rfind(|(messages, _)| messages.matches(&packet));
+        let link = self.network.links[packet.from.index()][packet.to.index()];
+        let flapped =
+            link.flaps.is_some_and(|half| (self.now.as_nanos() / half.as_nanos()).is_multiple_of(2));
+        match rule.map(|&(_, fate)| fate) {
+            Some(Fate::Dropped) => return,
+            Some(Fate::Held) => return self.network.held.push(packet),
+            Some(Fate::Copied) => self.network.held.push(packet.clone()),
+            None if link.cut || flapped => return,
+            Some(Fate::Delivered) | None => {}
+        }
+        let weather = self.network.weather;
+        if self.dice.chance(weather.loss) {
+            return self.tally.inject(Fault::LostMessage);
+        }
+        if self.dice.chance(weather.garbling) {
+            return self.garble(&packet.message);
+        }
+        if self.dice.chance(weather.repetition) {
+            self.tally.inject(Fault::RepeatedMessage);
+            self.remember(&packet);
+            let delay = self.dice.span(self.setup.network_latency, seconds(1));
+            self.deliver(packet.clone(), delay);
+        }
+        let mut delay = link.delay;
+        if self.dice.chance(weather.delay) {
+            self.tally.inject(Fault::DelayedMessage);
+            delay += self.dice.span(millis(1), seconds(2));
+        }
+        self.deliver(packet, delay);
+    }
+
+    /// Hands a message over after the usual latency and `delay`, to whichever process is there by then.
+    pub fn deliver(&mut self, packet: Packet, delay: Duration) {
+        let delay = delay + self.dice.about(self.setup.network_latency);
+        self.schedule(delay, packet.to, Event::Input(Input::Message(packet.from, packet.message)));
+    }
+
+    /// Most traffic is heartbeats, so each kind gets its own few places.
+    fn remember(&mut self, packet: &Packet) {
+        const EACH: usize = 6;
+        let echoes = &mut self.network.echoes;
+        let alike: Vec<usize> =
+            (0..echoes.len()).filter(|&nth| echoes[nth].message.kind() == packet.message.kind()).collect();
+        if alike.len() < EACH {
+            echoes.push(packet.clone());
+        } else {
+            echoes[self.dice.of(&alike)] = packet.clone();
+        }
+    }
+
+    fn garble(&mut self, message: &Message) {
+        self.tally.inject(Fault::GarbledMessage);
+        let mut bytes = self.encode(message);
+        let place = self.dice.below(bytes.len());
+        if self.dice.one_in(4) {
+            bytes.truncate(place);
+        } else {
+            bytes[place] ^= 1 << self.dice.below(8);
+        }
+        let refused = Message::decode(self.cluster, &bytes).is_err();
+        ensure!(refused, Promise::Verified, "{message:?} was garbled at byte {place}, and still accepted");
+    }
+
+    fn encode(&self, message: &Message) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        message.encode(self.cluster, &mut bytes);
+        assert!(bytes.len() <= Message::MAX_SIZE, "a {} of {} bytes", message.kind(), bytes.len());
+        bytes
+    }
+}

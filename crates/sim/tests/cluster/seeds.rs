@@ -1,0 +1,42 @@
+//! A few hundred fixed seeds. `mendlog simulate` runs fresh ones by the hundred thousand.
+
+use std::ops::Range;
+
+use mendlog_sim::{Tally, Trace, simulate};
+
+fn run(seeds: Range<u64>, replicas: u8) -> Tally {
+    let mut tally = Tally::default();
+    for seed in seeds {
+        let run = std::panic::catch_unwind(|| simulate(seed, replicas, Trace::Off)).unwrap_or_else(|_| {
+            panic!(
+                "replay it with: mendlog simulate --clusters 1 --seed {seed} --replicas {replicas} --trace"
+            )
+        });
+        tally.add(&run.tally);
+    }
+    tally
+}
+
+#[test]
+fn clusters_of_six_keep_every_promise_through_every_kind_of_fault() {
+    let tally = run(0..200, 6);
+    let missed: Vec<_> = tally.faults().filter(|&(_, count)| count == 0).collect();
+    assert!(missed.is_empty(), "never injected: {missed:?}");
+    assert!(tally.outcomes().all(|(_, count)| count > 0), "some outcome never came up");
+}
+
+#[test]
+fn smaller_clusters_keep_every_promise() {
+    for replicas in [1, 3, 5] {
+        run(0..40, replicas);
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_whether_or_not_it_is_traced() {
+    for seed in 0..5 {
+        let run = simulate(seed, 6, Trace::Off);
+        assert_eq!(run, simulate(seed, 6, Trace::OnFailure));
+        assert_ne!(run.digest, simulate(seed + 1, 6, Trace::Off).digest);
+    }
+}
