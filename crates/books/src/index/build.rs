@@ -8,7 +8,7 @@ use std::sync::Arc;
 use mendlog_store::{Damage, Fault, Store, VolumeKind, VolumeName, VolumeWriter};
 
 use super::filter::FilterBuilder;
-use super::key::{Key, Pair};
+use super::key::{Key, Pair, sort};
 use super::layout::{Shape, Summary, garbled, planes};
 use super::run::STEP_LEAVES;
 use super::{Memtable, Run};
@@ -119,7 +119,7 @@ impl Merge {
         for source in &mut self.sources {
             self.pending.extend_from_slice(source.take_before(limit));
         }
-        self.pending.sort();
+        sort(&mut self.pending);
         self.pending.dedup_by_key(|pair| pair.key());
 
         let leaf_pairs = self.shape.leaf_pairs();
@@ -151,7 +151,7 @@ struct Source {
 
 impl Source {
     fn in_memory(mut pairs: Vec<Pair>) -> Self {
-        pairs.sort_unstable();
+        sort(&mut pairs);
         let shape = pairs.iter().map(Shape::of).fold(Shape::default(), Shape::join);
         Self { shape, pairs, taken: 0, run: None }
     }

@@ -10,8 +10,8 @@ use super::key::{Key, scale};
 use super::ribbon::{self, Row, Tile, tiles_for};
 
 const SHARD_KEYS: usize = 32_768;
-/// How many probes wait on memory at once.
-const PROBES_IN_FLIGHT: usize = 32;
+/// How many keys are prefetched before the first of them is tested.
+const PROBES_IN_FLIGHT: usize = 256;
 
 #[derive(Clone, Copy)]
 pub(super) struct Shard {
@@ -28,8 +28,10 @@ pub(super) struct Filter {
 }
 
 /// Where in a filter one key is to be tested.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Probe {
+    /// Which key.
+    nth: usize,
     row: Row,
     /// The first tile to read, and how far it is to the same one of the next plane.
     tile: usize,
@@ -62,34 +64,48 @@ impl Filter {
         if self.keys == 0 {
             return;
         }
-        let mut probes = [Probe::default(); PROBES_IN_FLIGHT];
-        for nth in 0..keys.len() + PROBES_IN_FLIGHT {
-            let probe = &mut probes[nth % PROBES_IN_FLIGHT];
-            if nth >= PROBES_IN_FLIGHT && self.passes(probe) {
-                perhaps(nth - PROBES_IN_FLIGHT);
+        let strides = [SHARD_KEYS, self.keys % SHARD_KEYS].map(|keys| tiles_for(keys, self.planes));
+        let mut probes = Vec::with_capacity(keys.len().min(PROBES_IN_FLIGHT));
+        for (keys, first) in keys.chunks(PROBES_IN_FLIGHT).zip((0..).step_by(PROBES_IN_FLIGHT)) {
+            probes.extend(keys.iter().zip(first..).map(|(&key, nth)| self.probe(key, nth, strides)));
+            for _ in 1..self.planes {
+                self.keep_even(&mut probes);
+                for probe in &mut probes {
+                    probe.tile += probe.stride;
+                    self.prefetch(probe.tile);
+                }
             }
-            if let Some(&key) = keys.get(nth) {
-                *probe = self.probe(key);
-                prefetch(&self.tiles[probe.tile]);
-                prefetch(&self.tiles[probe.tile + 1]);
-            }
+            self.keep_even(&mut probes);
+            probes.drain(..).for_each(|probe| perhaps(probe.nth));
         }
     }
 
+    /// `full` and `rest` are the tiles in a plane of a full shard, and of one with the keys left over.
     #[inline]
-    fn probe(&self, key: Key) -> Probe {
+    fn probe(&self, key: Key, nth: usize, [full, rest]: [usize; 2]) -> Probe {
         let shard = self.shard_for(key);
-        let stride = tiles_for(SHARD_KEYS.min(self.keys - shard * SHARD_KEYS), self.planes);
+        let stride = if shard < self.keys / SHARD_KEYS { full } else { rest };
         let row = Row::new(key.hash(self.shards[shard].seed), stride);
-        Probe { row, tile: shard * tiles_for(SHARD_KEYS, self.planes) * self.planes + row.tile(), stride }
+        let tile = shard * full * self.planes + row.tile();
+        self.prefetch(tile);
+        Probe { nth, row, tile, stride }
     }
 
     #[inline]
-    fn passes(&self, probe: &Probe) -> bool {
-        (0..self.planes).all(|plane| {
-            let tile = probe.tile + plane * probe.stride;
-            probe.row.is_even(&self.tiles[tile], &self.tiles[tile + 1])
-        })
+    fn prefetch(&self, tile: usize) {
+        self.tiles[tile..tile + 2].iter().for_each(prefetch);
+    }
+
+    /// `retain`, without the branch that the processor could not predict.
+    #[inline]
+    fn keep_even(&self, probes: &mut Vec<Probe>) {
+        let mut kept = 0;
+        for nth in 0..probes.len() {
+            let probe = probes[nth];
+            probes[kept] = probe;
+            kept += usize::from(probe.row.is_even(&self.tiles[probe.tile], &self.tiles[probe.tile + 1]));
+        }
+        probes.truncate(kept);
     }
 
     /// Keys are usually spread so evenly that a guess is right.

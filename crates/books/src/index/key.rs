@@ -42,7 +42,7 @@ impl Key {
     #[inline]
     pub(super) fn hash(self, seed: u64) -> u64 {
         let low = self.low.wrapping_add(u64::from(self.kind));
-        fold(fold(self.high ^ seed, low ^ seed.wrapping_mul(GOLDEN) ^ ROOT_THREE), GOLDEN)
+        fold(self.high ^ seed, low ^ seed.rotate_left(32) ^ ROOT_THREE)
     }
 }
 
@@ -96,4 +96,32 @@ impl Pair {
     pub(super) fn position(&self) -> Position {
         Position(self.kind_and_position & Self::LAST_POSITION)
     }
+}
+
+/// Sorts in linear time if the keys are spread evenly over some range, and as usual if they are not.
+pub(super) fn sort(pairs: &mut Vec<Pair>) {
+    const CROWDED: u32 = 32;
+    let (least, most) = pairs.iter().fold((u64::MAX, 0), |(a, b), pair| (pair.high.min(a), pair.high.max(b)));
+    let (stretch, buckets) = ((most.wrapping_sub(least) | 1).leading_zeros(), 3 * pairs.len());
+    let bucket = |pair: &Pair| scale((pair.high - least) << stretch, buckets as u64) as usize;
+
+    let mut places = vec![0u32; buckets];
+    pairs.iter().for_each(|pair| places[bucket(pair)] += 1);
+    if places.iter().fold(false, |any, &count| any | (count > CROWDED)) {
+        return pairs.sort_unstable();
+    }
+    places.iter_mut().fold(0, |before, place| before + std::mem::replace(place, before));
+    let mut sorted = vec![Pair::default(); pairs.len()];
+    for pair in pairs.iter() {
+        let place = &mut places[bucket(pair)];
+        sorted[*place as usize] = *pair;
+        *place += 1;
+    }
+    for mut nth in 1..sorted.len() {
+        while nth > 0 && sorted[nth] < sorted[nth - 1] {
+            sorted.swap(nth, nth - 1);
+            nth -= 1;
+        }
+    }
+    *pairs = sorted;
 }

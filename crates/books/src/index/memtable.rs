@@ -10,8 +10,8 @@ use mendlog_base::memory::prefetch;
 use super::key::{Key, Pair, stir};
 
 const CHUNK_PAIRS: usize = 4096;
-const FIRST_PAGE_SLOTS: usize = 16;
-const PAGE_SLOTS: usize = 4096;
+const PAGE_BUCKETS: usize = 512;
+const BUCKET_SLOTS: usize = 7;
 /// A page this deep grows instead of splitting, so that no run of luck can blow the directory up.
 const MAX_DEPTH: u32 = 16;
 
@@ -29,7 +29,7 @@ pub struct Memtable {
 impl Memtable {
     /// The seed keeps hostile IDs from colliding, and has no effect on any result.
     pub fn new(seed: u64) -> Self {
-        let pages = vec![Page::new(FIRST_PAGE_SLOTS, 0)];
+        let pages = vec![Page::new(2, 0, 0)];
         Self { seed: stir(seed), chunks: Vec::new(), len: 0, directory: vec![0], depth: 0, pages }
     }
 
@@ -46,31 +46,32 @@ impl Memtable {
     pub fn prefetch(&self, key: Key) {
         let hash = self.hash(key);
         let page = &self.pages[self.page_for(hash)];
-        prefetch(&page.slots[page.home(hash)]);
+        prefetch(&page.buckets[page.home(hash)]);
     }
 
     #[inline]
     pub fn get(&self, key: Key) -> Option<Position> {
-        self.find(key, self.hash(key)).ok()
+        self.find(key, self.hash(key))
     }
 
     /// Gives the key to this position, unless another has it already.
     #[inline]
     pub fn claim(&mut self, key: Key, position: Position) -> bool {
         let hash = self.hash(key);
-        let Err(vacancy) = self.find(key, hash) else { return false };
+        if self.find(key, hash).is_some() {
+            return false;
+        }
         if self.len.is_multiple_of(CHUNK_PAIRS) {
             self.chunks.push(Vec::with_capacity(self.len.min(CHUNK_PAIRS)));
         }
         self.chunks[self.len / CHUNK_PAIRS].push(Pair::new(key, position));
+        let nth = u32::try_from(self.len).expect("a chapter has far fewer than 2^32 keys");
         self.len += 1;
 
-        let number = u32::try_from(self.len).expect("a chapter has far fewer than 2^32 keys");
         let page = self.page_for(hash);
         let page = &mut self.pages[page];
-        page.slots[vacancy] = Slot { hash, number };
-        page.used += 1;
-        if page.is_full() {
+        page.insert(hash, nth);
+        if page.room == 0 {
             self.make_room(hash);
         }
         true
@@ -82,7 +83,7 @@ impl Memtable {
 
     #[inline]
     fn hash(&self, key: Key) -> u32 {
-        key.hash(self.seed) as u32
+        stir(key.hash(self.seed)) as u32
     }
 
     #[inline]
@@ -95,19 +96,23 @@ impl Memtable {
         self.directory[self.prefix(hash)] as usize
     }
 
-    /// The key's position, or else the slot of its page where it would go.
     #[inline]
-    fn find(&self, key: Key, hash: u32) -> Result<Position, usize> {
+    fn find(&self, key: Key, hash: u32) -> Option<Position> {
         let page = &self.pages[self.page_for(hash)];
         let mut at = page.home(hash);
         loop {
-            let slot = page.slots[at];
-            let Some(nth) = (slot.number as usize).checked_sub(1) else { return Err(at) };
-            if slot.hash == hash {
-                let pair = &self.chunks[nth / CHUNK_PAIRS][nth % CHUNK_PAIRS];
-                if pair.key() == key {
-                    return Ok(pair.position());
+            let bucket = &page.buckets[at];
+            // Nearly always false, and found so without a branch for each slot.
+            if bucket.hashes.iter().fold(false, |any, &other| any | (other == hash)) {
+                let alike = bucket.slots().filter(|&(other, _)| other == hash);
+                let mut pairs = alike
+                    .map(|(_, nth)| &self.chunks[nth as usize / CHUNK_PAIRS][nth as usize % CHUNK_PAIRS]);
+                if let Some(pair) = pairs.find(|pair| pair.key() == key) {
+                    return Some(pair.position());
                 }
+            }
+            if bucket.used < BUCKET_SLOTS {
+                return None;
             }
             at = page.after(at);
         }
@@ -117,16 +122,17 @@ impl Memtable {
     fn make_room(&mut self, hash: u32) {
         let number = self.page_for(hash);
         let full = &self.pages[number];
-        if full.slots.len() < PAGE_SLOTS || full.depth == MAX_DEPTH {
-            let mut bigger = Page::new(full.slots.len() * 2, full.depth);
-            full.taken().for_each(|slot| bigger.insert(slot));
+        let slots = full.buckets.iter().flat_map(Bucket::slots);
+        if full.buckets.len() < PAGE_BUCKETS || full.depth == MAX_DEPTH {
+            let mut bigger = Page::new(full.buckets.len() * 2, full.depth, hash);
+            slots.for_each(|(hash, nth)| bigger.insert(hash, nth));
             self.pages[number] = bigger;
             return;
         }
 
         let depth = full.depth + 1;
-        let mut halves = [Page::new(PAGE_SLOTS, depth), Page::new(PAGE_SLOTS, depth)];
-        full.taken().for_each(|slot| halves[(slot.hash >> (32 - depth)) as usize & 1].insert(slot));
+        let mut halves = [hash, hash.swap_bytes()].map(|dice| Page::new(PAGE_BUCKETS, depth, dice));
+        slots.for_each(|(hash, nth)| halves[(hash >> (32 - depth)) as usize & 1].insert(hash, nth));
         if depth > self.depth {
             self.directory = self.directory.iter().flat_map(|&page| [page, page]).collect();
             self.depth = depth;
@@ -140,51 +146,57 @@ impl Memtable {
     }
 }
 
+/// A cache line of slots, each a key's hash and the number of its pair.
 #[derive(Clone, Copy, Default)]
-struct Slot {
-    hash: u32,
-    /// Which pair, counting from 1. Zero is a vacancy.
-    number: u32,
+#[repr(align(64))]
+struct Bucket {
+    hashes: [u32; BUCKET_SLOTS],
+    pairs: [u32; BUCKET_SLOTS],
+    used: usize,
 }
 
-/// A table with linear probing, for the keys whose hashes share their top `depth` bits.
+impl Bucket {
+    fn slots(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.hashes.iter().copied().zip(self.pairs.iter().copied()).take(self.used)
+    }
+}
+
+/// A table for the keys whose hashes share their top `depth` bits. A full bucket spills into the next.
 struct Page {
     /// A power of two of them.
-    slots: Box<[Slot]>,
-    used: u32,
+    buckets: Box<[Bucket]>,
+    /// How many more keys it takes before it is full.
+    room: u32,
     depth: u32,
 }
 
 impl Page {
-    fn new(slots: usize, depth: u32) -> Self {
-        Self { slots: vec![Slot::default(); slots].into(), used: 0, depth }
+    /// Pages fill at one rate, so they are given different limits, lest they all split in the same batch.
+    fn new(buckets: usize, depth: u32, dice: u32) -> Self {
+        let slots = (buckets * BUCKET_SLOTS) as u32;
+        let room = slots / 2 + 1 + dice % (slots * 3 / 10);
+        Self { buckets: vec![Bucket::default(); buckets].into(), room, depth }
     }
 
     #[inline]
     fn home(&self, hash: u32) -> usize {
-        hash as usize & (self.slots.len() - 1)
+        hash as usize & (self.buckets.len() - 1)
     }
 
     #[inline]
     fn after(&self, at: usize) -> usize {
-        (at + 1) & (self.slots.len() - 1)
+        (at + 1) & (self.buckets.len() - 1)
     }
 
     #[inline]
-    fn is_full(&self) -> bool {
-        self.used as usize * 3 > self.slots.len() * 2
-    }
-
-    fn taken(&self) -> impl Iterator<Item = Slot> {
-        self.slots.iter().copied().filter(|slot| slot.number != 0)
-    }
-
-    fn insert(&mut self, slot: Slot) {
-        let mut at = self.home(slot.hash);
-        while self.slots[at].number != 0 {
+    fn insert(&mut self, hash: u32, nth: u32) {
+        let mut at = self.home(hash);
+        while self.buckets[at].used == BUCKET_SLOTS {
             at = self.after(at);
         }
-        self.slots[at] = slot;
-        self.used += 1;
+        let bucket = &mut self.buckets[at];
+        (bucket.hashes[bucket.used], bucket.pairs[bucket.used]) = (hash, nth);
+        bucket.used += 1;
+        self.room = self.room.saturating_sub(1);
     }
 }

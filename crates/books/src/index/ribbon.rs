@@ -25,7 +25,7 @@ pub(super) const fn tiles_for(keys: usize, planes: usize) -> usize {
 }
 
 /// The slots that a hash picks.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct Row {
     first: usize,
     /// Bit `n` stands for slot `first + n`. Bit 0 is set.
@@ -48,9 +48,19 @@ impl Row {
     pub(super) fn is_even(self, first: &Tile, second: &Tile) -> bool {
         let shift = self.first % TILE_SLOTS;
         let (early, late) = (self.picks << shift, self.picks >> 1 >> (63 - shift));
-        let parity = |column: usize| ((first.0[column] & early) ^ (second.0[column] & late)).count_ones();
-        (parity(0) | parity(1) | parity(2) | parity(3)) & 1 == 0
+        parities(std::array::from_fn(|column| (first.0[column] & early) ^ (second.0[column] & late))) == 0
     }
+}
+
+/// The parities of four words, in bits 0, 16, 32 and 48. They are folded side by side, as a build for
+/// any x86-64 processor may not count bits in one instruction.
+#[inline]
+fn parities([a, b, c, d]: [u64; COLUMNS]) -> u64 {
+    let fold =
+        |low: u64, high: u64, by: u32, mask: u64| ((low ^ low >> by) & mask) | ((high ^ high << by) & !mask);
+    let (ac, bd) = (fold(a, c, 32, 0x0000_0000_ffff_ffff), fold(b, d, 32, 0x0000_0000_ffff_ffff));
+    let all = fold(ac, bd, 16, 0x0000_ffff_0000_ffff);
+    [8, 4, 2, 1].iter().fold(all, |all, by| all ^ all >> by) & 0x0001_0001_0001_0001
 }
 
 /// Fills `out`, one plane after another, so that every hash's row is even in all of them.
@@ -59,21 +69,17 @@ pub(super) fn solve(hashes: impl Iterator<Item = u64>, planes: usize, out: &mut 
     let pivots = eliminate(hashes, tiles);
 
     // Bit `n` of a column's window is its solution for the slot `n` after the one in hand.
-    let mut windows = [0u64; MAX_PLANES * COLUMNS];
-    let windows = &mut windows[..planes * COLUMNS];
+    let mut windows = [[0u64; COLUMNS]; MAX_PLANES];
     for (tile, pivots) in pivots.chunks(TILE_SLOTS).enumerate().rev() {
         for (slot, &picks) in pivots.iter().enumerate().rev() {
-            if picks == 0 {
-                let free = stir(stir((tile * TILE_SLOTS + slot) as u64));
-                windows.iter_mut().zip(0..).for_each(|(window, n)| *window = *window << 1 | free >> n & 1);
-            } else {
-                for window in windows.iter_mut() {
-                    *window = *window << 1 | u64::from((*window << 1 & picks).count_ones() & 1);
-                }
+            let free = if picks == 0 { stir(stir((tile * TILE_SLOTS + slot) as u64)) } else { 0 };
+            for (plane, windows) in windows[..planes].iter_mut().enumerate() {
+                let bits = parities(windows.map(|window| window << 1 & picks)) | free >> plane;
+                *windows = std::array::from_fn(|column| windows[column] << 1 | bits >> (16 * column) & 1);
             }
         }
-        for (plane, &columns) in windows.as_chunks().0.iter().enumerate() {
-            out[plane * tiles + tile] = Tile(columns);
+        for (plane, &windows) in windows[..planes].iter().enumerate() {
+            out[plane * tiles + tile] = Tile(windows);
         }
     }
 }

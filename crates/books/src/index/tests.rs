@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use mendlog_base::Position;
+use mendlog_base::{Hash, Position};
 use mendlog_ledger::{AccountId, BankId, Caller, ClientId, RequestId, TransferId};
 use mendlog_store::{
     Address, BLOCK_SIZE, ClusterId, Damage, Disk, Fault, FileName, Flaw, Geometry, MemoryDisk, Store, Volume,
@@ -210,6 +210,20 @@ fn the_bytes_depend_on_neither_the_seed_nor_the_order_of_claims() {
     (0..60_000).rev().for_each(|id| assert!(backwards.claim(key(id), Position(id))));
     let volume = finish(Run::write(&store(), 3, Arc::new(backwards))).unwrap().volume();
     assert_eq!(volume, run(&store(), 3, 0..60_000).volume());
+}
+
+#[test]
+fn the_bytes_are_those_that_clusters_already_hold() {
+    let store = store();
+    let runs = (0..17).map(|nth| run(&store, nth as u32, nth * 2000..(nth + 1) * 2000)).collect::<Vec<_>>();
+    let volumes = [runs[0].volume(), finish(Run::merge(&store, runs)).unwrap().volume()];
+    let leaves = volumes.map(|volume| volume.read_leaves(&store, 0..u64::MAX).unwrap()).concat();
+    let bodies: Vec<u8> = leaves.iter().flat_map(|leaf| leaf.body()).copied().collect();
+    assert_eq!(
+        Hash::of(&bodies).to_string(),
+        "30a6bddc8d4fba14d529f12c9d4fade0",
+        "this needs a new FORMAT_VERSION"
+    );
 }
 
 #[test]
