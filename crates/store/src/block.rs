@@ -19,7 +19,7 @@ pub(crate) const HEADER_SIZE: usize = 64;
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Header {
     /// Of all the block's other bytes, padding included.
-    hash: Hash,
+    pub(crate) hash: Hash,
     pub(crate) parent: Hash,
     cluster: u64,
     version: u8,

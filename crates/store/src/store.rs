@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mendlog_base::Hash;
 
+use crate::block::Header;
 use crate::cache::Cache;
 use crate::{Address, BLOCK_SIZE, Block, BlockRef, ClusterId, Damage, Disk, Flaw, Geometry, splice};
 
@@ -120,25 +121,27 @@ impl Store {
         Some(bytes.into())
     }
 
-    /// What the hash of the log block before this one probably is, going by this disk alone. If that
-    /// block has lost its header too, its entries and the one before it may still give the answer.
+    /// Guesses at the hash of the log block before this one, going by this disk alone. If that block is
+    /// damaged too, its header may still have the answer, or else its entries and the block before it.
     pub fn presumed_parents(&self, index: u64) -> Vec<Hash> {
-        const REACH: u64 = 8;
-        let mut parents = vec![Hash::ZERO];
-        for index in index.saturating_sub(REACH)..index {
-            let (address, remains) =
-                (Address::Log(index), self.remains(Address::Log(index)).unwrap_or_default());
-            parents = match self.verify(address, remains.clone()) {
-                Ok(block) => vec![block.hash()],
-                Err(_) => splice::bodies(self.cluster(), index, &[remains])
-                    .iter()
-                    .flat_map(|body| {
-                        parents
-                            .iter()
-                            .map(|&parent| Block::seal(self.cluster(), address, parent, body).hash())
-                    })
-                    .collect(),
-            };
+        const REACH: usize = 64;
+        let (mut parents, mut damaged) = (vec![Hash::ZERO], Vec::new());
+        for address in (0..index).rev().take(REACH).map(Address::Log) {
+            let remains = self.remains(address).unwrap_or_default();
+            if let Ok(block) = self.verify(address, remains.clone()) {
+                parents = vec![block.hash()];
+                break;
+            }
+            damaged.push((address, remains));
+        }
+        for (address, remains) in damaged.into_iter().rev() {
+            let header = Header::claimed(&remains);
+            parents.extend(header.map(|header| header.parent));
+            let body = splice::bodies(self.cluster(), address.index(), &[remains]).pop();
+            let seal = |&parent| Some(Block::seal(self.cluster(), address, parent, body.as_ref()?).hash());
+            parents = parents.iter().filter_map(seal).chain(header.map(|header| header.hash)).collect();
+            parents.sort();
+            parents.dedup();
         }
         parents
     }

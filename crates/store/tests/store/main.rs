@@ -1,0 +1,146 @@
+//! The store's promises, each tried against a disk that has been tampered with.
+
+mod batches;
+mod blocks;
+mod records;
+mod splicing;
+mod volumes;
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mendlog_base::{Head, Timestamp, View};
+use mendlog_store::{
+    Address, BLOCK_SIZE, Batch, BatchWriter, Block, ClusterId, Disk, FileName, Geometry, MemoryDisk, Store,
+    Volume, VolumeKind, VolumeName, VolumeWriter,
+};
+use parking_lot::Mutex;
+
+const CLUSTER: ClusterId = ClusterId(0x4a77);
+const SNAPSHOT: VolumeName = VolumeName { kind: VolumeKind::Snapshot, first: 0, end: 3 };
+
+/// One replica's store, with no cache to hide what is on its disk.
+struct Bench {
+    store: Store,
+    disk: Arc<FallibleDisk>,
+}
+
+impl Bench {
+    fn new() -> Self {
+        Self::with_cache(0)
+    }
+
+    fn with_cache(blocks: usize) -> Self {
+        let (disk, geometry) =
+            (Arc::<FallibleDisk>::default(), Geometry { segment_blocks: 4, ..Geometry::default() });
+        Self { store: Store::new(disk.clone(), CLUSTER, geometry, blocks), disk }
+    }
+
+    /// Changes the bytes in a block's place.
+    fn tamper<T>(&self, address: Address, change: impl FnOnce(&mut [u8]) -> T) -> T {
+        self.disk.tamper(self.store.geometry().place(address), change)
+    }
+
+    fn plant(&self, address: Address, block: &Block) {
+        self.tamper(address, |bytes| bytes.copy_from_slice(block.bytes()));
+    }
+
+    fn log(&self, batch: &Batch) -> Vec<Block> {
+        self.store.write(&blocks_of(batch)).unwrap();
+        blocks_of(batch)
+    }
+
+    /// Each leaf holds its own number.
+    fn volume(&self, name: VolumeName, leaves: u64) -> Volume {
+        let mut writer = VolumeWriter::new(&self.store, name);
+        for leaf in 0..leaves {
+            writer.push(&leaf.to_le_bytes());
+            if writer.buffered() == 200 {
+                writer.drain().unwrap();
+            }
+        }
+        writer.finish().unwrap()
+    }
+}
+
+/// A batch whose entries have 93 bytes of payload and take 100, so that 40 fill a block.
+fn batch(parent: Head, view: u64, entries: usize) -> Batch {
+    let mut writer = BatchWriter::new(CLUSTER, parent, View(view), Timestamp(1000), entries);
+    for nth in 0..entries {
+        writer.push(&[&[nth as u8; 90], b"end"]);
+    }
+    writer.finish()
+}
+
+fn blocks_of(batch: &Batch) -> Vec<Block> {
+    batch.blocks().iter().map(|block| block.block().clone()).collect()
+}
+
+fn flip(bytes: &mut [u8], bit: usize) {
+    bytes[bit / 8] ^= 1 << (bit % 8);
+}
+
+#[derive(Default)]
+struct FallibleDisk {
+    memory: MemoryDisk,
+    faults: Mutex<Faults>,
+}
+
+#[derive(Default)]
+struct Faults {
+    /// So many of the next reads fail.
+    reads: usize,
+    /// Any read that covers this block fails.
+    bad_block: Option<(FileName, u64)>,
+    /// So many of the next flushes fail, and lose what they were to cover.
+    flushes: usize,
+    unflushed: Vec<(FileName, u64)>,
+}
+
+impl FallibleDisk {
+    fn tamper<T>(&self, (file, block): (FileName, u64), change: impl FnOnce(&mut [u8]) -> T) -> T {
+        self.memory.edit(file, |bytes| change(&mut bytes[block as usize * BLOCK_SIZE..][..BLOCK_SIZE]))
+    }
+}
+
+fn spend(failures: &mut usize) -> io::Result<()> {
+    let Some(left) = failures.checked_sub(1) else { return Ok(()) };
+    *failures = left;
+    Err(io::Error::other("as the test asked"))
+}
+
+impl Disk for FallibleDisk {
+    fn read(&self, file: FileName, first: u64, blocks: usize) -> io::Result<Bytes> {
+        let mut faults = self.faults.lock();
+        spend(&mut faults.reads)?;
+        if (first..).take(blocks).any(|block| faults.bad_block == Some((file, block))) {
+            return Err(io::Error::other("a bad sector"));
+        }
+        self.memory.read(file, first, blocks)
+    }
+
+    fn write(&self, file: FileName, first: u64, blocks: &[Bytes]) -> io::Result<()> {
+        self.faults.lock().unflushed.extend((first..).take(blocks.len()).map(|block| (file, block)));
+        self.memory.write(file, first, blocks)
+    }
+
+    fn flush(&self, file: FileName) -> io::Result<()> {
+        let mut faults = self.faults.lock();
+        let covered: Vec<_> = faults.unflushed.extract_if(.., |place| place.0 == file).collect();
+        spend(&mut faults.flushes)
+            .inspect_err(|_| covered.into_iter().for_each(|place| self.tamper(place, |bytes| bytes.fill(0))))
+    }
+
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        self.memory.remove(file)
+    }
+
+    fn list(&self) -> io::Result<Vec<FileName>> {
+        self.memory.list()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.memory.free_bytes()
+    }
+}

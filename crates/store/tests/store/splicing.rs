@@ -1,0 +1,121 @@
+//! A log block survives as long as each of its entries is intact somewhere.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use mendlog_base::{Hash, Head};
+use mendlog_store::{Address, BLOCK_SIZE, Block, LogBlock, splice};
+
+use crate::{Bench, CLUSTER, batch, flip};
+
+const HEADER: Range<usize> = 0..64;
+
+/// The second block of the log, as some view would have it.
+fn block_of_view(view: u64) -> LogBlock {
+    batch(batch(Head::GENESIS, 1, 1).head(), view, 30).blocks()[0].clone()
+}
+
+fn entry(block: &LogBlock, nth: usize) -> Range<usize> {
+    block.entries().nth(nth).unwrap().span
+}
+
+fn without(block: &LogBlock, spans: impl IntoIterator<Item = Range<usize>>) -> Bytes {
+    let mut bytes = block.block().bytes().to_vec();
+    spans.into_iter().for_each(|span| bytes[span].fill(0xa5));
+    bytes.into()
+}
+
+/// Whether the copies give the block back, byte for byte.
+fn mends(block: &LogBlock, copies: &[Bytes], parents: &[Hash]) -> bool {
+    let spliced = splice(CLUSTER, block.block().name(), copies, parents);
+    spliced.inspect(|spliced| assert_eq!(spliced.bytes(), block.block().bytes())).is_some()
+}
+
+#[test]
+fn two_copies_that_lost_different_entries_make_a_whole() {
+    let block = block_of_view(1);
+    for (a, b) in (0..30).flat_map(|a| (0..30).map(move |b| (a, b))) {
+        let copies = [a, b].map(|nth| without(&block, [entry(&block, nth)]));
+        assert_eq!(mends(&block, &copies, &[]), a != b, "entries {a} and {b}");
+    }
+}
+
+#[test]
+fn one_intact_copy_of_each_entry_is_enough_and_none_of_one_is_not() {
+    let block = block_of_view(1);
+    let copies = |lost: Option<usize>| -> Vec<Bytes> {
+        let ruined = |replica| (0..30).filter(move |&nth| nth % 6 != replica || Some(nth) == lost);
+        (0..6).map(|replica| without(&block, ruined(replica).map(|nth| entry(&block, nth)))).collect()
+    };
+    assert!(mends(&block, &copies(None), &[]));
+    assert!((0..30).all(|lost| !mends(&block, &copies(Some(lost)), &[])));
+}
+
+#[test]
+fn a_lone_copy_survives_any_flipped_bit_outside_its_entries() {
+    let block = block_of_view(1);
+    let entries = entry(&block, 0).start..entry(&block, 29).end;
+    for bit in (0..BLOCK_SIZE * 8).step_by(7) {
+        let mut copy = block.block().bytes().to_vec();
+        flip(&mut copy, bit);
+        assert_eq!(mends(&block, &[copy.into()], &[block.block().parent()]), !entries.contains(&(bit / 8)));
+    }
+}
+
+#[test]
+fn with_every_header_lost_it_needs_only_the_hash_of_the_block_before() {
+    let block = block_of_view(1);
+    let copies = [0, 17].map(|nth| without(&block, [HEADER, entry(&block, nth)]));
+    assert!(!mends(&block, &copies, &[Hash::ZERO]));
+    assert!(mends(&block, &copies, &[Hash::ZERO, block.block().parent()]));
+}
+
+#[test]
+fn an_abandoned_views_block_among_the_copies_neither_hinders_nor_helps() {
+    let (block, stale) = (block_of_view(2), block_of_view(1).block().bytes().clone());
+    let [first, second] = [0, 9].map(|nth| without(&block, [entry(&block, nth)]));
+    assert!(mends(&block, &[stale.clone(), first.clone(), second.clone()], &[]));
+    assert!(mends(&block, &[second.clone(), stale.clone(), first], &[]));
+    assert!(!mends(&block, &[stale, second], &[]));
+}
+
+#[test]
+fn copies_that_are_empty_or_cut_short_do_no_harm() {
+    let block = block_of_view(1);
+    let useless = [Bytes::new(), block.block().bytes().slice(..70), vec![0; BLOCK_SIZE].into()];
+    assert!(!mends(&block, &[], &[]) && !mends(&block, &useless, &[block.block().parent()]));
+    assert!(mends(&block, &[&useless[..], &[without(&block, Some(0..Hash::SIZE))]].concat(), &[]));
+}
+
+/// A disk with a log of twelve blocks, which are then damaged.
+fn presumes_rightly(index: usize, damage: impl Fn(&Bench)) -> bool {
+    let bench = Bench::new();
+    let log: Vec<Block> = bench.log(&batch(Head::GENESIS, 1, 480));
+    damage(&bench);
+    bench.store.presumed_parents(index as u64).contains(&log[index].parent())
+}
+
+fn ruin(bench: &Bench, blocks: Range<u64>, span: Range<usize>) {
+    blocks.for_each(|index| bench.tamper(Address::Log(index), |bytes| bytes[span.clone()].fill(0xa5)));
+}
+
+#[test]
+fn a_parent_is_worked_out_across_a_row_of_lost_headers() {
+    assert!(presumes_rightly(0, |bench| ruin(bench, 0..1, HEADER)));
+    assert!(presumes_rightly(5, |bench| ruin(bench, 0..6, HEADER)));
+    assert!(presumes_rightly(11, |bench| ruin(bench, 1..12, HEADER)));
+    assert!(!presumes_rightly(11, |bench| ruin(bench, 10..11, 0..BLOCK_SIZE)));
+}
+
+#[test]
+fn a_parent_that_lost_an_entry_is_still_known_by_its_header() {
+    assert!(presumes_rightly(11, |bench| ruin(bench, 10..11, 500..501)));
+}
+
+#[test]
+fn a_parent_that_lost_only_its_own_hash_needs_nothing_from_before_it() {
+    assert!(presumes_rightly(11, |bench| {
+        ruin(bench, 9..10, 0..BLOCK_SIZE);
+        ruin(bench, 10..11, 0..Hash::SIZE);
+    }));
+}

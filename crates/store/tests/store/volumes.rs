@@ -1,0 +1,80 @@
+//! One hash vouches for every block of a volume, whatever its size.
+
+use mendlog_base::Hash;
+use mendlog_store::{Address, BLOCK_SIZE, Block, Damage, FileName, Flaw, Volume, VolumeWriter};
+
+use crate::{Bench, CLUSTER, SNAPSHOT};
+
+#[test]
+fn every_block_can_be_named_and_read_on_each_side_of_a_new_level() {
+    for (leaves, tree) in [(1, 0), (2, 1), (252, 1), (253, 2 + 1), (252 * 252 + 1, 253 + 2 + 1)] {
+        let bench = Bench::with_cache(1024);
+        let (store, volume) = (&bench.store, bench.volume(SNAPSHOT, leaves));
+        assert_eq!((u64::from(volume.leaves), volume.blocks()), (leaves, leaves + tree));
+        let length = bench.disk.memory.edit(FileName::Volume(SNAPSHOT), |bytes| bytes.len());
+        assert_eq!(length, volume.blocks() as usize * BLOCK_SIZE);
+
+        let names = volume.names(store, 0..u64::MAX).unwrap();
+        assert!(names.iter().map(|name| name.address.index()).eq(0..volume.blocks()));
+        assert_eq!(names.last().unwrap().hash, volume.root);
+        assert!(names.chunks(1000).flat_map(|names| store.check(names)).all(|found| found.is_ok()));
+
+        let from = leaves.saturating_sub(300);
+        assert_eq!(
+            volume.names(store, from..leaves + 1).unwrap(),
+            names[from as usize..names.len().min(leaves as usize + 1)]
+        );
+        let last = volume.read_leaves(store, from..u64::MAX).unwrap();
+        assert!(last.iter().map(Block::body).eq((from..leaves).map(u64::to_le_bytes)));
+        assert!(volume.block(store, volume.blocks()).is_err() && volume.block(store, u64::MAX).is_err());
+    }
+}
+
+#[test]
+fn a_volume_of_nothing_has_one_empty_leaf() {
+    let bench = Bench::new();
+    let volume = bench.volume(SNAPSHOT, 0);
+    assert_eq!((volume.leaves, volume.blocks()), (1, 1));
+    assert_eq!(volume.block(&bench.store, 0).unwrap().body(), b"");
+}
+
+#[test]
+fn a_sound_leaf_of_another_volume_with_the_same_name_is_stale() {
+    let (ours, theirs) = (Bench::new(), Bench::new());
+    let volume = ours.volume(SNAPSHOT, 3);
+    let mut writer = VolumeWriter::new(&theirs.store, SNAPSHOT);
+    writer.push(b"something else");
+    let impostor = writer.finish().unwrap().block(&theirs.store, 0).unwrap();
+
+    ours.plant(impostor.address(), &impostor);
+    assert_eq!(volume.block(&ours.store, 0).unwrap_err().flaw, Flaw::Stale);
+    assert_eq!(volume.read_leaves(&ours.store, 1..3).unwrap().len(), 2);
+}
+
+#[test]
+fn what_a_failed_flush_lost_is_written_again() {
+    let bench = Bench::new();
+    let mut writer = VolumeWriter::new(&bench.store, SNAPSHOT);
+    (0..100u64).for_each(|leaf| writer.push(&leaf.to_le_bytes()));
+    bench.disk.faults.lock().flushes = 2;
+    writer.drain().unwrap_err();
+    (100..300u64).for_each(|leaf| writer.push(&leaf.to_le_bytes()));
+    writer.finish().unwrap_err();
+
+    let volume = writer.finish().unwrap();
+    assert_eq!(volume, Bench::new().volume(SNAPSHOT, 300));
+    assert_eq!(volume.read_leaves(&bench.store, 0..300).unwrap().len(), 300);
+}
+
+#[test]
+fn a_tree_with_too_few_hashes_is_damage() {
+    let bench = Bench::new();
+    let root = Block::seal(CLUSTER, Address::Volume(SNAPSHOT, 5), Hash::ZERO, &[1; 4 * Hash::SIZE]);
+    bench.store.write(std::slice::from_ref(&root)).unwrap();
+
+    let volume = Volume { name: SNAPSHOT, leaves: 5, root: root.hash() };
+    assert_eq!(volume.names(&bench.store, 0..5), Err(Damage { block: root.name(), flaw: Flaw::Garbled }));
+    for leaves in [0, u32::MAX] {
+        assert!(Volume { leaves, ..volume }.block(&bench.store, 0).is_err());
+    }
+}
