@@ -133,6 +133,8 @@ pub struct Entry {
     pub position: u64,
     /// Nanoseconds since 1970, by the cluster's clock.
     pub time: u64,
+    /// The bank that sent it. `None` for the operator, and for the cluster itself.
+    pub sender_bank: Option<u32>,
     /// Nil if the cluster wrote the entry itself.
     pub client_id: Uuid,
     /// 0 if the cluster wrote the entry itself.
@@ -166,6 +168,7 @@ impl Entry {
         Some(Self {
             position: wire.position,
             time: wire.time,
+            sender_bank: Some(wire.sender_bank).filter(|&bank| bank != 0),
             client_id: id_from_wire(wire.client_id)?,
             request_number: wire.request_number,
             outcome: Outcome::from_wire(wire.outcome.as_known()?),

@@ -46,6 +46,7 @@ fn card(entry: &Entry) -> Option<String> {
         ("to", transfer.credit.to_string()),
         ("amount", transfer.amount.to_string()),
         ("reference", output::reference(transfer)),
+        ("sent by", entry.sender_bank.map(|bank| format!("bank {bank}")).unwrap_or_default()),
         ("outcome", outcome),
         ("position", entry.position.to_string()),
         ("time", output::time(entry.time)),

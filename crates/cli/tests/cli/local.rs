@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use crate::cluster::{Ran, eventually, host, mendlog, ports, signal};
 
 /// Starts `dev`, and gives what it printed on the way to being ready.
-fn dev(directory: &Path, flags: &[&str]) -> (Child, String) {
+pub fn dev(directory: &Path, flags: &[&str]) -> (Child, String) {
     let mut child =
         mendlog().current_dir(directory).arg("dev").args(flags).stdout(Stdio::piped()).spawn().unwrap();
     let lines = BufReader::new(child.stdout.as_mut().unwrap()).lines().map(Result::unwrap);

@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
-use mendlog_client::{AccountId, Client, MAX_ITEMS, Options, Outcome, Receipts, Transfer, TransferKind};
+use mendlog_client::{
+    AccountId, Client, MAX_ITEMS, Options, Outcome, Receipts, Stats, Transfer, TransferKind,
+};
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
@@ -105,6 +107,8 @@ struct Sender {
     client: Client,
     /// Its share of an open loop's requests.
     share: f64,
+    /// What it took to connect, which is no part of the run.
+    stats_at_start: Stats,
     open_holds: RefCell<VecDeque<Transfer>>,
 }
 
@@ -245,8 +249,8 @@ impl<'a> Driver<'a> {
             self.submit(sender, request.to_vec()).await;
         }
         let mut tally = self.tally.borrow_mut();
-        tally.moves += stats.moves;
-        tally.overloads += stats.overloads;
+        tally.moves += stats.moves - sender.stats_at_start.moves;
+        tally.overloads += stats.overloads - sender.stats_at_start.overloads;
     }
 }
 
@@ -262,7 +266,8 @@ async fn connect(shared: &Shared<'_>, thread: usize) -> mendlog_client::Result<V
         addresses.rotate_left(usize::from(rank) % args.cluster.addresses.len());
         let client = Client::new(addresses, Options { in_order: true, ..shared.options.clone() })?;
         client.account(AccountId(shared.books.first_account)).await?;
-        Ok(Sender { client, share: weight(rank) / total, open_holds: RefCell::default() })
+        let stats_at_start = client.stats();
+        Ok(Sender { client, stats_at_start, share: weight(rank) / total, open_holds: RefCell::default() })
     }))
     .await
 }

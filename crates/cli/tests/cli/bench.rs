@@ -1,0 +1,75 @@
+//! `bench`: its figures add up, it sees a stall for what it is, and its check can fail.
+
+use std::process::{Child, Stdio};
+use std::time::Duration;
+
+use mendlog_client::{AccountId, Transfer};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::cluster::{Cluster, eventually};
+use crate::payments::json_of;
+
+/// A run of four seconds on accounts 1 to 50, once its transfers have begun.
+async fn under_way(cluster: &Cluster) -> Child {
+    let line =
+        "bench --rate 500 --duration 4s --clients 6 --accounts 50 --first-account 1 --holds 0.3 --json";
+    let bench = cluster.command().args(line.split(' ')).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    let client = cluster.client();
+    eventually(async || match client.statement(AccountId(1), None, 1).await {
+        Ok(page) if !page.entries.is_empty() => Ok(()),
+        page => Err(format!("{page:?}")),
+    })
+    .await;
+    bench.unwrap()
+}
+
+/// Its exit code and its report.
+fn finish(bench: Child) -> (Option<i32>, Value) {
+    let output = bench.wait_with_output().unwrap();
+    eprintln!("{}", String::from_utf8_lossy(&output.stderr));
+    (output.status.code(), serde_json::from_slice(&output.stdout).unwrap())
+}
+
+#[tokio::test]
+async fn a_closed_loop_counts_just_what_is_in_the_log_and_can_use_its_accounts_again() {
+    let cluster = Cluster::of(1).await;
+    let line = "bench --duration 300ms --batch 20 --clients 3 --accounts 100 --first-account 1";
+
+    let answered: u64 = [1, 2].map(|_| json_of(&cluster, line)["answered"].as_u64().unwrap()).iter().sum();
+
+    assert!(answered > 0);
+    assert_eq!(cluster.run("log").assert_ok().matches("  pay ").count() as u64, answered);
+}
+
+#[tokio::test]
+async fn a_stall_is_charged_to_all_that_fell_due_in_it_and_a_fail_over_loses_nothing() {
+    let mut cluster = Cluster::of(3).await;
+    let primary = cluster.settle().await;
+    let bench = under_way(&cluster).await;
+
+    cluster.all().for_each(|replica| cluster.signal(replica, Signal::STOP));
+    tokio::time::sleep(Duration::from_millis(1200)).await;
+    cluster.kill([primary]);
+    cluster
+        .all()
+        .filter(|&replica| replica != primary)
+        .for_each(|replica| cluster.signal(replica, Signal::CONT));
+
+    let (code, report) = finish(bench);
+    assert!(code == Some(0) && report["checked"] == true && report["failed"] == 0, "{report}");
+    assert!(report["longest_pause_ms"].as_f64() > Some(1000.0), "{report}");
+    // A loop that waited for answers would have had six slow requests. This has hundreds.
+    assert!(report["wait_ms"]["p90"].as_f64() > Some(400.0), "{report}");
+}
+
+#[tokio::test]
+async fn one_transfer_that_it_was_not_told_of_fails_the_run() {
+    let cluster = Cluster::of(1).await;
+    let bench = under_way(&cluster).await;
+
+    cluster.client().pay(Transfer::new(AccountId(1), AccountId(2), 1)).await.unwrap();
+
+    let (code, report) = finish(bench);
+    assert!(code == Some(1) && report["wrong"] == 2, "{report}");
+}
