@@ -3,6 +3,8 @@
 //! A query notes the position, and whatever it needs of the accounts, in one short visit to the ledger.
 //! The rest comes from history up to that position, which never changes, so it takes its time unlocked.
 
+use std::hint::black_box;
+
 use mendlog_base::Position;
 use mendlog_ledger::{AccountId, AccountState, Caller, Ledger, Operation, Standing, TransferId};
 use mendlog_store::Damage;
@@ -13,8 +15,8 @@ use crate::{Books, Entry, statement};
 
 /// The most positions in a page of the log.
 const MAX_PAGE: usize = 10_000;
-/// How many entries are checked for visibility before `apply` is given a chance at the lock.
-const ENTRIES_PER_TURN: usize = 512;
+/// How many accounts or entries are looked at before `apply` is given a chance at the lock.
+const ITEMS_PER_TURN: usize = 256;
 
 /// Sizes have been checked against the API's limits.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,10 +60,7 @@ pub enum Found {
 impl Books {
     pub fn query(&self, caller: Caller, query: &Query) -> Result<Answer, Damage> {
         let (position, found) = match *query {
-            Query::Accounts(ref ids) => self.with_ledger(|ledger| {
-                let accounts = ids.iter().filter_map(|&id| visible_account(ledger, caller, id));
-                Found::Accounts(accounts.map(|standing| standing.state).collect())
-            }),
+            Query::Accounts(ref ids) => self.accounts(caller, ids),
             Query::Transfers(ref ids) => {
                 let position = self.position();
                 let entries = self.read(position, |reader| transfers(reader, ids))?;
@@ -87,10 +86,23 @@ impl Books {
         Ok(Answer { position, found })
     }
 
+    fn accounts(&self, caller: Caller, ids: &[AccountId]) -> (Position, Found) {
+        // They must all be read in one visit, to be of one position. That visit would mostly wait for
+        // memory, so a rehearsal in short turns first brings them into this core's cache.
+        for ids in ids.chunks(ITEMS_PER_TURN).skip(1) {
+            self.with_ledger(|ledger| ids.iter().for_each(|&id| _ = black_box(ledger.bank_of(id))));
+        }
+        let mut found = Vec::with_capacity(ids.len());
+        let (position, ()) = self.with_ledger(|ledger| {
+            found.extend(ids.iter().filter_map(|&id| Some(visible_account(ledger, caller, id)?.state)));
+        });
+        (position, Found::Accounts(found))
+    }
+
     fn visible_entries(&self, caller: Caller, mut entries: Vec<Entry>) -> Vec<Entry> {
         let Caller::Bank(bank) = caller else { return entries };
         let mut visible = Vec::with_capacity(entries.len());
-        for entries in entries.chunks(ENTRIES_PER_TURN) {
+        for entries in entries.chunks(ITEMS_PER_TURN) {
             self.with_ledger(|ledger| {
                 let owns = |account| ledger.bank_of(account) == Some(bank);
                 visible.extend(entries.iter().map(|entry| match entry.result {
