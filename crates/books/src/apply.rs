@@ -62,6 +62,7 @@ impl Books {
         self.note_requests(decoded, &findings, &mut results.keys);
         open.claim(&results.keys, |_| {});
         open.append(&decoded.batch, &results.records);
+        self.0.watches.tell(&decoded.operations);
         state.position = head.position;
         let next_deadline = state.ledger.next_deadline(None);
         drop(state);

@@ -11,6 +11,7 @@ use mendlog_ledger::{Clients, Ledger, RequestId, Seen, Transfer};
 use mendlog_store::{Damage, Store};
 use parking_lot::{Mutex, RwLock};
 
+use crate::balances::Watches;
 use crate::chores::Desk;
 use crate::draft::Draft;
 use crate::index::Run;
@@ -30,6 +31,7 @@ pub(crate) struct Shared {
     /// Shared with the scans that are under way.
     pub state: Arc<RwLock<State>>,
     pub clients: RwLock<Clients>,
+    pub watches: Watches,
     pub desk: Mutex<Desk>,
     pub next_deadline: Mutex<Option<Timestamp>>,
 }
@@ -86,6 +88,7 @@ impl Books {
             next_deadline: Mutex::new(ledger.next_deadline(None)),
             state: Arc::new(RwLock::new(State { ledger, position: head.position, last_due })),
             clients: RwLock::new(clients),
+            watches: Watches::default(),
             store,
             seed,
         }))

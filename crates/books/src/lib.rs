@@ -9,6 +9,7 @@
 //! [`Chore`]s write finished drafts out, merge the index's runs, and make [`Checkpoint`]s.
 
 mod apply;
+mod balances;
 mod books;
 mod chapter;
 mod chores;

@@ -3,20 +3,17 @@
 //! A query notes the position, and whatever it needs of the accounts, in one short visit to the ledger.
 //! The rest comes from history up to that position, which never changes, so it takes its time unlocked.
 
-use std::hint::black_box;
-
 use mendlog_base::Position;
-use mendlog_ledger::{AccountId, AccountState, Caller, Ledger, Operation, Standing, TransferId};
+use mendlog_ledger::{AccountId, AccountState, Caller, Operation, TransferId};
 use mendlog_store::Damage;
 
+use crate::balances::ITEMS_PER_TURN;
 use crate::index::Key;
 use crate::reader::Reader;
 use crate::{Books, Entry, statement};
 
 /// The most positions in a page of the log.
 const MAX_PAGE: usize = 10_000;
-/// How many accounts or entries are looked at before `apply` is given a chance at the lock.
-const ITEMS_PER_TURN: usize = 256;
 
 /// Sizes have been checked against the API's limits.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,14 +57,20 @@ pub enum Found {
 impl Books {
     pub fn query(&self, caller: Caller, query: &Query) -> Result<Answer, Damage> {
         let (position, found) = match *query {
-            Query::Accounts(ref ids) => self.accounts(caller, ids),
+            Query::Accounts(ref ids) => {
+                let (position, mut accounts) = self.accounts(ids);
+                accounts.retain(|state| may_see(caller, state));
+                (position, Found::Accounts(accounts))
+            }
             Query::Transfers(ref ids) => {
                 let position = self.position();
                 let entries = self.read(position, |reader| transfers(reader, ids))?;
                 (position, Found::Transfers(self.visible_entries(caller, entries)))
             }
             Query::Statement { account, before, limit } => {
-                match self.with_ledger(|ledger| visible_account(ledger, caller, account)) {
+                match self
+                    .with_ledger(|ledger| ledger.account(account).filter(|it| may_see(caller, &it.state)))
+                {
                     (position, None) => (position, Found::NoAccount),
                     (position, Some(standing)) => {
                         let page =
@@ -84,19 +87,6 @@ impl Books {
             }
         };
         Ok(Answer { position, found })
-    }
-
-    fn accounts(&self, caller: Caller, ids: &[AccountId]) -> (Position, Found) {
-        // They must all be read in one visit, to be of one position. That visit would mostly wait for
-        // memory, so a rehearsal in short turns first brings them into this core's cache.
-        for ids in ids.chunks(ITEMS_PER_TURN).skip(1) {
-            self.with_ledger(|ledger| ids.iter().for_each(|&id| _ = black_box(ledger.bank_of(id))));
-        }
-        let mut found = Vec::with_capacity(ids.len());
-        let (position, ()) = self.with_ledger(|ledger| {
-            found.extend(ids.iter().filter_map(|&id| Some(visible_account(ledger, caller, id)?.state)));
-        });
-        (position, Found::Accounts(found))
     }
 
     fn visible_entries(&self, caller: Caller, mut entries: Vec<Entry>) -> Vec<Entry> {
@@ -118,11 +108,8 @@ impl Books {
     }
 }
 
-fn visible_account(ledger: &Ledger, caller: Caller, id: AccountId) -> Option<Standing> {
-    ledger.account(id).filter(|standing| match caller {
-        Caller::Operator => true,
-        Caller::Bank(bank) => standing.state.account.bank == bank,
-    })
+fn may_see(caller: Caller, state: &AccountState) -> bool {
+    caller == Caller::Operator || caller == Caller::Bank(state.account.bank)
 }
 
 fn transfers(reader: &Reader, ids: &[TransferId]) -> Result<Vec<Entry>, Damage> {

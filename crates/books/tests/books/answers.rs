@@ -195,3 +195,30 @@ fn a_query_beside_apply_sees_exactly_the_position_that_it_names() {
         }
     });
 }
+
+#[test]
+#[expect(clippy::disallowed_methods, reason = "the locks are what is tested")]
+fn thousands_of_accounts_are_read_at_one_position_while_batches_are_applied() {
+    const ACCOUNTS: u64 = 5000;
+    let mut rig = Rig::new(Geometry::default());
+    rig.commit(&[request(1, 1, (1..=ACCOUNTS).map(account))]);
+    let sealed = (1..=3000).map(|number| {
+        let count = if number % 100 < 97 { 1 } else { 6000 };
+        let payments = (0..count).map(|nth| payment(u128::from(number) << 16 | nth, 1, ACCOUNTS - number));
+        rig.seal(&[request(2, number, payments)])
+    });
+    let (batches, books) = (sealed.collect::<Vec<_>>(), rig.books.clone());
+    let query = Query::Accounts((1..=ACCOUNTS).map(AccountId).collect());
+    std::thread::scope(|scope| {
+        let applier = scope.spawn(|| {
+            let resolved: Vec<_> = batches.into_iter().map(|batch| books.resolve(batch).unwrap()).collect();
+            resolved.iter().for_each(|batch| drop(books.apply(batch).unwrap()));
+        });
+        while !applier.is_finished() {
+            let answer = books.query(Caller::Operator, &query).unwrap();
+            let Found::Accounts(accounts) = answer.found else { panic!() };
+            assert_eq!(accounts[0].balance.unsigned_abs(), answer.position.0 - ACCOUNTS);
+            assert_eq!(accounts.iter().map(|it| it.balance).sum::<i64>(), 0);
+        }
+    });
+}

@@ -63,12 +63,17 @@ fn a_large_ledger_checkpoints_once_the_log_has_grown_by_its_size_while_payments_
     let made = rig.checkpoints.values().filter(|it| it.head.blocks > start.unwrap().head.blocks).count();
     assert!((2..=5).contains(&made), "{made} checkpoints in 60 chapters");
 
-    // This time each snapshot is begun only after several more batches have changed its accounts.
-    for (nth, batch) in rig.reopen(start, 2).unwrap().iter().enumerate() {
-        rig.replay(batch).unwrap();
-        if nth % 7 == 0 {
-            rig.finish_chores();
+    // Now each snapshot is written long after it fell due, and some are skipped, which moves none of the others.
+    let expected = rig.checkpoints.clone();
+    for lag in [7, 41] {
+        for (nth, batch) in (1..).zip(rig.reopen(start, 2).unwrap()) {
+            rig.replay(&batch).unwrap();
+            if nth % lag == 0 {
+                rig.finish_chores();
+            }
         }
+        rig.finish_chores();
+        assert_eq!(rig.checkpoints, expected);
     }
 }
 
