@@ -1,6 +1,11 @@
-//! Two hints about memory, which change nothing but speed.
+//! Hints about memory, which change nothing but speed.
 
+use std::collections::VecDeque;
 use std::mem::MaybeUninit;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Condvar, Mutex, PoisonError};
+
+pub const HUGE_PAGE: usize = 2 << 20;
 
 /// Cache lines that will soon be needed.
 ///
@@ -62,7 +67,6 @@ fn prefetch_address(address: *const i8) {
 /// Asks for huge pages. With small ones, nearly every look-up in a large table also misses the TLB.
 #[cfg(target_os = "linux")]
 pub fn prefer_huge_pages<T>(memory: &mut [MaybeUninit<T>]) {
-    const HUGE_PAGE: usize = 2 << 20;
     let start = memory.as_mut_ptr().cast::<u8>();
     let skipped = start.align_offset(HUGE_PAGE);
     let length = size_of_val(memory).saturating_sub(skipped) / HUGE_PAGE * HUGE_PAGE;
@@ -77,3 +81,45 @@ pub fn prefer_huge_pages<T>(memory: &mut [MaybeUninit<T>]) {
 
 #[cfg(not(target_os = "linux"))]
 pub fn prefer_huge_pages<T>(_: &mut [MaybeUninit<T>]) {}
+
+/// The addresses of huge pages that are about to be written for the first time.
+static COLD: Mutex<VecDeque<usize>> = Mutex::new(VecDeque::new());
+static MORE_COLD: Condvar = Condvar::new();
+static WARMING: AtomicBool = AtomicBool::new(false);
+
+/// Says that the huge pages which begin in `memory` will soon be written. Does nothing unless some thread is in
+/// [`warm_forever`].
+pub fn will_write<T>(memory: &[MaybeUninit<T>]) {
+    if WARMING.load(Ordering::Relaxed) {
+        let range = memory.as_ptr_range();
+        let pages = (range.start.addr().next_multiple_of(HUGE_PAGE)..range.end.addr()).step_by(HUGE_PAGE);
+        COLD.lock().unwrap_or_else(PoisonError::into_inner).extend(pages);
+        MORE_COLD.notify_all();
+    }
+}
+
+/// Lends this thread to having the system supply memory just before it is needed.
+///
+/// On a virtual machine, the first write to a huge page can take five milliseconds while the host finds memory for
+/// it. A growing table would stop payments for that long, and a large ledger take three times as long to load.
+pub fn warm_forever() -> ! {
+    WARMING.store(true, Ordering::Relaxed);
+    loop {
+        let cold = COLD.lock().unwrap_or_else(PoisonError::into_inner);
+        let cold = MORE_COLD.wait_while(cold, |cold| cold.is_empty());
+        let page = cold.unwrap_or_else(PoisonError::into_inner).pop_front();
+        page.into_iter().for_each(populate);
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn populate(page: usize) {
+    // SAFETY: This advice neither reads nor writes what is at the address, so it does no harm even if the memory
+    // has been freed meanwhile, or is in use. If nothing is mapped there, or the kernel is too old, it is refused.
+    let _ = unsafe {
+        rustix::mm::madvise(std::ptr::without_provenance_mut(page), 1, rustix::mm::Advice::LinuxPopulateWrite)
+    };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn populate(_: usize) {}

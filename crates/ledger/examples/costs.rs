@@ -1,8 +1,8 @@
 //! Measures what the ledger costs in time, pauses and memory.
 //!
-//!     cargo run --release -p mendlog-ledger --example costs -- [ACCOUNTS]
+//!     cargo run --release -p mendlog-ledger --example costs -- [ACCOUNTS [WARMING_THREADS]]
 
-#![allow(clippy::disallowed_methods, reason = "a benchmark has to read the clock")]
+#![allow(clippy::disallowed_methods, reason = "a benchmark needs a clock and threads")]
 
 use std::time::{Duration, Instant};
 
@@ -14,8 +14,11 @@ const BATCH: usize = 1000;
 const SLICE: usize = 32 << 10;
 
 fn main() {
-    let accounts =
-        std::env::args().nth(1).map_or(40_000_000, |count| count.parse().expect("a number of accounts"));
+    let mut arguments = std::env::args().skip(1).map(|number| number.parse::<u64>().expect("a number"));
+    let accounts = arguments.next().unwrap_or(40_000_000);
+    for _ in 0..arguments.next().unwrap_or(3) {
+        std::thread::spawn(mendlog_base::memory::warm_forever);
+    }
     let ledger = Ledger::new(1);
     let mut bench = Bench { ledger, accounts, rng: Rng::with_seed(1), next: Position(1), out: Vec::new() };
     bench.open_accounts();

@@ -5,19 +5,24 @@
 
 use std::ops;
 
-use mendlog_base::memory::prefer_huge_pages;
+use mendlog_base::memory::{HUGE_PAGE, prefer_huge_pages, will_write};
 
 use super::Slot;
+
+/// How far a large slab asks for memory ahead of its end, in bytes.
+const LEAD: usize = 8 * HUGE_PAGE;
 
 pub(crate) struct Slab<T> {
     /// Chunk `k` has room for 2^k.
     chunks: Vec<Vec<T>>,
     len: Slot,
+    /// The slots below this have a chunk, and the system has been told to expect them.
+    ready: usize,
 }
 
 impl<T> Slab<T> {
     pub fn new() -> Self {
-        Self { chunks: Vec::new(), len: 0 }
+        Self { chunks: Vec::new(), len: 0, ready: 0 }
     }
 
     pub fn len(&self) -> Slot {
@@ -28,27 +33,34 @@ impl<T> Slab<T> {
     pub fn push(&mut self, value: T) -> Slot {
         let slot = self.len;
         self.len = slot.checked_add(1).expect("a table holds fewer than 2^32 records");
-        let (chunk, _) = locate(slot);
-        if chunk == self.chunks.len() {
-            self.grow();
+        let lead = (slot as usize / 4).min(LEAD / size_of::<T>());
+        if slot as usize + lead >= self.ready {
+            self.prepare();
         }
-        self.chunks[chunk].push(value);
+        self.chunks[locate(slot as usize).0].push(value);
         slot
     }
 
+    /// Makes another huge page's worth of slots ready, or as many as are left in their chunk.
     #[cold]
-    fn grow(&mut self) {
-        let mut chunk = Vec::with_capacity(1 << self.chunks.len());
-        prefer_huge_pages(chunk.spare_capacity_mut());
-        self.chunks.push(chunk);
+    fn prepare(&mut self) {
+        let (number, offset) = locate(self.ready);
+        if number == self.chunks.len() {
+            let mut chunk = Vec::with_capacity(1 << number);
+            prefer_huge_pages(chunk.spare_capacity_mut());
+            self.chunks.push(chunk);
+        }
+        let count = ((1 << number) - offset).min(HUGE_PAGE / size_of::<T>());
+        let start = offset - self.chunks[number].len();
+        will_write(&self.chunks[number].spare_capacity_mut()[start..][..count]);
+        self.ready += count;
     }
 }
 
 #[inline]
-fn locate(slot: Slot) -> (usize, usize) {
-    let number = u64::from(slot) + 1;
-    let chunk = number.ilog2();
-    (chunk as usize, (number - (1 << chunk)) as usize)
+fn locate(slot: usize) -> (usize, usize) {
+    let chunk = (slot + 1).ilog2();
+    (chunk as usize, slot + 1 - (1 << chunk))
 }
 
 impl<T> ops::Index<Slot> for Slab<T> {
@@ -56,7 +68,7 @@ impl<T> ops::Index<Slot> for Slab<T> {
 
     #[inline]
     fn index(&self, slot: Slot) -> &T {
-        let (chunk, offset) = locate(slot);
+        let (chunk, offset) = locate(slot as usize);
         &self.chunks[chunk][offset]
     }
 }
@@ -64,7 +76,7 @@ impl<T> ops::Index<Slot> for Slab<T> {
 impl<T> ops::IndexMut<Slot> for Slab<T> {
     #[inline]
     fn index_mut(&mut self, slot: Slot) -> &mut T {
-        let (chunk, offset) = locate(slot);
+        let (chunk, offset) = locate(slot as usize);
         &mut self.chunks[chunk][offset]
     }
 }
