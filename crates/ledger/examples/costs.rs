@@ -16,7 +16,7 @@ const SLICE: usize = 32 << 10;
 fn main() {
     let mut arguments = std::env::args().skip(1).map(|number| number.parse::<u64>().expect("a number"));
     let accounts = arguments.next().unwrap_or(40_000_000);
-    for _ in 0..arguments.next().unwrap_or(3) {
+    for _ in 0..arguments.next().unwrap_or(2) {
         std::thread::spawn(mendlog_base::memory::warm_forever);
     }
     let ledger = Ledger::new(1);

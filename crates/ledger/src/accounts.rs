@@ -2,7 +2,7 @@
 
 use mendlog_base::Position;
 
-use crate::table::{Burst, Hasher, Index, Slab, Slot};
+use crate::table::{Burst, Hasher, Index, Pages, Slab, Slot};
 use crate::{Account, AccountId, AccountState, Link, Side, Standing, Trail};
 
 #[derive(Clone, Copy)]
@@ -73,7 +73,7 @@ pub(crate) struct Accounts {
 
 impl Accounts {
     pub fn new(seed: u64) -> Self {
-        Self { records: Slab::new(), index: Index::new(), hasher: Hasher::new(seed) }
+        Self { records: Slab::new(Pages::Huge), index: Index::new(Pages::Huge), hasher: Hasher::new(seed) }
     }
 
     #[inline(always)]

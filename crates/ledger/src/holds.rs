@@ -10,7 +10,7 @@ use std::time::Duration;
 use mendlog_base::{Position, Timestamp};
 
 use crate::TransferId;
-use crate::table::{Burst, Hasher, Index, Slab, Slot, Tag};
+use crate::table::{Burst, Hasher, Index, Pages, Slab, Slot, Tag};
 
 /// A hold's place in the queue for expiry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,7 +50,13 @@ pub(crate) struct Holds {
 impl Holds {
     pub fn new(seed: u64) -> Self {
         let hasher = Hasher::new(seed);
-        Self { records: Slab::new(), vacant: None, index: Index::new(), hasher, queue: BTreeMap::new() }
+        Self {
+            records: Slab::new(Pages::Small),
+            vacant: None,
+            index: Index::new(Pages::Small),
+            hasher,
+            queue: BTreeMap::new(),
+        }
     }
 
     pub fn len(&self) -> usize {

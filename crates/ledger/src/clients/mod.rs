@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use self::numbers::Numbers;
 pub use self::snapshot::{ClientsRestore, ClientsScan};
-use crate::table::{Hasher, Index, Slot, Tag};
+use crate::table::{Hasher, Index, Pages, Slot, Tag};
 use crate::{Caller, ClientId, RequestId};
 
 const GROUP: usize = 128;
@@ -73,7 +73,7 @@ pub struct Clients {
 impl Clients {
     /// The seed is as for [`Ledger::new`](crate::Ledger::new).
     pub fn new(seed: u64, limits: ClientLimits) -> Self {
-        let (index, hasher) = (Index::new(), Hasher::new(seed));
+        let (index, hasher) = (Index::new(Pages::Small), Hasher::new(seed));
         Self { limits, groups: Vec::new(), count: 0, extra_ranges: 0, overflowed: false, index, hasher }
     }
 

@@ -5,7 +5,7 @@
 //! two, which takes microseconds however large the table is. Buckets hold whole tags, so a split never has to
 //! look at a record.
 
-use super::{Burst, Slab, Slot, Tag};
+use super::{Burst, Pages, Slab, Slot, Tag};
 
 const BUCKET_BITS: u32 = 9;
 const BUCKETS: usize = 1 << BUCKET_BITS;
@@ -26,8 +26,8 @@ struct Load {
 }
 
 impl Index {
-    pub fn new() -> Self {
-        let mut pages = Slab::new();
+    pub fn new(memory: Pages) -> Self {
+        let mut pages = Slab::new(memory);
         let directory = vec![pages.push(Page::EMPTY)];
         Self { directory, pages, loads: vec![Load { tags: 0, depth: 0 }] }
     }
@@ -183,7 +183,7 @@ mod tests {
     use crate::table::Hasher;
 
     fn insert_all_then_remove_a_third(count: Slot, tag: impl Fn(Slot) -> Tag) {
-        let mut index = Index::new();
+        let mut index = Index::new(Pages::Small);
         (0..count).for_each(|slot| index.insert(tag(slot), slot));
         (0..count).step_by(3).for_each(|slot| index.remove(tag(slot), slot));
         for slot in 0..count {

@@ -10,7 +10,7 @@ mod slab;
 pub(crate) use hasher::{Hasher, Tag};
 pub(crate) use index::Index;
 pub(crate) use mendlog_base::memory::Burst;
-pub(crate) use slab::Slab;
+pub(crate) use slab::{Pages, Slab};
 
 /// A record's place in its table.
 pub(crate) type Slot = u32;

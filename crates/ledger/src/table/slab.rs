@@ -12,7 +12,17 @@ use super::Slot;
 /// How far a large slab asks for memory ahead of its end, in bytes.
 const LEAD: usize = 8 * HUGE_PAGE;
 
+/// What memory a large table asks for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pages {
+    /// Faster to look things up in, but the first write to each can take milliseconds.
+    Huge,
+    /// For a table that grows with the traffic, and so must not pause to do so.
+    Small,
+}
+
 pub(crate) struct Slab<T> {
+    pages: Pages,
     /// Chunk `k` has room for 2^k.
     chunks: Vec<Vec<T>>,
     len: Slot,
@@ -21,8 +31,8 @@ pub(crate) struct Slab<T> {
 }
 
 impl<T> Slab<T> {
-    pub fn new() -> Self {
-        Self { chunks: Vec::new(), len: 0, ready: 0 }
+    pub fn new(pages: Pages) -> Self {
+        Self { pages, chunks: Vec::new(), len: 0, ready: 0 }
     }
 
     pub fn len(&self) -> Slot {
@@ -47,12 +57,16 @@ impl<T> Slab<T> {
         let (number, offset) = locate(self.ready);
         if number == self.chunks.len() {
             let mut chunk = Vec::with_capacity(1 << number);
-            prefer_huge_pages(chunk.spare_capacity_mut());
+            if self.pages == Pages::Huge {
+                prefer_huge_pages(chunk.spare_capacity_mut());
+            }
             self.chunks.push(chunk);
         }
         let count = ((1 << number) - offset).min(HUGE_PAGE / size_of::<T>());
-        let start = offset - self.chunks[number].len();
-        will_write(&self.chunks[number].spare_capacity_mut()[start..][..count]);
+        if self.pages == Pages::Huge {
+            let start = offset - self.chunks[number].len();
+            will_write(&self.chunks[number].spare_capacity_mut()[start..][..count]);
+        }
         self.ready += count;
     }
 }

@@ -17,7 +17,7 @@ fn transfers(transfers: &[Transfer]) -> Vec<Operation> {
 }
 
 fn one_of_each() -> Vec<Operation> {
-    let held = hold(1, u64::MAX, 300, MAX_TIMEOUT_SECONDS);
+    let held = hold(1, u64::MAX, 300, 2_592_000);
     let reference = Reference::new(&("é".repeat(17) + "!")).unwrap();
     let longest = Transfer { reference, ..post(held, MAX_AMOUNT) };
     let mut all = transfers(&[pay(1, 2, 1), linked(held), longest, void(held), expire(held)]);
@@ -77,7 +77,7 @@ fn a_malformed_operation_is_stopped_at_the_door_by_name_and_is_never_decoded() {
         ("amount", pay(1, 2, 0)),
         ("amount", post(held, MAX_AMOUNT + 1)),
         ("timeout_seconds", hold(1, 2, 5, 0)),
-        ("timeout_seconds", hold(1, 2, 5, MAX_TIMEOUT_SECONDS + 1)),
+        ("timeout_seconds", hold(1, 2, 5, 2_592_001)),
         ("hold_id", void(Transfer { id: nil, ..held })),
         ("kind", linked(expire(held))),
         ("kind", Transfer { reference: Reference::new("x").unwrap(), ..expire(held) }),
@@ -114,6 +114,7 @@ fn a_request_from_a_peer_is_checked_like_one_from_a_client() {
     let operations = &one_of_each()[..4];
     let request = Request::new(ID, operations).unwrap();
     assert!(request.items().eq(operations.iter().map(|&operation| encode(operation))));
+    assert_eq!(request.size(), request.items().map(|item| 1 + item.len()).sum());
     let good = borsh::to_vec(&request).unwrap();
     assert_eq!(borsh::from_slice::<Request>(&good).unwrap(), request);
 

@@ -42,7 +42,7 @@ fn an_overdue_hold_is_open_until_its_expiry_is_logged() {
 #[test]
 fn a_cursor_gives_each_expiry_once_in_order_of_deadline_and_then_of_position() {
     let mut world = World::with_limits([100, 0]);
-    let [a, b, c, d] = [30, 10, 30, 99].map(|timeout| world.accept(hold(1, 2, 1, timeout)));
+    let [d, a, c, b] = [99, 30, 30, 10].map(|timeout| world.accept(hold(1, 2, 1, timeout)));
 
     let cursor = &mut None;
     assert_eq!(propose(&world, cursor, 50 * SECOND, 2), [b, a].map(expire));

@@ -36,6 +36,7 @@ fn a_large_ledger_is_scanned_in_small_slices_while_it_grows_and_changes() {
     let mut holds =
         Vec::from_iter((0..8000).map(|i| (pair(), i)).map(|((a, b), i)| hold(a, b, 5, i % 97 + 1)));
     world.request(holds.clone());
+    assert_eq!((world.ledger.account_count(), world.ledger.hold_count()), (10_000, 8000));
     let (expected, hint) = (world.snapshot(), world.ledger.scan_size_hint());
     assert!((hint / 2..hint * 2).contains(&(expected.len() as u64)));
 
