@@ -13,7 +13,7 @@ use tokio::runtime;
 
 use crate::driver::{Clock, Driver, Handle};
 use crate::peers::{Peers, Runtimes};
-use crate::threads::spawn_runtime;
+use crate::threads::{spawn_runtime, spawn_warmers};
 use crate::{DirectoryError, FileDisk, Observer, Security, lobby, rpc};
 
 /// How long a replica that is told to stop waits for another to take over.
@@ -70,6 +70,7 @@ impl Server {
         let house = rpc::House::new(config.clone(), handle.clone(), security.clone(), observer, open_files);
         let replies = rpc::start(house, client_listener, &runtimes.bulk)?;
         let peers = Peers::start(&config, &peers, security, peer_listener, runtimes, handle.clone());
+        spawn_warmers()?;
         Driver::new(replica, clock, handle.clone(), peers, replies).spawn()?;
         Ok(Self { handle, address })
     }

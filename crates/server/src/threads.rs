@@ -1,7 +1,7 @@
-//! Threads that own sockets.
+//! Threads that own sockets, and two that fetch memory.
 //!
-//! Each runs a runtime of its own rather than sharing one that steals work. The tasks of one connection
-//! then wake each other without leaving the thread, and a batch from the driver costs one wake-up.
+//! A socket thread runs a runtime of its own rather than sharing one that steals work. The tasks of one
+//! connection then wake each other without leaving the thread, and a batch from the driver costs one wake-up.
 
 use std::{future, io, thread};
 
@@ -18,4 +18,12 @@ pub fn spawn_runtime(name: String) -> io::Result<Handle> {
 /// How many threads serve clients. Past four, the replica is busy before they are.
 pub fn doors() -> usize {
     (thread::available_parallelism().map_or(1, usize::from) / 2).clamp(1, 4)
+}
+
+/// Starts the threads that fault in memory for the table of accounts, ahead of its loading or growth.
+pub fn spawn_warmers() -> io::Result<()> {
+    for number in 0..2 {
+        thread::Builder::new().name(format!("warmer-{number}")).spawn(mendlog_base::memory::warm_forever)?;
+    }
+    Ok(())
 }

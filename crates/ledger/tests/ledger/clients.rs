@@ -36,6 +36,17 @@ fn numbers_that_arrive_out_of_order_close_up_into_one_range() {
 }
 
 #[test]
+fn the_bytes_are_as_documented() {
+    let mut clients = Clients::new(1, ClientLimits { ranges_per_client: 2, ..TINY });
+    for number in [1, 2, 3, 9, 20, 25] {
+        clients.insert(RequestId { caller: Caller::Bank(BankId(7)), ..id(0xab, number) });
+    }
+    let expected: [&[u8]; 4] = [&[1, 0, 8], &0xab_u128.to_be_bytes(), &[1, 20, 5], &[2, 1, 2, 4, 0]];
+    assert_eq!(drain(clients.begin_scan(), 1), expected.concat());
+    assert!((14..56).contains(&clients.scan_size_hint()));
+}
+
+#[test]
 fn one_banks_client_is_not_anothers() {
     let mut clients = Clients::new(1, TINY);
     let of_bank = |bank| RequestId { caller: Caller::Bank(BankId(bank)), ..id(1, 1) };

@@ -86,6 +86,9 @@ fn a_snapshot_of_a_ledger_that_cannot_be_is_refused() {
         (17, 5, "count of transfers does not fit"),
         (16, 8, "not the sum of its holds"),
         (16, 0, "not the sum of its holds"),
+        (51, 0, "a hold could never have been opened"),
+        (54, 0, "a hold could never have been opened"),
+        (53, 0, "a hold could never have been opened"),
         (53, 2, "a hold could never have been opened"),
         (60, 5, "a hold could never have been opened"),
     ] {
@@ -93,6 +96,16 @@ fn a_snapshot_of_a_ledger_that_cannot_be_is_refused() {
         bytes[offset] = byte;
         let error = restore(&bytes, 5, 1).err().unwrap().to_string();
         assert!(error.contains(why), "byte {offset}: {error}");
+    }
+}
+
+#[test]
+fn a_snapshot_with_a_hold_in_it_twice_is_refused() {
+    let mut good = small_world().snapshot();
+    good[1] = 2;
+    for (id, later, why) in [(0xab_u128, 1, "two holds have one ID"), (0xcd, 0, "out of order")] {
+        let bytes = [&good[..], &id.to_be_bytes(), &[0, 1, 9, later, 4]].concat();
+        assert!(restore(&bytes, 5, 1).err().unwrap().to_string().contains(why));
     }
 }
 
