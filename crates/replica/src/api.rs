@@ -49,6 +49,26 @@ pub struct ScrubReport {
     pub repaired: u64,
 }
 
+impl std::ops::AddAssign for ScrubReport {
+    fn add_assign(&mut self, other: Self) {
+        self.checked += other.checked;
+        self.damaged += other.damaged;
+        self.repaired += other.repaired;
+    }
+}
+
+impl std::ops::Sub for ScrubReport {
+    type Output = Self;
+
+    fn sub(self, earlier: Self) -> Self {
+        Self {
+            checked: self.checked - earlier.checked,
+            damaged: self.damaged - earlier.damaged,
+            repaired: self.repaired - earlier.repaired,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Refusal {
     /// ALREADY_EXISTS.

@@ -1,14 +1,42 @@
 //! One whole replica, with no clock, thread or socket of its own.
 //!
 //! Calls, messages and finished jobs go in; [`Effect`]s come out. The server and the simulator are two
-//! worlds around this same code.
+//! worlds around this same code. Nothing here blocks: whatever touches the disk is a [`Job`].
+//!
+//! | | |
+//! |---|---|
+//! | `service` | a call's way: the door that it comes in by, the primary's desk, the reader |
+//! | `log` | this replica's log, and how it comes to match a view's |
+//! | `record` | what it has sworn, and how far its log goes |
+//! | `shelf` | the books: opening them, applying the log, checkpoints |
+//! | `mend` | getting any block, by address and hash, from whoever has it |
+//! | `replica` | joins these to the protocol in `mendlog_vsr` |
+//!
+//! Each part is polled, and works out from how things stand what there is to do. So a lost message or
+//! a failed job needs no path of its own: the need is still there at the next poll.
 
 mod api;
+mod budget;
 mod config;
-mod skeleton;
+mod context;
+mod health;
+mod job;
+mod log;
+mod mend;
+mod message;
+mod offline;
+mod peers;
+mod record;
+mod replica;
+mod service;
+mod shelf;
 mod status;
 
 pub use api::{Call, Effect, Note, Now, Refusal, Reply, ScrubReport, Ticket};
 pub use config::{Cluster, Config, Tuning};
-pub use skeleton::*;
+pub use job::{Done, Job, Lane};
+pub use message::{Malformed, Message};
+pub use offline::{Finding, Place, Verification, format, inspect, verify};
+pub use record::OpenError;
+pub use replica::Replica;
 pub use status::{CatchUp, Counters, PeerStatus, Role, Status};

@@ -78,6 +78,10 @@ impl<'a> Frame<'a> {
         checksum
     }
 
+    pub(crate) fn is_tagged(&self, position: Position) -> bool {
+        (self.tag ^ position.0 as u16) & !ENDS_BATCH == 0
+    }
+
     /// Its checksum, if it is intact and follows the entry whose checksum is `chain`.
     pub(crate) fn follows(&self, chain: u32) -> Option<u32> {
         let (covered, stored) = self.bytes.split_last_chunk()?;
@@ -117,7 +121,7 @@ impl LogBlock {
         let (mut offset, mut count, mut ends_batch) = (0, 0, false);
         while offset < body.len() {
             let frame = Frame::at(body, offset)?;
-            if ends_batch || (frame.tag ^ (stamp.first + u64::from(count)).0 as u16) & !ENDS_BATCH != 0 {
+            if ends_batch || !frame.is_tagged(stamp.first + u64::from(count)) {
                 return None;
             }
             (offset, count, ends_batch) =

@@ -29,6 +29,6 @@ pub use disk::Disk;
 pub use entry::{LogBlock, RawEntry, Stamp};
 pub use geometry::{ClusterId, Geometry};
 pub use memory::MemoryDisk;
-pub use splice::splice;
+pub use splice::{find_entry, intact_through, splice};
 pub use store::Store;
 pub use volume::{Volume, VolumeWriter};

@@ -4,12 +4,14 @@
 //! the copies, and taken from any in which its checksum holds. The header is made anew. Checksums only
 //! guide the search: the result is kept if it has the expected hash, and for no other reason.
 
+use std::ops::Range;
+
 use bytes::Bytes;
-use mendlog_base::Hash;
+use mendlog_base::{Hash, Position};
 
 use crate::block::{HEADER_SIZE, Header};
 use crate::entry::{Frame, chain_start};
-use crate::{Block, BlockRef, ClusterId};
+use crate::{Address, Block, BlockRef, ClusterId, LogBlock};
 
 /// `parents` are guesses at the hash of the block before, tried along with what the copies claim.
 pub fn splice(cluster: ClusterId, wanted: BlockRef, copies: &[Bytes], parents: &[Hash]) -> Option<Block> {
@@ -21,6 +23,38 @@ pub fn splice(cluster: ClusterId, wanted: BlockRef, copies: &[Bytes], parents: &
         .iter()
         .flat_map(|body| parents.iter().map(|&parent| Block::seal(cluster, wanted.address, parent, body)))
         .find(|block| block.hash() == wanted.hash)
+}
+
+/// The last entry that splicing these copies can reach. If it fails, the next is the one that is lost.
+pub fn intact_through(cluster: ClusterId, index: u64, copies: &[Bytes]) -> Option<Position> {
+    let bodies = bodies(cluster, index, copies);
+    let blocks = bodies.iter().map(|body| Block::seal(cluster, Address::Log(index), Hash::ZERO, body));
+    blocks.filter_map(LogBlock::parse).map(|block| block.last()).max()
+}
+
+/// Where an entry's own bytes are, or were, in one damaged copy of its block.
+pub fn find_entry(cluster: ClusterId, index: u64, copy: &[u8], position: Position) -> Option<Range<usize>> {
+    let body = copy.get(HEADER_SIZE..)?;
+    let chained_at = |offset: usize| {
+        let before = body.get(..offset)?.last_chunk().map(|&checksum| u32::from_le_bytes(checksum));
+        Frame::at(body, offset)?.follows(before.unwrap_or(chain_start(cluster, index)))
+    };
+    // An entry after a ruined one has nothing to be chained to, but the next is still chained to it.
+    let span_of = |position: Position| {
+        let tagged = |offset| Frame::at(body, offset).filter(|frame| frame.is_tagged(position));
+        let mut spans =
+            (0..body.len()).filter_map(|offset| Some(offset..offset + tagged(offset)?.bytes.len()));
+        spans.find(|span| chained_at(span.start).or(chained_at(span.end)).is_some())
+    };
+    let between = || match (span_of(Position(position.0.checked_sub(1)?)), span_of(position + 1)) {
+        (None, None) => None,
+        (before, after) => {
+            let padding = body.iter().rposition(|&byte| byte != 0)? + 1;
+            Some(before.map_or(0, |span| span.end)..after.map_or(padding, |span| span.start))
+        }
+    };
+    let span = span_of(position).or_else(between).filter(|span| !span.is_empty())?;
+    Some(HEADER_SIZE + span.start..HEADER_SIZE + span.end)
 }
 
 /// The longest row of intact entries from each intact first entry. There can be several, because one

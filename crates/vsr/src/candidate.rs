@@ -66,8 +66,9 @@ impl Candidate {
     }
 
     pub fn on_promise(&mut self, from: ReplicaId, report: Report) {
-        if !matches!(self.stage, Stage::Rechecking { .. }) {
-            self.reports.entry(from).or_insert(report);
+        if !matches!(self.stage, Stage::Rechecking { .. }) && !self.reports.contains_key(&from) {
+            self.reports.insert(from, report);
+            self.unobtainable.clear(); // The newcomer may have what nobody else had.
         }
     }
 

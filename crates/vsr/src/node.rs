@@ -41,9 +41,11 @@ pub enum Office {
         primary: ReplicaId,
         goal: Head,
     },
+    /// It is `established` once it is confirmed, and a majority has acked the starting log.
     Primary {
         view: View,
         start: Head,
+        established: bool,
     },
 }
 
@@ -79,7 +81,11 @@ impl Node {
             Role::Backup(Backup { view, goal, .. }) => {
                 Office::Backup { view: *view, primary: self.seat.quorums.owner(*view), goal: *goal }
             }
-            Role::Primary(primary) => Office::Primary { view: primary.view, start: primary.start },
+            Role::Primary(primary) => Office::Primary {
+                view: primary.view,
+                start: primary.start,
+                established: primary.established && self.seat.confirmed,
+            },
         }
     }
 

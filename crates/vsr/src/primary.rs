@@ -30,7 +30,7 @@ pub(crate) struct Primary {
     /// When we last had no cause for complaint.
     progressed_at: Instant,
     /// Whether a majority has acked the starting log in this view.
-    established: bool,
+    pub established: bool,
 }
 
 #[derive(Clone, Copy)]

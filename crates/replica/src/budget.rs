@@ -1,0 +1,77 @@
+//! How fast background work may go. Live traffic comes first, so the rate follows what clients feel:
+//! it creeps up while the primary answers about as quickly as usual, and falls as soon as it does not.
+
+use std::time::Duration;
+
+use mendlog_base::Instant;
+
+use crate::context::Context;
+
+const MB: f64 = 1e6;
+/// In bytes a second. Even the floor keeps well ahead of the log at the usual rates.
+const FLOOR: f64 = 64.0 * MB;
+const CEILING: f64 = 600.0 * MB;
+const STEP_UP: f64 = 24.0 * MB;
+const STEP_DOWN: f64 = 0.8;
+/// Latency may rise by half, or by this much if that is more.
+const HEADROOM: Duration = Duration::from_millis(3);
+
+/// A rate, spent in lumps. The default is no limit.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Allowance {
+    bytes_per_second: Option<f64>,
+    next: Instant,
+}
+
+impl Allowance {
+    pub fn of(bytes_per_second: f64) -> Self {
+        Self { bytes_per_second: Some(bytes_per_second), next: Instant(0) }
+    }
+
+    pub fn spend(&mut self, cx: &mut Context, bytes: u64) -> bool {
+        let Some(rate) = self.bytes_per_second else { return true };
+        let allowed = cx.due(self.next);
+        if allowed {
+            let cost = Duration::try_from_secs_f64(bytes as f64 / rate).unwrap_or(Duration::MAX);
+            // Being polled a little late does not lower the rate.
+            self.next = (self.next + cost).max(cx.now + cost / 2);
+        }
+        allowed
+    }
+}
+
+pub(crate) struct Budget {
+    /// For catch-up and scrubbing.
+    pub sweeps: Allowance,
+    /// For checkpoints and merges.
+    pub chores: Allowance,
+    rate: f64,
+    /// The latency that goes with the present load.
+    usual: Option<Duration>,
+}
+
+impl Budget {
+    pub fn new() -> Self {
+        Self { sweeps: Allowance::default(), chores: Allowance::default(), rate: 2.0 * FLOOR, usual: None }
+    }
+
+    /// Takes the worst latency of the last gossip period, which is zero if there was no traffic.
+    pub fn observe(&mut self, cx: &Context, latency: Duration) {
+        let limit = (cx.tuning.budget && !latency.is_zero()).then(|| self.adjust(latency));
+        (self.sweeps.bytes_per_second, self.chores.bytes_per_second) = (limit, limit);
+    }
+
+    fn adjust(&mut self, latency: Duration) -> f64 {
+        let usual = *self.usual.get_or_insert(latency);
+        let strained = latency > usual + HEADROOM.max(usual / 2);
+        // Quick to believe that things are better, and slow to accept that they are worse.
+        self.usual = Some(if latency < usual {
+            usual - (usual - latency) / 8
+        } else {
+            usual + (latency - usual).min(usual) / 128
+        });
+        self.rate =
+            (if strained { self.rate * STEP_DOWN } else { self.rate + STEP_UP }).clamp(FLOOR, CEILING);
+        self.rate
+    }
+}

@@ -1,0 +1,98 @@
+//! This replica's own vital signs: whether its disk has room and keeps up, and whether its books do.
+
+use std::io;
+use std::time::Duration;
+
+use mendlog_base::{Head, Instant};
+
+use crate::context::Context;
+use crate::job::Finished;
+use crate::{Lane, Note};
+
+/// A disk is slow if it finishes this much later than a majority of the others, every time, for a while.
+const LATE: Duration = Duration::from_millis(10);
+const WHILE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Health {
+    free_bytes: Option<u64>,
+    /// `None` while it is being measured.
+    measure_at: Option<Instant>,
+    measured: bool,
+    disk: Straggler,
+    books: Straggler,
+    late_since: Option<Instant>,
+    commit: u64,
+}
+
+/// Something that follows the commit point.
+#[derive(Default)]
+struct Straggler {
+    /// A commit point that it has yet to reach, and when that was committed.
+    behind: Option<(u64, Instant)>,
+}
+
+impl Straggler {
+    /// Gives how late it was, each time that it reaches the point that it was behind.
+    fn observe(&mut self, now: Instant, reached: u64, commit: u64) -> Option<Duration> {
+        let lateness = self.behind.take_if(|(blocks, _)| reached >= *blocks).map(|(_, since)| now - since);
+        if reached < commit {
+            self.behind.get_or_insert((commit, now));
+        }
+        lateness
+    }
+
+    fn is_stuck(&self, cx: &Context) -> bool {
+        self.behind.is_some_and(|(_, since)| cx.now - since > cx.tuning.timeout * 4)
+    }
+}
+
+impl Health {
+    pub fn poll(&mut self, cx: &mut Context, commit: Head, durable: Head, applied: Head) {
+        if !self.measured || self.measure_at.is_some_and(|at| cx.due(at)) {
+            (self.measured, self.measure_at) = (true, None);
+            cx.run(Lane::Read, "measure free space", |store| Finished::FreeSpace(store.disk().free_bytes()));
+        }
+        self.books.observe(cx.now, applied.blocks, commit.blocks);
+        let lateness = self.disk.observe(cx.now, durable.blocks, commit.blocks);
+        let in_time = commit.blocks > self.commit && self.disk.behind.is_none();
+        match lateness {
+            Some(lateness) if lateness > LATE => _ = self.late_since.get_or_insert(cx.now),
+            Some(_) => self.late_since = None,
+            None if in_time => self.late_since = None,
+            None => {}
+        }
+        self.commit = commit.blocks;
+    }
+
+    pub fn on_measured(&mut self, cx: &mut Context, free_bytes: io::Result<u64>) {
+        let was_full = self.is_full(cx);
+        (self.free_bytes, self.measure_at) =
+            (free_bytes.ok().or(self.free_bytes), Some(cx.now + cx.tuning.gossip_period() * 2));
+        match (was_full, self.is_full(cx)) {
+            (false, true) => cx.note(Note::DiskFull),
+            (true, false) => cx.note(Note::DiskHasRoom),
+            _ => {}
+        }
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.free_bytes.unwrap_or(0)
+    }
+
+    /// Into its reserve: new writes should not count on this replica, but those under way can finish.
+    pub fn is_full(&self, cx: &Context) -> bool {
+        self.free_bytes.is_some_and(|free| free < cx.tuning.reserve_bytes)
+    }
+
+    /// Half way through its reserve. The rest is for repairs and view changes.
+    pub fn must_not_grow(&self, cx: &Context) -> bool {
+        self.free_bytes.is_some_and(|free| free < cx.tuning.reserve_bytes / 2)
+    }
+
+    pub fn is_slow(&self, cx: &Context) -> bool {
+        let always_late =
+            self.late_since.is_some_and(|since| cx.now - since > WHILE) && self.disk.behind.is_some();
+        always_late || self.disk.is_stuck(cx) || self.books.is_stuck(cx)
+    }
+}

@@ -1,0 +1,72 @@
+//! Checking the committed log after a start, back to the checkpoint. It learns the hashes that replay
+//! will need, and has each damaged block mended as it comes to it.
+
+use mendlog_base::{Hash, Head};
+use mendlog_store::BlockRef;
+
+use super::walk::Appetite;
+use super::{Tail, Walked, last_block, walk_back};
+use crate::Lane;
+use crate::context::Context;
+use crate::job::{BooksFinished, Edition, Finished};
+use crate::mend::{Cause, Mender};
+
+/// The end of the log is checked even when a checkpoint covers it.
+const LEAST_BLOCKS: u64 = 256;
+const STEP_BLOCKS: u64 = 4096;
+
+pub(crate) struct Check {
+    next: BlockRef,
+    floor: u64,
+    /// Blocks still to check, `next` among them.
+    left: u64,
+    running: bool,
+    appetite: Appetite,
+}
+
+impl Check {
+    /// History is left alone if there may be a gap in it.
+    pub fn new(commit: Head, tail: &Tail, spare_history: bool) -> Self {
+        let floor = tail.base().min(if spare_history {
+            u64::MAX
+        } else {
+            commit.blocks.saturating_sub(LEAST_BLOCKS)
+        });
+        let (next, left) = (last_block(commit), commit.blocks - floor);
+        Self { next, floor, left, running: false, appetite: Appetite::default() }
+    }
+
+    /// Finished, or gone as far as it can until a lost block is found.
+    pub fn is_settled(&self, mender: &Mender) -> bool {
+        self.left == 0 || mender.is_lost(&self.next)
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, mender: &Mender, edition: Edition) {
+        if self.left == 0 || self.running || mender.wants(&self.next) {
+            return;
+        }
+        self.running = true;
+        let (next, count) = (self.next, self.left.min(STEP_BLOCKS));
+        cx.run(Lane::Background, "check log", move |store| {
+            Finished::Books(
+                edition,
+                BooksFinished::LogChecked(walk_back(store, next, count, |block| block.hash())),
+            )
+        });
+    }
+
+    pub fn on_walked(
+        &mut self,
+        cx: &mut Context,
+        walked: &Walked<Hash>,
+        tail: &mut Tail,
+        mender: &mut Mender,
+    ) {
+        tail.learn_walk(walked);
+        (self.running, self.next, self.left) = (false, walked.next, self.left - walked.found.len() as u64);
+        if let Some(damage) = walked.damage() {
+            let ancestors = self.appetite.ancestors(damage.block.address.index(), self.floor);
+            mender.want(cx, damage, Cause::Damage, ancestors);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Rule 8: getting the log that a candidate has chosen, by hash, from its own disk or anyone's.
+//!
+//! It is gathered in memory, back to this replica's commit point. Our own log is not touched until the
+//! view starts, since the choice may yet be set aside.
+
+use mendlog_base::Head;
+use mendlog_store::{Address, Batch, Block, BlockRef};
+
+use super::walk::Appetite;
+use super::{Walked, last_block, walk_back};
+use crate::Lane;
+use crate::context::Context;
+use crate::job::Finished;
+use crate::mend::{Cause, Mender};
+
+pub(crate) struct Fetch {
+    head: Head,
+    floor: Head,
+    next: BlockRef,
+    /// Newest first.
+    blocks: Vec<Block>,
+    stage: Stage,
+    appetite: Appetite,
+}
+
+enum Stage {
+    Ready,
+    Reading,
+    Asking,
+    Over(Option<Vec<Batch>>),
+}
+
+impl Fetch {
+    pub fn new(head: Head, commit: Head) -> Self {
+        let (next, appetite) = (last_block(head), Appetite::default());
+        Self { head, floor: commit, next, blocks: Vec::new(), stage: Stage::Ready, appetite }
+    }
+
+    /// Says, once, whether the whole log could be had.
+    pub fn poll(&mut self, cx: &mut Context, mender: &mut Mender) -> Option<(Head, bool)> {
+        if let Stage::Asking = self.stage {
+            match mender.collect(&self.next)? {
+                Some(blocks) => self.gather(blocks),
+                None => return self.conclude(None),
+            }
+        }
+        let Stage::Ready = self.stage else { return None };
+        let left = self.head.blocks.saturating_sub(self.floor.blocks + self.blocks.len() as u64);
+        if left == 0 {
+            let batches = Batch::split(self.blocks.drain(..).rev());
+            let joins = batches.first().is_none_or(|first| first.follows(self.floor));
+            let whole = batches.last().map_or(self.floor, Batch::head) == self.head;
+            return self.conclude((joins && whole).then_some(batches));
+        }
+        let next = self.next;
+        self.stage = Stage::Reading;
+        cx.run(Lane::Read, "fetch", move |store| {
+            Finished::Fetched(next, walk_back(store, next, left, |block| block))
+        });
+        None
+    }
+
+    pub fn on_walked(
+        &mut self,
+        cx: &mut Context,
+        from: BlockRef,
+        mut walked: Walked<Block>,
+        mender: &mut Mender,
+    ) {
+        if !matches!(self.stage, Stage::Reading) || from != self.next {
+            return;
+        }
+        self.gather(std::mem::take(&mut walked.found));
+        if let Some(damage) = walked.damage().filter(|damage| damage.block == self.next) {
+            let ancestors = self.appetite.ancestors(damage.block.address.index(), self.floor.blocks);
+            mender.want(cx, damage, Cause::Candidacy, ancestors);
+            self.stage = Stage::Asking;
+        }
+    }
+
+    pub fn into_batches(self) -> Vec<Batch> {
+        if let Stage::Over(Some(batches)) = self.stage { batches } else { Vec::new() }
+    }
+
+    /// Takes a chain of blocks that begins with `next`.
+    fn gather(&mut self, blocks: Vec<Block>) {
+        for block in blocks.into_iter().filter(|block| block.address().index() >= self.floor.blocks) {
+            let address = Address::Log(block.address().index().wrapping_sub(1));
+            self.next = BlockRef { address, hash: block.parent() };
+            self.blocks.push(block);
+        }
+        self.stage = Stage::Ready;
+    }
+
+    fn conclude(&mut self, batches: Option<Vec<Batch>>) -> Option<(Head, bool)> {
+        let intact = batches.is_some();
+        self.stage = Stage::Over(batches);
+        Some((self.head, intact))
+    }
+}

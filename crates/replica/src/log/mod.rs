@@ -1,0 +1,342 @@
+//! This replica's log, and how it comes to match a view's.
+//!
+//! ```text
+//!   checkpoint            commit          matched           head
+//! ──────┼───────────────────┼────────────────┼────────────────┼
+//!  history: hashes  committed: never   known to be the    left from an earlier
+//!  are in chapters  changes again      view's, and intact view; may be cut
+//! ```
+//!
+//! Every batch enters by [`Log::accept`], whether it was sealed here, pushed by the primary, pulled
+//! from a peer or fetched for a view change. That is the only place where anything is overwritten.
+
+mod check;
+mod fetch;
+mod follower;
+mod serve;
+mod tail;
+mod walk;
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+
+use mendlog_base::{Hash, Head, Instant, View};
+use mendlog_store::{Batch, BlockRef, Damage};
+use mendlog_vsr::Matched;
+
+pub(crate) use check::Check;
+pub(crate) use fetch::Fetch;
+pub(crate) use follower::Follower;
+pub(crate) use serve::{Donor, Served};
+pub(crate) use tail::Tail;
+pub(crate) use walk::{Walked, last_block, walk_back};
+
+use crate::context::Context;
+use crate::job::Finished;
+use crate::record::State;
+use crate::{Lane, Note};
+
+/// The most blocks in one write, unless a single batch has more.
+const WRITE_BLOCKS: usize = 1024;
+
+pub(crate) struct Log {
+    head: Head,
+    commit: Head,
+    /// Committed according to a primary, though perhaps not held here yet.
+    heard_commit: Head,
+    tail: Tail,
+    uncommitted: Uncommitted,
+    copy: Option<Copying>,
+    /// Accepted batches, until they are both written and applied.
+    recent: VecDeque<Recent>,
+    /// How many of those are flushed.
+    written: usize,
+    writing: bool,
+    not_before: Instant,
+    cuts: u64,
+}
+
+/// The state of the blocks that were found beyond the commit point at the start.
+enum Uncommitted {
+    Unchecked,
+    Intact,
+    /// The last block of the hole is damaged, so nothing vouches for the rest of it. They are neither
+    /// dropped nor trusted until some view's log says what belongs there.
+    Hole(Range<u64>, Damage),
+}
+
+struct Copying {
+    view: View,
+    matched: Head,
+    /// The view's starting log, until we have it and have cut off whatever we had beyond.
+    start: Option<Head>,
+    /// A head that is known to be in the view's log. If ours has it too, nothing up to it need be copied.
+    shortcut: Option<Head>,
+}
+
+struct Recent {
+    parent: Head,
+    batch: Batch,
+    /// False where it fills a hole.
+    extends: bool,
+}
+
+impl Log {
+    pub fn open(cx: &mut Context, found: &State) -> Self {
+        let (head, commit) = (found.head, found.hints.commit);
+        let mut tail =
+            Tail::unknown(found.terms.checkpoint.map_or(0, |checkpoint| checkpoint.head.blocks), head.blocks);
+        tail.learn_head(commit);
+        cx.run(Lane::Log, "check uncommitted blocks", move |store| {
+            Finished::TailChecked(walk_back(store, last_block(head), head.blocks - commit.blocks, |block| {
+                block.hash()
+            }))
+        });
+        Self {
+            head,
+            commit,
+            heard_commit: commit,
+            tail,
+            uncommitted: Uncommitted::Unchecked,
+            copy: None,
+            recent: VecDeque::new(),
+            written: 0,
+            writing: false,
+            not_before: cx.now,
+            cuts: found.terms.cuts,
+        }
+    }
+
+    pub fn on_checked(&mut self, cx: &mut Context, walked: &Walked<Hash>) {
+        self.tail.learn_walk(walked);
+        self.uncommitted = Uncommitted::Intact;
+        if let Some(damage) = walked.damage() {
+            self.uncommitted =
+                Uncommitted::Hole(self.commit.blocks..damage.block.address.index() + 1, damage);
+            cx.counters.found_damaged_blocks += 1;
+            cx.note(Note::Damaged(damage));
+        } else if walked.next.hash != self.commit.hash {
+            // A crash came while a hole was being filled, and what is left does not follow from it.
+            self.tail.learn_head(self.commit);
+            self.cut(cx, self.commit);
+        }
+        self.settle(cx);
+    }
+
+    pub fn head(&self) -> Head {
+        self.head
+    }
+
+    pub fn commit(&self) -> Head {
+        self.commit
+    }
+
+    pub fn heard_commit(&self) -> Head {
+        self.heard_commit
+    }
+
+    pub fn tail(&self) -> &Tail {
+        &self.tail
+    }
+
+    pub fn tail_mut(&mut self) -> &mut Tail {
+        &mut self.tail
+    }
+
+    pub fn cuts(&self) -> u64 {
+        self.cuts
+    }
+
+    /// The damaged block beyond the commit point, if there is one.
+    pub fn hole(&self) -> Option<Damage> {
+        if let Uncommitted::Hole(_, damage) = self.uncommitted { Some(damage) } else { None }
+    }
+
+    /// Everything accepted up to here is flushed.
+    pub fn flushed(&self) -> Head {
+        self.recent.get(self.written).map_or(self.head, |recent| recent.parent)
+    }
+
+    /// The head for the record.
+    pub fn recordable(&self) -> Head {
+        self.recent
+            .range(self.written..)
+            .find(|recent| recent.extends)
+            .map_or(self.head, |recent| recent.parent)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.is_checked() && !self.writing && self.written == self.recent.len()
+    }
+
+    pub fn is_checked(&self) -> bool {
+        !matches!(self.uncommitted, Uncommitted::Unchecked)
+    }
+
+    pub fn unwritten_blocks(&self) -> u64 {
+        self.recent.back().map_or(0, |last| last.batch.head().blocks.saturating_sub(self.flushed().blocks))
+    }
+
+    pub fn matched(&self) -> Option<Matched> {
+        let copy = self.copy.as_ref().filter(|_| self.is_checked())?;
+        Some(Matched { view: copy.view, head: copy.matched, flushed: copy.matched.min(self.flushed()) })
+    }
+
+    /// How many blocks of the view's starting log have yet to be copied.
+    pub fn short_of_start(&self) -> u64 {
+        let short = |copy: &Copying| Some(copy.start?.blocks.saturating_sub(copy.matched.blocks));
+        self.copy.as_ref().and_then(short).unwrap_or(0)
+    }
+
+    /// A batch that is still in memory, by the index of its first block.
+    pub fn recent(&self, start: u64) -> Option<&Batch> {
+        let found = self.recent.binary_search_by_key(&start, |recent| recent.batch.start());
+        found.ok().map(|nth| &self.recent[nth].batch)
+    }
+
+    /// Rule 9. What is committed is in every view's log, so matching starts from there.
+    pub fn begin_copy(&mut self, cx: &mut Context, view: View, start: Head, installed: bool) {
+        let shortcut = Some(if installed { self.head } else { start });
+        self.copy =
+            Some(Copying { view, matched: self.commit, start: (!installed).then_some(start), shortcut });
+        self.settle(cx);
+    }
+
+    pub fn hear_commit(&mut self, cx: &mut Context, commit: Head) {
+        self.heard_commit = self.heard_commit.max(commit);
+        self.settle(cx);
+    }
+
+    /// Takes the next batch of the view's log. False if it is not the next.
+    pub fn accept(&mut self, cx: &mut Context, batch: &Batch) -> bool {
+        let Some(parent) = self.matched().map(|matched| matched.head).filter(|&head| batch.follows(head))
+        else {
+            return false;
+        };
+        // Only a mismatch that we are sure of lets us cut. Cutting at mere damage would turn it into a gap.
+        let differs = |name: BlockRef| self.tail.name(name.address.index()).is_some_and(|ours| ours != name);
+        let straddles_head = (batch.start() + 1..batch.head().blocks).contains(&self.head.blocks);
+        if straddles_head || batch.blocks().iter().any(|block| differs(block.block().name())) {
+            self.cut(cx, parent);
+        }
+        if batch.start() == self.head.blocks {
+            self.head = batch.head();
+            self.queue(cx, Recent { parent, batch: batch.clone(), extends: true });
+        } else if let Uncommitted::Hole(hole, damage) = &mut self.uncommitted
+            && hole.start < batch.head().blocks
+        {
+            hole.start = batch.head().blocks;
+            if hole.is_empty() {
+                cx.counters.repaired_blocks += 1;
+                cx.note(Note::Mended(damage.block.address));
+                self.uncommitted = Uncommitted::Intact;
+            }
+            self.queue(cx, Recent { parent, batch: batch.clone(), extends: false });
+        }
+        self.copy.as_mut().expect("it has matched something").matched = batch.head();
+        self.settle(cx);
+        true
+    }
+
+    /// Leaps to a checkpoint beyond the head. All that we held is committed or dead, and is history now.
+    pub fn leap(&mut self, cx: &mut Context, to: Head) {
+        assert!(self.is_idle() && to.blocks >= self.head.blocks);
+        self.forget(cx, u64::MAX);
+        (self.head, self.commit, self.cuts) = (to, to, self.cuts + 1);
+        (self.tail, self.uncommitted) = (Tail::unknown(to.blocks, to.blocks), Uncommitted::Intact);
+        if let Some(copy) = &mut self.copy {
+            copy.matched = to;
+        }
+        self.settle(cx);
+    }
+
+    /// Starts a write if one is due. `recorded_cuts` is `None` until the record has been written in this boot.
+    pub fn poll(&mut self, cx: &mut Context, recorded_cuts: Option<u64>, applied: u64) {
+        // A replica whose books are far behind will read these back from the disk.
+        let keep_from = self.commit.blocks.saturating_sub(cx.tuning.window_blocks * 2);
+        self.forget(cx, applied.max(keep_from));
+
+        // Nothing is overwritten while the record on the disk still speaks of it.
+        let may_write = !self.writing && recorded_cuts == Some(self.cuts);
+        if !may_write || self.written == self.recent.len() || !cx.due(self.not_before) {
+            return;
+        }
+        let (mut hashes, mut blocks) = (Vec::new(), Vec::new());
+        for Recent { batch, .. } in self.recent.range(self.written..) {
+            hashes.push(batch.head().hash);
+            blocks.extend(batch.blocks().iter().map(|block| block.block().clone()));
+            if blocks.len() >= WRITE_BLOCKS {
+                break;
+            }
+        }
+        self.writing = true;
+        cx.run(Lane::Log, "append", move |store| Finished::Appended(store.write(&blocks).map(|()| hashes)));
+    }
+
+    pub fn on_appended(&mut self, cx: &mut Context, result: io::Result<Vec<Hash>>) {
+        self.writing = false;
+        match result {
+            // Some of them may have been cut off meanwhile.
+            Ok(hashes) => {
+                let pairs = self.recent.range(self.written..).zip(hashes);
+                self.written += pairs.take_while(|(recent, hash)| recent.batch.head().hash == *hash).count();
+            }
+            Err(error) => self.not_before = cx.write_failed(&error),
+        }
+    }
+
+    /// Draws whatever conclusions the last change allows.
+    fn settle(&mut self, cx: &mut Context) {
+        let intact = match &self.uncommitted {
+            Uncommitted::Unchecked => return,
+            Uncommitted::Intact => self.head.blocks,
+            Uncommitted::Hole(hole, _) => hole.start,
+        };
+        let Some(copy) = &mut self.copy else { return };
+        if let Some(head) = copy.shortcut.take().filter(|&head| head.blocks <= intact && self.tail.has(head))
+        {
+            copy.matched = copy.matched.max(head);
+        }
+        let matched = copy.matched;
+        if copy.start.take_if(|start| matched.blocks >= start.blocks).is_some() {
+            self.cut(cx, matched);
+        }
+        let commit = self.heard_commit.min(matched);
+        if self.tail.has(commit) {
+            self.commit = self.commit.max(commit);
+        }
+    }
+
+    fn cut(&mut self, cx: &mut Context, to: Head) {
+        assert!(to.blocks >= self.commit.blocks, "a committed entry is never cut");
+        if to == self.head {
+            return;
+        }
+        while let Some(recent) = self.recent.pop_back_if(|recent| recent.batch.start() >= to.blocks) {
+            recent.batch.blocks().iter().for_each(|block| cx.store.unpin(block.block()));
+        }
+        self.written = self.written.min(self.recent.len());
+        self.tail.truncate(to.blocks);
+        (self.head, self.uncommitted, self.cuts) = (to, Uncommitted::Intact, self.cuts + 1);
+        cx.note(Note::Truncated(to.position));
+    }
+
+    fn queue(&mut self, cx: &mut Context, recent: Recent) {
+        for block in recent.batch.blocks() {
+            self.tail.learn(block.block().name());
+            cx.store.pin(block.block());
+        }
+        self.recent.push_back(recent);
+    }
+
+    /// Lets go of the written batches that end by this block.
+    fn forget(&mut self, cx: &mut Context, blocks: u64) {
+        while self.written > 0
+            && let Some(recent) = self.recent.pop_front_if(|recent| recent.batch.head().blocks <= blocks)
+        {
+            self.written -= 1;
+            recent.batch.blocks().iter().for_each(|block| cx.store.unpin(block.block()));
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Giving blocks to peers. Even a suspect or an empty replica does this, since the asker trusts hashes
+//! and not the giver. Being asked for a block never sets off a repair of it here.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use mendlog_base::{ReplicaId, View};
+use mendlog_books::{Chapter, Manifest};
+use mendlog_store::{Address, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS, Store};
+
+use super::{Log, walk_back};
+use crate::Lane;
+use crate::context::Context;
+use crate::job::Finished;
+use crate::message::{Ask, Body, Give};
+
+const AT_ONCE: usize = 6;
+/// Requests beyond this many are dropped, and their senders try elsewhere.
+const WAITING: usize = 64;
+/// The most blocks given for one request.
+const GIVE_BLOCKS: usize = 512;
+/// Requests for no more than this are repairs, which something may be waiting for.
+const URGENT_BLOCKS: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Donor {
+    waiting: VecDeque<(ReplicaId, Request)>,
+    running: usize,
+}
+
+enum Request {
+    Blocks(Ask),
+    Log { view: View, range: Range<u64>, history: Vec<Chapter>, tail: Vec<BlockRef>, committed: u64 },
+}
+
+pub(crate) struct Served {
+    to: ReplicaId,
+    reply: Body,
+    /// Met while reading our own committed log.
+    damage: Option<Damage>,
+}
+
+impl Donor {
+    pub fn on_ask(&mut self, from: ReplicaId, mut ask: Ask) {
+        ask.blocks.truncate(GIVE_BLOCKS);
+        ask.blocks.retain(|block| block.address.index() < 1 << 40);
+        self.enqueue(from, Request::Blocks(ask));
+    }
+
+    /// We give only what we know to be in the log of the asker's view. That is what we have matched, if
+    /// we follow it too, or else what is committed; but not if we have seen a later view, whose
+    /// commits the asker would take for its own primary's.
+    pub fn on_pull(
+        &mut self,
+        to: ReplicaId,
+        (view, from): (View, u64),
+        ours: View,
+        log: &Log,
+        manifest: Option<&Manifest>,
+    ) {
+        let end = match log.matched() {
+            Some(matched) if matched.view == view => matched.head.blocks,
+            _ if ours <= view => log.commit().blocks,
+            _ => 0,
+        };
+        let range = from..end.min(from.saturating_add(MAX_BATCH_BLOCKS as u64));
+        let chapters = manifest.map_or(&[][..], |manifest| &manifest.chapters);
+        let later = &chapters[chapters.partition_point(|chapter| chapter.end.blocks <= from)..];
+        let history = later.iter().take_while(|chapter| chapter.start.blocks < range.end).copied().collect();
+        let tail = log.tail().names(from.max(log.tail().base())..range.end);
+        self.enqueue(to, Request::Log { view, range, history, tail, committed: log.commit().blocks });
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        while self.running < AT_ONCE
+            && let Some((to, request)) = self.waiting.pop_front()
+        {
+            self.running += 1;
+            let lane = if request.is_urgent() { Lane::Read } else { Lane::Background };
+            cx.run(lane, "serve", move |store| Finished::Served(request.serve(store, to)));
+        }
+    }
+
+    pub fn on_served(&mut self, cx: &mut Context, served: Served) -> Option<Damage> {
+        self.running -= 1;
+        cx.send(served.to, served.reply);
+        served.damage
+    }
+
+    fn enqueue(&mut self, from: ReplicaId, request: Request) {
+        match self.waiting.len() {
+            WAITING.. => {}
+            _ if request.is_urgent() => self.waiting.push_front((from, request)),
+            _ => self.waiting.push_back((from, request)),
+        }
+    }
+}
+
+impl Request {
+    fn is_urgent(&self) -> bool {
+        match self {
+            Self::Blocks(ask) => ask.blocks.len() <= URGENT_BLOCKS,
+            Self::Log { range, .. } => range.end.saturating_sub(range.start) <= URGENT_BLOCKS as u64,
+        }
+    }
+
+    fn serve(self, store: &Store, to: ReplicaId) -> Served {
+        match self {
+            Self::Blocks(ask) => Served { to, reply: Body::Give(give(store, &ask)), damage: None },
+            Self::Log { view, range, history, tail, committed } => {
+                let (batches, damage) = read_log(store, &range, &history, tail);
+                let is_ours = |damage: &Damage| !matches!(damage.block.address, Address::Log(index) if index >= committed);
+                Served {
+                    to,
+                    reply: Body::Pulled { view, from: range.start, batches },
+                    damage: damage.filter(is_ours),
+                }
+            }
+        }
+    }
+}
+
+fn give(store: &Store, ask: &Ask) -> Give {
+    let mut give = Give {
+        asker: ask.asker,
+        number: ask.number,
+        blocks: Vec::new(),
+        ancestors: Vec::new(),
+        remains: Vec::new(),
+    };
+    for (&name, found) in ask.blocks.iter().zip(store.read_each(&ask.blocks)) {
+        match found {
+            Ok(block) => give.blocks.push(block),
+            Err(_) if ask.remains => {
+                let remains = store.remains(name.address).filter(|bytes| bytes.iter().any(|&byte| byte != 0));
+                give.remains.extend(remains.map(|bytes| (name, bytes)));
+            }
+            Err(_) => {}
+        }
+    }
+    if let [block] = &give.blocks[..]
+        && let Address::Log(index @ 1..) = block.address()
+    {
+        let parent = BlockRef { address: Address::Log(index - 1), hash: block.parent() };
+        give.ancestors =
+            walk_back(store, parent, u64::from(ask.ancestors).min(GIVE_BLOCKS as u64), |block| block).found;
+    }
+    give
+}
+
+/// The whole batches at the start of a range, and the damage that cut them short.
+fn read_log(
+    store: &Store,
+    range: &Range<u64>,
+    history: &[Chapter],
+    tail: Vec<BlockRef>,
+) -> (Vec<Batch>, Option<Damage>) {
+    let mut names = Vec::new();
+    for chapter in history {
+        match chapter.log_blocks(store, range.clone()) {
+            Ok(more) => names.extend(more),
+            Err(damage) => return (Vec::new(), Some(damage)),
+        }
+    }
+    names.extend(tail);
+    let found = store.read_each(&names);
+    let damage = found.iter().find_map(|block| block.as_ref().err().copied());
+    (Batch::split(found.into_iter().map_while(Result::ok)), damage)
+}

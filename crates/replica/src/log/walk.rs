@@ -1,0 +1,78 @@
+//! Reading the log backward. Each block holds its parent's hash, so one trusted hash vouches for every
+//! block before it; reading forward would accept whatever an abandoned view had left behind.
+
+use mendlog_base::Head;
+use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store};
+
+/// Reads begin small, in case more damage is near, and grow to this.
+const STRIDE: u64 = 256;
+
+pub(crate) struct Walked<T> {
+    /// The index of the block that it began with.
+    pub from: u64,
+    /// Newest first.
+    pub found: Vec<T>,
+    /// The block before the last one found.
+    pub next: BlockRef,
+    /// What is wrong with `next`, if that is why it stopped.
+    pub flaw: Option<Flaw>,
+}
+
+impl<T> Walked<T> {
+    pub fn damage(&self) -> Option<Damage> {
+        self.flaw.map(|flaw| Damage { block: self.next, flaw })
+    }
+}
+
+/// For the empty log, a name that no block has, but whose hash is the first block's parent.
+pub(crate) fn last_block(head: Head) -> BlockRef {
+    BlockRef { address: Address::Log(head.blocks.wrapping_sub(1)), hash: head.hash }
+}
+
+/// Verifies `count` blocks, from this one back, and stops at the first that is not intact.
+pub(crate) fn walk_back<T>(
+    store: &Store,
+    from: BlockRef,
+    count: u64,
+    keep: impl Fn(Block) -> T,
+) -> Walked<T> {
+    let mut walked = Walked { from: from.address.index(), found: Vec::new(), next: from, flaw: None };
+    let (mut ahead, mut stride) = (Vec::new(), 4);
+    for left in (1..=count.min(walked.from.wrapping_add(1))).rev() {
+        let (index, cached) = (walked.next.address.index(), store.cached(walked.next));
+        if ahead.is_empty() && cached.is_none() {
+            stride = (stride * 4).min(STRIDE).min(left);
+            ahead = store.survey(Address::Log(index + 1 - stride), stride as usize);
+        }
+        let read = ahead.pop().unwrap_or(Err(Flaw::Absent));
+        match cached.map_or(read, Ok) {
+            Ok(block) if block.name() == walked.next => {
+                walked.next = BlockRef { address: Address::Log(index.wrapping_sub(1)), hash: block.parent() };
+                walked.found.push(keep(block));
+            }
+            other => {
+                walked.flaw = Some(other.err().unwrap_or(Flaw::Stale));
+                break;
+            }
+        }
+    }
+    walked
+}
+
+/// How many of a damaged block's ancestors to ask for with it. None at first, so that one bad block
+/// costs one block; but more each time that the very next turns out to be bad as well.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Appetite {
+    /// The oldest block asked for last time, and how many came before the damaged one.
+    last: Option<(u64, u16)>,
+}
+
+impl Appetite {
+    pub fn ancestors(&mut self, damaged: u64, floor: u64) -> u16 {
+        let adjoining = self.last.filter(|&(oldest, _)| oldest == damaged + 1);
+        let wish = adjoining.map_or(0, |(_, ancestors)| u64::from(ancestors) * 4 + 3);
+        let ancestors = wish.min(STRIDE).min(damaged - floor);
+        self.last = Some((damaged - ancestors, ancestors as u16));
+        ancestors as u16
+    }
+}

@@ -1,0 +1,235 @@
+//! Getting the block with this address and this hash from someone.
+//!
+//! Repair, catch-up and a candidate's fetch are all this one mechanism. A wanted block goes round
+//! until it is had:
+//!
+//! 1. Ask each peer in turn for an intact copy. The first usually has one, so a block costs a block.
+//! 2. Look at our own disk again, in case the bytes have been put back.
+//! 3. For a log block, ask each peer for whatever it has there, and splice entries from those.
+//! 4. Rest. If everyone in reach has said no, the block is *lost*, until some later round finds it.
+//!
+//! Whoever needs the block holds its name, and goes on when it is no longer [wanted](Mender::wants).
+
+mod asking;
+mod scrub;
+mod sweep;
+mod want;
+
+use std::collections::BTreeMap;
+use std::io;
+
+use mendlog_base::{Instant, Position, ReplicaId};
+use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
+
+use asking::Asks;
+pub(crate) use scrub::Scrubber;
+pub(crate) use sweep::{Piece, StepId, Sweep, Swept};
+pub(crate) use want::{Cause, Examined};
+use want::{Stage, Want};
+
+use crate::context::Context;
+use crate::job::Finished;
+use crate::message::Give;
+use crate::peers::Peers;
+use crate::record::Loss;
+use crate::{Lane, Note};
+
+/// The most blocks being looked at again at one time.
+const EXAMINING: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Mender {
+    wants: BTreeMap<BlockRef, Want>,
+    asks: Asks,
+    examining: usize,
+    /// When the wants must next be gone through, if nothing happens before.
+    review_at: Instant,
+    summary: Summary,
+    /// Blocks found damaged, whose surroundings deserve a look.
+    pub hits: Vec<Address>,
+}
+
+/// How things stood at the last review.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Summary {
+    pub damaged: u64,
+    /// The first lost log block, and the position of its first lost entry.
+    pub loss: Option<(Loss, Option<Position>)>,
+    /// A lost block that could be recomputed, and since when.
+    pub lost_derived: Option<(BlockRef, Instant)>,
+    /// The block that a candidate last failed to get, with its first lost entry.
+    pub unobtainable: Option<(BlockRef, Option<Position>)>,
+}
+
+impl Mender {
+    pub fn want(&mut self, cx: &mut Context, damage: Damage, cause: Cause, ancestors: u16) {
+        if let Some(want) = self.wants.get_mut(&damage.block) {
+            want.urgent |= cause != Cause::Gap { urgent: false };
+            return;
+        }
+        if let Cause::Damage | Cause::Gap { urgent: true } = cause {
+            self.hits.push(damage.block.address);
+        }
+        if cause == Cause::Damage {
+            cx.counters.found_damaged_blocks += 1;
+            cx.note(Note::Damaged(damage));
+            self.summary.damaged += 1;
+        }
+        self.wants.insert(damage.block, Want::new(cause, ancestors));
+        (self.review_at, cx.wake) = (cx.now, cx.now);
+    }
+
+    /// A block that was lost before a restart is lost until it has been found.
+    pub fn remember(&mut self, cx: &mut Context, loss: Loss) {
+        self.want(cx, Damage { block: loss.block, flaw: Flaw::Garbled }, Cause::Damage, 0);
+        self.wants.entry(loss.block).and_modify(|want| want.lost_at = Some(cx.now));
+        self.summary.loss = Some((loss, None));
+    }
+
+    pub fn wants(&self, block: &BlockRef) -> bool {
+        self.wants.contains_key(block)
+    }
+
+    pub fn is_lost(&self, block: &BlockRef) -> bool {
+        self.wants.get(block).is_some_and(|want| want.lost_at.is_some())
+    }
+
+    pub fn summary(&self) -> &Summary {
+        &self.summary
+    }
+
+    /// For a candidate, once a round is over: the block and its ancestors, or `None` if it failed.
+    pub fn collect(&mut self, block: &BlockRef) -> Option<Option<Vec<Block>>> {
+        let Some(want) = self.wants.get_mut(block) else { return Some(None) };
+        let result = match &mut want.stage {
+            Stage::Had(blocks) => Some(std::mem::take(blocks)),
+            Stage::Resting(_) => None,
+            _ => return None,
+        };
+        self.summary.unobtainable = result.is_none().then_some((*block, want.first_lost));
+        self.wants.remove(block);
+        Some(result)
+    }
+
+    pub fn forget_unobtainable(&mut self) {
+        self.summary.unobtainable = None;
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&BlockRef, Cause) -> bool) {
+        self.wants.retain(|block, want| keep(block, want.cause));
+        self.summarize();
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, peers: &Peers, primary: Option<ReplicaId>) {
+        if self.wants.is_empty() || !cx.due(self.review_at) {
+            return;
+        }
+        self.review_at = cx.now + cx.tuning.heartbeat;
+        cx.due(self.review_at);
+        self.asks.expire(cx, &mut self.wants);
+        let in_touch = peers.in_touch(cx);
+        for (&block, want) in &mut self.wants {
+            want.advance(cx, block, in_touch);
+            if matches!(want.stage, Stage::ToExamine) && self.examining < EXAMINING {
+                (want.stage, self.examining) = (Stage::Examining, self.examining + 1);
+                cx.run(Lane::Read, "examine", move |store| Finished::Examined(Examined::look(store, block)));
+            }
+        }
+        self.asks.send(cx, &mut self.wants, peers, primary);
+        self.summarize();
+    }
+
+    pub fn on_give(&mut self, cx: &mut Context, from: ReplicaId, give: Give) {
+        self.review_at = cx.now;
+        let Give { number, blocks, ancestors, remains, .. } = give;
+        let mut to_write = Vec::new();
+        for block in blocks {
+            let Some(want) = self.wants.get_mut(&block.name()).filter(|want| want.is_open()) else {
+                continue;
+            };
+            let mut chain = vec![block];
+            for ancestor in ancestors.iter().take(usize::from(want.ancestors)) {
+                let child = &chain[chain.len() - 1];
+                let index = child.address().index().wrapping_sub(1);
+                if ancestor.name() == (BlockRef { address: Address::Log(index), hash: child.parent() }) {
+                    chain.push(ancestor.clone());
+                }
+            }
+            want.count_bytes(cx, chain.len() * BLOCK_SIZE);
+            to_write.extend(want.take(chain).into_iter().rev());
+        }
+        for (name, bytes) in remains {
+            let Some(want) = self.wants.get_mut(&name).filter(|want| want.is_open()) else { continue };
+            want.count_bytes(cx, bytes.len());
+            to_write.extend(want.add_remains(cx, name, Some(bytes)));
+        }
+        self.asks.answered(from, number, &mut self.wants);
+        self.write(cx, to_write);
+    }
+
+    pub fn on_examined(&mut self, cx: &mut Context, examined: Examined) {
+        (self.examining, self.review_at) = (self.examining - 1, cx.now);
+        if let Some(want) =
+            self.wants.get_mut(&examined.block).filter(|want| matches!(want.stage, Stage::Examining))
+        {
+            let to_write = want.on_examined(cx, examined);
+            self.write(cx, to_write);
+        }
+    }
+
+    pub fn on_written(&mut self, cx: &mut Context, blocks: &[BlockRef], result: io::Result<()>) {
+        if let Err(error) = result {
+            let again_at = cx.write_failed(&error) + cx.tuning.timeout;
+            for block in blocks {
+                self.wants
+                    .entry(*block)
+                    .and_modify(|want| (want.stage, want.lost_at) = (Stage::Resting(again_at), None));
+            }
+            return;
+        }
+        for block in blocks {
+            if let Some(want) = self.wants.remove(block).filter(|want| want.cause == Cause::Damage) {
+                cx.counters.repaired_blocks += 1;
+                cx.note(if want.spliced {
+                    Note::Spliced(block.address)
+                } else {
+                    Note::Mended(block.address)
+                });
+            }
+        }
+        self.summarize();
+    }
+
+    /// These are all committed or derived blocks, so nothing else could be writing other bytes there.
+    fn write(&self, cx: &mut Context, blocks: Vec<Block>) {
+        if blocks.is_empty() {
+            return;
+        }
+        let urgent = blocks.iter().any(|block| self.wants.get(&block.name()).is_some_and(|want| want.urgent));
+        cx.run(if urgent { Lane::Read } else { Lane::Background }, "mend", move |store| {
+            if urgent {
+                // Whoever is waiting can then go on, even if this sector will never hold anything again.
+                blocks.iter().for_each(|block| store.unpin(block));
+            }
+            Finished::Mended(blocks.iter().map(Block::name).collect(), store.write(&blocks))
+        });
+    }
+
+    fn summarize(&mut self) {
+        let mut summary = Summary { unobtainable: self.summary.unobtainable, ..Summary::default() };
+        for (&block, want) in self.wants.iter().filter(|(_, want)| want.cause != Cause::Candidacy) {
+            summary.damaged += u64::from(want.cause == Cause::Damage);
+            match (want.lost_at, block.address, &mut summary.loss) {
+                (None, ..) => {}
+                (Some(_), Address::Log(_), Some((loss, _))) => loss.more = true,
+                (Some(_), Address::Log(_), loss) => {
+                    *loss = Some((Loss { block, more: false }, want.first_lost))
+                }
+                (Some(since), Address::Volume(..), _) => {
+                    _ = summary.lost_derived.get_or_insert((block, since))
+                }
+            }
+        }
+        self.summary = summary;
+    }
+}

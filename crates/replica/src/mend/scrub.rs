@@ -1,0 +1,208 @@
+//! Looking for damage before a reader meets it: all the time, on request, and around each hit.
+
+use std::time::Duration;
+
+use mendlog_base::Instant;
+use mendlog_store::{Address, BLOCK_SIZE};
+
+use super::{Mender, Piece, StepId, Sweep, Swept};
+use crate::budget::{Allowance, Budget};
+use crate::context::Context;
+use crate::log::Log;
+use crate::record::Recorder;
+use crate::shelf::Shelf;
+use crate::{Effect, Reply, ScrubReport, Ticket};
+
+/// How many steps of a requested scrub may run at once.
+const WIDTH: usize = 4;
+/// Beyond this many blocks waiting to be looked at around hits, further hits are left to the scrub.
+const NEARBY_BLOCKS: u64 = 1 << 14;
+
+pub(crate) struct Scrubber {
+    round: Round,
+    /// The chapter that the round has reached. It is kept in the record.
+    pub reached: u32,
+    pace: Allowance,
+    nearby: Sweep,
+    /// Each call is answered by a pass that began after it.
+    waiting: Vec<Option<Ticket>>,
+    pass: Option<Pass>,
+}
+
+/// The background scrub.
+enum Round {
+    NotBefore(Instant),
+    Chapters(Sweep, Instant),
+    /// What is not in a chapter comes and goes, so it is listed only when its turn has come.
+    Rest(Sweep, Instant),
+}
+
+struct Pass {
+    tickets: Vec<Option<Ticket>>,
+    /// `None` while the books are being opened afresh.
+    sweep: Option<Sweep>,
+    report: ScrubReport,
+    /// The recorder's count when the pass began.
+    record_before: ScrubReport,
+}
+
+impl Scrubber {
+    pub fn new(cx: &Context, reached: u32) -> Self {
+        let round = Round::NotBefore(cx.now + (cx.tuning.scrub_period / 16).min(Duration::from_secs(60)));
+        Self {
+            round,
+            reached,
+            pace: Allowance::default(),
+            nearby: Sweep::default(),
+            waiting: Vec::new(),
+            pass: None,
+        }
+    }
+
+    pub fn request(&mut self, ticket: Option<Ticket>) {
+        self.waiting.push(ticket);
+    }
+
+    /// The books have been put away, and what was listed may be gone.
+    pub fn restart(&mut self, cx: &Context) {
+        (self.round, self.nearby) = (Round::NotBefore(cx.now), Sweep::default());
+        if let Some(pass) = &mut self.pass {
+            pass.report += pass.sweep.take().map(|sweep| sweep.report).unwrap_or_default();
+        }
+    }
+
+    pub fn progress(&self, shelf: &Shelf) -> f64 {
+        // All that is not in a chapter counts as one more.
+        let rest = match &self.round {
+            Round::Rest(sweep, _) => {
+                sweep.blocks_passed() as f64 / (sweep.blocks_passed() + sweep.blocks_left()).max(1) as f64
+            }
+            _ => 0.0,
+        };
+        (f64::from(self.reached) + rest) / (f64::from(shelf.chapters().max(self.reached)) + 1.0)
+    }
+
+    pub fn poll_requests(
+        &mut self,
+        cx: &mut Context,
+        with: (&Mender, &Shelf, &Log),
+        recorder: &mut Recorder,
+        budget: &mut Budget,
+    ) {
+        let (mender, shelf, log) = with;
+        if self.pass.is_none() && !self.waiting.is_empty() {
+            recorder.check_soon();
+            let tickets = std::mem::take(&mut self.waiting);
+            self.pass = Some(Pass {
+                tickets,
+                sweep: None,
+                report: ScrubReport::default(),
+                record_before: recorder.checked,
+            });
+        }
+        let Some(pass) = &mut self.pass else { return };
+        if pass.sweep.is_none() && shelf.can_list() {
+            pass.sweep =
+                Some(Sweep::over(shelf.chapter_pieces(0).into_iter().chain(shelf.other_pieces(log))));
+        }
+        let Some(sweep) = &mut pass.sweep else { return };
+        sweep.poll(cx, mender, shelf, (WIDTH, &mut budget.sweeps));
+        if !sweep.is_done() || recorder.is_checking() {
+            return;
+        }
+        let mut report = recorder.checked - pass.record_before;
+        report += pass.report;
+        report += sweep.report;
+        cx.counters.scrubbed_blocks += report.checked;
+        let tickets = pass.tickets.iter().flatten();
+        cx.effects.extend(tickets.map(|&ticket| Effect::Reply(ticket, Ok(Reply::Scrubbed(report)))));
+        (self.pass, cx.wake) = (None, cx.now);
+    }
+
+    pub fn poll_background(
+        &mut self,
+        cx: &mut Context,
+        mender: &mut Mender,
+        shelf: &Shelf,
+        log: &Log,
+        budget: &mut Budget,
+    ) {
+        let hits = std::mem::take(&mut mender.hits);
+        if !shelf.can_list() {
+            return;
+        }
+        if self.pass.is_none() {
+            self.look_around(cx, &hits, shelf, log);
+        }
+        self.nearby.poll(cx, mender, shelf, (1, &mut budget.sweeps));
+
+        let (sweep, began) = match &mut self.round {
+            Round::NotBefore(at) if cx.due(*at) => {
+                self.round = Round::Chapters(Sweep::over(shelf.chapter_pieces(self.reached)), cx.now);
+                return self.set_pace(cx, shelf, log);
+            }
+            Round::NotBefore(_) => return,
+            Round::Chapters(sweep, began) | Round::Rest(sweep, began) => (sweep, *began),
+        };
+        let before = sweep.report.checked;
+        sweep.poll(cx, mender, shelf, (1, &mut self.pace));
+        cx.counters.scrubbed_blocks += sweep.report.checked - before;
+        match &self.round {
+            Round::Chapters(sweep, _) if sweep.is_done() => {
+                (self.round, self.reached) =
+                    (Round::Rest(Sweep::over(shelf.other_pieces(log)), began), shelf.chapters());
+            }
+            Round::Chapters(sweep, _) => self.reached = sweep.chapter().unwrap_or(self.reached),
+            // The pace spaces the rounds out. The wait only keeps a nearly empty replica from spinning.
+            Round::Rest(sweep, _) if sweep.is_done() => {
+                (self.round, self.reached) = (Round::NotBefore(began + cx.tuning.scrub_period / 16), 0);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn on_swept(
+        &mut self,
+        cx: &mut Context,
+        id: StepId,
+        swept: &Swept,
+        mender: &mut Mender,
+        shelf: &Shelf,
+    ) {
+        let round = match &mut self.round {
+            Round::Chapters(sweep, _) | Round::Rest(sweep, _) => Some(sweep),
+            Round::NotBefore(_) => None,
+        };
+        let pass = self.pass.as_mut().and_then(|pass| pass.sweep.as_mut());
+        for sweep in round.into_iter().chain(pass).chain([&mut self.nearby]) {
+            sweep.on_swept(cx, id, swept, mender, shelf);
+        }
+    }
+
+    /// Fast enough to finish with a fifth of the period to spare, for what is written meanwhile.
+    fn set_pace(&mut self, cx: &Context, shelf: &Shelf, log: &Log) {
+        let blocks = (shelf.stored_blocks() + log.head().blocks).max(cx.tuning.stride_blocks);
+        self.pace =
+            Allowance::of((blocks * BLOCK_SIZE as u64) as f64 / (cx.tuning.scrub_period.as_secs_f64() * 0.8));
+    }
+
+    /// Sectors go bad in clusters, and a misdirected write has a second victim.
+    fn look_around(&mut self, cx: &Context, hits: &[Address], shelf: &Shelf, log: &Log) {
+        let (reach, mut covered) = (cx.tuning.stride_blocks.div_ceil(2), None);
+        for &hit in hits {
+            let window = hit.at(hit.index() / reach);
+            if covered.replace(window) == Some(window) || self.nearby.blocks_left() > NEARBY_BLOCKS {
+                continue;
+            }
+            let around = hit.index().saturating_sub(reach)..hit.index() + reach + 1;
+            let Some(piece) = shelf.piece_around(hit, around.clone(), log) else { continue };
+            let all = piece.indexes();
+            let indexes = if let Piece::Tail(_) = piece {
+                all
+            } else {
+                around.start.max(all.start)..around.end.min(all.end)
+            };
+            self.nearby.add(indexes, piece);
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Going through stored blocks in order, and wanting each that is not intact.
+//!
+//! A scrub is a sweep that expects to find them all, and a catch-up is a sweep that expects to find none.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use mendlog_books::Chapter;
+use mendlog_store::{BLOCK_SIZE, BlockRef, Damage, Store, Volume, VolumeKind};
+
+use super::{Cause, Mender};
+use crate::budget::Allowance;
+use crate::context::Context;
+use crate::job::Finished;
+use crate::shelf::Shelf;
+use crate::{Lane, ScrubReport};
+
+/// Blocks whose hashes one thing vouches for.
+#[derive(Clone, Debug)]
+pub(crate) enum Piece {
+    Volume(Volume),
+    History(Chapter),
+    /// Committed log blocks that are in no chapter yet.
+    Tail(Arc<[BlockRef]>),
+}
+
+impl Piece {
+    /// The volume first, since it names the log's blocks.
+    pub fn of_chapter(chapter: Chapter) -> [Self; 2] {
+        [Self::Volume(chapter.volume), Self::History(chapter)]
+    }
+
+    pub fn indexes(&self) -> Range<u64> {
+        match self {
+            Self::Volume(volume) => 0..volume.blocks(),
+            Self::History(chapter) => chapter.start.blocks..chapter.end.blocks,
+            Self::Tail(names) => 0..names.len() as u64,
+        }
+    }
+
+    /// Reads some of its blocks from the disk. It fails if it cannot even learn their hashes.
+    pub fn check(&self, store: &Store, indexes: Range<u64>) -> Swept {
+        let names = match self {
+            Self::Volume(volume) => volume.names(store, indexes)?,
+            Self::History(chapter) => chapter.log_blocks(store, indexes)?,
+            Self::Tail(names) => names[indexes.start as usize..indexes.end as usize].to_vec(),
+        };
+        Ok(store.check(&names).into_iter().filter_map(Result::err).collect())
+    }
+
+    fn volume(&self) -> Option<Volume> {
+        match self {
+            Self::Volume(volume) | Self::History(Chapter { volume, .. }) => Some(*volume),
+            Self::Tail(_) => None,
+        }
+    }
+}
+
+pub(crate) type Swept = Result<Vec<Damage>, Damage>;
+
+/// A step's number among all that this replica has made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct StepId(u64);
+
+#[derive(Default)]
+pub(crate) struct Sweep {
+    todo: VecDeque<(Piece, Range<u64>)>,
+    steps: Vec<Step>,
+    /// Whether it waits for lost blocks to be found, rather than passing on.
+    insists: bool,
+    total: u64,
+    /// Blocks dealt with.
+    passed: u64,
+    pub report: ScrubReport,
+}
+
+struct Step {
+    piece: Piece,
+    indexes: Range<u64>,
+    state: State,
+}
+
+enum State {
+    Running(StepId),
+    /// For these to be mended. It is then made `again` if it had not got as far as checking.
+    Waiting {
+        wants: Vec<(BlockRef, Cause)>,
+        again: bool,
+    },
+}
+
+impl Sweep {
+    pub fn over(pieces: impl IntoIterator<Item = Piece>) -> Self {
+        let mut sweep = Self::default();
+        for piece in pieces {
+            sweep.add(piece.indexes(), piece);
+        }
+        sweep
+    }
+
+    pub fn insisting(self) -> Self {
+        Self { insists: true, ..self }
+    }
+
+    pub fn add(&mut self, indexes: Range<u64>, piece: Piece) {
+        self.total += indexes.end.saturating_sub(indexes.start);
+        self.todo.push_back((piece, indexes));
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.todo.is_empty() && self.steps.is_empty()
+    }
+
+    pub fn blocks_left(&self) -> u64 {
+        self.total - self.passed
+    }
+
+    pub fn blocks_passed(&self) -> u64 {
+        self.passed
+    }
+
+    /// The first chapter that it has not finished with, if chapters are all that is left.
+    pub fn chapter(&self) -> Option<u32> {
+        let open = self.steps.iter().map(|step| &step.piece).chain(self.todo.front().map(|(piece, _)| piece));
+        let number = |piece: &Piece| piece.volume().filter(|volume| volume.name.kind == VolumeKind::Chapter);
+        open.map(|piece| number(piece).map(|volume| volume.name.first)).min()?
+    }
+
+    /// Keeps up to `width` steps going, as far as the allowance lets it.
+    pub fn poll(&mut self, cx: &mut Context, mender: &Mender, shelf: &Shelf, pace: (usize, &mut Allowance)) {
+        self.reap(mender);
+        let (width, allowance) = pace;
+        let stuck = |step: &Step| matches!(&step.state, State::Waiting { wants, .. } if wants.last().is_some_and(|(block, _)| mender.is_lost(block)));
+        // Steps that wait for lost blocks must not stop the rest, nor be allowed to pile up.
+        while self.steps.iter().filter(|step| !stuck(step)).count() < width
+            && self.steps.len() < width * 4
+            && let Some((piece, indexes)) = self.todo.front_mut()
+        {
+            if indexes.is_empty() || piece.volume().is_some_and(|volume| !shelf.keeps(volume.name)) {
+                self.passed += indexes.end.saturating_sub(indexes.start);
+                self.todo.pop_front();
+                continue;
+            }
+            let stride = indexes.start..indexes.end.min(indexes.start + cx.tuning.stride_blocks);
+            if !allowance.spend(cx, (stride.end - stride.start) * BLOCK_SIZE as u64) {
+                return;
+            }
+            indexes.start = stride.end;
+            cx.steps += 1;
+            let (id, piece) = (StepId(cx.steps), piece.clone());
+            self.steps.push(Step {
+                piece: piece.clone(),
+                indexes: stride.clone(),
+                state: State::Running(id),
+            });
+            cx.run(Lane::Background, "sweep", move |store| Finished::Swept(id, piece.check(store, stride)));
+        }
+    }
+
+    /// Does nothing if the step is another sweep's.
+    pub fn on_swept(
+        &mut self,
+        cx: &mut Context,
+        id: StepId,
+        swept: &Swept,
+        mender: &mut Mender,
+        shelf: &Shelf,
+    ) {
+        let Some(step) =
+            self.steps.iter_mut().find(|step| matches!(step.state, State::Running(own) if own == id))
+        else {
+            return;
+        };
+        let found = swept.as_deref().unwrap_or_else(std::slice::from_ref);
+        let mut wants = Vec::with_capacity(found.len());
+        for &damage in found {
+            let Some(cause) = shelf.cause(damage.block.address, swept.is_err()) else { continue };
+            self.report.damaged += u64::from(cause == Cause::Damage);
+            mender.want(cx, damage, cause, 0);
+            wants.push((damage.block, cause));
+        }
+        step.state = State::Waiting { wants, again: swept.is_err() };
+    }
+
+    fn reap(&mut self, mender: &Mender) {
+        let Self { steps, todo, report, passed, insists, .. } = self;
+        steps.retain_mut(|step| {
+            let State::Waiting { wants, again } = &mut step.state else { return true };
+            while let Some((block, cause)) = wants.last() {
+                match mender.wants(block) {
+                    true if *insists || !mender.is_lost(block) => return true,
+                    true => *again = false,
+                    false => report.repaired += u64::from(*cause == Cause::Damage),
+                }
+                wants.pop();
+            }
+            let blocks = step.indexes.end - step.indexes.start;
+            if *again {
+                todo.push_front((step.piece.clone(), step.indexes.clone()));
+            } else {
+                (*passed, report.checked) = (*passed + blocks, report.checked + blocks);
+            }
+            false
+        });
+    }
+}

@@ -1,0 +1,179 @@
+//! One wanted block, and its way through a round.
+
+use bytes::Bytes;
+use mendlog_base::{Hash, Instant, Position, ReplicaSet};
+use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, LogBlock, Store, intact_through, splice};
+
+use crate::Note;
+use crate::context::Context;
+
+/// After this many rounds, a peer that is in touch but never answers is taken to have said no.
+const PATIENT_ROUNDS: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Cause {
+    /// We had it, and it has gone bad.
+    Damage,
+    /// We never had it. It is urgent if a read is waiting for it.
+    Gap { urgent: bool },
+    /// It is in a log that we may lead from, and is kept in memory only.
+    Candidacy,
+}
+
+pub(super) struct Want {
+    pub cause: Cause,
+    pub urgent: bool,
+    pub ancestors: u16,
+    pub stage: Stage,
+    /// In this pass.
+    pub tried: ReplicaSet,
+    /// In this round.
+    pub denied: ReplicaSet,
+    pub rounds: u32,
+    pub lost_at: Option<Instant>,
+    pub first_lost: Option<Position>,
+    pub spliced: bool,
+    remains: Vec<Bytes>,
+    parents: Vec<Hash>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Pass {
+    Intact,
+    Remains,
+}
+
+pub(super) enum Stage {
+    ToAsk(Pass),
+    /// With the number of the request.
+    Asked(Pass, u64),
+    ToExamine,
+    Examining,
+    Resting(Instant),
+    Writing,
+    Had(Vec<Block>),
+}
+
+/// What our own disk has in and before a wanted block's place.
+pub(crate) struct Examined {
+    pub(super) block: BlockRef,
+    intact: Option<Block>,
+    remains: Option<Bytes>,
+    parents: Vec<Hash>,
+    /// The position that follows the block before.
+    first: Option<Position>,
+}
+
+impl Examined {
+    pub(super) fn look(store: &Store, block: BlockRef) -> Self {
+        let intact = store.read_each(&[block]).remove(0).ok();
+        let mut examined = Self { block, intact, remains: None, parents: Vec::new(), first: None };
+        if let (None, Address::Log(index)) = (&examined.intact, block.address) {
+            let before =
+                |index| store.survey(Address::Log(index), 1).remove(0).ok().and_then(LogBlock::parse);
+            examined.first =
+                index.checked_sub(1).map_or(Some(Position(1)), |index| Some(before(index)?.last() + 1));
+            (examined.remains, examined.parents) =
+                (store.remains(block.address), store.presumed_parents(index));
+        }
+        examined
+    }
+}
+
+impl Want {
+    pub fn new(cause: Cause, ancestors: u16) -> Self {
+        Self {
+            cause,
+            urgent: cause != Cause::Gap { urgent: false },
+            ancestors,
+            stage: Stage::ToAsk(Pass::Intact),
+            tried: ReplicaSet::NONE,
+            denied: ReplicaSet::NONE,
+            rounds: 0,
+            lost_at: None,
+            first_lost: None,
+            spliced: false,
+            remains: Vec::new(),
+            parents: Vec::new(),
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !matches!(self.stage, Stage::Writing | Stage::Had(_))
+    }
+
+    /// Moves on from a pass in which nobody is left to ask, or from a rest that is over.
+    pub fn advance(&mut self, cx: &mut Context, block: BlockRef, in_touch: ReplicaSet) {
+        if matches!(self.stage, Stage::Resting(until) if cx.now >= until) {
+            (self.stage, self.tried, self.denied) =
+                (Stage::ToAsk(Pass::Intact), ReplicaSet::NONE, ReplicaSet::NONE);
+        }
+        match self.stage {
+            Stage::ToAsk(_) if !in_touch.minus(self.tried).is_empty() => {}
+            Stage::ToAsk(Pass::Intact) => self.stage = Stage::ToExamine,
+            Stage::ToAsk(Pass::Remains) => self.end_round(cx, block, in_touch),
+            _ => {}
+        }
+    }
+
+    /// Gives the blocks to write, if that was enough.
+    pub fn on_examined(&mut self, cx: &Context, examined: Examined) -> Vec<Block> {
+        if let Some(block) = examined.intact {
+            return self.take(vec![block]);
+        }
+        (self.stage, self.parents, self.first_lost) =
+            (Stage::ToAsk(Pass::Remains), examined.parents, examined.first);
+        let Address::Log(_) = examined.block.address else {
+            self.tried = cx.peers(); // Only entries can be spliced.
+            return Vec::new();
+        };
+        (self.tried, self.denied) = (ReplicaSet::NONE, ReplicaSet::NONE);
+        self.add_remains(cx, examined.block, examined.remains)
+    }
+
+    /// Gives the blocks to write, if that was enough.
+    pub fn add_remains(&mut self, cx: &Context, block: BlockRef, remains: Option<Bytes>) -> Vec<Block> {
+        let room = self.remains.len() < 2 * cx.quorums.everyone().len();
+        self.remains.extend(remains.filter(|bytes| room && bytes.len() == BLOCK_SIZE));
+        let Some(block) = splice(cx.store.cluster(), block, &self.remains, &self.parents) else {
+            return Vec::new();
+        };
+        self.spliced = true;
+        self.take(vec![block])
+    }
+
+    /// Has the block, and perhaps its ancestors. Gives them back if they are to be written.
+    pub fn take(&mut self, blocks: Vec<Block>) -> Vec<Block> {
+        if self.cause == Cause::Candidacy {
+            self.stage = Stage::Had(blocks);
+            return Vec::new();
+        }
+        self.stage = Stage::Writing;
+        blocks
+    }
+
+    pub fn count_bytes(&self, cx: &mut Context, bytes: usize) {
+        let counter = if self.cause == Cause::Damage {
+            &mut cx.counters.repair_bytes
+        } else {
+            &mut cx.counters.catch_up_bytes
+        };
+        *counter += bytes as u64;
+    }
+
+    fn end_round(&mut self, cx: &mut Context, block: BlockRef, in_touch: ReplicaSet) {
+        let reached = intact_through(cx.store.cluster(), block.address.index(), &self.remains);
+        self.first_lost = reached.map(|last| last + 1).or(self.first_lost);
+        self.remains.clear();
+        let heard_enough = self.denied.len() + 1 >= cx.quorums.majority();
+        self.rounds += u32::from(heard_enough || !in_touch.minus(self.denied).is_empty());
+        let heard_all = in_touch.minus(self.denied).is_empty() || self.rounds >= PATIENT_ROUNDS;
+        // At a start, peers come into touch one by one, and the last may be the one that has it.
+        let lost = heard_enough && heard_all && (self.rounds > 1 || self.denied == cx.peers());
+        if lost && self.lost_at.is_none() && self.cause != Cause::Candidacy {
+            self.lost_at = Some(cx.now);
+            cx.note(Note::Lost(block.address));
+        }
+        self.stage = Stage::Resting(cx.now + cx.tuning.gossip_period() * self.rounds.clamp(1, 4));
+    }
+}

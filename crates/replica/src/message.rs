@@ -1,0 +1,135 @@
+//! What replicas send one another, and the one place where a peer's bytes become a message.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use mendlog_base::{Head, View};
+use mendlog_books::Receipt;
+use mendlog_ledger::Request;
+use mendlog_store::{Batch, Block, BlockRef, ClusterId};
+use mendlog_vsr::BootId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Refusal;
+use crate::peers::Gossip;
+use crate::service::CallId;
+
+#[derive(Clone)]
+pub struct Message(pub(crate) Body);
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Body {
+    Protocol(mendlog_vsr::Message),
+    Gossip(Box<Gossip>),
+
+    /// From a door to the primary, and back.
+    Forward {
+        door: BootId,
+        requests: Vec<(CallId, Request)>,
+    },
+    Answer {
+        door: BootId,
+        answers: Vec<(CallId, Result<Receipt, Refusal>)>,
+    },
+
+    /// From the primary, as it seals each batch.
+    Prepare {
+        view: View,
+        commit: Head,
+        batch: Batch,
+    },
+    /// For the part of a view's log that a backup has missed, from block `from` on.
+    Pull {
+        view: View,
+        from: u64,
+    },
+    Pulled {
+        view: View,
+        from: u64,
+        batches: Vec<Batch>,
+    },
+
+    Ask(Ask),
+    Give(Give),
+}
+
+/// "Do you have these blocks?"
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ask {
+    pub asker: BootId,
+    pub number: u64,
+    pub blocks: Vec<BlockRef>,
+    /// How many of the log blocks before the first are wanted too. Their hashes are not known yet.
+    pub ancestors: u16,
+    /// Whether damaged copies are wanted too, for splicing.
+    pub remains: bool,
+}
+
+/// What was asked for and is not here, the donor does not have.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Give {
+    pub asker: BootId,
+    pub number: u64,
+    pub blocks: Vec<Block>,
+    /// Newest first.
+    pub ancestors: Vec<Block>,
+    pub remains: Vec<(BlockRef, Bytes)>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("not a message of this cluster")]
+pub struct Malformed;
+
+impl Message {
+    /// No encoding is longer.
+    pub const MAX_SIZE: usize = 8 << 20;
+
+    /// Appends its bytes, which end in a checksum keyed by the cluster.
+    pub fn encode(&self, cluster: ClusterId, out: &mut Vec<u8>) {
+        let start = out.len();
+        self.0.serialize(out).expect("a Vec takes any write");
+        out.extend(xxh3_64_with_seed(&out[start..], cluster.0).to_le_bytes());
+    }
+
+    /// Checks everything, blocks' hashes included, so it is best called where the bytes arrive.
+    pub fn decode(cluster: ClusterId, bytes: &[u8]) -> Result<Self, Malformed> {
+        let (body, checksum) = bytes.split_last_chunk().ok_or(Malformed)?;
+        if u64::from_le_bytes(*checksum) != xxh3_64_with_seed(body, cluster.0) {
+            return Err(Malformed);
+        }
+        Body::try_from_slice(body).map(Self).map_err(|_| Malformed)
+    }
+
+    /// Whether it is catch-up or repair, which should travel apart from live traffic.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.0, Body::Pulled { .. } | Body::Give(_))
+    }
+
+    /// A short name, for traces, metrics and tests that drop one kind.
+    pub fn kind(&self) -> &'static str {
+        match &self.0 {
+            Body::Protocol(message) => message.kind(),
+            Body::Gossip(_) => "gossip",
+            Body::Forward { .. } => "forward",
+            Body::Answer { .. } => "answer",
+            Body::Prepare { .. } => "prepare",
+            Body::Pull { .. } => "pull",
+            Body::Pulled { .. } => "pulled",
+            Body::Ask(_) => "ask",
+            Body::Give(_) => "give",
+        }
+    }
+}
+
+impl fmt::Debug for Message {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match &self.0 {
+            Body::Protocol(message) => message.fmt(f),
+            Body::Forward { requests, .. } => write!(f, "Forward of {}", requests.len()),
+            Body::Answer { answers, .. } => write!(f, "Answer to {}", answers.len()),
+            Body::Give(give) => write!(f, "Give {:?} and {} remains", give.blocks, give.remains.len()),
+            other => other.fmt(f),
+        }
+    }
+}

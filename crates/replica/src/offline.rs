@@ -1,0 +1,183 @@
+//! What can be done with a disk while no replica runs on it: founding, verifying and inspecting.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use mendlog_base::{Head, Position, ReplicaId};
+use mendlog_books::Manifest;
+use mendlog_store::record::{self, Change, Reading};
+use mendlog_store::{Address, BLOCK_SIZE, BlockRef, Disk, FileName, Flaw, LogBlock, Store, find_entry};
+
+use crate::log::{last_block, walk_back};
+use crate::mend::Piece;
+use crate::record::{Record, State};
+use crate::shelf::volumes_of;
+use crate::{Cluster, OpenError};
+
+const STRIDE: u64 = 1024;
+/// Enough for the trees of the volumes being read.
+const CACHE_BLOCKS: usize = 1024;
+
+/// Makes a blank disk a founding member of a cluster. Nothing else makes a blank disk that is not marked empty.
+pub fn format(disk: &dyn Disk, cluster: &Cluster, me: ReplicaId) -> Result<(), OpenError> {
+    if !disk.list()?.is_empty() {
+        return Err(OpenError::NotEmpty);
+    }
+    let record = Record { cluster: cluster.clone(), me, state: State::default() };
+    record.write(disk, 1, Change::Other)?;
+    Ok(record.write(disk, 2, Change::Growth)?)
+}
+
+/// The state that a start would find.
+fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
+    let reading = record::read(&*disk);
+    let (Record { cluster, mut state, .. }, _) = Record::decode(&reading)?;
+    let store = Store::new(disk, cluster.id(), cluster.geometry, CACHE_BLOCKS);
+    state.resolve(reading.doubt, &store);
+    Ok((store, state, reading))
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Verification {
+    pub checked_blocks: u64,
+    /// Not yet fetched after a late start: a gap, not damage.
+    pub missing_blocks: u64,
+    pub damage: Vec<Finding>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Finding {
+    pub file: FileName,
+    /// In bytes.
+    pub offset: u64,
+    pub what: String,
+}
+
+/// Checks all that a stopped replica needs. It writes nothing.
+pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
+    let (store, State { terms, head, hints }, reading) = open(disk)?;
+    let mut found = Verification { checked_blocks: Reading::BLOCKS, ..Verification::default() };
+    for (file, block) in reading.damaged {
+        found.damage.push(Finding {
+            file,
+            offset: block * BLOCK_SIZE as u64,
+            what: "a copy of the record is damaged".into(),
+        });
+    }
+    let base = terms.checkpoint.map_or(Head::GENESIS, |checkpoint| checkpoint.head);
+    found.walk(&store, last_block(head), hints.commit.blocks);
+    found.walk(&store, last_block(hints.commit), base.blocks);
+
+    let checkpoint_missing = terms.gap.is_some_and(|gap| gap.checkpoint);
+    match terms.checkpoint.map(|checkpoint| Manifest::read(&store, checkpoint)) {
+        None => {}
+        Some(Err(_)) if checkpoint_missing => found.missing_blocks += base.blocks,
+        Some(Err(damage)) => {
+            found.add(&store, damage.block.address, damage.flaw);
+            if terms.gap.is_none() {
+                found.walk(&store, last_block(base), 0);
+            }
+        }
+        Some(Ok(manifest)) => {
+            volumes_of(&manifest)
+                .for_each(|volume| found.check(&store, &Piece::Volume(volume), checkpoint_missing));
+            for chapter in manifest.chapters {
+                let missing = terms.gap.is_some_and(|gap| gap.has_chapter(&chapter));
+                found.check(&store, &Piece::Volume(chapter.volume), missing);
+                if missing {
+                    found.missing_blocks += chapter.end.blocks - chapter.start.blocks;
+                } else {
+                    found.walk(&store, last_block(chapter.end), chapter.start.blocks);
+                }
+            }
+        }
+    }
+    found.damage.sort_by_key(|finding| (finding.file, finding.offset));
+    found.damage.dedup_by_key(|finding| (finding.file, finding.offset));
+    Ok(found)
+}
+
+impl Verification {
+    fn add(&mut self, store: &Store, address: Address, flaw: Flaw) {
+        let (file, block) = store.geometry().place(address);
+        self.damage.push(Finding {
+            file,
+            offset: block * BLOCK_SIZE as u64,
+            what: format!("{address}: {flaw}"),
+        });
+    }
+
+    fn check(&mut self, store: &Store, piece: &Piece, missing: bool) {
+        let all = piece.indexes();
+        *if missing { &mut self.missing_blocks } else { &mut self.checked_blocks } += all.end - all.start;
+        for first in all.clone().step_by(STRIDE as usize).filter(|_| !missing) {
+            for damage in
+                piece.check(store, first..all.end.min(first + STRIDE)).unwrap_or_else(|damage| vec![damage])
+            {
+                self.add(store, damage.block.address, damage.flaw);
+            }
+        }
+    }
+
+    /// Walks the log back to a floor. Beyond a damaged block nothing vouches for the next, so the walk
+    /// takes that one's word for itself and goes on.
+    fn walk(&mut self, store: &Store, mut next: BlockRef, floor: u64) {
+        self.checked_blocks += next.address.index().wrapping_add(1) - floor;
+        loop {
+            let count = next.address.index().wrapping_add(1) - floor;
+            let Some(damage) = walk_back(store, next, count, drop).damage() else { return };
+            self.add(store, damage.block.address, damage.flaw);
+            let mut earlier = (floor..damage.block.address.index()).rev().map(Address::Log);
+            let sound = |address| {
+                store.survey(address, 1).remove(0).map_err(|flaw| self.add(store, address, flaw)).ok()
+            };
+            let Some(block) = earlier.find_map(sound) else { return };
+            next = block.name();
+        }
+    }
+}
+
+/// An entry's own bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    pub file: FileName,
+    pub offset: u64,
+    pub length: u64,
+}
+
+/// Where a stopped replica holds an entry, intact or not, if it does. It writes nothing.
+pub fn inspect(disk: Arc<dyn Disk>, position: Position) -> Result<Option<Place>, OpenError> {
+    let (store, state, _) = open(disk)?;
+    if position == Position(0) || position > state.head.position {
+        return Ok(None);
+    }
+    let mut blocks = 0..state.head.blocks;
+    if let Some(Ok(manifest)) = state.terms.checkpoint.map(|checkpoint| Manifest::read(&store, checkpoint)) {
+        let chapter = manifest.chapters.iter().find(|chapter| position <= chapter.end.position);
+        blocks =
+            chapter.map_or(manifest.checkpoint.head.blocks..blocks.end, |it| it.start.blocks..it.end.blocks);
+    }
+    Ok(search(&store, blocks, position).map(|(index, span)| {
+        let (file, block) = store.geometry().place(Address::Log(index));
+        Place { file, offset: block * BLOCK_SIZE as u64 + span.start as u64, length: span.len() as u64 }
+    }))
+}
+
+/// A binary search that steps over damaged blocks, and looks inside them only when nothing else is left.
+fn search(store: &Store, mut blocks: Range<u64>, position: Position) -> Option<(u64, Range<usize>)> {
+    let sound = |index| store.survey(Address::Log(index), 1).remove(0).ok().and_then(LogBlock::parse);
+    loop {
+        let middle = blocks.start + (blocks.end - blocks.start) / 2;
+        match (middle..blocks.end).chain((blocks.start..middle).rev()).find_map(sound) {
+            Some(block) if block.last() < position => blocks.start = block.index() + 1,
+            Some(block) if position < block.stamp().first => blocks.end = block.index(),
+            Some(block) => {
+                return block.entries().find(|it| it.position == position).map(|it| (block.index(), it.span));
+            }
+            None => break,
+        }
+    }
+    blocks.find_map(|index| {
+        Some((index, find_entry(store.cluster(), index, &store.remains(Address::Log(index))?, position)?))
+    })
+}

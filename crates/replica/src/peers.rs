@@ -1,0 +1,150 @@
+//! What replicas tell one another of their condition, outside the protocol. Nothing that is safe
+//! depends on it being true or fresh; it decides whom to ask, and when to refuse or to step aside.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_books::Checkpoint;
+
+use crate::context::Context;
+use crate::message::Body;
+use crate::{PeerStatus, Role, Tuning};
+
+/// A primary's own clock is used unless it is further than this from the middle of the cluster's.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Gossip {
+    pub view: View,
+    pub role: Role,
+    pub alarms: Alarms,
+    /// In blocks.
+    pub commit: u64,
+    pub applied: Position,
+    /// The checkpoints that it holds whole, newest first, and the size of the newest's snapshot.
+    pub checkpoints: [Option<Checkpoint>; 2],
+    pub snapshot_blocks: u64,
+    pub damaged_blocks: u64,
+    pub missing_blocks: u64,
+    pub wall: Timestamp,
+    /// From a primary, the longest that a batch has lately taken to be answered.
+    pub latency_micros: u64,
+}
+
+/// The news that is sent at once when it changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Alarms {
+    /// It can get no intact copy of a committed entry.
+    pub lost: bool,
+    pub full: bool,
+    /// It is replaying the log to make a block that nobody has.
+    pub recomputing: bool,
+    /// It would make a poor primary.
+    pub reluctant: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    peers: [Peer; ReplicaId::LIMIT as usize],
+    told: Alarms,
+    tell_at: Instant,
+}
+
+#[derive(Default)]
+struct Peer {
+    heard_at: Option<Instant>,
+    connected: bool,
+    gossip: Option<Gossip>,
+    /// Its wall clock less our monotonic one, by its last few messages. Delay only ever lowers it.
+    offsets: [Option<i128>; 8],
+}
+
+impl Tuning {
+    pub(crate) fn gossip_period(&self) -> Duration {
+        self.heartbeat * 4
+    }
+}
+
+impl Peers {
+    pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
+        let peer = &mut self.peers[from.index()];
+        (peer.heard_at, peer.connected) = (Some(cx.now), true);
+    }
+
+    pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: Gossip) {
+        let peer = &mut self.peers[from.index()];
+        peer.gossip = Some(gossip);
+        peer.offsets.rotate_right(1);
+        peer.offsets[0] = Some(i128::from(gossip.wall.0) - i128::from(cx.now.0));
+    }
+
+    pub fn disconnected(&mut self, peer: ReplicaId) {
+        self.peers[peer.index()].connected = false;
+    }
+
+    /// Whether it is time to gossip, as it always is when an alarm has changed.
+    pub fn should_tell(&self, cx: &mut Context, alarms: Alarms) -> bool {
+        cx.due(self.tell_at) || alarms != self.told
+    }
+
+    pub fn tell(&mut self, cx: &mut Context, gossip: Gossip) {
+        (self.told, self.tell_at) = (gossip.alarms, cx.now + cx.tuning.gossip_period());
+        cx.broadcast(cx.peers(), Body::Gossip(Box::new(gossip)));
+    }
+
+    pub fn in_touch(&self, cx: &Context) -> ReplicaSet {
+        self.heard_within(cx, cx.tuning.gossip_period() * 3 + cx.tuning.timeout)
+    }
+
+    /// Those that have not missed a beat.
+    pub fn lively(&self, cx: &Context) -> ReplicaSet {
+        self.heard_within(cx, cx.tuning.gossip_period() + cx.tuning.heartbeat)
+    }
+
+    pub fn has_majority(&self, cx: &Context) -> bool {
+        self.in_touch(cx).len() + 1 >= cx.quorums.majority()
+    }
+
+    /// The latest from each peer that is in touch.
+    pub fn gossip(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, &Gossip)> + Clone + use<'_> {
+        self.in_touch(cx).iter().filter_map(|peer| Some((peer, self.peers[peer.index()].gossip.as_ref()?)))
+    }
+
+    /// The time to stamp on a batch. One wrong clock must not expire every hold, nor drag the cluster's
+    /// clock, which can never go back, into the future.
+    pub fn cluster_time(&self, cx: &Context, wall: Timestamp) -> Timestamp {
+        let offsets =
+            self.in_touch(cx).iter().filter_map(|peer| self.peers[peer.index()].offsets.into_iter().max()?);
+        let mut clocks: Vec<u64> =
+            offsets.map(|offset| (offset + i128::from(cx.now.0)).clamp(0, u64::MAX.into()) as u64).collect();
+        clocks.push(wall.0);
+        clocks.sort_unstable();
+        let middle = Timestamp(clocks[(clocks.len() - 1) / 2]);
+        if (middle - wall).max(wall - middle) > CLOCK_TOLERANCE { middle } else { wall }
+    }
+
+    pub fn statuses(&self, cx: &Context) -> Vec<PeerStatus> {
+        let status = |replica: ReplicaId| {
+            let Peer { heard_at, gossip, .. } = &self.peers[replica.index()];
+            let Gossip { view, role, applied, damaged_blocks, missing_blocks, alarms, .. } = (*gossip)?;
+            let silent_for = cx.now - (*heard_at)?;
+            Some(PeerStatus {
+                replica,
+                silent_for,
+                view,
+                role,
+                applied,
+                damaged_blocks,
+                missing_blocks,
+                full: alarms.full,
+            })
+        };
+        cx.peers().iter().filter_map(status).collect()
+    }
+
+    fn heard_within(&self, cx: &Context, span: Duration) -> ReplicaSet {
+        let heard = |peer: &Peer| peer.connected && peer.heard_at.is_some_and(|at| cx.now - at < span);
+        cx.peers().iter().filter(|peer| heard(&self.peers[peer.index()])).collect()
+    }
+}

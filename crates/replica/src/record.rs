@@ -1,0 +1,282 @@
+//! The persist record: what it says, how it is recovered at a start, and keeping it up to date.
+//!
+//! Rule 13: blocks are flushed, then the record that speaks of them, and only then is anything
+//! acknowledged. So a bad block beyond the record's head was never acknowledged and is simply absent,
+//! while a bad block within it is damage, and is still reported.
+
+use std::io;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Head, Instant, ReplicaId};
+use mendlog_books::Checkpoint;
+use mendlog_store::record::{self, Change, Doubt, Reading};
+use mendlog_store::{Address, Batch, BlockRef, Disk, FORMAT_VERSION, Flaw, MAX_BATCH_BLOCKS, Store};
+use mendlog_vsr::{Durable, Oath};
+
+use crate::context::Context;
+use crate::job::Finished;
+use crate::shelf::Gap;
+use crate::{Cluster, Lane, Note, ScrubReport};
+
+/// How often the record is read back. No peer can mend it, so rot must not be left to gather.
+const CHECK_PERIOD: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Record {
+    pub cluster: Cluster,
+    pub me: ReplicaId,
+    pub state: State,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct State {
+    pub terms: Terms,
+    pub head: Head,
+    pub hints: Hints,
+}
+
+/// What could not be worked out again from the log, and so goes to the spare file whenever it changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Terms {
+    pub oath: Oath,
+    /// Counts the times that the head has moved other than by growing.
+    pub cuts: u64,
+    pub checkpoint: Option<Checkpoint>,
+    pub previous: Option<Checkpoint>,
+    pub gap: Option<Gap>,
+    pub loss: Option<Loss>,
+}
+
+/// What only saves work, and can be written at leisure.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Hints {
+    /// At least this much is committed. It is never short of the checkpoint.
+    pub commit: Head,
+    /// The chapter that the background scrubber has reached.
+    pub scrubbed: u32,
+}
+
+/// A committed log block of which no copy could be had. A restart must not forget it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Loss {
+    pub block: BlockRef,
+    /// There are others, which only a scrub will find again.
+    pub more: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("it belongs to replica {replica} of {:?}, a cluster of {}", cluster.name, cluster.replicas)]
+    Mismatch { cluster: Cluster, replica: ReplicaId },
+    #[error("its record is unreadable, and its log is another cluster's")]
+    ForeignLog,
+    #[error("it has format version {0}, which this mendlog does not know")]
+    Version(u8),
+    #[error("it holds no readable record")]
+    NoRecord,
+    #[error("it is not empty")]
+    NotEmpty,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl Record {
+    pub fn write(&self, disk: &dyn Disk, sequence: u64, change: Change) -> io::Result<()> {
+        record::write(disk, sequence, &borsh::to_vec(self)?, change)
+    }
+
+    /// The newest record that can be read, and its number.
+    pub fn decode(reading: &Reading) -> Result<(Self, u64), OpenError> {
+        let copy = reading.newest.as_ref().ok_or(OpenError::NoRecord)?;
+        if copy.version != FORMAT_VERSION {
+            return Err(OpenError::Version(copy.version));
+        }
+        let record = Self::deserialize(&mut &copy.contents[..]).ok().filter(Self::is_sane);
+        Ok((record.ok_or(OpenError::NoRecord)?, copy.sequence))
+    }
+
+    fn is_sane(&self) -> bool {
+        let State { terms, head, hints } = self.state;
+        let mut checkpoints = terms.checkpoint.iter().chain(&terms.previous);
+        self.cluster.geometry.is_sane()
+            && self.me.0 < self.cluster.replicas
+            && self.cluster.replicas <= ReplicaId::LIMIT
+            && terms.oath.log_view <= terms.oath.view
+            && checkpoints.all(|checkpoint| checkpoint.head.blocks <= hints.commit.blocks)
+            && hints.commit.blocks <= head.blocks
+            && head.blocks < 1 << 36
+    }
+}
+
+impl State {
+    /// Rule 14: makes up for a later record that may have been lost.
+    ///
+    /// | The lost record could have said | The log beyond our head | So |
+    /// |---|---|---|
+    /// | only that the log grew | ends cleanly | take the head from the log |
+    /// | only that the log grew | is damaged | we may have acknowledged anything: count as empty |
+    /// | anything | | we may have promised anything: count as empty |
+    ///
+    /// A replica that counts as empty keeps its blocks, and serves them to anyone who knows their hashes.
+    pub fn resolve(&mut self, doubt: Doubt, store: &Store) {
+        let certain = match doubt {
+            Doubt::None => true,
+            Doubt::Growth => self.regrow(store),
+            Doubt::Anything => false,
+        };
+        self.terms.oath.empty |= !certain;
+    }
+
+    /// Since the log view was raised, all growth has been that view's. Any other block is a leftover.
+    fn regrow(&mut self, store: &Store) -> bool {
+        loop {
+            let found = store.survey(Address::Log(self.head.blocks), MAX_BATCH_BLOCKS);
+            let before = self.head;
+            for batch in Batch::split(found.iter().map_while(|block| block.clone().ok())) {
+                if batch.follows(self.head) && batch.stamp().view == self.terms.oath.log_view {
+                    self.head = batch.head();
+                }
+            }
+            if self.head == before {
+                let mut beyond = found.iter().skip_while(|block| block.is_ok());
+                return beyond.all(|block| matches!(block, Err(Flaw::Absent)));
+            }
+        }
+    }
+}
+
+/// Keeps the record on the disk up with the one that the replica would like to have.
+pub(crate) struct Recorder {
+    durable: Record,
+    sequence: u64,
+    /// Being written, or to be tried again.
+    attempt: Option<(State, Change)>,
+    busy: bool,
+    not_before: Instant,
+    hints_at: Instant,
+    /// Writes that are owed whatever changes. Two of them renew every copy.
+    renewals: u8,
+    /// What was read at the start may not have been flushed, so it counts for nothing until written again.
+    booted: bool,
+    check_at: Instant,
+    checking: bool,
+    /// The sum of all checks whose damage has been mended.
+    pub checked: ScrubReport,
+    found_damaged: Option<u64>,
+}
+
+impl Recorder {
+    pub fn new(found: Record, sequence: u64, now: Instant) -> Self {
+        Self {
+            durable: found,
+            sequence,
+            attempt: None,
+            busy: false,
+            not_before: now,
+            hints_at: now,
+            renewals: 2,
+            booted: false,
+            check_at: now + CHECK_PERIOD,
+            checking: false,
+            checked: ScrubReport::default(),
+            found_damaged: None,
+        }
+    }
+
+    pub fn has_booted(&self) -> bool {
+        self.booted
+    }
+
+    pub fn state(&self) -> &State {
+        &self.durable.state
+    }
+
+    pub fn terms(&self) -> Option<&Terms> {
+        self.booted.then_some(&self.state().terms)
+    }
+
+    pub fn is_checking(&self) -> bool {
+        self.check_at == Instant(0) || self.checking || self.found_damaged.is_some()
+    }
+
+    pub fn durable(&self) -> Durable {
+        Durable { oath: self.state().terms.oath, head: self.state().head }
+    }
+
+    pub fn check_soon(&mut self) {
+        self.check_at = Instant(0);
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, wanted: State) {
+        if self.busy || !cx.due(self.not_before) {
+            return;
+        }
+        if self.attempt.is_none() && self.renewals == 0 && cx.due(self.check_at) {
+            (self.busy, self.checking, self.check_at) = (true, true, cx.now + CHECK_PERIOD);
+            return cx.run(Lane::Record, "check record", |store| {
+                Finished::RecordChecked(record::read(store.disk()))
+            });
+        }
+        let Some((state, change)) = self.attempt.or_else(|| Some((wanted, self.change(cx, &wanted)?))) else {
+            return;
+        };
+        (self.attempt, self.busy) = (Some((state, change)), true);
+        let (record, sequence) = (Record { state, ..self.durable.clone() }, self.sequence + 1);
+        cx.run(Lane::Record, "write record", move |store| {
+            Finished::RecordWritten(record.write(store.disk(), sequence, change))
+        });
+    }
+
+    fn change(&self, cx: &mut Context, wanted: &State) -> Option<Change> {
+        let have = self.state();
+        if wanted.terms != have.terms || self.renewals == 2 {
+            Some(Change::Other)
+        } else if wanted.head != have.head
+            || self.renewals > 0
+            || wanted.hints != have.hints && cx.due(self.hints_at)
+        {
+            Some(Change::Growth)
+        } else {
+            None
+        }
+    }
+
+    pub fn written(&mut self, cx: &mut Context, result: io::Result<()>) {
+        self.busy = false;
+        if let Err(error) = result {
+            self.not_before = cx.write_failed(&error);
+            return;
+        }
+        self.durable.state = self.attempt.take().expect("a record was being written").0;
+        (self.sequence, self.booted, self.hints_at) =
+            (self.sequence + 1, true, cx.now + cx.tuning.heartbeat * 2);
+        self.renewals = self.renewals.saturating_sub(1);
+        self.conclude_check(cx);
+    }
+
+    pub fn on_checked(&mut self, cx: &mut Context, reading: &Reading) {
+        (self.busy, self.checking) = (false, false);
+        self.note_damage(cx, reading);
+        let stale = reading.newest.as_ref().is_none_or(|copy| copy.sequence != self.sequence);
+        self.renewals = if stale || !reading.damaged.is_empty() { 2 } else { 0 };
+        self.conclude_check(cx);
+    }
+
+    pub fn note_damage(&mut self, cx: &mut Context, reading: &Reading) {
+        reading.damaged.iter().for_each(|&(file, block)| cx.note(Note::RecordDamaged(file, block)));
+        cx.counters.found_damaged_blocks += reading.damaged.len() as u64;
+        self.found_damaged = Some(reading.damaged.len() as u64);
+    }
+
+    pub fn damaged_blocks(&self) -> u64 {
+        self.found_damaged.unwrap_or(0)
+    }
+
+    fn conclude_check(&mut self, cx: &mut Context) {
+        if let Some(damaged) = self.found_damaged.take_if(|_| self.renewals == 0) {
+            cx.counters.repaired_blocks += damaged;
+            self.checked += ScrubReport { checked: Reading::BLOCKS, damaged, repaired: damaged };
+        }
+    }
+}

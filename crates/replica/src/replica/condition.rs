@@ -1,0 +1,205 @@
+//! How this replica is: what it tells its peers and its operator, and what it does about it.
+
+use std::time::Duration;
+
+use mendlog_base::{Head, Position, ReplicaSet};
+use mendlog_store::{Address, BLOCK_SIZE, BlockRef};
+use mendlog_vsr::Office;
+
+use super::Replica;
+use crate::peers::{Alarms, Gossip};
+use crate::shelf::Remedies;
+use crate::{Refusal, Role, Status};
+
+impl Replica {
+    pub fn status(&self) -> Status {
+        let shelf = &self.keeper.shelf;
+        Status {
+            view: self.node.oath().view,
+            role: self.role(),
+            durable: self.recorder.durable().head.position,
+            commit: self.log.commit().position,
+            applied: self.applied().position,
+            checkpoint: shelf.current.map_or(Position(0), |checkpoint| checkpoint.head.position),
+            damaged_blocks: self.damaged_blocks(),
+            missing_blocks: self.missing_blocks(),
+            trouble: self.trouble().unwrap_or_default(),
+            catch_up: self.keeper.catch_up(&self.cx),
+            scrub_progress: self.scrubber.progress(shelf),
+            stored_bytes: (shelf.stored_blocks() + self.log.head().blocks)
+                .saturating_sub(self.missing_blocks())
+                * BLOCK_SIZE as u64,
+            free_bytes: self.health.free_bytes(),
+            counters: self.cx.counters,
+            peers: self.peers.statuses(&self.cx),
+        }
+    }
+
+    pub(super) fn poll_condition(&mut self) {
+        let (commit, applied) = (self.log.commit(), self.applied());
+        self.health.poll(&mut self.cx, commit, self.recorder.durable().head, applied);
+        if self.working.0 != self.node.working_view() {
+            self.working = (self.node.working_view(), self.cx.now);
+        }
+        let cx = &self.cx;
+        let full = self.health.is_full(cx);
+        let behind = self.keeper.applied().is_none()
+            || self.log.heard_commit().blocks > applied.blocks + cx.tuning.window_blocks * 2;
+        self.alarms = Alarms {
+            // One that is cut off cannot know that nobody has it.
+            lost: self.mender.summary().loss.is_some() && self.peers.has_majority(cx),
+            full,
+            recomputing: self.keeper.is_recomputing(),
+            reluctant: full || behind || self.retiring || self.health.is_slow(cx),
+        };
+        self.halt = self.reason_to_halt();
+        if self.peers.should_tell(&mut self.cx, self.alarms) {
+            self.gossip();
+            self.take_stock();
+        }
+    }
+
+    /// The rule on a lost entry, and its like for full disks.
+    fn reason_to_halt(&self) -> Option<Refusal> {
+        let alarms = self.peers.gossip(&self.cx).map(|(_, gossip)| gossip.alarms).chain([self.alarms]);
+        let (full, roomy) =
+            (alarms.clone().filter(|it| it.full).count(), alarms.clone().filter(|it| !it.full).count());
+        if self.mender.summary().loss.is_some() || alarms.clone().any(|it| it.lost) {
+            Some(Refusal::DataLoss)
+        } else if full > 0 && roomy < self.cx.quorums.majority() {
+            Some(Refusal::DisksFull)
+        } else {
+            None
+        }
+    }
+
+    fn gossip(&mut self) {
+        let shelf = &self.keeper.shelf;
+        let whole = shelf.manifest().filter(|_| shelf.has_whole_checkpoint());
+        let own_latency = self.desk.as_mut().map(|desk| desk.take_worst_latency());
+        let gossip = Gossip {
+            view: self.node.oath().view,
+            role: self.role(),
+            alarms: self.alarms,
+            commit: self.log.commit().blocks,
+            applied: self.applied().position,
+            checkpoints: whole.map_or([None; 2], |_| [shelf.current, shelf.previous]),
+            snapshot_blocks: whole.map_or(0, |manifest| manifest.snapshot.blocks()),
+            damaged_blocks: self.damaged_blocks(),
+            missing_blocks: self.missing_blocks(),
+            wall: self.wall,
+            latency_micros: own_latency.unwrap_or_default().as_micros() as u64,
+        };
+        self.peers.tell(&mut self.cx, gossip);
+        let told =
+            self.peers.gossip(&self.cx).map(|(_, gossip)| Duration::from_micros(gossip.latency_micros)).max();
+        self.budget.observe(&self.cx, own_latency.or(told).unwrap_or_default());
+    }
+
+    /// The decisions that can wait for the next gossip.
+    fn take_stock(&mut self) {
+        let (cx, shelf) = (&self.cx, &self.keeper.shelf);
+        self.mender
+            .retain(|block, _| !matches!(block.address, Address::Volume(name, _) if !shelf.keeps(name)));
+
+        let primary = cx.quorums.owner(self.node.oath().view);
+        let remedy = Remedies::for_divergence(cx, &self.peers, shelf)
+            .or_else(|| self.remedies.for_loss(cx, &self.peers, shelf, &self.mender, primary));
+        let held = self.log.commit().min(self.log.flushed());
+        if let Some(remedy) = remedy.filter(|remedy| remedy.head().blocks <= held.blocks) {
+            self.start_over(remedy);
+        }
+
+        let is_better = |(_, peer): (_, &Gossip)| peer.role == Role::Backup && !peer.alarms.reluctant;
+        let has_heir = self.peers.gossip(&self.cx).any(is_better) && self.peers.has_majority(&self.cx);
+        let has_had_time = self.cx.now - self.working.1 > self.cx.tuning.timeout;
+        if matches!(self.node.office(), Office::Primary { .. })
+            && self.alarms.reluctant
+            && has_heir
+            && has_had_time
+        {
+            self.node.resign("another replica is in better condition to lead");
+        }
+    }
+
+    fn applied(&self) -> Head {
+        self.keeper.applied().unwrap_or(Head::GENESIS)
+    }
+
+    fn role(&self) -> Role {
+        match self.node.working_view() {
+            _ if !self.node.is_confirmed() || self.keeper.applied().is_none() => Role::Recovering,
+            Some(_) if self.desk.is_some() => Role::Primary,
+            Some(_) => Role::Backup,
+            None => Role::ChangingView,
+        }
+    }
+
+    fn damaged_blocks(&self) -> u64 {
+        self.mender.summary().damaged + self.recorder.damaged_blocks() + u64::from(self.log.hole().is_some())
+    }
+
+    fn missing_blocks(&self) -> u64 {
+        self.keeper.missing_blocks() + self.log.heard_commit().blocks.saturating_sub(self.log.head().blocks)
+    }
+
+    fn trouble(&self) -> Option<String> {
+        let (cx, summary) = (&self.cx, self.mender.summary());
+        let alarmed = |alarm: fn(&Alarms) -> bool| -> ReplicaSet {
+            let peers =
+                self.peers.gossip(cx).filter(|(_, gossip)| alarm(&gossip.alarms)).map(|(peer, _)| peer);
+            peers.chain(alarm(&self.alarms).then_some(cx.me)).collect()
+        };
+        let bring_back = "start a replica that has it, or put the bytes back from a backup";
+        if let Some((loss, position)) = summary.loss {
+            let what = self.describe(loss.block, position);
+            return Some(format!(
+                "writes are refused: no replica in reach has an intact copy of {what}; {bring_back}"
+            ));
+        }
+        match self.halt {
+            Some(Refusal::DataLoss) => {
+                let tellers = alarmed(|alarms| alarms.lost);
+                return Some(format!(
+                    "writes are refused: replicas {tellers:?} can get no intact copy of a committed entry; their status says which"
+                ));
+            }
+            Some(_) => {
+                let (full, needed) = (alarmed(|alarms| alarms.full), cx.quorums.majority());
+                return Some(format!(
+                    "writes are refused: the disks of replicas {full:?} are full; they resume when {needed} replicas have room"
+                ));
+            }
+            None if self.health.must_not_grow(cx) => {
+                return Some("this replica's disk is full, and the others go on without it; it catches up when there is room".into());
+            }
+            None => {}
+        }
+        if self.working.0.is_some() || cx.now - self.working.1 < cx.tuning.grace + cx.tuning.timeout * 2 {
+            return None;
+        }
+        let (in_touch, needed) = (self.peers.in_touch(cx).with(cx.me), cx.quorums.majority());
+        Some(match summary.unobtainable {
+            _ if in_touch.len() < needed => {
+                format!(
+                    "writes are refused: only replicas {in_touch:?} are in touch, and it takes {needed}; start or reconnect the others"
+                )
+            }
+            Some((block, position)) => format!(
+                "writes are refused: {} may have been acknowledged, and no replica in reach has an intact copy; {bring_back}",
+                self.describe(block, position)
+            ),
+            None => format!(
+                "writes are refused: replicas {in_touch:?} have not been able to form a view; it takes {needed} whose disks \
+                 are not empty, and hold between them all that may have been acknowledged; start the others"
+            ),
+        })
+    }
+
+    fn describe(&self, block: BlockRef, position: Option<Position>) -> String {
+        let (file, offset) = self.cx.store.geometry().place(block.address);
+        let place =
+            format!("{}, at byte {} of {file}", block.address, offset.saturating_mul(BLOCK_SIZE as u64));
+        position.map_or(place.clone(), |position| format!("the entry at position {position} ({place})"))
+    }
+}

@@ -1,0 +1,160 @@
+//! What comes in from the world, and which part it goes to.
+
+use mendlog_base::ReplicaId;
+use mendlog_vsr::Office;
+
+use super::Replica;
+use crate::job::Finished;
+use crate::message::Body;
+use crate::{Call, Done, Message, Now, Reply, Ticket};
+
+impl Replica {
+    pub fn call(&mut self, now: Now, ticket: Ticket, call: Call) {
+        self.tick(now);
+        let cx = &mut self.cx;
+        match call {
+            Call::Write(request) => {
+                let books = self.keeper.shelf.books().filter(|_| self.node.is_confirmed());
+                self.door.write(cx, ticket, request, books, &mut self.reader);
+            }
+            Call::Read(caller, query) => self.door.read(cx, ticket, caller, query, &mut self.node),
+            Call::Await(position) => self.door.await_beyond(cx, ticket, position),
+            Call::StateHash => self.keeper.request_hash(ticket),
+            Call::Scrub => self.scrubber.request(Some(ticket)),
+        }
+    }
+
+    /// `from` is who the connection was found to be from.
+    pub fn receive(&mut self, now: Now, from: ReplicaId, message: Message) {
+        self.tick(now);
+        if self.cx.peers().contains(from) {
+            self.peers.hear(&self.cx, from);
+            self.deliver(from, message.0);
+        }
+    }
+
+    pub fn finish(&mut self, now: Now, done: Done) {
+        self.tick(now);
+        let (cx, keeper, mender) = (&mut self.cx, &mut self.keeper, &mut self.mender);
+        match done.0 {
+            Finished::Nothing => {}
+            Finished::FreeSpace(free) => self.health.on_measured(cx, free),
+            Finished::RecordWritten(result) => self.recorder.written(cx, result),
+            Finished::RecordChecked(reading) => self.recorder.on_checked(cx, &reading),
+            Finished::Appended(result) => self.log.on_appended(cx, result),
+            Finished::TailChecked(walked) => self.log.on_checked(cx, &walked),
+            Finished::Fetched(from, walked) => {
+                if let Some(fetch) = &mut self.fetch {
+                    fetch.on_walked(cx, from, walked, mender);
+                }
+            }
+            Finished::Served(served) => {
+                if let Some(damage) = self.donor.on_served(cx, served) {
+                    keeper.shelf.report(cx, mender, damage);
+                }
+            }
+            Finished::Examined(examined) => mender.on_examined(cx, examined),
+            Finished::Mended(blocks, result) => mender.on_written(cx, &blocks, result),
+            Finished::Swept(id, swept) => {
+                keeper.on_swept(cx, id, &swept, mender);
+                self.scrubber.on_swept(cx, id, &swept, mender, &keeper.shelf);
+            }
+            Finished::Looked(edition, looked) => {
+                let shelf = (edition == keeper.edition()).then_some(&keeper.shelf);
+                self.reader.on_looked(cx, looked, shelf, mender, &mut self.door);
+            }
+            Finished::Expiries(view, found) => {
+                if let Some(desk) = self.desk.as_mut().filter(|desk| desk.view() == view) {
+                    desk.on_expiries(cx, found);
+                }
+            }
+            Finished::Listed(files) => keeper.on_listed(cx, files, self.recorder.terms()),
+            Finished::Removed => keeper.on_removed(),
+            Finished::Books(edition, _) if edition != keeper.edition() => {}
+            Finished::Books(_, finished) => {
+                let applied = keeper.on_finished(cx, finished, &mut self.log, mender);
+                if let Some(desk) = &mut self.desk {
+                    desk.on_applied(cx, applied, &mut self.door, &mut self.reader);
+                }
+            }
+        }
+    }
+
+    /// A hint that a peer's live connection has closed, which saves waiting for a timeout.
+    pub fn disconnected(&mut self, now: Now, peer: ReplicaId) {
+        self.tick(now);
+        if self.cx.peers().contains(peer) {
+            self.peers.disconnected(peer);
+            self.node.disconnected(peer);
+        }
+    }
+
+    /// Before a stop: gives up being primary, and stands no more.
+    pub fn retire(&mut self, now: Now) {
+        self.tick(now);
+        self.retiring = true;
+        if !self.cx.peers().is_empty() {
+            self.node.retire();
+            self.carry_out();
+        }
+    }
+
+    /// Whether, after `retire`, another replica leads if any can, and no call is waiting here.
+    pub fn has_retired(&self) -> bool {
+        let succeeded = self.node.working_view().is_some() || !self.peers.has_majority(&self.cx);
+        self.retiring && succeeded && self.door.is_empty()
+    }
+
+    pub(super) fn deliver_loopback(&mut self) {
+        while let Some(body) = self.cx.loopback.pop_front() {
+            self.deliver(self.cx.me, body);
+        }
+    }
+
+    fn deliver(&mut self, from: ReplicaId, body: Body) {
+        let cx = &mut self.cx;
+        match body {
+            Body::Protocol(message) => {
+                self.node.receive(from, message, &self.local());
+                self.carry_out();
+            }
+            Body::Gossip(gossip) => self.peers.on_gossip(cx, from, *gossip),
+            Body::Forward { door, requests } => {
+                // Otherwise the door will learn of the real primary, and send them there.
+                if let Some(desk) = &mut self.desk {
+                    let books = self.keeper.shelf.books().filter(|_| self.node.is_confirmed());
+                    let recalls = desk.admit(cx, (from, door), requests, books);
+                    recalls.into_iter().for_each(|recall| self.reader.send_on(cx, &mut self.door, recall));
+                }
+            }
+            Body::Answer { door, answers } if door == cx.boot => {
+                answers
+                    .into_iter()
+                    .for_each(|(call, answer)| self.door.answer(cx, call, answer.map(Reply::Written)));
+            }
+            Body::Prepare { view, commit, batch } if from == cx.quorums.owner(view) => {
+                if self.node.hear_prepare(view, batch.head(), commit) {
+                    self.follower.offer(cx, batch);
+                    self.carry_out();
+                }
+            }
+            Body::Pull { view, from: start } => {
+                self.donor.on_pull(
+                    from,
+                    (view, start),
+                    self.node.oath().view,
+                    &self.log,
+                    self.keeper.shelf.manifest(),
+                );
+            }
+            Body::Pulled { view, from: start, batches } => {
+                if matches!(self.node.office(), Office::Backup { view: followed, .. } if followed == view) {
+                    self.follower.on_pulled(cx, from, start, batches, &mut self.log);
+                }
+            }
+            Body::Ask(ask) => self.donor.on_ask(from, ask),
+            Body::Give(give) if give.asker == cx.boot => self.mender.on_give(cx, from, give),
+            Body::Answer { .. } | Body::Prepare { .. } | Body::Give(_) => {}
+        }
+    }
+}

@@ -1,0 +1,366 @@
+//! The replica itself: it routes each input to the part that it concerns, and polls the parts in turn.
+
+mod condition;
+mod inputs;
+
+use std::sync::Arc;
+
+use mendlog_base::{Head, Instant, Timestamp};
+use mendlog_store::record::{self, Doubt};
+use mendlog_store::{Address, Disk, FileName, Store};
+use mendlog_vsr::{self as vsr, BootId, Local, Node, Office, Quorums, Timing};
+
+use crate::budget::Budget;
+use crate::context::Context;
+use crate::health::Health;
+use crate::log::{Donor, Fetch, Follower, Log};
+use crate::mend::{Cause, Mender, Scrubber};
+use crate::message::Body;
+use crate::peers::{Alarms, Peers};
+use crate::record::{Hints, Record, Recorder, State, Terms};
+use crate::service::{Desk, Door, Lead, Reader};
+use crate::shelf::{Keeper, Remedies, Remedy};
+use crate::{Config, Counters, Effect, Note, Now, OpenError, Refusal};
+
+pub struct Replica {
+    cx: Context,
+    wall: Timestamp,
+    node: Node,
+    recorder: Recorder,
+    log: Log,
+    follower: Follower,
+    fetch: Option<Fetch>,
+    donor: Donor,
+    keeper: Keeper,
+    remedies: Remedies,
+    mender: Mender,
+    scrubber: Scrubber,
+    budget: Budget,
+    door: Door,
+    /// While this replica is the primary.
+    desk: Option<Desk>,
+    reader: Reader,
+    peers: Peers,
+    health: Health,
+    alarms: Alarms,
+    /// Why no write may be ordered, if none may.
+    halt: Option<Refusal>,
+    /// When the working view, or the lack of one, last changed.
+    working: (Option<mendlog_base::View>, Instant),
+    retiring: bool,
+}
+
+impl Replica {
+    /// Reads the record, briefly blocking, and writes nothing; all else happens in jobs. On a blank disk it
+    /// rebuilds from its peers. `seed` must be fresh randomness: it gives the boot ID.
+    pub fn open(config: Config, disk: Arc<dyn Disk>, seed: u64, now: Now) -> Result<Self, OpenError> {
+        let Config { cluster, me, tuning } = config;
+        let store = Store::new(disk, cluster.id(), cluster.geometry, tuning.cache_blocks);
+        let reading = record::read(store.disk());
+        let (found, sequence) = match Record::decode(&reading) {
+            Ok((found, _)) if (&found.cluster, found.me) != (&cluster, me) => {
+                return Err(OpenError::Mismatch { cluster: found.cluster, replica: found.me });
+            }
+            Err(OpenError::NoRecord) if has_foreign_log(&store)? => return Err(OpenError::ForeignLog),
+            Err(OpenError::NoRecord) => (None, reading.newest.as_ref().map_or(0, |copy| copy.sequence)),
+            other => other.map(|(found, sequence)| (Some(found.state), sequence))?,
+        };
+        let mut state = found.unwrap_or_default();
+        state.resolve(found.map_or(Doubt::Anything, |_| reading.doubt), &store);
+        let regrown = found.map_or(0, |found| found.head.blocks)..state.head.blocks;
+        let mut segments: Vec<FileName> =
+            regrown.map(|index| cluster.geometry.place(Address::Log(index)).0).collect();
+        segments.dedup();
+        segments.into_iter().try_for_each(|segment| store.disk().flush(segment))?;
+
+        let mut cx = Context {
+            me,
+            boot: BootId(seed),
+            quorums: Quorums::of(cluster.replicas),
+            tuning,
+            store,
+            now: now.instant,
+            wake: now.instant,
+            counters: Counters::default(),
+            steps: 0,
+            effects: Vec::new(),
+            loopback: Default::default(),
+        };
+        let mut recorder = Recorder::new(Record { cluster, me, state }, sequence, now.instant);
+        if found.is_some() {
+            recorder.note_damage(&mut cx, &reading);
+        }
+        if state.terms.oath.empty {
+            cx.note(Note::Empty);
+        } else if reading.doubt == Doubt::Growth {
+            cx.note(Note::RecordRebuilt);
+        }
+        Ok(Self::assemble(cx, recorder, now.wall))
+    }
+
+    fn assemble(mut cx: Context, recorder: Recorder, wall: Timestamp) -> Self {
+        let (state, tuning) = (*recorder.state(), &cx.tuning);
+        let (heartbeat, timeout, grace) = (tuning.heartbeat, tuning.timeout, tuning.grace);
+        let timing =
+            Timing { heartbeat, timeout, grace, read_gap: tuning.linger, reach: tuning.window_blocks };
+        let log = Log::open(&mut cx, &state);
+        let (mut mender, mut scrubber) = (Mender::default(), Scrubber::new(&cx, state.hints.scrubbed));
+        if let Some(loss) = state.terms.loss {
+            mender.remember(&mut cx, loss);
+            if loss.more {
+                scrubber.request(None);
+            }
+        }
+        Self {
+            wall,
+            node: Node::new(cx.me, cx.quorums, timing, cx.boot, state.terms.oath, cx.now),
+            recorder,
+            keeper: Keeper::new(&state.terms, &log, cx.boot.0.rotate_left(29)),
+            log,
+            follower: Follower::default(),
+            fetch: None,
+            donor: Donor::default(),
+            remedies: Remedies::default(),
+            mender,
+            scrubber,
+            budget: Budget::new(),
+            door: Door::default(),
+            desk: None,
+            reader: Reader::default(),
+            peers: Peers::default(),
+            health: Health::default(),
+            alarms: Alarms::default(),
+            halt: None,
+            working: (None, cx.now),
+            retiring: false,
+            cx,
+        }
+    }
+
+    /// Does all that can be done now. Call it after any number of the other methods, and again by the
+    /// time that it gives.
+    pub fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) -> Instant {
+        self.tick(now);
+        self.cx.wake = Instant(u64::MAX);
+        self.poll_mending();
+        // Before any ack, so that a primary hears of a lost entry no later than that it may commit.
+        self.poll_condition();
+        self.poll_log();
+        self.steer();
+        self.poll_service();
+        self.poll_background();
+        self.poll_disk();
+        effects.append(&mut self.cx.effects);
+        self.cx.wake
+    }
+
+    /// The most that this replica knows to be committed, and holds.
+    pub fn committed(&self) -> Head {
+        self.log.commit()
+    }
+
+    fn tick(&mut self, now: Now) {
+        (self.cx.now, self.wall) = (self.cx.now.max(now.instant), now.wall);
+        self.node.tick(self.cx.now);
+    }
+
+    fn poll_mending(&mut self) {
+        let cx = &mut self.cx;
+        let primary = self.node.working_view().map(|view| cx.quorums.owner(view));
+        self.mender.poll(cx, &self.peers, primary);
+        self.keeper.poll_check(cx, &self.mender);
+        self.donor.poll(cx);
+    }
+
+    /// Brings in the blocks that the office calls for.
+    fn poll_log(&mut self) {
+        let Office::Backup { view, goal, .. } = self.node.office() else { return };
+        // A full disk takes only what little it needs to join the view, so that reads go on.
+        let joining = (1..=self.cx.tuning.window_blocks).contains(&self.log.short_of_start());
+        if self.health.must_not_grow(&self.cx) && !joining {
+            return;
+        }
+        match Remedies::for_lag(&self.cx, &self.peers, view, &self.log, self.follower.is_starved(&self.cx)) {
+            Some(remedy) if self.log.is_idle() => {
+                self.log.leap(&mut self.cx, remedy.head());
+                self.start_over(remedy);
+            }
+            Some(_) => {}
+            None => self.follower.poll(&mut self.cx, &mut self.log, &self.peers, view, goal),
+        }
+    }
+
+    fn start_over(&mut self, remedy: Remedy) {
+        self.keeper.start_over(&mut self.cx, remedy, &mut self.log, &mut self.mender);
+        self.reader.abandon(&mut self.cx, &mut self.door);
+        self.scrubber.restart(&self.cx);
+        self.cx.wake = self.cx.now;
+    }
+
+    /// Lets the protocol act, until it has seen the results of all that it has done.
+    fn steer(&mut self) {
+        loop {
+            if let Some((head, intact)) =
+                self.fetch.as_mut().and_then(|it| it.poll(&mut self.cx, &mut self.mender))
+            {
+                self.node.fetched(head, intact);
+            }
+            let deadline = self.node.poll(&self.local());
+            if !self.carry_out() {
+                self.cx.wake = self.cx.wake.min(deadline);
+                return;
+            }
+        }
+    }
+
+    fn local(&self) -> Local {
+        let (recorded, booted) = (self.recorder.state(), self.recorder.has_booted());
+        Local {
+            durable: self.recorder.durable(),
+            quiet: booted
+                && self.log.is_idle()
+                && (recorded.head, recorded.terms.cuts) == (self.log.head(), self.log.cuts()),
+            commit: self.log.commit(),
+            matched: self.log.matched().filter(|_| booted),
+            checked: self.keeper.shelf.is_checked(),
+            reluctant: self.alarms.reluctant,
+            halted: self.halt.is_some(),
+        }
+    }
+
+    /// Carries out the protocol's effects. True if that changed anything that it looks at.
+    fn carry_out(&mut self) -> bool {
+        let (cx, mut changed) = (&mut self.cx, false);
+        let mut to_self = Vec::new();
+        for effect in self.node.take_effects() {
+            changed |= matches!(effect, vsr::Effect::Fetch(_) | vsr::Effect::Copy { .. });
+            match effect {
+                vsr::Effect::Send(to, message) if to.contains(cx.me) => to_self.push(message),
+                vsr::Effect::Send(to, message) => cx.broadcast(to, Body::Protocol(message)),
+                vsr::Effect::Fetch(head) => {
+                    self.mender.retain(|_, cause| cause != Cause::Candidacy);
+                    self.fetch = Some(Fetch::new(head, self.log.commit()));
+                }
+                vsr::Effect::Copy { view, start, installed } => {
+                    self.keeper.drop_uncommitted(self.log.commit());
+                    self.log.begin_copy(cx, view, start, installed);
+                    self.mender.forget_unobtainable();
+                    (self.follower, cx.counters.views) = (Follower::default(), cx.counters.views + 1);
+                    match cx.quorums.owner(view) {
+                        primary if primary != cx.me => cx.note(Note::Following { view, primary }),
+                        _ => {
+                            let fetched = self.fetch.take().map(Fetch::into_batches).unwrap_or_default();
+                            fetched.iter().for_each(|batch| _ = self.log.accept(cx, batch));
+                        }
+                    }
+                }
+                vsr::Effect::Commit(head) => self.log.hear_commit(cx, head),
+                vsr::Effect::Leading { view, cold_start } => {
+                    self.desk = Some(Desk::new(view));
+                    cx.note(Note::Leading { view, cold_start });
+                }
+                vsr::Effect::Resigned { view, why } => {
+                    self.desk = None;
+                    cx.note(Note::Resigned { view, why });
+                }
+                vsr::Effect::Confirmed(view) => cx.note(Note::Confirmed(view)),
+                vsr::Effect::SetAside(replica) => cx.note(Note::SetAside(replica)),
+            }
+        }
+        if self.node.office() != Office::Candidate && self.fetch.take().is_some() {
+            self.mender.retain(|_, cause| cause != Cause::Candidacy);
+        }
+        for message in to_self {
+            self.node.receive(self.cx.me, message, &self.local());
+            changed = true;
+        }
+        changed
+    }
+
+    fn poll_service(&mut self) {
+        let lost = self.halt.filter(|&refusal| refusal == Refusal::DataLoss);
+        self.door.expire(&mut self.cx, lost.unwrap_or(Refusal::Unavailable));
+        if let Some(view) = self.node.working_view() {
+            self.door.forward(&mut self.cx, view);
+        }
+        self.deliver_loopback();
+        self.lead();
+        self.keeper.poll_books(&mut self.cx, &mut self.log, &self.mender, self.desk.is_some());
+        let applied = self.keeper.applied().filter(|_| self.node.is_confirmed());
+        self.door.release_reads(&mut self.cx, &self.node, applied, &mut self.reader);
+        if let Some(books) = self.keeper.shelf.books() {
+            self.reader.poll(&mut self.cx, books, self.keeper.edition(), &self.mender, &mut self.door);
+        }
+        self.deliver_loopback();
+    }
+
+    /// Seals what is waiting into batches, and sends them to the backups.
+    fn lead(&mut self) {
+        let (cx, Some(desk)) = (&mut self.cx, &mut self.desk) else { return };
+        if let Some(refusal) = self.halt {
+            return desk.refuse(cx, refusal);
+        }
+        let (Office::Primary { view, start, established: true }, Some(books), Some(applied)) =
+            (self.node.office(), self.keeper.shelf.books(), self.keeper.applied())
+        else {
+            return;
+        };
+        let (window, time) = (cx.tuning.window_blocks, self.peers.cluster_time(cx, self.wall));
+        while self.log.head().blocks - applied.blocks < window
+            && self.log.unwritten_blocks() < window * 2
+            && let Some(batch) = desk.seal(cx, &Lead { books, start, head: self.log.head(), applied, time })
+        {
+            // To the backups first, as their flushes begin a hop later than ours.
+            let audience = self.node.audience(batch.start().saturating_sub(window * 2));
+            cx.broadcast(audience, Body::Prepare { view, commit: self.log.commit(), batch: batch.clone() });
+            assert!(self.log.accept(cx, &batch), "a primary's own batch follows its log");
+        }
+    }
+
+    fn poll_background(&mut self) {
+        let (cx, keeper) = (&mut self.cx, &mut self.keeper);
+        if !self.health.must_not_grow(cx) {
+            keeper.poll_growth(cx, &self.mender, &mut self.budget);
+        }
+        keeper.poll_tidy(cx, self.recorder.terms());
+        self.scrubber.poll_background(cx, &mut self.mender, &keeper.shelf, &self.log, &mut self.budget);
+        self.scrubber.poll_requests(
+            cx,
+            (&self.mender, &keeper.shelf, &self.log),
+            &mut self.recorder,
+            &mut self.budget,
+        );
+    }
+
+    fn poll_disk(&mut self) {
+        let applied = self.keeper.applied().map_or(0, |applied| applied.blocks);
+        self.log.poll(&mut self.cx, self.recorder.terms().map(|terms| terms.cuts), applied);
+        let wanted = self.wanted_record();
+        self.recorder.poll(&mut self.cx, wanted);
+    }
+
+    fn wanted_record(&self) -> State {
+        let shelf = &self.keeper.shelf;
+        let terms = Terms {
+            oath: self.node.oath(),
+            cuts: self.log.cuts(),
+            checkpoint: shelf.current,
+            previous: shelf.previous,
+            gap: shelf.gap,
+            loss: self.mender.summary().loss.map(|(loss, _)| loss),
+        };
+        let hints =
+            Hints { commit: self.log.commit().min(self.log.flushed()), scrubbed: self.scrubber.reached };
+        State { terms, head: self.log.recordable(), hints }
+    }
+}
+
+/// Whether a directory with no readable record holds some other cluster's blocks, and none of ours.
+fn has_foreign_log(store: &Store) -> Result<bool, OpenError> {
+    let segments = store.disk().list()?.into_iter().filter(|file| matches!(file, FileName::Segment(_)));
+    let firsts = segments
+        .take(8)
+        .filter_map(|file| mendlog_store::Block::verify(store.disk().read(file, 0, 1).ok()?).ok());
+    let clusters: Vec<_> = firsts.map(|block| block.cluster()).collect();
+    Ok(!clusters.is_empty() && !clusters.contains(&store.cluster()))
+}

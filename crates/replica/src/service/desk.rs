@@ -1,0 +1,238 @@
+//! The primary's desk, for one view: requests wait here, are sealed into batches, and are answered.
+//!
+//! Small requests and large ones wait apart, and small ones go first, so that one bank's bulk run
+//! cannot hold up the others' payments. A queue that is too long or too slow refuses newcomers.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
+use mendlog_books::{Books, ExpiryCursor, MAX_BATCH_WEIGHT, Verdict, seal, weight};
+use mendlog_ledger::{Request, Transfer};
+use mendlog_store::Batch;
+use mendlog_vsr::BootId;
+
+use super::{Answers, CallId, Door, Errand, Origin, Reader};
+use crate::context::Context;
+use crate::job::Finished;
+use crate::shelf::Applied;
+use crate::{Lane, Refusal};
+
+/// A request of more items than this is large.
+const SMALL_ITEMS: usize = 256;
+/// A batch of this weight wastes little on padding, so it does not wait to grow.
+const FULL_WEIGHT: usize = 128 << 10;
+/// Holds that expire close together share a batch.
+const EXPIRY_GAP: Duration = Duration::from_millis(50);
+
+pub(crate) struct Desk {
+    view: View,
+    small: Queue,
+    large: Queue,
+    small_seen_at: Option<Instant>,
+    flights: VecDeque<Flight>,
+    seal_at: Instant,
+    expiries: Expiries,
+    /// Never goes back, so that no expiry is stamped earlier than it was found due.
+    time: Timestamp,
+    worst_latency: Duration,
+}
+
+/// How things stand for a primary that may order writes.
+pub(crate) struct Lead<'a> {
+    pub books: &'a Books,
+    pub start: Head,
+    pub head: Head,
+    pub applied: Head,
+    pub time: Timestamp,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<(Origin, Request, Instant)>,
+    weight: usize,
+}
+
+/// A batch that has been sealed and not yet applied.
+struct Flight {
+    head: Head,
+    sealed_at: Instant,
+    origins: Vec<Origin>,
+    requests: Vec<Request>,
+    large: bool,
+}
+
+/// One lot at a time, each sought afresh in books that have applied the last.
+enum Expiries {
+    NotBefore(Instant, u64),
+    Seeking,
+    Found(Vec<Transfer>),
+}
+
+impl Desk {
+    pub fn new(view: View) -> Self {
+        Self {
+            view,
+            small: Queue::default(),
+            large: Queue::default(),
+            small_seen_at: None,
+            flights: VecDeque::new(),
+            seal_at: Instant(0),
+            expiries: Expiries::NotBefore(Instant(0), 0),
+            time: Timestamp(0),
+            worst_latency: Duration::ZERO,
+        }
+    }
+
+    pub fn view(&self) -> View {
+        self.view
+    }
+
+    /// Since it was last asked.
+    pub fn take_worst_latency(&mut self) -> Duration {
+        std::mem::take(&mut self.worst_latency)
+    }
+
+    /// Gives back the retries of what has already run, which need no place in the log.
+    pub fn admit(
+        &mut self,
+        cx: &mut Context,
+        from: (ReplicaId, BootId),
+        requests: Vec<(CallId, Request)>,
+        books: Option<&Books>,
+    ) -> Vec<Errand> {
+        let (mut answers, mut recalls) = (Answers::default(), Vec::new());
+        for (call, request) in requests {
+            let origin = Origin { replica: from.0, door: from.1, call };
+            if books.is_some_and(|books| books.has_run(request.id())) {
+                recalls.push(Errand::Recall(origin, request));
+                continue;
+            }
+            let is_small = request.count() <= SMALL_ITEMS;
+            self.small_seen_at = is_small.then_some(cx.now).or(self.small_seen_at);
+            let queue = if is_small { &mut self.small } else { &mut self.large };
+            let sluggish =
+                queue.waiting.front().is_some_and(|&(_, _, since)| cx.now - since > cx.tuning.timeout * 2);
+            if sluggish || queue.weight > cx.tuning.queue_bytes {
+                answers.add(origin, Err(Refusal::Overloaded));
+            } else {
+                queue.weight += weight(&request);
+                queue.waiting.push_back((origin, request, cx.now));
+            }
+        }
+        answers.send(cx);
+        recalls
+    }
+
+    /// Turns away all that wait.
+    pub fn refuse(&mut self, cx: &mut Context, refusal: Refusal) {
+        let mut answers = Answers::default();
+        for queue in [&mut self.small, &mut self.large] {
+            std::mem::take(queue)
+                .waiting
+                .into_iter()
+                .for_each(|(origin, ..)| answers.add(origin, Err(refusal)));
+        }
+        answers.send(cx);
+    }
+
+    /// The next batch, if one is due.
+    pub fn seal(&mut self, cx: &mut Context, lead: &Lead) -> Option<Batch> {
+        self.time = self.time.max(lead.time).max(lead.head.time);
+        self.seek_expiries(cx, lead);
+        let has_small = !self.small.waiting.is_empty() || matches!(self.expiries, Expiries::Found(_));
+        let large = if has_small && (self.small.weight >= FULL_WEIGHT || cx.due(self.seal_at)) {
+            self.seal_at = cx.now + cx.tuning.linger;
+            false
+        } else if !self.large.waiting.is_empty() && self.has_room_for_large(cx) {
+            true
+        } else {
+            return None;
+        };
+        let (origins, requests) =
+            if large { self.large.take(FULL_WEIGHT) } else { self.small.take(4 * FULL_WEIGHT) };
+        let expiries = match &mut self.expiries {
+            Expiries::Found(found) if !large => std::mem::take(found),
+            _ => Vec::new(),
+        };
+        let batch = seal(cx.store.cluster(), lead.head, self.view, self.time, &requests, &expiries);
+        if !expiries.is_empty() {
+            let more = expiries.len() == mendlog_books::MAX_EXPIRIES;
+            self.expiries =
+                Expiries::NotBefore(if more { cx.now } else { cx.now + EXPIRY_GAP }, batch.head().blocks);
+        }
+        self.flights.push_back(Flight { head: batch.head(), sealed_at: cx.now, origins, requests, large });
+        cx.counters.batches += 1;
+        Some(batch)
+    }
+
+    pub fn on_applied(
+        &mut self,
+        cx: &mut Context,
+        applied: Vec<Applied>,
+        door: &mut Door,
+        reader: &mut Reader,
+    ) {
+        let mut answers = Answers::default();
+        for (head, verdicts) in applied {
+            // Any that were passed over went by in a peer's checkpoint. Their doors will send them again.
+            while let Some(flight) = self.flights.pop_front_if(|flight| flight.head.blocks <= head.blocks) {
+                let verdicts = if flight.head == head { &verdicts[..] } else { &[] };
+                self.worst_latency = self.worst_latency.max(cx.now - flight.sealed_at);
+                for ((origin, request), verdict) in
+                    flight.origins.into_iter().zip(flight.requests).zip(verdicts)
+                {
+                    match verdict {
+                        Verdict::Ran(receipt) => answers.add(origin, Ok(receipt.clone())),
+                        Verdict::Repeated => reader.send_on(cx, door, Errand::Recall(origin, request)),
+                    }
+                }
+            }
+        }
+        answers.send(cx);
+    }
+
+    pub fn on_expiries(&mut self, cx: &Context, found: Vec<Transfer>) {
+        self.expiries = if found.is_empty() {
+            Expiries::NotBefore(cx.now + EXPIRY_GAP, 0)
+        } else {
+            Expiries::Found(found)
+        };
+    }
+
+    /// While small requests are about, each of them waits behind one large batch at most.
+    fn has_room_for_large(&self, cx: &Context) -> bool {
+        let shared = self.small_seen_at.is_some_and(|at| cx.now - at < cx.tuning.gossip_period());
+        !shared || !self.flights.iter().any(|flight| flight.large)
+    }
+
+    fn seek_expiries(&mut self, cx: &mut Context, lead: &Lead) {
+        let Expiries::NotBefore(at, blocks) = self.expiries else { return };
+        let caught_up = lead.applied.blocks >= blocks.max(lead.start.blocks);
+        if caught_up && lead.books.next_deadline().is_some_and(|deadline| deadline <= self.time) && cx.due(at)
+        {
+            let (books, view, time) = (lead.books.clone(), self.view, self.time);
+            self.expiries = Expiries::Seeking;
+            cx.run(Lane::Read, "seek expiries", move |_| {
+                Finished::Expiries(view, books.expiries(&mut ExpiryCursor::default(), time))
+            });
+        }
+    }
+}
+
+impl Queue {
+    /// The oldest request if there is one, and as many more as keep the weight within a limit.
+    fn take(&mut self, limit: usize) -> (Vec<Origin>, Vec<Request>) {
+        let (mut origins, mut requests, mut taken) = (Vec::new(), Vec::new(), 0);
+        while let Some((origin, request, _)) =
+            self.waiting.pop_front_if(|(_, request, _)| taken == 0 || taken + weight(request) <= limit)
+        {
+            taken += weight(&request);
+            origins.push(origin);
+            requests.push(request);
+        }
+        assert!(taken <= MAX_BATCH_WEIGHT);
+        self.weight -= taken;
+        (origins, requests)
+    }
+}

@@ -1,0 +1,182 @@
+//! Every replica is a front door. It hides a fail-over from its clients by sending their writes again
+//! to each new primary, which is safe because a request runs at most once however often it is logged.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mendlog_base::{Head, Instant, Position, View};
+use mendlog_books::{Books, Query, weight};
+use mendlog_ledger::{Caller, Request};
+use mendlog_vsr::{Node, ReadId};
+
+use super::{CallId, Errand, Origin, Reader};
+use crate::context::Context;
+use crate::message::Body;
+use crate::{Effect, Refusal, Reply, Ticket};
+
+/// A message to the primary is closed once it weighs this much.
+const FORWARD_WEIGHT: usize = 1 << 20;
+/// The most reads that may be waiting to be safe to answer.
+const WAITING_READS: usize = 8192;
+const AWAIT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Door {
+    /// From number `first` on, so also in order of their deadlines. `None` once answered.
+    calls: VecDeque<Option<Open>>,
+    first: u64,
+    /// Of the writes among them.
+    weight: usize,
+    /// Writes from this number on have not been sent to the present primary.
+    unsent: u64,
+    sent_in: Option<View>,
+    forward_at: Instant,
+    resend_at: Instant,
+    /// Rule 12: first the primary says how far to apply, and then that much is applied.
+    ungranted: VecDeque<(ReadId, CallId, Errand)>,
+    unapplied: VecDeque<(Head, CallId, Errand)>,
+    awaiting: Vec<(Position, Ticket, Instant)>,
+}
+
+struct Open {
+    ticket: Ticket,
+    deadline: Instant,
+    /// A write that is for the primary, and when it was last sent.
+    write: Option<(Request, Instant)>,
+}
+
+impl Door {
+    pub fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    /// With `books`, a retry of what they have already run is answered from them, and never logged.
+    pub fn write(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        request: Request,
+        books: Option<&Books>,
+        reader: &mut Reader,
+    ) {
+        if books.is_some_and(|books| books.has_run(request.id())) {
+            let call = self.open(cx, ticket, None);
+            reader.send_on(cx, self, Errand::Recall(Origin { replica: cx.me, door: cx.boot, call }, request));
+        } else if self.weight > cx.tuning.queue_bytes {
+            cx.effects.push(Effect::Reply(ticket, Err(Refusal::Overloaded)));
+        } else {
+            self.weight += weight(&request);
+            self.open(cx, ticket, Some(request));
+        }
+    }
+
+    pub fn read(&mut self, cx: &mut Context, ticket: Ticket, caller: Caller, query: Query, node: &mut Node) {
+        if self.ungranted.len() + self.unapplied.len() >= WAITING_READS {
+            return cx.effects.push(Effect::Reply(ticket, Err(Refusal::Overloaded)));
+        }
+        let call = self.open(cx, ticket, None);
+        self.ungranted.push_back((node.begin_read(), call, Errand::Query(call, caller, query)));
+    }
+
+    pub fn await_beyond(&mut self, cx: &Context, ticket: Ticket, position: Position) {
+        self.awaiting.push((position, ticket, cx.now + AWAIT));
+    }
+
+    /// Does nothing if the call has been answered already.
+    pub fn answer(&mut self, cx: &mut Context, call: CallId, reply: Result<Reply, Refusal>) {
+        let slot =
+            call.0.checked_sub(self.first).and_then(|nth| self.calls.get_mut(usize::try_from(nth).ok()?));
+        let Some(open) = slot.and_then(Option::take) else { return };
+        self.weight -= open.write.map_or(0, |(request, _)| weight(&request));
+        cx.effects.push(Effect::Reply(open.ticket, reply));
+        while self.calls.pop_front_if(|open| open.is_none()).is_some() {
+            self.first += 1;
+        }
+    }
+
+    /// Refuses the calls that are out of time.
+    pub fn expire(&mut self, cx: &mut Context, refusal: Refusal) {
+        while self.calls.front().and_then(Option::as_ref).is_some_and(|open| cx.due(open.deadline)) {
+            self.answer(cx, CallId(self.first), Err(refusal));
+        }
+        while self.ungranted.pop_front_if(|(_, call, _)| call.0 < self.first).is_some() {}
+        while self.unapplied.pop_front_if(|(_, call, _)| call.0 < self.first).is_some() {}
+    }
+
+    /// Sends writes to the primary of this view, a few times in each batch's time.
+    pub fn forward(&mut self, cx: &mut Context, view: View) {
+        if self.sent_in.replace(view) != Some(view) {
+            self.unsent = self.first;
+        }
+        let end = self.first + self.calls.len() as u64;
+        if !self.calls.is_empty() && cx.due(self.resend_at) {
+            self.resend_at = cx.now + cx.tuning.gossip_period();
+            self.send(cx, view, self.first..self.unsent, cx.tuning.timeout * 6);
+        }
+        if self.unsent < end && (cx.quorums.owner(view) == cx.me || cx.due(self.forward_at)) {
+            if self.send(cx, view, self.unsent.max(self.first)..end, Duration::ZERO) {
+                self.forward_at = cx.now + cx.tuning.linger / 3;
+            }
+            self.unsent = end;
+        }
+    }
+
+    /// `applied` is `None` while this replica may not answer from its own state.
+    pub fn release_reads(
+        &mut self,
+        cx: &mut Context,
+        node: &Node,
+        applied: Option<Head>,
+        reader: &mut Reader,
+    ) {
+        while let Some(point) = self.ungranted.front().and_then(|&(read, ..)| node.read_point(read)) {
+            self.unapplied.extend(self.ungranted.pop_front().map(|(_, call, errand)| (point, call, errand)));
+        }
+        let reached = |point: Head| applied.is_some_and(|applied| applied.blocks >= point.blocks);
+        while let Some((_, _, errand)) = self.unapplied.pop_front_if(|(point, ..)| reached(*point)) {
+            reader.send_on(cx, self, errand);
+        }
+        self.awaiting.retain(|&(position, ticket, deadline)| {
+            let over = applied.is_some_and(|applied| applied.position > position) || cx.due(deadline);
+            cx.effects.extend(over.then_some(Effect::Reply(ticket, Ok(Reply::Awaited))));
+            !over
+        });
+    }
+
+    fn open(&mut self, cx: &Context, ticket: Ticket, write: Option<Request>) -> CallId {
+        let (deadline, write) = (cx.now + cx.tuning.patience, write.map(|request| (request, cx.now)));
+        self.calls.push_back(Some(Open { ticket, deadline, write }));
+        CallId(self.first + self.calls.len() as u64 - 1)
+    }
+
+    /// Sends those of these writes that have gone unanswered for so long. False if there were none.
+    fn send(
+        &mut self,
+        cx: &mut Context,
+        view: View,
+        numbers: std::ops::Range<u64>,
+        unanswered: Duration,
+    ) -> bool {
+        let (mut messages, mut room) = (Vec::new(), 0);
+        for number in numbers {
+            let Some(Open { write: Some((request, sent_at)), .. }) =
+                &mut self.calls[(number - self.first) as usize]
+            else {
+                continue;
+            };
+            if cx.now - *sent_at >= unanswered {
+                if room == 0 {
+                    messages.push(Vec::new());
+                    room = FORWARD_WEIGHT;
+                }
+                (*sent_at, room) = (cx.now, room.saturating_sub(weight(request)));
+                messages.last_mut().expect("one was begun").push((CallId(number), request.clone()));
+            }
+        }
+        let any = !messages.is_empty();
+        for requests in messages {
+            cx.send(cx.quorums.owner(view), Body::Forward { door: cx.boot, requests });
+        }
+        any
+    }
+}

@@ -1,0 +1,54 @@
+//! A call's way through the cluster.
+//!
+//! It comes in by any replica's [`Door`], which holds it until it is answered or out of time. A write
+//! goes on to the primary's [`Desk`], which seals it into a batch and sends back what came of it. A read
+//! stays, and once it is safe to answer goes to the [`Reader`].
+
+mod desk;
+mod door;
+mod reader;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::ReplicaId;
+use mendlog_books::Receipt;
+use mendlog_vsr::BootId;
+
+pub(crate) use desk::{Desk, Lead};
+pub(crate) use door::Door;
+pub(crate) use reader::{Errand, Looked, Reader};
+
+use crate::Refusal;
+use crate::context::Context;
+use crate::message::Body;
+
+/// A call's number at its door.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CallId(u64);
+
+/// Where a write is waiting for its answer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Origin {
+    replica: ReplicaId,
+    door: BootId,
+    call: CallId,
+}
+
+/// Answers on their way back, gathered so that each door gets one message.
+#[derive(Default)]
+struct Answers(Vec<(ReplicaId, BootId, Vec<(CallId, Result<Receipt, Refusal>)>)>);
+
+impl Answers {
+    fn add(&mut self, origin: Origin, answer: Result<Receipt, Refusal>) {
+        match self.0.iter_mut().find(|(replica, door, _)| (*replica, *door) == (origin.replica, origin.door))
+        {
+            Some((_, _, answers)) => answers.push((origin.call, answer)),
+            None => self.0.push((origin.replica, origin.door, vec![(origin.call, answer)])),
+        }
+    }
+
+    fn send(self, cx: &mut Context) {
+        for (replica, door, answers) in self.0 {
+            cx.send(replica, Body::Answer { door, answers });
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The books' background work, at the budget's pace unless it is falling behind.
+
+use std::collections::BTreeMap;
+
+use mendlog_books::{Books, ChoreKind, Manifest};
+
+use super::stepper::Stepper;
+use super::{Shelf, Stepped};
+use crate::budget::Allowance;
+use crate::context::Context;
+use crate::job::{BooksFinished, Edition};
+use crate::mend::Mender;
+
+/// About what one step reads or writes.
+const STEP_BYTES: u64 = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Chores {
+    running: BTreeMap<u64, (ChoreKind, Stepper<Option<Manifest>>)>,
+    numbered: u64,
+    /// Whose step was last, so that they take turns.
+    last: u64,
+}
+
+impl Chores {
+    pub fn is_idle(&self) -> bool {
+        self.running.is_empty()
+    }
+
+    pub fn collect(&mut self, books: &Books) {
+        while let Some(chore) = books.next_chore() {
+            self.numbered += 1;
+            self.running.insert(self.numbered, (chore.kind, Stepper::new(chore.work)));
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        books: &Books,
+        edition: Edition,
+        mender: &Mender,
+        allowance: &mut Allowance,
+    ) {
+        if self.running.is_empty() {
+            return;
+        }
+        let numbers = self
+            .running
+            .range(self.last + 1..)
+            .chain(self.running.range(..=self.last))
+            .map(|(&number, _)| number);
+        for number in numbers.collect::<Vec<_>>() {
+            let Some((kind, stepper)) = self.running.get_mut(&number) else { continue };
+            if stepper.is_ready(cx, mender) && (books.backlog() > 0 || allowance.spend(cx, STEP_BYTES)) {
+                let name = match kind {
+                    ChoreKind::Chapter => "write chapter",
+                    ChoreKind::Merge => "merge",
+                    ChoreKind::Checkpoint => "checkpoint",
+                };
+                self.last = number;
+                stepper.step(cx, name, edition, move |stepped| BooksFinished::Chore(number, stepped));
+            }
+        }
+    }
+
+    /// Gives the manifest, if that finished a checkpoint.
+    pub fn on_stepped(
+        &mut self,
+        cx: &mut Context,
+        (number, stepped): (u64, Stepped<Option<Manifest>>),
+        shelf: &Shelf,
+        mender: &mut Mender,
+    ) -> Option<Manifest> {
+        let output = self.running.get_mut(&number)?.1.on_stepped(cx, stepped, shelf, mender)?;
+        self.running.remove(&number);
+        self.collect(shelf.books()?);
+        output
+    }
+}

@@ -1,0 +1,234 @@
+//! Feeding the log to the books.
+//!
+//! A batch is resolved, which may read the disk, as soon as it is matched and while it is still being
+//! replicated. By the time that it commits, only the work in memory is left, and that alone is serial.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use mendlog_base::{Hash, Head};
+use mendlog_books::{Books, Resolved, Verdict};
+use mendlog_store::{Batch, BlockRef, Damage, MAX_BATCH_BLOCKS};
+
+use super::Shelf;
+use crate::Lane;
+use crate::context::Context;
+use crate::job::{BooksFinished, Edition, Finished};
+use crate::log::Log;
+use crate::mend::Mender;
+
+const RESOLVERS: usize = 8;
+/// A job takes batches until it has this many blocks.
+const RESOLVE_BLOCKS: usize = 32;
+const APPLY_BLOCKS: usize = 64;
+/// How far resolving runs ahead. Resolved batches take several times their size in memory.
+const AHEAD_BLOCKS: u64 = 1024;
+/// With the chores this many chapters behind, applying waits for them.
+const MOST_BACKLOG: usize = 3;
+
+pub(super) struct Pipeline {
+    books: Books,
+    edition: Edition,
+    applied: Head,
+    /// The batches after `applied`, in order.
+    slots: VecDeque<Slot>,
+    loading: bool,
+    resolving: usize,
+    applying: bool,
+    blocked: Option<BlockRef>,
+}
+
+struct Slot {
+    batch: Batch,
+    state: State,
+}
+
+enum State {
+    Waiting,
+    Resolving,
+    Resolved(Arc<Resolved>),
+}
+
+/// A batch that has been applied, and what came of its requests if they were asked for.
+pub(crate) type Applied = (Head, Vec<Verdict>);
+
+/// What a job got done, and the damage that stopped it.
+pub(crate) struct Progress(Step, Option<Damage>);
+
+enum Step {
+    Loaded(Vec<Batch>),
+    /// The start and hash of each batch that it was given.
+    Resolved(Vec<(u64, Hash, Option<Resolved>)>),
+    Applied(Vec<Applied>),
+}
+
+impl Pipeline {
+    pub fn new(books: Books, edition: Edition, applied: Head) -> Self {
+        Self {
+            books,
+            edition,
+            applied,
+            slots: VecDeque::new(),
+            loading: false,
+            resolving: 0,
+            applying: false,
+            blocked: None,
+        }
+    }
+
+    pub fn applied(&self) -> Head {
+        self.applied
+    }
+
+    /// A new view may replace whatever is not committed.
+    pub fn drop_uncommitted(&mut self, commit: Head) {
+        self.slots.truncate(self.slots.partition_point(|slot| slot.batch.head().blocks <= commit.blocks));
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, log: &Log, mender: &Mender, wants_verdicts: bool) {
+        self.blocked.take_if(|block| !mender.wants(block));
+        self.apply(cx, log.commit(), wants_verdicts);
+        if self.blocked.is_none() {
+            self.feed(cx, log);
+            self.resolve(cx);
+        }
+    }
+
+    pub fn on_progress(
+        &mut self,
+        cx: &mut Context,
+        progress: Progress,
+        shelf: &Shelf,
+        mender: &mut Mender,
+    ) -> Vec<Applied> {
+        let Progress(step, damage) = progress;
+        if let Some(damage) = damage {
+            shelf.report(cx, mender, damage);
+            self.blocked = Some(damage.block);
+        }
+        match step {
+            Step::Loaded(batches) => {
+                self.loading = false;
+                batches.into_iter().for_each(|batch| _ = self.push(batch));
+            }
+            Step::Resolved(results) => {
+                self.resolving -= 1;
+                for (start, hash, resolved) in results {
+                    let nth = self.slots.partition_point(|slot| slot.batch.start() < start);
+                    let slot = self.slots.get_mut(nth).filter(|slot| slot.batch.head().hash == hash);
+                    if let Some(slot) = slot.filter(|slot| matches!(slot.state, State::Resolving)) {
+                        slot.state =
+                            resolved.map_or(State::Waiting, |resolved| State::Resolved(Arc::new(resolved)));
+                    }
+                }
+            }
+            Step::Applied(applied) => {
+                self.applying = false;
+                self.slots.drain(..applied.len());
+                self.applied = applied.last().map_or(self.applied, |&(head, _)| head);
+                if let Some(stopped_at) = self.slots.front_mut().filter(|_| damage.is_some()) {
+                    stopped_at.state = State::Waiting;
+                }
+                return applied;
+            }
+        }
+        Vec::new()
+    }
+
+    fn fed(&self) -> Head {
+        self.slots.back().map_or(self.applied, |slot| slot.batch.head())
+    }
+
+    fn push(&mut self, batch: Batch) -> bool {
+        let follows = batch.follows(self.fed());
+        self.slots.extend(follows.then_some(Slot { batch, state: State::Waiting }));
+        follows
+    }
+
+    fn feed(&mut self, cx: &mut Context, log: &Log) {
+        let matched = log.matched().map_or(log.commit(), |matched| matched.head);
+        while !self.loading && self.fed().blocks < matched.blocks.min(self.applied.blocks + AHEAD_BLOCKS) {
+            let from = self.fed().blocks;
+            match log.recent(from) {
+                Some(batch) if self.push(batch.clone()) => {}
+                Some(_) => return,
+                None => return self.load(cx, log, from),
+            }
+        }
+    }
+
+    fn load(&mut self, cx: &mut Context, log: &Log, from: u64) {
+        let end = log.commit().blocks.min(from + MAX_BATCH_BLOCKS as u64);
+        let names = log.tail().names(from..end);
+        if names.is_empty() || from + (names.len() as u64) < end {
+            return; // The check of the log has yet to come this far back.
+        }
+        self.loading = true;
+        let edition = self.edition;
+        cx.run(Lane::Resolve, "load", move |store| {
+            let found = store.read_each(&names);
+            let damage = found.iter().find_map(|block| block.as_ref().err().copied());
+            finished(edition, Step::Loaded(Batch::split(found.into_iter().map_while(Result::ok))), damage)
+        });
+    }
+
+    fn resolve(&mut self, cx: &mut Context) {
+        let mut waiting = self.slots.iter_mut().filter(|slot| matches!(slot.state, State::Waiting));
+        while self.resolving < RESOLVERS {
+            let (mut batches, mut blocks) = (Vec::new(), 0);
+            while blocks < RESOLVE_BLOCKS
+                && let Some(slot) = waiting.next()
+            {
+                (slot.state, blocks) = (State::Resolving, blocks + slot.batch.blocks().len());
+                batches.push(slot.batch.clone());
+            }
+            if batches.is_empty() {
+                return;
+            }
+            self.resolving += 1;
+            let (books, edition) = (self.books.clone(), self.edition);
+            cx.run(Lane::Resolve, "resolve", move |_| {
+                let mut damage = None;
+                let resolve = |batch: Batch| {
+                    (
+                        batch.start(),
+                        batch.head().hash,
+                        books.resolve(batch).map_err(|found| damage = Some(found)).ok(),
+                    )
+                };
+                let results = batches.into_iter().map(resolve).collect();
+                finished(edition, Step::Resolved(results), damage)
+            });
+        }
+    }
+
+    fn apply(&mut self, cx: &mut Context, commit: Head, wants_verdicts: bool) {
+        if self.applying {
+            return;
+        }
+        let (mut batches, mut blocks) = (Vec::new(), 0);
+        for slot in self.slots.iter().take_while(|slot| slot.batch.head().blocks <= commit.blocks) {
+            let (State::Resolved(resolved), ..APPLY_BLOCKS) = (&slot.state, blocks) else { break };
+            blocks += slot.batch.blocks().len();
+            batches.push(Arc::clone(resolved));
+        }
+        if batches.is_empty() || self.books.backlog() >= MOST_BACKLOG {
+            return;
+        }
+        self.applying = true;
+        let (books, edition) = (self.books.clone(), self.edition);
+        cx.run(Lane::Apply, "apply", move |_| {
+            let mut applied = Vec::new();
+            let result = batches.iter().try_for_each(|resolved| {
+                let verdicts = books.apply(resolved)?;
+                applied.push((resolved.batch().head(), if wants_verdicts { verdicts } else { Vec::new() }));
+                Ok(())
+            });
+            finished(edition, Step::Applied(applied), result.err())
+        });
+    }
+}
+
+fn finished(edition: Edition, step: Step, damage: Option<Damage>) -> Finished {
+    Finished::Books(edition, BooksFinished::Pipeline(Progress(step, damage)))
+}

@@ -1,0 +1,117 @@
+//! When to put the books away and start from another checkpoint.
+//!
+//! | Trouble | Remedy |
+//! |---|---|
+//! | The log is so far behind that a snapshot is the shorter way | take a peer's checkpoint |
+//! | Our checkpoint differs from a majority's | take theirs, and check all history against it |
+//! | Nobody has a block of a snapshot or run, and peers have moved on | take a peer's checkpoint |
+//! | Nobody has a derived block at all | replay the log from before it was made |
+//!
+//! Replaying writes the same files again, so it needs no code of its own. It takes this replica's books
+//! out of service, though not its vote, so only one replica does it and the others mend from that one.
+
+use mendlog_base::{Head, Instant, ReplicaId, View};
+use mendlog_books::Checkpoint;
+use mendlog_store::{Address, BlockRef, VolumeKind, VolumeName};
+
+use super::{Shelf, chapters_in, lists};
+use crate::context::Context;
+use crate::log::Log;
+use crate::mend::Mender;
+use crate::peers::Peers;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Remedy {
+    Adopt(Checkpoint),
+    Conform(Checkpoint),
+    Recompute(Option<Checkpoint>),
+}
+
+impl Remedy {
+    pub fn checkpoint(self) -> Option<Checkpoint> {
+        match self {
+            Self::Adopt(checkpoint) | Self::Conform(checkpoint) => Some(checkpoint),
+            Self::Recompute(checkpoint) => checkpoint,
+        }
+    }
+
+    pub fn head(self) -> Head {
+        self.checkpoint().map_or(Head::GENESIS, |checkpoint| checkpoint.head)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Remedies {
+    /// When a peer was last seen to be recomputing.
+    peer_recomputed_at: Instant,
+    /// A lost block that we took a newer checkpoint to be rid of, and the chapters that we had then.
+    adopted_for: Option<(BlockRef, u32)>,
+}
+
+impl Remedies {
+    /// For a backup. A peer that has seen a later view may have committed what is not in this one's log.
+    pub fn for_lag(cx: &Context, peers: &Peers, view: View, log: &Log, starved: bool) -> Option<Remedy> {
+        let offers = peers.gossip(cx).filter(|(_, gossip)| gossip.view <= view).filter_map(|(_, gossip)| {
+            let worth = if starved {
+                0
+            } else {
+                cx.tuning.window_blocks.max(gossip.snapshot_blocks.saturating_mul(2))
+            };
+            gossip.checkpoints[0].filter(|offer| offer.head.blocks > log.head().blocks.saturating_add(worth))
+        });
+        offers.max_by_key(|offer| offer.head.blocks).map(Remedy::Adopt)
+    }
+
+    pub fn for_divergence(cx: &Context, peers: &Peers, shelf: &Shelf) -> Option<Remedy> {
+        let theirs = peers.gossip(cx).flat_map(|(_, gossip)| gossip.checkpoints).flatten();
+        let rivals = |other: &Checkpoint| {
+            let mut ours = [shelf.current, shelf.previous].into_iter().flatten();
+            ours.any(|own| own.manifest.name == other.manifest.name && own != *other)
+        };
+        let agreed =
+            |other: &Checkpoint| theirs.clone().filter(|it| it == other).count() >= cx.quorums.majority();
+        theirs.clone().filter(rivals).find(agreed).map(Remedy::Conform)
+    }
+
+    pub fn for_loss(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        shelf: &Shelf,
+        mender: &Mender,
+        primary: ReplicaId,
+    ) -> Option<Remedy> {
+        if peers.gossip(cx).any(|(_, gossip)| gossip.alarms.recomputing) {
+            self.peer_recomputed_at = cx.now;
+        }
+        let (block @ BlockRef { address: Address::Volume(name, _), .. }, since) =
+            mender.summary().lost_derived?
+        else {
+            return None;
+        };
+        let tried =
+            self.adopted_for.is_some_and(|(lost, chapters)| lost == block && chapters < shelf.chapters());
+        let newest =
+            peers.gossip(cx).filter_map(|(_, gossip)| gossip.checkpoints[0]).max_by_key(|it| it.head.blocks);
+        let newer = newest.filter(|&newest| chapters_in(Some(newest)) > shelf.chapters());
+        if let Some(newer) = newer.filter(|_| name.kind != VolumeKind::Chapter && !tried) {
+            self.adopted_for = Some((block, shelf.chapters()));
+            return Some(Remedy::Adopt(newer));
+        }
+        // In turn, the primary last, and with time to fetch from one that has just finished.
+        let turn = u32::from(cx.quorums.turn(primary, cx.me));
+        let at = since.max(self.peer_recomputed_at) + cx.tuning.gossip_period() * (6 + 3 * turn);
+        (cx.now >= at).then(|| Remedy::Recompute(before(shelf, name)))
+    }
+}
+
+/// Our newest checkpoint that does not include a volume.
+fn before(shelf: &Shelf, name: VolumeName) -> Option<Checkpoint> {
+    let Some(manifests) = &shelf.manifests else { return shelf.previous };
+    let current = manifests.current.as_ref().filter(|_| shelf.has_whole_checkpoint());
+    current
+        .into_iter()
+        .chain(&manifests.previous)
+        .find(|manifest| !lists(manifest, name))
+        .map(|it| it.checkpoint)
+}

@@ -1,0 +1,76 @@
+//! Driving the books' long work one job at a time, through damage and failed writes.
+
+use mendlog_base::Instant;
+use mendlog_books::BoxedWork;
+use mendlog_store::{BlockRef, Fault};
+
+use super::Shelf;
+use crate::Lane;
+use crate::context::Context;
+use crate::job::{BooksFinished, Edition, Finished};
+use crate::mend::Mender;
+
+pub(super) struct Stepper<T> {
+    /// `None` while a job has it.
+    work: Option<BoxedWork<T>>,
+    blocked: Option<BlockRef>,
+    not_before: Instant,
+}
+
+pub(crate) enum Stepped<T> {
+    Done(T),
+    Unfinished(BoxedWork<T>, Option<Fault>),
+}
+
+impl<T: 'static> Stepper<T> {
+    pub fn new(work: BoxedWork<T>) -> Self {
+        Self { work: Some(work), blocked: None, not_before: Instant(0) }
+    }
+
+    pub fn is_ready(&self, cx: &mut Context, mender: &Mender) -> bool {
+        self.work.is_some()
+            && self.blocked.is_none_or(|block| !mender.wants(&block))
+            && cx.due(self.not_before)
+    }
+
+    pub fn step(
+        &mut self,
+        cx: &mut Context,
+        name: &'static str,
+        edition: Edition,
+        wrap: impl FnOnce(Stepped<T>) -> BooksFinished + Send + 'static,
+    ) {
+        let mut work = self.work.take().expect("it was ready");
+        self.blocked = None;
+        cx.run(Lane::Background, name, move |_| {
+            let stepped = match work.step() {
+                Ok(Some(output)) => Stepped::Done(output),
+                other => Stepped::Unfinished(work, other.err()),
+            };
+            Finished::Books(edition, wrap(stepped))
+        });
+    }
+
+    pub fn on_stepped(
+        &mut self,
+        cx: &mut Context,
+        stepped: Stepped<T>,
+        shelf: &Shelf,
+        mender: &mut Mender,
+    ) -> Option<T> {
+        let (work, fault) = match stepped {
+            Stepped::Done(output) => return Some(output),
+            Stepped::Unfinished(work, fault) => (work, fault),
+        };
+        self.work = Some(work);
+        match fault {
+            Some(Fault::Damage(damage)) => {
+                shelf.report(cx, mender, damage);
+                self.blocked = Some(damage.block);
+            }
+            Some(Fault::Write(error)) => self.not_before = cx.write_failed(&error) + cx.tuning.timeout,
+            None => {}
+        }
+        None
+    }
+}

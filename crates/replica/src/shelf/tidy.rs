@@ -1,0 +1,69 @@
+//! Removing the volumes that two checkpoints have left behind.
+
+use std::io;
+
+use mendlog_books::index::schedule;
+use mendlog_store::{FileName, VolumeKind, VolumeName};
+
+use super::{Shelf, lists};
+use crate::Lane;
+use crate::context::Context;
+use crate::job::Finished;
+use crate::record::Terms;
+
+#[derive(Default)]
+pub(super) struct Tidy {
+    /// The number of chapters in the checkpoint that it last tidied up after.
+    after: u32,
+    listing: bool,
+    pub removing: bool,
+}
+
+impl Tidy {
+    pub fn poll(&mut self, cx: &mut Context, shelf: &Shelf, recorded: Option<&Terms>) {
+        if self.after != shelf.chapters() && !self.listing && !self.removing && is_safe(shelf, recorded) {
+            self.listing = true;
+            cx.run(Lane::Background, "list files", |store| Finished::Listed(store.disk().list()));
+        }
+    }
+
+    pub fn on_listed(
+        &mut self,
+        cx: &mut Context,
+        files: io::Result<Vec<FileName>>,
+        shelf: &Shelf,
+        recorded: Option<&Terms>,
+    ) {
+        self.listing = false;
+        if !is_safe(shelf, recorded) {
+            return;
+        }
+        // If anything here fails, the next checkpoint is another chance.
+        let mut files = files.unwrap_or_default();
+        files.retain(|&file| matches!(file, FileName::Volume(name) if is_spent(cx, shelf, name)));
+        (self.after, self.removing) = (shelf.chapters(), true);
+        cx.run(Lane::Background, "remove files", move |store| {
+            files.into_iter().for_each(|file| _ = store.disk().remove(file));
+            Finished::Removed
+        });
+    }
+}
+
+/// Not until the record on the disk has stopped speaking of them.
+fn is_safe(shelf: &Shelf, recorded: Option<&Terms>) -> bool {
+    let agrees = |terms: &Terms| (terms.checkpoint, terms.previous) == (shelf.current, shelf.previous);
+    shelf.books.is_some() && recorded.is_some_and(agrees)
+}
+
+fn is_spent(cx: &Context, shelf: &Shelf, name: VolumeName) -> bool {
+    let previous = shelf.manifests.as_ref().and_then(|manifests| manifests.previous.as_ref());
+    // A checkpoint that has been written, but not yet reported, may list what the books have let go.
+    let may_be_listed = match name.kind {
+        VolumeKind::Chapter => true,
+        VolumeKind::Run => {
+            schedule::is_needed(&(name.first..name.end), shelf.chapters(), cx.store.geometry().merge_width)
+        }
+        VolumeKind::Snapshot | VolumeKind::Manifest => name.end > shelf.chapters(),
+    };
+    !(may_be_listed || shelf.keeps(name) || previous.is_some_and(|previous| lists(previous, name)))
+}
