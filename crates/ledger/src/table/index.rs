@@ -203,6 +203,18 @@ mod tests {
     }
 
     #[test]
+    fn coming_and_going_leaves_nothing_behind() {
+        let (mut index, hasher) = (Index::new(Pages::Small), Hasher::new(1));
+        for round in 0..50 {
+            let slots = round * 2000..(round + 1) * 2000;
+            slots.clone().for_each(|slot| index.insert(hasher.tag([slot.into()]), slot));
+            slots.for_each(|slot| index.remove(hasher.tag([slot.into()]), slot));
+        }
+        assert_eq!(index.pages.len(), 1);
+        assert!(index.pages[0].0.iter().all(|bucket| (bucket.len, bucket.passed) == (0, 0)));
+    }
+
+    #[test]
     fn one_page_may_split_far_more_often_than_the_others() {
         let hasher = Hasher::new(1);
         insert_all_then_remove_a_third(40_000, |slot| {
