@@ -1,7 +1,7 @@
 //! The books themselves: what they hold, and how threads share it.
 //!
 //! One thread applies, many read, and the replica's loop must wait for none of them. So there are three
-//! locks, taken in this order and never held across I/O: the *state*, which `apply` holds for a batch; the
+//! main locks, taken in this order and never held across I/O: the *state*, which `apply` holds for a batch; the
 //! *clients*, which the loop only ever tries; and the *desk*, which nobody holds for more than a moment.
 
 use std::sync::Arc;

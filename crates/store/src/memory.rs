@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -13,12 +13,18 @@ use crate::{BLOCK_SIZE, Disk, FileName};
 pub struct MemoryDisk {
     files: Mutex<BTreeMap<FileName, Vec<u8>>>,
     blocks_read: AtomicUsize,
+    full: AtomicBool,
 }
 
 impl MemoryDisk {
     /// Lets a test look at, or tamper with, a file's bytes.
     pub fn edit<T>(&self, file: FileName, edit: impl FnOnce(&mut Vec<u8>) -> T) -> T {
         edit(self.files.lock().entry(file).or_default())
+    }
+
+    /// While it is full, every write fails.
+    pub fn set_full(&self, full: bool) {
+        self.full.store(full, Ordering::Relaxed);
     }
 
     /// How many blocks have been asked for so far.
@@ -37,6 +43,9 @@ impl Disk for MemoryDisk {
     }
 
     fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+        if self.full.load(Ordering::Relaxed) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let (start, data) = (first_block as usize * BLOCK_SIZE, blocks.concat());
         self.edit(file, |bytes| {
             bytes.resize(bytes.len().max(start + data.len()), 0);
@@ -59,6 +68,6 @@ impl Disk for MemoryDisk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        Ok(u64::MAX)
+        Ok(if self.full.load(Ordering::Relaxed) { 0 } else { u64::MAX })
     }
 }

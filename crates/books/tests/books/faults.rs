@@ -1,7 +1,6 @@
 //! Damaged blocks, failed writes, and entries that make no sense.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::Relaxed;
 
 use mendlog_base::{Position, View};
 use mendlog_books::{Found, Query};
@@ -14,12 +13,12 @@ use crate::traffic::Traffic;
 
 fn flip(rig: &Rig, address: Address) {
     let (file, block) = TINY.place(address);
-    rig.disk.memory.edit(file, |bytes| bytes[block as usize * BLOCK_SIZE + 70] ^= 1);
+    rig.disk.edit(file, |bytes| bytes[block as usize * BLOCK_SIZE + 70] ^= 1);
 }
 
 fn every_block(rig: &Rig) -> Vec<Address> {
     let volumes = rig.disk.list().unwrap().into_iter().flat_map(|file| {
-        let blocks = rig.disk.memory.edit(file, |bytes| bytes.len() / BLOCK_SIZE) as u64;
+        let blocks = rig.disk.edit(file, |bytes| bytes.len() / BLOCK_SIZE) as u64;
         (0..blocks).filter_map(move |index| match file {
             FileName::Volume(name) => Some(Address::Volume(name, index)),
             _ => None,
@@ -101,7 +100,7 @@ fn a_lost_volume_is_recomputed_by_replaying_the_log() {
     let mut rig = Rig::after(&mut Traffic::new(7), 50);
     let contents = |rig: &Rig| -> Vec<_> {
         let files = rig.disk.list().unwrap().into_iter();
-        files.map(|file| (file, rig.disk.memory.edit(file, |bytes| bytes.clone()))).collect()
+        files.map(|file| (file, rig.disk.edit(file, |bytes| bytes.clone()))).collect()
     };
     let before = contents(&rig);
     for (file, _) in before.iter().filter(|(file, _)| matches!(file, FileName::Volume(_))) {
@@ -122,7 +121,7 @@ fn chores_whose_writes_fail_go_on_later_and_write_the_same() {
     for batch in rig.reopen(None, 2).unwrap() {
         rig.replay(&batch).unwrap();
         loop {
-            rig.disk.full.store(traffic.rng.bool(), Relaxed);
+            rig.disk.set_full(traffic.rng.bool());
             match rig.step_chore(&mut traffic.rng) {
                 Ok(true) => {}
                 Ok(false) => break,

@@ -1,13 +1,9 @@
 //! What a replica does for the books, at its simplest, with the model alongside to check each answer.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
-use bytes::Bytes;
 use fastrand::Rng;
 use mendlog_base::{Hash, Head, Position, View};
 use mendlog_books::{
@@ -28,46 +24,8 @@ pub const TINY: Geometry = Geometry {
     client_ranges: 2,
 };
 
-/// Counts the blocks read, and can be made to refuse writes.
-#[derive(Default)]
-pub struct WatchedDisk {
-    pub memory: MemoryDisk,
-    pub reads: AtomicUsize,
-    pub full: AtomicBool,
-}
-
-impl Disk for WatchedDisk {
-    fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
-        self.reads.fetch_add(blocks, Relaxed);
-        self.memory.read(file, first_block, blocks)
-    }
-
-    fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
-        if self.full.load(Relaxed) {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        self.memory.write(file, first_block, blocks)
-    }
-
-    fn flush(&self, _: FileName) -> io::Result<()> {
-        Ok(())
-    }
-
-    fn remove(&self, file: FileName) -> io::Result<()> {
-        self.memory.remove(file)
-    }
-
-    fn list(&self) -> io::Result<Vec<FileName>> {
-        self.memory.list()
-    }
-
-    fn free_bytes(&self) -> io::Result<u64> {
-        self.memory.free_bytes()
-    }
-}
-
 pub struct Rig {
-    pub disk: Arc<WatchedDisk>,
+    pub disk: Arc<MemoryDisk>,
     /// It has no cache, so that every read meets the disk.
     pub store: Store,
     pub books: Books,
@@ -81,7 +39,7 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(geometry: Geometry) -> Self {
-        let disk = Arc::new(WatchedDisk::default());
+        let disk = Arc::new(MemoryDisk::default());
         let store = Store::new(disk.clone(), ClusterId(7), geometry, 0);
         let books = Books::open(&store, None, 1).finish().unwrap();
         let (log, checkpoints, chores, cursor) = Default::default();
@@ -202,8 +160,8 @@ impl Rig {
 
     /// How many blocks were read meanwhile.
     pub fn reads_during(&self, act: impl FnOnce()) -> usize {
-        let before = self.disk.reads.load(Relaxed);
+        let before = self.disk.blocks_read();
         act();
-        self.disk.reads.load(Relaxed) - before
+        self.disk.blocks_read() - before
     }
 }
