@@ -67,14 +67,6 @@ fn store() -> Store {
     store_on(TestDisk::default(), 4096).0
 }
 
-fn finish(mut work: BoxedWork<Run>) -> Result<Run, Fault> {
-    loop {
-        if let Some(run) = work.step()? {
-            return Ok(run);
-        }
-    }
-}
-
 fn key(id: u64) -> Key {
     Key::transfer(TransferId(id.into()))
 }
@@ -91,7 +83,7 @@ fn memtable(ids: Range<u64>) -> Arc<Memtable> {
 }
 
 fn run(store: &Store, chapter: u32, ids: Range<u64>) -> Run {
-    finish(Run::write(store, chapter, memtable(ids))).unwrap()
+    Run::write(store, chapter, memtable(ids)).finish().unwrap()
 }
 
 /// Writes chapters of keys, and holds each run, and their merger, to what a `BTreeMap` says.
@@ -104,10 +96,10 @@ fn assert_agrees_with_a_map(chapters: &[Vec<Key>], strangers: &[Key]) {
             memtable.claim(key, position);
             map.entry(key).or_insert(position);
         }
-        runs.push(finish(Run::write(&store, chapter, Arc::new(memtable))).unwrap());
+        runs.push(Run::write(&store, chapter, Arc::new(memtable)).finish().unwrap());
     }
-    let merged = finish(Run::merge(&store, runs.clone())).unwrap();
-    let reopened = finish(Run::open(&store, merged.volume())).unwrap();
+    let merged = Run::merge(&store, runs.clone()).finish().unwrap();
+    let reopened = Run::open(&store, merged.volume()).finish().unwrap();
     assert_eq!((merged.keys(), reopened.memory()), (map.len(), merged.memory()));
 
     let asked = [&chapters.concat(), strangers].concat();
@@ -182,7 +174,7 @@ fn a_crowd_of_hostile_keys_costs_other_searches_nothing() {
         memtable.claim(key(id), Position(id));
         memtable.claim(Key { high: key(id).high / 4, ..key(id) }, Position(id));
     }
-    let run = finish(Run::write(&store, 0, Arc::new(memtable))).unwrap();
+    let run = Run::write(&store, 0, Arc::new(memtable)).finish().unwrap();
 
     let found = look_up(&store, &[run], &keys(40_000..540_000)).unwrap();
     assert!(found.iter().all(Option::is_none));
@@ -194,7 +186,7 @@ fn a_crowd_of_hostile_keys_costs_other_searches_nothing() {
 fn a_long_run_takes_under_two_bytes_of_memory_a_key_and_one_leaf_to_find_one() {
     let (store, disk) = store_on(TestDisk::default(), 4096);
     let runs = (0..32).map(|nth| run(&store, nth as u32, nth * 2000..(nth + 1) * 2000)).collect();
-    let merged = finish(Run::merge(&store, runs)).unwrap();
+    let merged = Run::merge(&store, runs).finish().unwrap();
     assert!(merged.memory() * 10 < merged.keys() * 18);
     assert!(merged.volume().blocks() as usize * BLOCK_SIZE < merged.keys() * 22);
 
@@ -208,7 +200,7 @@ fn a_long_run_takes_under_two_bytes_of_memory_a_key_and_one_leaf_to_find_one() {
 fn the_bytes_depend_on_neither_the_seed_nor_the_order_of_claims() {
     let mut backwards = Memtable::new(0xfeed);
     (0..60_000).rev().for_each(|id| assert!(backwards.claim(key(id), Position(id))));
-    let volume = finish(Run::write(&store(), 3, Arc::new(backwards))).unwrap().volume();
+    let volume = Run::write(&store(), 3, Arc::new(backwards)).finish().unwrap().volume();
     assert_eq!(volume, run(&store(), 3, 0..60_000).volume());
 }
 
@@ -216,7 +208,7 @@ fn the_bytes_depend_on_neither_the_seed_nor_the_order_of_claims() {
 fn the_bytes_are_those_that_clusters_already_hold() {
     let store = store();
     let runs = (0..17).map(|nth| run(&store, nth as u32, nth * 2000..(nth + 1) * 2000)).collect::<Vec<_>>();
-    let volumes = [runs[0].volume(), finish(Run::merge(&store, runs)).unwrap().volume()];
+    let volumes = [runs[0].volume(), Run::merge(&store, runs).finish().unwrap().volume()];
     let leaves = volumes.map(|volume| volume.read_leaves(&store, 0..u64::MAX).unwrap()).concat();
     let bodies: Vec<u8> = leaves.iter().flat_map(|leaf| leaf.body()).copied().collect();
     assert_eq!(
@@ -245,14 +237,14 @@ fn work_that_keeps_failing_ends_with_the_same_bytes() {
 
     let honest = store();
     let runs = inputs.map(|(chapter, ids)| run(&honest, chapter, ids));
-    assert_eq!(merged.volume(), finish(Run::merge(&honest, runs.into())).unwrap().volume());
+    assert_eq!(merged.volume(), Run::merge(&honest, runs.into()).finish().unwrap().volume());
 }
 
 #[test]
 fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_mended() {
     let (store, disk) = store_on(TestDisk::default(), 0);
     let runs = vec![run(&store, 0, 0..300), run(&store, 1, 300..3000)];
-    let (victim, merged) = (runs[1].volume(), finish(Run::merge(&store, runs.clone())).unwrap().volume());
+    let (victim, merged) = (runs[1].volume(), Run::merge(&store, runs.clone()).finish().unwrap().volume());
 
     for index in 0..victim.blocks() {
         let flip = || {
@@ -275,7 +267,7 @@ fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_mended() {
                 notice(damage);
                 None
             });
-            assert_eq!(run.unwrap_or_else(|| finish(work).unwrap()).volume(), expected);
+            assert_eq!(run.unwrap_or_else(|| work.finish().unwrap()).volume(), expected);
         }
         flip();
         if let Err(damage) = look_up(&store, &runs, &keys(0..3000)) {
@@ -316,8 +308,8 @@ fn nonsense_with_good_hashes_is_damage_and_never_a_panic() {
 }
 
 fn use_in_every_way(store: &Store, volume: Volume) -> Result<(), Fault> {
-    let runs = vec![finish(Run::open(store, volume))?, run(store, 1, 500..510)];
+    let runs = vec![Run::open(store, volume).finish()?, run(store, 1, 500..510)];
     let found = look_up(store, &runs, &keys(0..100));
-    finish(Run::merge(store, runs))?;
+    Run::merge(store, runs).finish()?;
     Ok(found.map(drop)?)
 }
