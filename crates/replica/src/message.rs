@@ -74,7 +74,8 @@ pub(crate) struct Give {
     pub blocks: Vec<Block>,
     /// Newest first.
     pub ancestors: Vec<Block>,
-    pub remains: Vec<(BlockRef, Bytes)>,
+    /// For each block that is not intact here, what is in its place and its ancestors', by index.
+    pub remains: Vec<(BlockRef, Vec<(u64, Bytes)>)>,
 }
 
 #[derive(Debug, thiserror::Error)]

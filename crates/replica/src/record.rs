@@ -21,6 +21,8 @@ use crate::{Cluster, Lane, Note, ScrubReport};
 
 /// How often the record is read back. No peer can mend it, so rot must not be left to gather.
 const CHECK_PERIOD: Duration = Duration::from_secs(5);
+/// A start gives up on a disk whose flushes fail this many times in a row.
+const FLUSH_ATTEMPTS: u32 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Record {
@@ -126,6 +128,21 @@ impl State {
             Doubt::Anything => false,
         };
         self.terms.oath.empty |= !certain;
+    }
+
+    /// [`resolve`](Self::resolve)s, and flushes the blocks that this adds, which a kill may have left
+    /// unflushed. A flush that fails may have dropped them, so then the log is read again.
+    pub fn recover(self, doubt: Doubt, store: &Store) -> io::Result<Self> {
+        let attempt = || {
+            let mut state = self;
+            state.resolve(doubt, store);
+            let regrown = self.head.blocks..state.head.blocks;
+            let mut files: Vec<_> =
+                regrown.map(|index| store.geometry().place(Address::Log(index)).0).collect();
+            files.dedup();
+            files.into_iter().try_for_each(|file| store.disk().flush(file)).map(|()| state)
+        };
+        (1..FLUSH_ATTEMPTS).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)
     }
 
     /// Since the log view was raised, all growth has been that view's. Any other block is a leftover.

@@ -16,6 +16,7 @@ mod cache;
 mod disk;
 mod entry;
 mod geometry;
+mod lineage;
 mod memory;
 pub mod record;
 mod splice;
@@ -28,7 +29,8 @@ pub use block::{BLOCK_SIZE, BODY_SIZE, Block, BlockRef, Damage, FORMAT_VERSION, 
 pub use disk::Disk;
 pub use entry::{LogBlock, RawEntry, Stamp};
 pub use geometry::{ClusterId, Geometry};
+pub use lineage::Lineage;
 pub use memory::MemoryDisk;
-pub use splice::{find_entry, intact_through, splice};
+pub use splice::{find_entry, splice};
 pub use store::Store;
 pub use volume::{Volume, VolumeWriter};

@@ -26,7 +26,7 @@ pub fn splice(cluster: ClusterId, wanted: BlockRef, copies: &[Bytes], parents: &
 }
 
 /// The last entry that splicing these copies can reach. If it fails, the next is the one that is lost.
-pub fn intact_through(cluster: ClusterId, index: u64, copies: &[Bytes]) -> Option<Position> {
+pub(crate) fn intact_through(cluster: ClusterId, index: u64, copies: &[Bytes]) -> Option<Position> {
     let bodies = bodies(cluster, index, copies);
     let blocks = bodies.iter().map(|body| Block::seal(cluster, Address::Log(index), Hash::ZERO, body));
     blocks.filter_map(LogBlock::parse).map(|block| block.last()).max()

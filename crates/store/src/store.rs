@@ -4,11 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mendlog_base::Hash;
 
-use crate::block::Header;
 use crate::cache::Cache;
-use crate::{Address, BLOCK_SIZE, Block, BlockRef, ClusterId, Damage, Disk, Flaw, Geometry, splice};
+use crate::{Address, BLOCK_SIZE, Block, BlockRef, ClusterId, Damage, Disk, Flaw, Geometry};
 
 /// The most blocks in one call to the disk.
 const STRIDE: usize = 256;
@@ -121,29 +119,10 @@ impl Store {
         Some(bytes.into())
     }
 
-    /// Guesses at the hash of the log block before this one, going by this disk alone. If that block is
-    /// damaged too, its header may still have the answer, or else its entries and the block before it.
-    pub fn presumed_parents(&self, index: u64) -> Vec<Hash> {
-        const REACH: usize = 64;
-        let (mut parents, mut damaged) = (vec![Hash::ZERO], Vec::new());
-        for address in (0..index).rev().take(REACH).map(Address::Log) {
-            let remains = self.remains(address).unwrap_or_default();
-            if let Ok(block) = self.verify(address, remains.clone()) {
-                parents = vec![block.hash()];
-                break;
-            }
-            damaged.push((address, remains));
-        }
-        for (address, remains) in damaged.into_iter().rev() {
-            let header = Header::claimed(&remains);
-            parents.extend(header.map(|header| header.parent));
-            let body = splice::bodies(self.cluster(), address.index(), &[remains]).pop();
-            let seal = |&parent| Some(Block::seal(self.cluster(), address, parent, body.as_ref()?).hash());
-            parents = parents.iter().filter_map(seal).chain(header.map(|header| header.hash)).collect();
-            parents.sort();
-            parents.dedup();
-        }
-        parents
+    /// The [`remains`](Self::remains) of a log block and of the `reach` blocks before it, by index.
+    pub fn remains_through(&self, index: u64, reach: u64) -> impl Iterator<Item = (u64, Bytes)> {
+        (index.saturating_sub(reach)..=index)
+            .filter_map(|index| Some((index, self.remains(Address::Log(index))?)))
     }
 
     /// Writes blocks in their places and flushes them.

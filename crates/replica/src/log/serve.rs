@@ -131,9 +131,11 @@ fn give(store: &Store, ask: &Ask) -> Give {
     for (&name, found) in ask.blocks.iter().zip(store.read_each(&ask.blocks)) {
         match found {
             Ok(block) => give.blocks.push(block),
-            Err(_) if ask.remains => {
-                let remains = store.remains(name.address).filter(|bytes| bytes.iter().any(|&byte| byte != 0));
-                give.remains.extend(remains.map(|bytes| (name, bytes)));
+            Err(_) if ask.remains && matches!(name.address, Address::Log(_)) => {
+                let reach = u64::from(ask.ancestors).min((GIVE_BLOCKS / ask.blocks.len()) as u64);
+                let remains = store.remains_through(name.address.index(), reach);
+                give.remains
+                    .push((name, remains.filter(|(_, copy)| copy.iter().any(|&byte| byte != 0)).collect()));
             }
             Err(_) => {}
         }

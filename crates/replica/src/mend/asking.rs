@@ -41,7 +41,8 @@ struct Kind {
 impl Kind {
     fn of(want: &Want) -> Option<Self> {
         let Stage::ToAsk(pass) = want.stage else { return None };
-        Some(Self { pass, urgent: want.urgent, tried: want.tried, ancestors: want.ancestors })
+        let ancestors = if pass == Pass::Remains { want.reach } else { want.ancestors };
+        Some(Self { pass, urgent: want.urgent, tried: want.tried, ancestors })
     }
 
     fn limit(self) -> usize {

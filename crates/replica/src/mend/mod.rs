@@ -5,7 +5,8 @@
 //!
 //! 1. Ask each peer in turn for an intact copy. The first usually has one, so a block costs a block.
 //! 2. Look at our own disk again, in case the bytes have been put back.
-//! 3. For a log block, ask each peer for whatever it has there, and splice entries from those.
+//! 3. For a log block, ask each peer for whatever it has there, and splice entries from those. If its
+//!    header is gone from them all, do that again with more and more of the blocks before it.
 //! 4. Rest. If everyone in reach has said no, the block is *lost*, until some later round finds it.
 //!
 //! Whoever needs the block holds its name, and goes on when it is no longer [wanted](Mender::wants).
@@ -45,6 +46,7 @@ pub(crate) struct Mender {
     /// When the wants must next be gone through, if nothing happens before.
     review_at: Instant,
     summary: Summary,
+    peer_has_loss: bool,
     /// Blocks found damaged, whose surroundings deserve a look.
     pub hits: Vec<Address>,
 }
@@ -65,6 +67,13 @@ impl Mender {
     pub fn want(&mut self, cx: &mut Context, damage: Damage, cause: Cause, ancestors: u16) {
         if let Some(want) = self.wants.get_mut(&damage.block) {
             want.urgent |= cause != Cause::Gap { urgent: false };
+            if let (Cause::Gap { .. }, Cause::Damage) = (want.cause, cause) {
+                // It was fetched and then went bad, before the gap had closed.
+                want.cause = cause;
+                cx.counters.found_damaged_blocks += 1;
+                cx.note(Note::Damaged(damage));
+                self.summary.damaged += 1;
+            }
             return;
         }
         if let Cause::Damage | Cause::Gap { urgent: true } = cause {
@@ -92,6 +101,11 @@ impl Mender {
 
     pub fn is_lost(&self, block: &BlockRef) -> bool {
         self.wants.get(block).is_some_and(|want| want.lost_at.is_some())
+    }
+
+    /// Lost, with no way to make it again. A derived block can be, so long as the log is whole.
+    pub fn is_beyond_repair(&self, block: &BlockRef) -> bool {
+        self.is_lost(block) && (self.summary.loss.is_some() || self.peer_has_loss)
     }
 
     pub fn summary(&self) -> &Summary {
@@ -128,11 +142,15 @@ impl Mender {
         cx.due(self.review_at);
         self.asks.expire(cx, &mut self.wants);
         let in_touch = peers.in_touch(cx);
+        self.peer_has_loss = peers.gossip(cx).any(|(_, gossip)| gossip.alarms.lost);
         for (&block, want) in &mut self.wants {
             want.advance(cx, block, in_touch);
             if matches!(want.stage, Stage::ToExamine) && self.examining < EXAMINING {
                 (want.stage, self.examining) = (Stage::Examining, self.examining + 1);
-                cx.run(Lane::Read, "examine", move |store| Finished::Examined(Examined::look(store, block)));
+                let reach = want.reach;
+                cx.run(Lane::Read, "examine", move |store| {
+                    Finished::Examined(Examined::look(store, block, reach))
+                });
             }
         }
         self.asks.send(cx, &mut self.wants, peers, primary);
@@ -156,12 +174,13 @@ impl Mender {
                 }
             }
             want.count_bytes(cx, chain.len() * BLOCK_SIZE);
-            to_write.extend(want.take(chain).into_iter().rev());
+            to_write.extend(want.take(chain));
         }
-        for (name, bytes) in remains {
+        for (name, mut copies) in remains {
             let Some(want) = self.wants.get_mut(&name).filter(|want| want.is_open()) else { continue };
-            want.count_bytes(cx, bytes.len());
-            to_write.extend(want.add_remains(cx, name, Some(bytes)));
+            copies.retain(|&(index, _)| name.address.index().wrapping_sub(index) <= want.reach.into());
+            want.count_bytes(cx, copies.len() * BLOCK_SIZE);
+            to_write.extend(want.add_remains(copies));
         }
         self.asks.answered(from, number, &mut self.wants);
         self.write(cx, to_write);

@@ -67,7 +67,7 @@ pub(crate) struct StepId(u64);
 pub(crate) struct Sweep {
     todo: VecDeque<(Piece, Range<u64>)>,
     steps: Vec<Step>,
-    /// Whether it waits for lost blocks to be found, rather than passing on.
+    /// Whether it waits for blocks that are beyond repair to be put back, rather than passing on.
     insists: bool,
     total: u64,
     /// Blocks dealt with.
@@ -189,7 +189,7 @@ impl Sweep {
             let State::Waiting { wants, again } = &mut step.state else { return true };
             while let Some((block, cause)) = wants.last() {
                 match mender.wants(block) {
-                    true if *insists || !mender.is_lost(block) => return true,
+                    true if *insists || !mender.is_beyond_repair(block) => return true,
                     true => *again = false,
                     false => report.repaired += u64::from(*cause == Cause::Damage),
                 }

@@ -1,14 +1,16 @@
 //! One wanted block, and its way through a round.
 
 use bytes::Bytes;
-use mendlog_base::{Hash, Instant, Position, ReplicaSet};
-use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, LogBlock, Store, intact_through, splice};
+use mendlog_base::{Instant, Position, ReplicaSet};
+use mendlog_store::{Address, Block, BlockRef, Lineage, LogBlock, Store};
 
 use crate::Note;
 use crate::context::Context;
 
 /// After this many rounds, a peer that is in touch but never answers is taken to have said no.
 const PATIENT_ROUNDS: u32 = 4;
+/// How many earlier blocks' remains are gathered in each try at splicing, while those might help.
+const REACHES: [u16; 4] = [0, 2, 24, 500];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Cause {
@@ -33,8 +35,9 @@ pub(super) struct Want {
     pub lost_at: Option<Instant>,
     pub first_lost: Option<Position>,
     pub spliced: bool,
-    remains: Vec<Bytes>,
-    parents: Vec<Hash>,
+    /// In this try at splicing: how far back it looks, and what it has found.
+    pub reach: u16,
+    lineage: Option<Lineage>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,23 +61,21 @@ pub(super) enum Stage {
 pub(crate) struct Examined {
     pub(super) block: BlockRef,
     intact: Option<Block>,
-    remains: Option<Bytes>,
-    parents: Vec<Hash>,
+    remains: Vec<(u64, Bytes)>,
     /// The position that follows the block before.
     first: Option<Position>,
 }
 
 impl Examined {
-    pub(super) fn look(store: &Store, block: BlockRef) -> Self {
+    pub(super) fn look(store: &Store, block: BlockRef, reach: u16) -> Self {
         let intact = store.read_each(&[block]).remove(0).ok();
-        let mut examined = Self { block, intact, remains: None, parents: Vec::new(), first: None };
+        let mut examined = Self { block, intact, remains: Vec::new(), first: None };
         if let (None, Address::Log(index)) = (&examined.intact, block.address) {
             let before =
                 |index| store.survey(Address::Log(index), 1).remove(0).ok().and_then(LogBlock::parse);
             examined.first =
                 index.checked_sub(1).map_or(Some(Position(1)), |index| Some(before(index)?.last() + 1));
-            (examined.remains, examined.parents) =
-                (store.remains(block.address), store.presumed_parents(index));
+            examined.remains = store.remains_through(index, reach.max(1).into()).collect();
         }
         examined
     }
@@ -93,8 +94,8 @@ impl Want {
             lost_at: None,
             first_lost: None,
             spliced: false,
-            remains: Vec::new(),
-            parents: Vec::new(),
+            reach: 0,
+            lineage: None,
         }
     }
 
@@ -111,7 +112,10 @@ impl Want {
         match self.stage {
             Stage::ToAsk(_) if !in_touch.minus(self.tried).is_empty() => {}
             Stage::ToAsk(Pass::Intact) => self.stage = Stage::ToExamine,
-            Stage::ToAsk(Pass::Remains) => self.end_round(cx, block, in_touch),
+            Stage::ToAsk(Pass::Remains) => match self.further_reach() {
+                Some(reach) => (self.stage, self.reach) = (Stage::ToExamine, reach),
+                None => self.end_round(cx, block, in_touch),
+            },
             _ => {}
         }
     }
@@ -121,34 +125,42 @@ impl Want {
         if let Some(block) = examined.intact {
             return self.take(vec![block]);
         }
-        (self.stage, self.parents, self.first_lost) =
-            (Stage::ToAsk(Pass::Remains), examined.parents, examined.first);
+        (self.stage, self.first_lost) = (Stage::ToAsk(Pass::Remains), examined.first);
         let Address::Log(_) = examined.block.address else {
             self.tried = cx.peers(); // Only entries can be spliced.
             return Vec::new();
         };
         (self.tried, self.denied) = (ReplicaSet::NONE, ReplicaSet::NONE);
-        self.add_remains(cx, examined.block, examined.remains)
+        self.lineage = Some(Lineage::of(cx.store.cluster(), examined.block));
+        self.add_remains(examined.remains)
     }
 
     /// Gives the blocks to write, if that was enough.
-    pub fn add_remains(&mut self, cx: &Context, block: BlockRef, remains: Option<Bytes>) -> Vec<Block> {
-        let room = self.remains.len() < 2 * cx.quorums.everyone().len();
-        self.remains.extend(remains.filter(|bytes| room && bytes.len() == BLOCK_SIZE));
-        let Some(block) = splice(cx.store.cluster(), block, &self.remains, &self.parents) else {
-            return Vec::new();
-        };
+    pub fn add_remains(&mut self, remains: impl IntoIterator<Item = (u64, Bytes)>) -> Vec<Block> {
+        let Some(lineage) = &mut self.lineage else { return Vec::new() };
+        remains.into_iter().for_each(|(index, copy)| lineage.add(index, copy));
+        let blocks = lineage.splice();
+        if blocks.is_empty() {
+            return blocks;
+        }
         self.spliced = true;
-        self.take(vec![block])
+        self.take(blocks)
     }
 
-    /// Has the block, and perhaps its ancestors. Gives them back if they are to be written.
-    pub fn take(&mut self, blocks: Vec<Block>) -> Vec<Block> {
+    fn further_reach(&self) -> Option<u16> {
+        self.lineage.as_ref().filter(|lineage| lineage.needs_more_than(self.reach.into()))?;
+        REACHES.into_iter().find(|&reach| reach > self.reach)
+    }
+
+    /// Has the block, and perhaps its ancestors, newest first. Gives them back if they are to be written.
+    pub fn take(&mut self, mut blocks: Vec<Block>) -> Vec<Block> {
+        (self.reach, self.lineage) = (0, None);
         if self.cause == Cause::Candidacy {
             self.stage = Stage::Had(blocks);
             return Vec::new();
         }
         self.stage = Stage::Writing;
+        blocks.reverse();
         blocks
     }
 
@@ -162,9 +174,8 @@ impl Want {
     }
 
     fn end_round(&mut self, cx: &mut Context, block: BlockRef, in_touch: ReplicaSet) {
-        let reached = intact_through(cx.store.cluster(), block.address.index(), &self.remains);
-        self.first_lost = reached.map(|last| last + 1).or(self.first_lost);
-        self.remains.clear();
+        let reached = self.lineage.take().and_then(|lineage| lineage.intact_through());
+        (self.first_lost, self.reach) = (reached.map(|last| last + 1).or(self.first_lost), 0);
         let heard_enough = self.denied.len() + 1 >= cx.quorums.majority();
         self.rounds += u32::from(heard_enough || !in_touch.minus(self.denied).is_empty());
         let heard_all = in_touch.minus(self.denied).is_empty() || self.rounds >= PATIENT_ROUNDS;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use mendlog_base::{Head, Instant, Timestamp};
 use mendlog_store::record::{self, Doubt};
-use mendlog_store::{Address, Disk, FileName, Store};
+use mendlog_store::{Disk, FileName, Store};
 use mendlog_vsr::{self as vsr, BootId, Local, Node, Office, Quorums, Timing};
 
 use crate::budget::Budget;
@@ -65,13 +65,8 @@ impl Replica {
             Err(OpenError::NoRecord) => (None, reading.newest.as_ref().map_or(0, |copy| copy.sequence)),
             other => other.map(|(found, sequence)| (Some(found.state), sequence))?,
         };
-        let mut state = found.unwrap_or_default();
-        state.resolve(found.map_or(Doubt::Anything, |_| reading.doubt), &store);
-        let regrown = found.map_or(0, |found| found.head.blocks)..state.head.blocks;
-        let mut segments: Vec<FileName> =
-            regrown.map(|index| cluster.geometry.place(Address::Log(index)).0).collect();
-        segments.dedup();
-        segments.into_iter().try_for_each(|segment| store.disk().flush(segment))?;
+        let state =
+            found.unwrap_or_default().recover(found.map_or(Doubt::Anything, |_| reading.doubt), &store)?;
 
         let mut cx = Context {
             me,

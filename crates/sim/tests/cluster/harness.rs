@@ -44,8 +44,10 @@ fn a_wiped_replica_takes_a_checkpoint_and_then_the_history() {
         cluster.commit(transfer(2, 3, 1));
     }
 
-    cluster.wipe([5]).start([5]).assert_mends().assert_holds(paid);
-    assert!(cluster.notes(5).any(|note| matches!(note, Note::Adopting(_))));
+    // So short a log could be pulled whole before any peer has spoken of its checkpoint.
+    cluster.wipe([5]).lose(Messages::of("pull")).start([5]);
+    cluster.run_until("it adopts", |cluster| cluster.notes(5).any(|note| matches!(note, Note::Adopting(_))));
+    cluster.heal().assert_mends().assert_holds(paid);
 }
 
 #[test]

@@ -1,4 +1,5 @@
 //! Whole clusters, in scripted stories and in random runs.
 
+mod found;
 mod harness;
 mod seeds;

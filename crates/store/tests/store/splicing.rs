@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use mendlog_base::{Hash, Head};
-use mendlog_store::{Address, BLOCK_SIZE, Block, LogBlock, splice};
+use mendlog_store::{Address, BLOCK_SIZE, Block, Lineage, LogBlock, splice};
 
 use crate::{Bench, CLUSTER, batch, flip};
 
@@ -87,12 +87,15 @@ fn copies_that_are_empty_or_cut_short_do_no_harm() {
     assert!(mends(&block, &[&useless[..], &[without(&block, Some(0..Hash::SIZE))]].concat(), &[]));
 }
 
-/// A disk with a log of twelve blocks, which are then damaged.
-fn presumes_rightly(index: usize, damage: impl Fn(&Bench)) -> bool {
+/// Whether a block that has lost its header can be had from a damaged log of twelve blocks.
+fn presumes_rightly(index: u64, damage: impl Fn(&Bench)) -> bool {
     let bench = Bench::new();
-    let log: Vec<Block> = bench.log(&batch(Head::GENESIS, 1, 480));
+    let wanted = bench.log(&batch(Head::GENESIS, 1, 480))[index as usize].name();
+    ruin(&bench, index..index + 1, HEADER);
     damage(&bench);
-    bench.store.presumed_parents(index as u64).contains(&log[index].parent())
+    let mut lineage = Lineage::of(CLUSTER, wanted);
+    bench.store.remains_through(index, index).for_each(|(index, copy)| lineage.add(index, copy));
+    lineage.splice().first().is_some_and(|block| block.name() == wanted)
 }
 
 fn ruin(bench: &Bench, blocks: Range<u64>, span: Range<usize>) {
@@ -118,4 +121,19 @@ fn a_parent_that_lost_only_its_own_hash_needs_nothing_from_before_it() {
         ruin(bench, 9..10, 0..BLOCK_SIZE);
         ruin(bench, 10..11, 0..Hash::SIZE);
     }));
+}
+
+#[test]
+fn a_row_of_blocks_with_no_header_and_no_whole_body_anywhere_is_spliced_forward() {
+    let log = batch(Head::GENESIS, 1, 480);
+    let (log, mut lineage) = (log.blocks(), Lineage::of(CLUSTER, log.blocks()[9].block().name()));
+    for (reach, block) in log[4..=9].iter().rev().enumerate() {
+        (0..2).for_each(|nth| lineage.add(block.index(), without(block, [HEADER, entry(block, nth)])));
+        assert!(lineage.splice().is_empty() && lineage.needs_more_than(reach as u64));
+    }
+
+    lineage.add(3, log[3].block().bytes().clone());
+    let spliced = lineage.splice();
+    assert!(spliced.iter().map(Block::name).eq(log[4..=9].iter().rev().map(|block| block.block().name())));
+    assert!(!lineage.needs_more_than(6));
 }
