@@ -94,14 +94,19 @@ fn fill_every_disk(cluster: &mut Cluster) {
     cluster.world.tell(format_args!("== every disk is to fill"));
     let reserve = cluster.world.setup.tuning.reserve_bytes;
     cluster.leave_room(cluster.all(), reserve * 7 / 8).run_for(seconds(3));
-    let (primary, request) = (cluster.primary(), cluster.request(transfer(1, 2, 1)));
-    let response = cluster.ask(primary, Call::Write(request));
+    let (door, request) = (cluster.leader().unwrap_or(0), cluster.request(transfer(1, 2, 1)));
+    let response = cluster.ask(door, Call::Write(request));
+    // A reserve smaller than one rush of writes is gone before anyone can see that coming. It is drawn so
+    // that writes meet a disk with no room at all, and then the cluster owes only to resume.
+    let seen_coming = reserve >= 1 << 20;
     // Dropping an old checkpoint may have made room.
     let free = |replica: ReplicaId| {
         let drive = cluster.world.drive(replica);
         drive.capacity.saturating_sub(drive.medium.used_bytes())
     };
-    if cluster.world.setup.everyone().iter().all(|replica| free(replica) < reserve * 7 / 8 + 4096) {
+    if seen_coming
+        && cluster.world.setup.everyone().iter().all(|replica| free(replica) < reserve * 7 / 8 + 4096)
+    {
         let refused = response == Err(Refusal::DisksFull);
         ensure!(
             refused,
@@ -110,7 +115,9 @@ fn fill_every_disk(cluster: &mut Cluster) {
             cluster.describe()
         );
     }
-    cluster.read(Query::Accounts(vec![AccountId(1)]));
+    if seen_coming {
+        cluster.read(Query::Accounts(vec![AccountId(1)]));
+    }
     cluster.tamper(cluster.all(), |drive| drive.capacity = SimulatedDisk::ROOMY).assert_serves();
 }
 

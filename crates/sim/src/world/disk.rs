@@ -36,9 +36,8 @@ pub struct Drive {
     /// How many more writes, flushes and removals it lives to see. After those, every call fails.
     pub fuse: Option<u32>,
     pub(crate) dead: bool,
-    /// Calls made and blocks moved since the world last looked.
-    pub(crate) calls: u32,
-    pub(crate) blocks: u32,
+    calls: u32,
+    blocks: u32,
     pub(crate) dice: Dice,
 }
 
@@ -69,6 +68,11 @@ impl SimulatedDisk {
 }
 
 impl Drive {
+    /// The calls made and the blocks moved since it was last asked.
+    pub(crate) fn take_work(&mut self) -> (u32, u32) {
+        (std::mem::take(&mut self.calls), std::mem::take(&mut self.blocks))
+    }
+
     /// Whether a lie of this kind strikes this call.
     fn lies(&mut self, fault: Fault, file: FileName) -> bool {
         let is_honest = matches!(fault, Fault::FailedWrite | Fault::FailedFlush);

@@ -167,6 +167,7 @@ impl World {
         let now = Now { instant: origin, wall: machine.clock.wall(self.now) };
         let replica = Replica::open(config, machine.disk.clone(), seed, now)
             .unwrap_or_else(|error| panic!("replica {me} would not start on its own disk: {error}"));
+        machine.disk.drive().take_work();
         machine.boots += 1;
         machine.process = Some(Process {
             replica,

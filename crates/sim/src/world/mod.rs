@@ -27,7 +27,7 @@ use story::Story;
 pub use story::Trace;
 
 use crate::check::{Brief, History, Promise, Truth, ensure};
-use crate::{Dice, Fault, Mark, Setup, Tally, micros, millis};
+use crate::{Dice, Fault, Mark, Setup, Tally, micros, millis, seconds};
 
 /// What a client gets back. A refused or broken connection is [`Refusal::Unavailable`].
 pub type Response = Result<Reply, Refusal>;
@@ -308,10 +308,12 @@ impl World {
         let done = job.run();
 
         let mut drive = machine.disk.drive();
-        let (calls, blocks) = (std::mem::take(&mut drive.calls), std::mem::take(&mut drive.blocks));
+        let (calls, blocks) = drive.take_work();
         let (dead, doom) = (drive.dead, machine.doom);
         drop(drive);
-        let work = (self.setup.disk_latency * calls + micros(2) * blocks) * machine.slowness;
+        let work = self.setup.disk_latency * calls + micros(2) * blocks;
+        // A job's delay is fixed here, so it must not outlast by much a slowness that ends meanwhile.
+        let work = (work * machine.slowness).min(work + seconds(2));
         let stall = if calls > 0 { machine.stalled_until.saturating_sub(self.now) } else { Duration::ZERO };
         self.detail(format_args!("r{me} runs {name}, with {calls} calls to the disk"));
         self.observe_disk(me);
