@@ -60,7 +60,7 @@ impl Workload {
     }
 
     fn account(&mut self) -> u64 {
-        let rank = self.random.sample(self.ranks) as u128;
+        let rank = self.random.sample(self.ranks) as u128 - 1;
         (rank * SCATTER % u128::from(self.accounts)) as u64
     }
 }
