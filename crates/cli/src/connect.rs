@@ -16,7 +16,7 @@ const DEV_ADDRESSES: &str =
 pub struct Cluster {
     /// Where replicas listen for clients [default: those of `mendlog dev`]
     #[arg(long, value_name = "HOST:PORT,...", env = "MENDLOG_ADDRESSES", value_delimiter = ',')]
-    #[arg(default_value = DEV_ADDRESSES, hide_default_value = true)]
+    #[arg(default_value = DEV_ADDRESSES, hide_default_value = true, hide_env_values = true)]
     pub addresses: Vec<String>,
     /// How long to keep trying for an answer
     #[arg(long, value_name = "TIME", env = "MENDLOG_DEADLINE", default_value = "10s")]

@@ -31,6 +31,8 @@ use crate::output;
 const BEAT: Duration = Duration::from_micros(200);
 /// Transfers that one thread keeps waiting. Beyond this an open loop sheds, rather than run out of memory.
 const MAX_BACKLOG: usize = 500_000;
+/// Requests on one stream. A smaller window would hold the busiest client back, and the wait would be ours.
+const MAX_IN_FLIGHT: usize = 16_384;
 /// For how many more deadlines an unknown outcome is pursued, so that the balances can still be checked.
 const RESOLVE_ATTEMPTS: usize = 3;
 
@@ -50,7 +52,7 @@ pub fn run(args: &Args, books: &Books) -> Result<Tally> {
     let threads = args.threads.map_or((cores / 2).clamp(1, 4), usize::from).min(args.clients.into());
     let mut options = args.cluster.options()?;
     if !args.merge {
-        (options.merge, options.max_in_flight) = (false, usize::from(args.in_flight).max(1024));
+        (options.merge, options.max_in_flight) = (false, MAX_IN_FLIGHT);
     }
     let shared = &Shared {
         args,

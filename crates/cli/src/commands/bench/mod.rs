@@ -48,7 +48,8 @@ pub struct Args {
     #[arg(long, default_value_t = 64, value_parser = value_parser!(u16).range(1..))]
     clients: u16,
     /// Without --rate: requests that each client keeps in flight
-    #[arg(long, default_value_t = 1, conflicts_with = "rate", value_parser = value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = 1, conflicts_with = "rate")]
+    #[arg(value_parser = value_parser!(u16).range(1..=10_000))]
     in_flight: u16,
     /// Let each client merge requests that wait together, as the Rust client does by default
     #[arg(long)]
