@@ -4,12 +4,15 @@
 //! error or a silence, and then takes the next address. Moving needlessly is cheap and safe, since a write
 //! that is sent twice runs once; so patience starts short, and grows while moving does not help.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::error::require;
 use crate::link::{Address, Failure, Link, Services};
@@ -76,6 +79,9 @@ impl Route {
     }
 
     /// Tries `attempt`, a call about so many `items`, on one replica after another until the deadline.
+    ///
+    /// An attempt that outlasts its patience is left running beside the next, and the first answer wins.
+    /// Cancelling it would throw a slow read's work away each time, and the read might never finish.
     pub async fn call<T, F>(
         &self,
         items: usize,
@@ -85,33 +91,73 @@ impl Route {
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        let mut retries = Retries::default();
-        let mut may_have_run = false;
+        let (mut retries, mut may_have_run) = (Retries::default(), false);
+        let mut overdue = FuturesUnordered::new();
         loop {
             let (link, began) = (self.link(), Instant::now());
             let limit = deadline.min(began + retries.patience(self, &self.pace, items));
-            let mut sent = false;
-            let tried = timeout_at(limit, async {
-                let services = link.open().await?;
-                sent = true;
-                attempt(services).await
-            });
-            let failure = match tried.await {
-                Ok(Ok(answer)) => {
-                    self.pace.record(began.elapsed());
-                    return Ok(answer);
+            let silence = Failure::Silent(limit.saturating_duration_since(began));
+            let failure = match wait(link.open(), limit, &mut overdue).await {
+                Waited::Overtaken(answer) => return Ok(answer),
+                Waited::InVain => silence,
+                Waited::Done(Err(failure)) => failure,
+                Waited::Done(Ok(services)) => {
+                    let mut sent = Box::pin(attempt(services));
+                    let failure = match wait(&mut sent, limit, &mut overdue).await {
+                        Waited::Overtaken(answer) => return Ok(answer),
+                        Waited::Done(Ok(answer)) => {
+                            self.pace.record(began.elapsed());
+                            return Ok(answer);
+                        }
+                        Waited::Done(Err(failure)) => failure,
+                        Waited::InVain => {
+                            overdue.push(sent);
+                            silence
+                        }
+                    };
+                    may_have_run |= !matches!(failure, Failure::Final(_) | Failure::Distrusted(_));
+                    failure
                 }
-                Ok(Err(failure)) => failure,
-                Err(_) => Failure::Silent(limit - began),
             };
-            may_have_run |= sent && !matches!(failure, Failure::Final(_) | Failure::Distrusted(_));
             let resume =
                 retries.after(failure, &link, self).map_err(|error| GaveUp { error, may_have_run })?;
-            sleep_until(resume.min(deadline)).await;
+            if let Waited::Overtaken(answer) = wait(pending::<()>(), resume.min(deadline), &mut overdue).await
+            {
+                return Ok(answer);
+            }
             if Instant::now() >= deadline {
                 return Err(GaveUp { error: retries.cause(), may_have_run });
             }
         }
+    }
+}
+
+enum Waited<E, T> {
+    Done(E),
+    InVain,
+    /// An earlier attempt was answered after all.
+    Overtaken(T),
+}
+
+async fn wait<E, T>(
+    event: impl Future<Output = E>,
+    limit: Instant,
+    overdue: &mut FuturesUnordered<impl Future<Output = Result<T, Failure>>>,
+) -> Waited<E, T> {
+    let late_answer = async {
+        loop {
+            match overdue.next().await {
+                Some(Ok(answer)) => return answer,
+                // Its silence was already counted as its failure.
+                Some(Err(_)) => {}
+                None => pending().await,
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        answer = late_answer => Waited::Overtaken(answer),
+        happened = timeout_at(limit, event) => happened.map_or(Waited::InVain, Waited::Done),
     }
 }
 

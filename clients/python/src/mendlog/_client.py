@@ -8,7 +8,7 @@ from uuid import uuid4
 
 from mendlog._errors import Denied, Invalid, OutcomeUnknown, Refused, Unavailable, Write
 from mendlog._feed import read_log
-from mendlog._route import Attempts, Route, Tls
+from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route, Tls
 from mendlog._transfers import Id
 from mendlog.v1 import ledger_pb2 as api
 
@@ -94,13 +94,14 @@ class Client:
     def transfers(self, ids: Iterable[Id]) -> list[api.Entry]:
         """The entries, accepted or refused, that own any of the transfer IDs, in the order asked."""
         request = api.GetTransfersRequest(ids=map(str, ids))
-        attempts = Attempts(self._route, len(request.ids))
+        attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(request.ids))
         return list(attempts.call("GetTransfers", request, api.GetTransfersResponse).entries)
 
     def statement(self, account: int, *, before: int = 0, limit: int = 100) -> api.GetStatementResponse:
         """The account and its accepted transfers, newest first. For more, pass the last one's position."""
         request = api.GetStatementRequest(account=account, before_position=before, limit=limit)
-        return Attempts(self._route, limit).call("GetStatement", request, api.GetStatementResponse)
+        attempts = Attempts(self._route, ITEMS_PER_ENTRY * limit)
+        return attempts.call("GetStatement", request, api.GetStatementResponse)
 
     def read_log(self, after: int = 0, *, follow: bool = False) -> Generator[api.Entry, None, None]:
         """Each committed entry after a position, once and in order, whichever replicas fail meanwhile.

@@ -26,6 +26,8 @@ LEDGER = "/mendlog.v1.LedgerService/"
 # A replica promises an answer or an error within 5 s.
 MAX_PATIENCE = 6.0
 PATIENCE_PER_ITEM = 50e-6
+# Each entry that is looked up may be a read from disk, and leaving a slow replica throws that work away.
+ITEMS_PER_ENTRY = 10
 OVERLOADS_BEFORE_MOVING = 4
 # Every replica would say the same, and nothing ran.
 FINAL: dict[StatusCode, type[Error]] = {

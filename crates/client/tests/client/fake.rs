@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use connectrpc::{
     ConnectError, Encodable, ErrorCode, InboundStream, RequestContext, Response, Router, Server,
@@ -21,10 +22,11 @@ pub const TOO_MUCH: u64 = 999;
 /// A transfer of this amount is malformed by a rule that the client does not know.
 pub const UNHEARD_OF: u64 = 666;
 
-/// What a replica does with a write, or with the next message of a feed.
+/// What a replica does with a write, a statement, or with the next message of a feed.
 #[derive(Clone, Copy)]
 pub enum Cue {
     Answer,
+    AnswerAfter(Duration),
     Fail(ErrorCode),
     RunThenFail(ErrorCode),
     /// Runs a write, and from then on answers nothing at all.
@@ -98,6 +100,10 @@ impl Replica {
         let cue = self.0.script.lock().pop_front().unwrap_or(Cue::Answer);
         match cue {
             Cue::Answer => run(),
+            Cue::AnswerAfter(delay) => {
+                tokio::time::sleep(delay).await;
+                run()
+            }
             Cue::Fail(code) => Err(ConnectError::new(code, "on cue")),
             Cue::RunThenFail(code) => run().and(Err(ConnectError::new(code, "on cue"))),
             Cue::RunThenFreeze => {
@@ -167,7 +173,14 @@ impl LedgerService for Replica {
         create_accounts(CreateAccountsRequest) -> WriteResponse;
         get_accounts(GetAccountsRequest) -> GetAccountsResponse;
         get_transfers(GetTransfersRequest) -> GetTransfersResponse;
-        get_statement(GetStatementRequest) -> GetStatementResponse;
+    }
+
+    async fn get_statement(
+        &self,
+        _: RequestContext,
+        _: ServiceRequest<'_, GetStatementRequest>,
+    ) -> ServiceResult<GetStatementResponse> {
+        self.on_cue(|| Ok(GetStatementResponse::default())).await.map(Response::new)
     }
 
     async fn create_transfers(

@@ -77,6 +77,16 @@ async fn all_that_is_in_flight_to_a_silent_replica_goes_to_the_next_and_runs_onc
 }
 
 #[tokio::test]
+async fn a_slow_read_is_still_heard_after_the_client_has_moved_on() {
+    let never = [Cue::AnswerAfter(Duration::MAX); 20];
+    let fake = Fake::start(&[&[&[Cue::AnswerAfter(3 * SOON)], &never[..]].concat(), &never]).await;
+    let client = fake.client(Options::default());
+
+    client.statement(AccountId(1), None, 1).await.unwrap();
+    assert!(client.stats().moves > 0);
+}
+
+#[tokio::test]
 async fn overload_is_waited_out_where_the_client_is() {
     let fake = Fake::start(&[&[Cue::Fail(ResourceExhausted); 3], &[]]).await;
     let client = fake.client(patient());

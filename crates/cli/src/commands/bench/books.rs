@@ -15,6 +15,8 @@ use crate::error::{Context, Error, Result};
 use crate::output;
 
 const REQUESTS_AT_ONCE: usize = 4;
+/// Each is a read from disk.
+const LOOK_UPS_AT_ONCE: usize = 500;
 
 pub struct Books {
     pub first_account: u64,
@@ -89,7 +91,7 @@ impl Books {
             bar.inc(ids.len() as u64);
         }
 
-        for page in tally.sample.clone().chunks(MAX_ITEMS) {
+        for page in tally.sample.clone().chunks(LOOK_UPS_AT_ONCE) {
             let entries = client.transfers(&page.iter().map(|sent| sent.1.id).collect::<Vec<_>>()).await?;
             for (index, (position, transfer)) in page.iter().enumerate() {
                 let entry = entries.get(index);
