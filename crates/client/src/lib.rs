@@ -26,7 +26,7 @@
 //!
 //! From the socket up: a `link` is one connection to one replica; the `route` is the link in use and the
 //! rules for leaving it; the `batcher` decides what goes in which request; the `pipeline` carries those
-//! requests over a stream; a [`Feed`] follows the log. [`Replica`] stands apart, and asks one replica
+//! requests over a stream, through its `outbox`; a [`Feed`] follows the log. [`Replica`] stands apart, and asks one replica
 //! about itself.
 
 #![warn(missing_docs)]
@@ -39,6 +39,7 @@ mod error;
 mod feed;
 mod link;
 mod options;
+mod outbox;
 mod pipeline;
 mod replica;
 mod request;

@@ -123,6 +123,7 @@ pub(crate) struct Link {
 pub(crate) struct Services {
     pub ledger: LedgerServiceClient<Transport>,
     pub replica: ReplicaServiceClient<Transport>,
+    pub transport: Transport,
 }
 
 impl Link {
@@ -149,7 +150,8 @@ impl Link {
             .with_default_element_memory_limit(DECODED_LIMIT);
         let services = Services {
             ledger: LedgerServiceClient::new(transport.clone(), config.clone()),
-            replica: ReplicaServiceClient::new(transport, config),
+            replica: ReplicaServiceClient::new(transport.clone(), config),
+            transport,
         };
         services.replica.get_status(GetStatusRequest::default()).await?;
         Ok(Arc::new(services))

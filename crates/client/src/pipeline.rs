@@ -12,7 +12,8 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use crate::batcher::{Batcher, Flight, Payment};
 use crate::link::{Failure, Link};
-use crate::request::{Numbering, Request};
+use crate::outbox;
+use crate::request::Numbering;
 use crate::route::{Pace, Retries, Route};
 
 /// Looking for passed deadlines takes a pass over all that waits, so it is not done more often than this.
@@ -93,31 +94,19 @@ impl Pipeline {
         let patience = self.patience(0);
         let opened = self.attend(timeout(patience, link.open())).await?;
         let services = opened.map_err(|_| Failure::Silent(patience))??;
-        let (mut sender, mut answers) = services.ledger.stream_transfers().await?.into_split();
-
-        // Sending can block on flow control, and must not keep answers from being read.
-        let (outbox, mut outgoing) = mpsc::unbounded_channel::<Arc<Request>>();
-        let mut sending = pin!(async move {
-            while let Some(request) = outgoing.recv().await {
-                // If the stream has ended, its answers will say why.
-                let _ = sender.send(request.transfers_to_wire()).await;
-            }
-        });
+        let (outbox, mut answers) = outbox::open(&services).await?;
 
         let mut silent_since = Instant::now();
         loop {
             if self.batcher.oldest_flying().is_none() {
                 silent_since = Instant::now();
             }
-            while let Some(request) = self.batcher.take_off() {
-                outbox.send(request).expect("`sending` outlives this loop");
-            }
+            outbox.send(std::iter::from_fn(|| self.batcher.take_off()));
             let give_up = self.batcher.oldest_flying().map(|items| silent_since + self.patience(items));
             self.set_alarm(give_up);
 
             tokio::select! {
                 biased;
-                () = &mut sending => unreachable!("`outbox` outlives this loop"),
                 answer = answers.message() => {
                     let ended = || Failure::Unreachable("it ended the stream".to_owned());
                     self.batcher.answer(answer?.ok_or_else(ended)?.view())?;
