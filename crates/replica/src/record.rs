@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, Instant, ReplicaId};
 use mendlog_books::Checkpoint;
 use mendlog_store::record::{self, Change, Doubt, Reading};
-use mendlog_store::{Address, Batch, BlockRef, Disk, FORMAT_VERSION, Flaw, MAX_BATCH_BLOCKS, Store};
+use mendlog_store::{Address, BlockRef, Disk, FORMAT_VERSION, Flaw, LogBlock, MAX_BATCH_BLOCKS, Store};
 use mendlog_vsr::{Durable, Oath};
 
 use crate::context::Context;
@@ -117,17 +117,21 @@ impl State {
     /// | The lost record could have said | The log beyond our head | So |
     /// |---|---|---|
     /// | only that the log grew | ends cleanly | take the head from the log |
-    /// | only that the log grew | is damaged | we may have acknowledged anything: count as empty |
+    /// | only that the log grew | ends in damage | we may have acknowledged that too: report where it ends |
     /// | anything | | we may have promised anything: count as empty |
     ///
     /// A replica that counts as empty keeps its blocks, and serves them to anyone who knows their hashes.
     pub fn resolve(&mut self, doubt: Doubt, store: &Store) {
-        let certain = match doubt {
-            Doubt::None => true,
+        let ceiling = match doubt {
+            Doubt::None => return,
             Doubt::Growth => self.regrow(store),
-            Doubt::Anything => false,
+            Doubt::Anything => None,
         };
-        self.terms.oath.empty |= !certain;
+        // An empty replica acknowledges nothing, so what it was unsure of before is still all.
+        let oath = &mut self.terms.oath;
+        if ceiling.is_none() || !oath.empty && ceiling != Some(self.head.blocks) {
+            (oath.empty, oath.ceiling) = (true, ceiling);
+        }
     }
 
     /// [`resolve`](Self::resolve)s, and flushes the blocks that this adds, which a kill may have left
@@ -145,20 +149,30 @@ impl State {
         (1..FLUSH_ATTEMPTS).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)
     }
 
-    /// Since the log view was raised, all growth has been that view's. Any other block is a leftover.
-    fn regrow(&mut self, store: &Store) -> bool {
+    /// Moves the head to the last batch of the log view, and gives the most blocks that the log can have
+    /// had, or `None` if the damage has no end in sight.
+    ///
+    /// Since the log view was raised, all growth has been that view's, and a view has only one log. So a
+    /// block that bears its stamp vouches for itself, whatever damage lies before. Any other is a leftover.
+    fn regrow(&mut self, store: &Store) -> Option<u64> {
+        let (mut from, mut ceiling) = (self.head.blocks, 0);
         loop {
-            let found = store.survey(Address::Log(self.head.blocks), MAX_BATCH_BLOCKS);
-            let before = self.head;
-            for batch in Batch::split(found.iter().map_while(|block| block.clone().ok())) {
-                if batch.follows(self.head) && batch.stamp().view == self.terms.oath.log_view {
-                    self.head = batch.head();
+            let (before, end) = (self.head, from + MAX_BATCH_BLOCKS as u64);
+            for (found, index) in store.survey(Address::Log(from), MAX_BATCH_BLOCKS).into_iter().zip(from..) {
+                match found.map(LogBlock::parse) {
+                    Ok(Some(block))
+                        if block.ends_batch() && block.stamp().view == self.terms.oath.log_view =>
+                    {
+                        self.head = block.head();
+                    }
+                    Ok(_) | Err(Flaw::Absent) => {}
+                    Err(_) => ceiling = index + 1,
                 }
             }
             if self.head == before {
-                let mut beyond = found.iter().skip_while(|block| block.is_ok());
-                return beyond.all(|block| matches!(block, Err(Flaw::Absent)));
+                return (ceiling < end).then_some(ceiling.max(self.head.blocks));
             }
+            from = self.head.blocks;
         }
     }
 }

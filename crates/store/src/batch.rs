@@ -25,7 +25,7 @@ impl Batch {
         for block in blocks.into_iter().map_while(LogBlock::parse) {
             let before = open.last().or(batches.last().map(Self::last_block));
             if open.len() == MAX_BATCH_BLOCKS
-                || before.is_some_and(|before| !continues(&block, head_at(before)))
+                || before.is_some_and(|before| !continues(&block, before.head()))
             {
                 break;
             }
@@ -53,7 +53,7 @@ impl Batch {
 
     /// The log's head once this batch ends it.
     pub fn head(&self) -> Head {
-        head_at(self.last_block())
+        self.last_block().head()
     }
 
     pub fn follows(&self, head: Head) -> bool {
@@ -62,15 +62,6 @@ impl Batch {
 
     fn last_block(&self) -> &LogBlock {
         self.0.last().expect("a batch is never empty")
-    }
-}
-
-fn head_at(block: &LogBlock) -> Head {
-    Head {
-        blocks: block.index() + 1,
-        position: block.last(),
-        time: block.stamp().time,
-        hash: block.block().hash(),
     }
 }
 

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Position, Timestamp, View};
+use mendlog_base::{Head, Position, Timestamp, View};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::block::HEADER_SIZE;
@@ -149,6 +149,16 @@ impl LogBlock {
     /// The position of its last entry. It has at least one.
     pub fn last(&self) -> Position {
         self.stamp.first + u64::from(self.count - 1)
+    }
+
+    /// The head of a log that ends with it.
+    pub fn head(&self) -> Head {
+        Head {
+            blocks: self.index() + 1,
+            position: self.last(),
+            time: self.stamp.time,
+            hash: self.block.hash(),
+        }
     }
 
     pub fn ends_batch(&self) -> bool {

@@ -137,10 +137,10 @@ impl Candidate {
         let standing = self.reports.values().filter(|report| !self.unobtainable.contains(&report.head));
         let all_heard = self.reports.len() == seat.quorums.everyone().len();
         let grace_over = all_heard || seat.now >= self.began + seat.timing.grace;
-        let trusted = seat.quorums.trust(standing.clone().map(|report| report.standing), grace_over);
-        let best = standing.max_by_key(|report| (report.log_view, report.head.blocks))?.head;
+        let best = standing.clone().max_by_key(|report| report.rank())?;
+        let trusted = seat.quorums.trust(standing.map(|report| report.standing_beside(best)), grace_over);
         // Within the contract a trusted set always covers what is committed. Beyond it, stop rather than guess.
-        (self.has_majority(seat) && trusted && best.blocks >= self.commit().blocks).then_some(best)
+        (self.has_majority(seat) && trusted && best.head.blocks >= self.commit().blocks).then_some(best.head)
     }
 
     fn conclude(&self, seat: &Seat, local: &Local, start: Head) -> Verdict {

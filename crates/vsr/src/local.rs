@@ -10,8 +10,10 @@ pub struct Oath {
     pub view: View,
     /// The latest view whose starting log this replica has wholly held.
     pub log_view: View,
-    /// Rule 2: this disk was found blank, and has not been confirmed since.
+    /// Rule 2: this disk was found blank or unable to vouch for itself, and has not been confirmed since.
     pub empty: bool,
+    /// Rule 14: it is empty only in that it has lost its head, which was at no more than this many blocks.
+    pub ceiling: Option<u64>,
 }
 
 /// What the last flushed record says. Promises, reports and acks are made from this and from nothing

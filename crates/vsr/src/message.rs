@@ -18,6 +18,8 @@ pub struct BootId(pub u64);
 pub enum Standing {
     /// Its disk was blank. It may have acknowledged anything, and knows nothing of it.
     Empty,
+    /// Rule 14: a suspect that may have acknowledged more than its head, but no more than this many blocks.
+    Unsure { ceiling: u64 },
     /// It has restarted, and its disk may be older than it was.
     Suspect,
     /// It holds all that it ever acknowledged, and has forgotten no promise that matters.
@@ -32,6 +34,21 @@ pub struct Report {
     pub log_view: View,
     pub head: Head,
     pub commit: Head,
+}
+
+impl Report {
+    /// Rule 8: logs are ranked by log view, and then by length.
+    pub(crate) fn rank(&self) -> (View, u64) {
+        (self.log_view, self.head.blocks)
+    }
+
+    /// Rule 14: a head that has been lost does not matter if it could not have outranked the best.
+    pub(crate) fn standing_beside(&self, best: &Self) -> Standing {
+        match self.standing {
+            Standing::Unsure { ceiling } if (self.log_view, ceiling) <= best.rank() => Standing::Suspect,
+            other => other,
+        }
+    }
 }
 
 /// What a backup can say to its primary.

@@ -140,7 +140,7 @@ impl Node {
                     );
                 }
             }
-            (Message::Support { sent, view, commit, .. }, _) => {
+            (Message::Support { sent, view, commit, .. }, Role::Idle | Role::Voter(_) | Role::Backup(_)) => {
                 self.watch.on_support(seat, from, Instant(sent), view, commit);
             }
             (Message::Propose { asker, view }, _) if quorums.owner(view) == from => {
@@ -292,8 +292,8 @@ impl Node {
     fn on_propose(&mut self, view: View, asker: BootId) {
         match &mut self.role {
             Role::Voter(voter) if voter.is_for(view, asker) => voter.asked_again(),
-            // The view has started, and this is an echo of its view change.
-            Role::Backup(backup) if backup.view == view => return,
+            // A backup of this very view refuses too. Its primary takes that for an echo of the view change,
+            // but an owner that has been rolled back, and is standing for the view again, must hear it.
             _ => {
                 let Some(voter) = Voter::promise(&mut self.seat, view, asker) else {
                     return self.refuse(view);

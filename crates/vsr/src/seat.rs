@@ -97,7 +97,9 @@ impl Seat {
     pub fn report(&self, local: &Local) -> Option<Report> {
         let standing = match (self.confirmed, self.oath.empty) {
             (true, _) => Standing::Confirmed,
-            (false, true) => Standing::Empty,
+            (false, true) => {
+                self.oath.ceiling.map_or(Standing::Empty, |ceiling| Standing::Unsure { ceiling })
+            }
             (false, false) => Standing::Suspect,
         };
         let (log_view, head) = (self.oath.log_view, local.durable.head);
@@ -124,7 +126,7 @@ impl Seat {
         {
             return;
         }
-        self.oath.empty = false;
+        (self.oath.empty, self.oath.ceiling) = (false, None);
         if !local.durable.oath.empty {
             self.confirmed = true;
             self.effects.push(Effect::Confirmed(view));

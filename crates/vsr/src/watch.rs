@@ -44,6 +44,10 @@ impl Watch {
 
     pub fn on_support(&mut self, seat: &mut Seat, from: ReplicaId, sent: Instant, view: View, commit: Head) {
         seat.seen = seat.seen.max(view);
+        // On links this slow nobody would ever stand, and so nobody would fail and learn to wait longer.
+        if self.has_lapsed(seat) && seat.now - sent >= seat.patience() {
+            seat.setbacks = seat.setbacks.saturating_add(1);
+        }
         self.support[from.index()] = Some((sent, commit));
     }
 

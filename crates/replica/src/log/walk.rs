@@ -71,7 +71,7 @@ impl Appetite {
     pub fn ancestors(&mut self, damaged: u64, floor: u64) -> u16 {
         let adjoining = self.last.filter(|&(oldest, _)| oldest == damaged + 1);
         let wish = adjoining.map_or(0, |(_, ancestors)| u64::from(ancestors) * 4 + 3);
-        let ancestors = wish.min(STRIDE).min(damaged - floor);
+        let ancestors = wish.min(STRIDE).min(damaged.saturating_sub(floor));
         self.last = Some((damaged - ancestors, ancestors as u16));
         ancestors as u16
     }

@@ -2,4 +2,5 @@
 
 mod found;
 mod harness;
+mod reviewed;
 mod seeds;

@@ -1,0 +1,79 @@
+//! What reading the code against the contract found. `journal/review.md` tells each story.
+
+use mendlog_books::Query;
+use mendlog_ledger::Caller;
+use mendlog_replica::{Call, Note};
+use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
+use mendlog_store::FileName;
+
+#[test]
+fn a_backup_refuses_a_rolled_back_primary_that_stands_for_the_same_view_again() {
+    let mut cluster = Cluster::of(6);
+    let first = cluster.primary();
+    let [owner, forgetful, outsider] = [1, 2, 5].map(|turn| (first + turn) % 6);
+    let images = [owner, forgetful].map(|replica| (replica, cluster.snapshot(replica)));
+    cluster.partition([first, outsider]).run_for(seconds(1));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    assert_eq!(cluster.leader(), Some(owner));
+
+    // Two old disks and two outsiders make four. Only the two backups that stayed up can stop them.
+    for (replica, image) in &images {
+        cluster.roll_back(*replica, image);
+    }
+    let others = cluster.all_but([owner]);
+    cluster.heal().lose(Messages::of("canvass").from(others));
+    cluster.start([owner, forgetful]).run_for(seconds(2));
+
+    cluster.heal().assert_converges().assert_holds(paid);
+}
+
+#[test]
+fn a_primary_is_replaced_even_when_a_round_trip_takes_longer_than_the_timeout() {
+    let mut cluster = Cluster::of(6);
+    let (everyone, delay) = (cluster.world.setup.everyone(), cluster.world.setup.tuning.timeout * 2 / 3);
+    cluster.world.network.change(everyone, everyone, |link| link.delay = delay);
+    let primary = cluster.assert_serves().primary();
+
+    cluster.stop([primary]).assert_serves();
+}
+
+#[test]
+fn a_head_is_regrown_past_damage_when_every_record_file_is_gone() {
+    let mut cluster = Cluster::of(6);
+    let paid: Vec<_> = (0..7).map(|_| cluster.commit(transfer(1, 2, 100))).collect();
+    let all = cluster.assert_converges().all();
+    cluster.crash(all.clone()).tamper(all.clone(), |drive| drive.medium.lose_file(FileName::Record));
+    for replica in all.clone() {
+        cluster.damage([replica], paid[usize::from(replica)].position);
+    }
+
+    cluster.may_be_empty(all.clone()).start(all).assert_mends().assert_holds(paid[6]);
+    assert!(!cluster.noted(|note| *note == Note::Empty));
+}
+
+#[test]
+fn a_replica_unsure_of_its_head_counts_only_beside_a_log_as_long_as_it_may_have_held() {
+    let mut cluster = Cluster::of(6);
+    let paid = cluster.stop([4, 5]).commit(transfer(1, 2, 100));
+    cluster.crash([0, 1, 2, 3]).damage([1, 2, 3], paid.position).may_be_empty([1, 2, 3]);
+    cluster.tamper([1, 2, 3], |drive| drive.medium.lose_file(FileName::Record));
+
+    cluster.start([1, 2, 3, 4, 5]).assert_refuses_writes();
+    cluster.crash([1, 2, 3]).start([1, 2, 3]).assert_refuses_writes();
+    cluster.start([0]).assert_mends().assert_holds(paid);
+}
+
+#[test]
+fn a_copy_that_only_the_backups_can_reach_ends_the_primarys_loss() {
+    let mut cluster = Cluster::of(6);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    let primary = cluster.assert_converges().primary();
+    let holder = (primary + 3) % 6;
+    let others = cluster.all_but([holder]);
+    cluster.cut([primary], [holder]).cut([holder], [primary]).run_for(millis(600));
+    cluster.damage(others.clone(), paid.position);
+
+    cluster.call(primary, Call::Read(Caller::Operator, Query::Transfers(vec![paid.transfer.id])));
+    cluster.run_until("the primary gives it up", |it| it.noted(|note| matches!(note, Note::Lost(_))));
+    cluster.assert_served_by(others).heal().assert_mends().assert_holds(paid);
+}
