@@ -4,7 +4,7 @@
 //! view starts, since the choice may yet be set aside.
 
 use mendlog_base::Head;
-use mendlog_store::{Address, Batch, Block, BlockRef};
+use mendlog_store::{Address, Batch, Block, BlockRef, Damage};
 
 use super::walk::Appetite;
 use super::{Walked, last_block, walk_back};
@@ -19,6 +19,8 @@ pub(crate) struct Fetch {
     next: BlockRef,
     /// Newest first.
     blocks: Vec<Block>,
+    /// What could not be read from this disk, newest first.
+    borrowed: Vec<Damage>,
     stage: Stage,
     appetite: Appetite,
 }
@@ -33,7 +35,7 @@ enum Stage {
 impl Fetch {
     pub fn new(head: Head, commit: Head) -> Self {
         let (next, appetite) = (last_block(head), Appetite::default());
-        Self { head, floor: commit, next, blocks: Vec::new(), stage: Stage::Ready, appetite }
+        Self { head, floor: commit, next, blocks: Vec::new(), borrowed: Vec::new(), stage: Stage::Ready, appetite }
     }
 
     /// Says, once, whether the whole log could be had.
@@ -74,8 +76,13 @@ impl Fetch {
         if let Some(damage) = walked.damage().filter(|damage| damage.block == self.next) {
             let ancestors = self.appetite.ancestors(damage.block.address.index(), self.floor.blocks);
             mender.want(cx, damage, Cause::Candidacy, ancestors);
+            self.borrowed.push(damage);
             self.stage = Stage::Asking;
         }
+    }
+
+    pub fn borrowed(&self) -> &[Damage] {
+        &self.borrowed
     }
 
     pub fn into_batches(self) -> Vec<Batch> {

@@ -195,6 +195,21 @@ impl Log {
         found.ok().map(|nth| &self.recent[nth].batch)
     }
 
+    /// A new primary's own copies of these were not intact, so it will write them again from what it
+    /// fetched. Nothing else mends a block that is not committed, and the backups must pull them from here.
+    pub fn distrust(&mut self, cx: &mut Context, newest_first: &[Damage]) {
+        let is_ours = |damage: &&Damage| self.tail.name(damage.block.address.index()) == Some(damage.block);
+        let Some(&damage) = newest_first.iter().find(is_ours) else { return };
+        let hole = self.commit.blocks..damage.block.address.index() + 1;
+        let is_known = matches!(&self.uncommitted, Uncommitted::Hole(known, _) if known.end >= hole.end);
+        if self.is_idle() && !hole.is_empty() && !is_known {
+            self.forget(cx, u64::MAX);
+            self.uncommitted = Uncommitted::Hole(hole, damage);
+            cx.counters.found_damaged_blocks += 1;
+            cx.note(Note::Damaged(damage));
+        }
+    }
+
     /// Rule 9. What is committed is in every view's log, so matching starts from there.
     pub fn begin_copy(&mut self, cx: &mut Context, view: View, start: Head, installed: bool) {
         let shortcut = Some(if installed { self.head } else { start });

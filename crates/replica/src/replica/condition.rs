@@ -50,7 +50,8 @@ impl Replica {
             lost: self.mender.summary().loss.is_some() && self.peers.has_majority(cx),
             full,
             recomputing: self.keeper.is_recomputing(),
-            reluctant: full || behind || self.retiring || self.health.is_slow(cx),
+            // Another may be in touch with more replicas that have room.
+            reluctant: full || self.halt == Some(Refusal::DisksFull) || behind || self.retiring || self.health.is_slow(cx),
         };
         self.halt = self.reason_to_halt();
         if self.peers.should_tell(&mut self.cx, self.alarms) {
@@ -71,6 +72,12 @@ impl Replica {
         } else {
             None
         }
+    }
+
+    /// Whether to let others stand first. When full disks leave no better choice, that only delays reads.
+    pub(super) fn defers(&self) -> bool {
+        let no_better = || self.peers.gossip(&self.cx).all(|(_, gossip)| gossip.alarms.reluctant);
+        self.alarms.reluctant && !(self.halt == Some(Refusal::DisksFull) && no_better())
     }
 
     fn gossip(&mut self) {
@@ -104,7 +111,7 @@ impl Replica {
 
         let primary = cx.quorums.owner(self.node.oath().view);
         let remedy = Remedies::for_divergence(cx, &self.peers, shelf)
-            .or_else(|| self.remedies.for_loss(cx, &self.peers, shelf, &self.mender, primary));
+            .or_else(|| self.remedies.for_loss(cx, &self.peers, &self.keeper, &self.mender, primary));
         let held = self.log.commit().min(self.log.flushed());
         if let Some(remedy) = remedy.filter(|remedy| remedy.head().blocks <= held.blocks) {
             self.start_over(remedy);

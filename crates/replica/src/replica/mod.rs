@@ -218,7 +218,7 @@ impl Replica {
             commit: self.log.commit(),
             matched: self.log.matched().filter(|_| booted),
             checked: self.keeper.shelf.is_checked(),
-            reluctant: self.alarms.reluctant,
+            reluctant: self.defers(),
             halted: self.halt.is_some(),
         }
     }
@@ -238,6 +238,9 @@ impl Replica {
                 }
                 vsr::Effect::Copy { view, start, installed } => {
                     self.keeper.drop_uncommitted(self.log.commit());
+                    if let Some(fetch) = self.fetch.as_ref().filter(|_| cx.quorums.owner(view) == cx.me) {
+                        self.log.distrust(cx, fetch.borrowed());
+                    }
                     self.log.begin_copy(cx, view, start, installed);
                     self.mender.forget_unobtainable();
                     (self.follower, cx.counters.views) = (Follower::default(), cx.counters.views + 1);
@@ -273,8 +276,7 @@ impl Replica {
     }
 
     fn poll_service(&mut self) {
-        let lost = self.halt.filter(|&refusal| refusal == Refusal::DataLoss);
-        self.door.expire(&mut self.cx, lost.unwrap_or(Refusal::Unavailable));
+        self.door.expire(&mut self.cx, self.halt);
         if let Some(view) = self.node.working_view() {
             self.door.forward(&mut self.cx, view);
         }

@@ -94,10 +94,13 @@ impl Door {
         }
     }
 
-    /// Refuses the calls that are out of time.
-    pub fn expire(&mut self, cx: &mut Context, refusal: Refusal) {
-        while self.calls.front().and_then(Option::as_ref).is_some_and(|open| cx.due(open.deadline)) {
-            self.answer(cx, CallId(self.first), Err(refusal));
+    /// Refuses the calls that are out of time, with the reason that writes are halted if it is to blame.
+    pub fn expire(&mut self, cx: &mut Context, halt: Option<Refusal>) {
+        while let Some(Some(open)) = self.calls.front()
+            && cx.due(open.deadline)
+        {
+            let reason = halt.filter(|&reason| open.write.is_some() || reason == Refusal::DataLoss);
+            self.answer(cx, CallId(self.first), Err(reason.unwrap_or(Refusal::Unavailable)));
         }
         while self.ungranted.pop_front_if(|(_, call, _)| call.0 < self.first).is_some() {}
         while self.unapplied.pop_front_if(|(_, call, _)| call.0 < self.first).is_some() {}

@@ -14,7 +14,7 @@ use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_books::Checkpoint;
 use mendlog_store::{Address, BlockRef, VolumeKind, VolumeName};
 
-use super::{Shelf, chapters_in, lists};
+use super::{Keeper, Shelf, chapters_in, lists};
 use crate::context::Context;
 use crate::log::Log;
 use crate::mend::Mender;
@@ -77,10 +77,11 @@ impl Remedies {
         &mut self,
         cx: &Context,
         peers: &Peers,
-        shelf: &Shelf,
+        keeper: &Keeper,
         mender: &Mender,
         primary: ReplicaId,
     ) -> Option<Remedy> {
+        let shelf = &keeper.shelf;
         if peers.gossip(cx).any(|(_, gossip)| gossip.alarms.recomputing) {
             self.peer_recomputed_at = cx.now;
         }
@@ -89,6 +90,10 @@ impl Remedies {
         else {
             return None;
         };
+        if keeper.is_recomputing() {
+            // The others are waiting for us, and a newer checkpoint would only bring the first loss back.
+            return Some(Remedy::Recompute(before(shelf, name)));
+        }
         let tried =
             self.adopted_for.is_some_and(|(lost, chapters)| lost == block && chapters < shelf.chapters());
         let newest =
