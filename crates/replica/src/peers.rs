@@ -25,6 +25,8 @@ pub(crate) struct Gossip {
     /// The checkpoints that it holds whole, newest first, and the size of the newest's snapshot.
     pub checkpoints: [Option<Checkpoint>; 2],
     pub snapshot_blocks: u64,
+    /// The first log block of which it can get no intact copy.
+    pub lost_block: Option<u64>,
     pub damaged_blocks: u64,
     pub missing_blocks: u64,
     pub wall: Timestamp,
@@ -40,6 +42,8 @@ pub(crate) struct Alarms {
     pub full: bool,
     /// It is replaying the log to make a block that nobody has.
     pub recomputing: bool,
+    /// The chapters in the checkpoint that it is fetching, which peers should keep until it has.
+    pub fetching: Option<u32>,
     /// It would make a poor primary.
     pub reluctant: bool,
 }
@@ -49,6 +53,8 @@ pub(crate) struct Peers {
     peers: [Peer; ReplicaId::LIMIT as usize],
     told: Alarms,
     tell_at: Instant,
+    /// The chapters in the checkpoints that we last offered. A peer may have begun to fetch any of them.
+    offered: [Option<u32>; 3],
 }
 
 #[derive(Default)]
@@ -90,6 +96,8 @@ impl Peers {
 
     pub fn tell(&mut self, cx: &mut Context, gossip: Gossip) {
         (self.told, self.tell_at) = (gossip.alarms, cx.now + cx.tuning.gossip_period());
+        self.offered.rotate_right(1);
+        self.offered[0] = gossip.checkpoints[0].map(|checkpoint| checkpoint.manifest.name.end);
         cx.broadcast(cx.peers(), Body::Gossip(Box::new(gossip)));
     }
 
@@ -109,6 +117,11 @@ impl Peers {
     /// The latest from each peer that is in touch.
     pub fn gossip(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, &Gossip)> + Clone + use<'_> {
         self.in_touch(cx).iter().filter_map(|peer| Some((peer, self.peers[peer.index()].gossip.as_ref()?)))
+    }
+
+    /// The checkpoints that peers may be fetching, each by the number of its chapters.
+    pub fn fetching(&self, cx: &Context) -> Vec<u32> {
+        self.gossip(cx).map(|(_, gossip)| gossip.alarms.fetching).chain(self.offered).flatten().collect()
     }
 
     /// The time to stamp on a batch. One wrong clock must not expire every hold, nor drag the cluster's

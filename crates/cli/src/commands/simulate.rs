@@ -59,7 +59,8 @@ struct Totals {
     simulated: Duration,
     /// Summed over the threads.
     busy: Duration,
-    slowest_recovery: Duration,
+    /// With its seed.
+    slowest_recovery: (Duration, u64),
     /// Clusters that committed nothing while faults were being dealt.
     idle: u64,
     failures: BTreeMap<u64, String>,
@@ -136,7 +137,7 @@ impl Totals {
         self.entries += run.entries;
         self.simulated += run.simulated;
         self.busy += took;
-        self.slowest_recovery = self.slowest_recovery.max(run.slowest_recovery);
+        self.slowest_recovery = self.slowest_recovery.max((run.slowest_recovery, seed));
         self.idle += u64::from(run.entries_in_storms == 0);
     }
 
@@ -160,11 +161,11 @@ fn tables(tally: &Tally) -> String {
 }
 
 fn summary(args: &Args, first: u64, totals: &Totals, took: Duration) -> String {
-    let Totals { entries, slowest_recovery, digest, idle, .. } = totals;
+    let Totals { entries, slowest_recovery: (slowest, slowest_seed), digest, idle, .. } = totals;
     let failed = totals.failures.len() as u64;
     let mut text = format!(
         "\n{} clusters of {} from seed {first}: {} kept every promise, {failed} failed\n\
-         {entries} entries checked; the slowest recovery took {slowest_recovery:.1?}\n\
+         {entries} entries checked; the slowest recovery took {slowest:.1?}, with seed {slowest_seed}\n\
          {:.1} hours simulated in {took:.1?}, {:.0} times real time on each core\n\
          digest {digest:016x}",
         args.clusters,
@@ -197,7 +198,8 @@ fn to_json(args: &Args, first: u64, totals: &Totals) -> serde_json::Value {
         "marks": totals.tally.marks().collect::<BTreeMap<_, _>>(),
         "outcomes": outcomes.collect::<BTreeMap<_, _>>(),
         "simulated_seconds": totals.simulated.as_secs_f64(),
-        "slowest_recovery_seconds": totals.slowest_recovery.as_secs_f64(),
+        "slowest_recovery_seconds": totals.slowest_recovery.0.as_secs_f64(),
+        "slowest_recovery_seed": totals.slowest_recovery.1,
         "times_real_time": totals.speed(),
     })
 }

@@ -35,7 +35,15 @@ enum Stage {
 impl Fetch {
     pub fn new(head: Head, commit: Head) -> Self {
         let (next, appetite) = (last_block(head), Appetite::default());
-        Self { head, floor: commit, next, blocks: Vec::new(), borrowed: Vec::new(), stage: Stage::Ready, appetite }
+        Self {
+            head,
+            floor: commit,
+            next,
+            blocks: Vec::new(),
+            borrowed: Vec::new(),
+            stage: Stage::Ready,
+            appetite,
+        }
     }
 
     /// Says, once, whether the whole log could be had.

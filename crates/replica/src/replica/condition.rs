@@ -50,8 +50,13 @@ impl Replica {
             lost: self.mender.summary().loss.is_some() && self.peers.has_majority(cx),
             full,
             recomputing: self.keeper.is_recomputing(),
+            fetching: (!self.keeper.shelf.has_whole_checkpoint()).then(|| self.keeper.shelf.chapters()),
             // Another may be in touch with more replicas that have room.
-            reluctant: full || self.halt == Some(Refusal::DisksFull) || behind || self.retiring || self.health.is_slow(cx),
+            reluctant: full
+                || self.halt == Some(Refusal::DisksFull)
+                || behind
+                || self.retiring
+                || self.health.is_slow(cx),
         };
         self.halt = self.reason_to_halt();
         if self.peers.should_tell(&mut self.cx, self.alarms) {
@@ -92,6 +97,7 @@ impl Replica {
             applied: self.applied().position,
             checkpoints: whole.map_or([None; 2], |_| [shelf.current, shelf.previous]),
             snapshot_blocks: whole.map_or(0, |manifest| manifest.snapshot.blocks()),
+            lost_block: self.mender.summary().loss.map(|(loss, _)| loss.block.address.index()),
             damaged_blocks: self.damaged_blocks(),
             missing_blocks: self.missing_blocks(),
             wall: self.wall,
@@ -108,6 +114,11 @@ impl Replica {
         let (cx, shelf) = (&self.cx, &self.keeper.shelf);
         self.mender
             .retain(|block, _| !matches!(block.address, Address::Volume(name, _) if !shelf.keeps(name)));
+
+        // We may reach a copy that the peer cannot, and once ours is mended it can have that.
+        for index in self.peers.gossip(cx).filter_map(|(_, gossip)| gossip.lost_block) {
+            self.scrubber.look_at(index, shelf, &self.log);
+        }
 
         let primary = cx.quorums.owner(self.node.oath().view);
         let remedy = Remedies::for_divergence(cx, &self.peers, shelf)

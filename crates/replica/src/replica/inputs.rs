@@ -15,7 +15,7 @@ impl Replica {
         match call {
             Call::Write(request) => {
                 let books = self.keeper.shelf.books().filter(|_| self.node.is_confirmed());
-                self.door.write(cx, ticket, request, books, &mut self.reader);
+                self.door.write(cx, (ticket, request), books, self.halt, &mut self.reader);
             }
             Call::Read(caller, query) => self.door.read(cx, ticket, caller, query, &mut self.node),
             Call::Await(position) => self.door.await_beyond(cx, ticket, position),
@@ -68,7 +68,9 @@ impl Replica {
                     desk.on_expiries(cx, found);
                 }
             }
-            Finished::Listed(files) => keeper.on_listed(cx, files, self.recorder.terms()),
+            Finished::Listed(files) => {
+                keeper.on_listed(cx, files, self.recorder.terms(), &self.peers.fetching(cx))
+            }
             Finished::Removed => keeper.on_removed(),
             Finished::Books(edition, _) if edition != keeper.edition() => {}
             Finished::Books(_, finished) => {

@@ -54,16 +54,16 @@ impl Door {
     pub fn write(
         &mut self,
         cx: &mut Context,
-        ticket: Ticket,
-        request: Request,
+        (ticket, request): (Ticket, Request),
         books: Option<&Books>,
+        halt: Option<Refusal>,
         reader: &mut Reader,
     ) {
         if books.is_some_and(|books| books.has_run(request.id())) {
             let call = self.open(cx, ticket, None);
             reader.send_on(cx, self, Errand::Recall(Origin { replica: cx.me, door: cx.boot, call }, request));
         } else if self.weight > cx.tuning.queue_bytes {
-            cx.effects.push(Effect::Reply(ticket, Err(Refusal::Overloaded)));
+            cx.effects.push(Effect::Reply(ticket, Err(halt.unwrap_or(Refusal::Overloaded))));
         } else {
             self.weight += weight(&request);
             self.open(cx, ticket, Some(request));

@@ -221,8 +221,9 @@ impl Keeper {
         cx: &mut Context,
         files: io::Result<Vec<FileName>>,
         recorded: Option<&Terms>,
+        fetching: &[u32],
     ) {
-        self.tidy.on_listed(cx, files, &self.shelf, recorded);
+        self.tidy.on_listed(cx, files, &self.shelf, recorded, fetching);
     }
 
     pub fn on_removed(&mut self) {

@@ -1,4 +1,6 @@
 //! Removing the volumes that two checkpoints have left behind.
+//!
+//! A checkpoint that a peer is fetching stays, or that peer could be outrun by new ones for ever.
 
 use std::io;
 
@@ -33,6 +35,7 @@ impl Tidy {
         files: io::Result<Vec<FileName>>,
         shelf: &Shelf,
         recorded: Option<&Terms>,
+        fetching: &[u32],
     ) {
         self.listing = false;
         if !is_safe(shelf, recorded) {
@@ -40,7 +43,10 @@ impl Tidy {
         }
         // If anything here fails, the next checkpoint is another chance.
         let mut files = files.unwrap_or_default();
-        files.retain(|&file| matches!(file, FileName::Volume(name) if is_spent(cx, shelf, name)));
+        let is_fetched = |name| fetching.iter().any(|&chapters| is_part(cx, name, chapters));
+        files.retain(
+            |&file| matches!(file, FileName::Volume(name) if is_spent(cx, shelf, name) && !is_fetched(name)),
+        );
         (self.after, self.removing) = (shelf.chapters(), true);
         cx.run(Lane::Background, "remove files", move |store| {
             files.into_iter().for_each(|file| _ = store.disk().remove(file));
@@ -66,4 +72,14 @@ fn is_spent(cx: &Context, shelf: &Shelf, name: VolumeName) -> bool {
         VolumeKind::Snapshot | VolumeKind::Manifest => name.end > shelf.chapters(),
     };
     !(may_be_listed || shelf.keeps(name) || previous.is_some_and(|previous| lists(previous, name)))
+}
+
+/// Whether a run, snapshot or manifest is part of the checkpoint with so many chapters.
+fn is_part(cx: &Context, name: VolumeName, chapters: u32) -> bool {
+    match name.kind {
+        VolumeKind::Run => {
+            schedule::runs(chapters, cx.store.geometry().merge_width).contains(&(name.first..name.end))
+        }
+        _ => name.end == chapters,
+    }
 }
