@@ -100,6 +100,11 @@ impl Primary {
         seat.confirm(self.view, self.start, local);
         self.count_acks(seat, local);
         let head = self.head(local);
+        if local.halted || self.established && head == self.commit {
+            self.progressed_at = seat.now;
+        }
+        // Before the heartbeat, which could overtake a resignation and make the backups wait on us again.
+        self.judge(seat)?;
         if self.round == 0 || seat.now >= self.deadline(seat) {
             (self.round, self.round_began) = (self.round + 1, seat.now);
             let Self { view, start, commit, round, .. } = *self;
@@ -107,10 +112,7 @@ impl Primary {
             seat.broadcast(seat.peers(), Message::Lead { view, start, counted, head, commit, round });
         }
         self.grant_reads(seat);
-        if local.halted || self.established && head == self.commit {
-            self.progressed_at = seat.now;
-        }
-        self.judge(seat)
+        Ok(())
     }
 
     pub fn deadline(&self, seat: &Seat) -> Instant {
