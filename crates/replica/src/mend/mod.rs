@@ -16,7 +16,7 @@ mod scrub;
 mod sweep;
 mod want;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use mendlog_base::{Instant, Position, ReplicaId};
@@ -37,6 +37,8 @@ use crate::{Lane, Note};
 
 /// The most blocks being looked at again at one time.
 const EXAMINING: usize = 4;
+/// How many mended blocks are remembered, for the sake of sweeps that read them just before.
+const JUST_MENDED: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Mender {
@@ -49,6 +51,8 @@ pub(crate) struct Mender {
     peer_has_loss: bool,
     /// Blocks found damaged, whose surroundings deserve a look.
     pub hits: Vec<Address>,
+    /// Each with the last step of a sweep that had begun by then.
+    just_mended: VecDeque<(BlockRef, StepId)>,
 }
 
 /// How things stood at the last review.
@@ -104,6 +108,11 @@ impl Mender {
 
     pub fn wants(&self, block: &BlockRef) -> bool {
         self.wants.contains_key(block)
+    }
+
+    /// Whether what a step says of a block is old news.
+    fn has_mended_since(&self, block: BlockRef, step: StepId) -> bool {
+        self.just_mended.iter().any(|&(mended, last)| mended == block && step <= last)
     }
 
     pub fn is_lost(&self, block: &BlockRef) -> bool {
@@ -215,6 +224,8 @@ impl Mender {
         }
         for block in blocks {
             if let Some(want) = self.wants.remove(block).filter(|want| want.cause == Cause::Damage) {
+                self.just_mended.truncate(JUST_MENDED - 1);
+                self.just_mended.push_front((*block, StepId(cx.steps)));
                 cx.counters.repaired_blocks += 1;
                 cx.note(if want.spliced {
                     Note::Spliced(block.address)

@@ -60,8 +60,8 @@ impl Piece {
 pub(crate) type Swept = Result<Vec<Damage>, Damage>;
 
 /// A step's number among all that this replica has made.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct StepId(u64);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct StepId(pub(super) u64);
 
 #[derive(Default)]
 pub(crate) struct Sweep {
@@ -177,7 +177,9 @@ impl Sweep {
         for &damage in found {
             let Some(cause) = shelf.cause(damage.block.address, swept.is_err()) else { continue };
             self.report.damaged += u64::from(cause == Cause::Damage);
-            mender.want(cx, damage, cause, 0);
+            if cause != Cause::Damage || !mender.has_mended_since(damage.block, id) {
+                mender.want(cx, damage, cause, 0);
+            }
             wants.push((damage.block, cause));
         }
         step.state = State::Waiting { wants, again: swept.is_err() };
