@@ -11,6 +11,7 @@
 mod check;
 mod cluster;
 mod dice;
+pub mod evaluation;
 mod random;
 mod setup;
 mod tally;

@@ -42,6 +42,16 @@ pub struct Paid {
     pub transfer: Transfer,
 }
 
+impl Paid {
+    /// The first transfer of a request.
+    pub fn of(request: &Request, position: Position) -> Self {
+        let Some(Operation::Transfer(transfer)) = request.operations().next() else {
+            panic!("the request does not begin with a transfer")
+        };
+        Self { position, transfer }
+    }
+}
+
 impl Cluster {
     /// A new request, for a script that means to send it more than once.
     pub fn request(&mut self, transfer: Transfer) -> Request {
@@ -133,8 +143,7 @@ impl Cluster {
         let request = self.request(transfer);
         let receipt = self.write(&request);
         assert_eq!(receipt.outcomes, [Outcome::Accepted]);
-        let Some(Operation::Transfer(transfer)) = request.operations().next() else { unreachable!() };
-        Paid { position: receipt.first, transfer }
+        Paid::of(&request, receipt.first)
     }
 
     /// Has one request of many entries acknowledged.

@@ -18,6 +18,7 @@
 mod assertions;
 mod calls;
 mod faults;
+mod scenes;
 
 use std::time::Duration;
 
@@ -51,10 +52,13 @@ impl Cluster {
     /// As [`of`](Self::of), with other sizes or waits.
     pub fn with(setup: Setup) -> Self {
         let mut cluster = Self::formatted(setup);
-        cluster.start(cluster.all());
-        cluster.commit_all((1..=4).map(|id| Operation::Account(account(id))));
-        cluster.assert_converges();
+        cluster.open_accounts();
         cluster
+    }
+
+    fn open_accounts(&mut self) -> &mut Self {
+        self.start(self.all()).commit_all((1..=4).map(|id| Operation::Account(account(id))));
+        self.assert_converges()
     }
 
     /// A cluster that has never been started.

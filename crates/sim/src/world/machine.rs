@@ -26,6 +26,8 @@ pub struct Machine {
     pub stalled_until: Duration,
     /// What happens when the disk's fuse burns down.
     pub doom: Ending,
+    /// A script has forged its books, so it is right to find that they differ from the others'.
+    pub forged: bool,
     pub(super) stalled_lanes: Vec<Lane>,
     pub(super) process: Option<Process>,
     pub(super) boots: u64,
@@ -106,6 +108,7 @@ impl Machine {
             slowness: 1,
             stalled_until: Duration::ZERO,
             doom: Ending::PowerCut,
+            forged: false,
             stalled_lanes: Vec::new(),
             process: None,
             boots: 0,
@@ -119,6 +122,10 @@ impl Machine {
     /// Up, and not paused.
     pub fn is_running(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.pause.is_none())
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.confirmed)
     }
 
     pub fn status(&self) -> Option<Status> {

@@ -282,7 +282,7 @@ impl World {
             Note::Empty => {
                 ensure!(machine.condition.empty, Promise::Durable, "replica {me} gave up a sound disk")
             }
-            Note::Diverged(position) => {
+            Note::Diverged(position) if !machine.forged => {
                 Promise::Convergent.broken(format_args!("replica {me} computed its own books at {position}"));
             }
             _ => {}

@@ -36,7 +36,7 @@ pub struct Weather {
 /// Singles messages out: `Messages::of("promise").from([0, 1]).to([5])`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Messages {
-    kind: Option<&'static str>,
+    pub(crate) kind: Option<&'static str>,
     from: Option<ReplicaSet>,
     to: Option<ReplicaSet>,
 }

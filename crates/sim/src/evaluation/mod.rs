@@ -1,0 +1,130 @@
+//! The experiments of the PAR paper (Alagappan et al., FAST 2018, section 5), on these replicas.
+//!
+//! Each case stops a cluster, damages its disks, starts it again and offers it a payment. It is right if
+//! the cluster recovers whenever every committed entry has a copy left, and refuses otherwise. The
+//! checkers watch throughout, and a case that goes wrong panics. `docs/evaluation.md` has the results.
+
+mod cases;
+
+use mendlog_ledger::Operation;
+use mendlog_replica::{Call, Refusal};
+use mendlog_store::BLOCK_SIZE;
+
+use crate::check::{Promise, ensure};
+use crate::{Cluster, Harm, Messages, Spot, millis, transfer};
+
+/// A row of the table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Experiment {
+    /// Every way to damage some copies of a few entries.
+    Patterns {
+        replicas: u8,
+        entries: u8,
+        layout: Layout,
+    },
+    DamagedBlocks,
+    UnreadableBlocks,
+    CrashedAndLagging,
+    DamagedSnapshots,
+    FileFaults,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    BlockEach,
+    /// The harder case: often no replica has the block, and it must be spliced.
+    OneBlock,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It took the payment, lost nothing, and every replica mended every block.
+    Recovered,
+    /// It answered DATA_LOSS and said where an entry is lost; and recovered once that was put back.
+    Refused,
+}
+
+impl Experiment {
+    pub const SAMPLED: [Self; 5] = [
+        Self::DamagedBlocks,
+        Self::UnreadableBlocks,
+        Self::CrashedAndLagging,
+        Self::DamagedSnapshots,
+        Self::FileFaults,
+    ];
+
+    /// All that there are, or as many as the paper ran.
+    pub fn cases(self) -> u64 {
+        match self {
+            Self::Patterns { replicas, entries, .. } => 1 << (replicas * entries),
+            Self::DamagedBlocks | Self::UnreadableBlocks | Self::CrashedAndLagging => 5000,
+            Self::DamagedSnapshots | Self::FileFaults => 1000,
+        }
+    }
+
+    pub fn run(self, case: u64) -> Verdict {
+        judge(match self {
+            Self::Patterns { replicas, entries, layout } => cases::pattern(case, replicas, entries, layout),
+            Self::DamagedBlocks => cases::bad_blocks(case, &[Harm::GarbleSector, Harm::Zero]),
+            Self::UnreadableBlocks => cases::bad_blocks(case, &[Harm::Unreadable]),
+            Self::CrashedAndLagging => cases::crashed_and_lagging(case),
+            Self::DamagedSnapshots => cases::damaged_snapshots(case),
+            Self::FileFaults => cases::file_faults(case),
+        })
+    }
+}
+
+/// Starts a stopped cluster. The verdict is what it does; what is really on its disks says if that is right.
+fn judge(mut cluster: Cluster) -> Verdict {
+    let losses = cluster.world.committed_losses(cluster.world.setup.everyone());
+    let request = cluster.start(cluster.all()).request(transfer(1, 2, 1));
+    let response = cluster.ask(0, Call::Write(request.clone()));
+    let owed = if losses.is_empty() { Ok(()) } else { Err(Refusal::DataLoss) };
+    ensure!(
+        response.clone().map(drop) == owed,
+        Promise::Verified,
+        "with {losses:?} lost, a write got {response:?}\n{}",
+        cluster.describe()
+    );
+    if response.is_err() {
+        let place = |(file, block): Spot| format!("byte {} of {file}", block * BLOCK_SIZE as u64);
+        let names: Vec<_> = losses.iter().map(|loss| place(loss.spot)).collect();
+        cluster.run_until("a replica says where an entry is lost", |cluster| {
+            let mut troubles = cluster.all().into_iter().map(|replica| cluster.status(replica).trouble);
+            troubles.any(|trouble| names.iter().any(|name| trouble.contains(name)))
+        });
+        for loss in &losses {
+            let holder = cluster.world.dice.pick(loss.holders.iter()).expect("somebody wrote it");
+            cluster.world.put_back(holder, loss);
+        }
+        cluster.write(&request);
+    }
+    cluster.assert_mends().assert_promises_kept();
+    if response.is_ok() { Verdict::Recovered } else { Verdict::Refused }
+}
+
+/// What crossed the network to mend one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RepairCost {
+    pub messages: usize,
+    pub bytes: usize,
+}
+
+/// Damages the first of 30,000 entries on one replica of three.
+pub fn repair_cost() -> RepairCost {
+    let mut cluster = Cluster::of(3);
+    let first = cluster.world.truth.commit_position() + 1;
+    for _ in 0..3 {
+        cluster.commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); 10_000]);
+    }
+    assert_eq!(cluster.world.truth.commit_position(), first + 29_999);
+    cluster.assert_converges().run_for(millis(100)).crash([0]).damage([0], first);
+    for kind in ["ask", "give", "pull", "pulled"] {
+        cluster.tap(Messages::of(kind));
+    }
+    cluster.start([0]).assert_mends();
+
+    let (packets, mut bytes) = (cluster.take_held(Messages::all()), Vec::new());
+    packets.iter().for_each(|packet| packet.message.encode(cluster.world.setup.cluster().id(), &mut bytes));
+    RepairCost { messages: packets.len(), bytes: bytes.len() }
+}

@@ -1,0 +1,206 @@
+//! Rules 2 to 9: the view change.
+
+use std::collections::BTreeSet;
+
+use mendlog_replica::{Note, Role};
+use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
+
+use super::commit_on_four;
+use crate::cast::*;
+
+#[test]
+fn rule_2_two_wiped_holders_and_two_non_holders_do_not_lose_an_entry() {
+    let mut cluster = six();
+    let x = commit_on_four(&mut cluster);
+
+    cluster.wipe([C, D]).start([C, D, E, F]).assert_refuses_writes();
+    // Their disks are no longer blank, so only the mark says that they are empty.
+    cluster.reboot([C, D]).assert_refuses_writes();
+    cluster.start([A, B]).assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_3_an_old_holder_two_non_holders_and_an_empty_promiser_are_not_trusted() {
+    let mut cluster = six();
+    let before = cluster.snapshot(D);
+    let x = commit_on_four(&mut cluster);
+
+    cluster.wipe([C]).roll_back(D, &before).start([C, D, E, F]).assert_refuses_writes();
+    cluster.start([B]).assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_3_suspects_give_a_better_witness_time_to_speak() {
+    let mut cluster = six();
+    let (c, d) = (cluster.snapshot(C), cluster.snapshot(D));
+    let x = commit_on_four(&mut cluster);
+
+    cluster.roll_back(C, &c).roll_back(D, &d).start([C, D, E, F]).run_for(millis(400));
+    cluster.start([B]).assert_serves().assert_holds(x);
+}
+
+#[test]
+fn rule_3_two_confirmed_replicas_are_not_enough_to_cut_the_grace_short() {
+    let mut cluster = six();
+    let (c, d) = (cluster.snapshot(C), cluster.snapshot(D));
+    let x = cluster.partition([E, F]).commit_and_crash(A, transfer(1, 2, 100));
+
+    cluster.regroup([B]).roll_back(C, &c).roll_back(D, &d).start([C, D]).run_for(millis(450));
+    cluster.heal().assert_serves().assert_holds(x);
+}
+
+#[test]
+fn rule_4_a_rolled_back_primary_cannot_reuse_its_old_promises() {
+    let mut cluster = six();
+    let before = cluster.snapshot(B);
+    cluster.nominate(B).tap(Messages::all().to([B])).stop([A]).run_until_leading(B);
+    let replies =
+        ["support", "promise", "rechecked"].map(|kind| cluster.take_held(Messages::of(kind))).concat();
+    let x = cluster.commit(transfer(1, 2, 100));
+
+    // Support is dated by the asker's clock, which each boot starts anywhere. So give it several.
+    cluster.regroup([B]);
+    for _ in 0..8 {
+        cluster.roll_back(B, &before).start([B]);
+        (0..10).for_each(|_| _ = cluster.deliver(replies.clone()).run_for(millis(10)));
+    }
+    assert_no_view_is_led_twice(&cluster);
+    cluster.heal().assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_5_a_rolled_back_primary_is_refused_the_view_that_it_has_led() {
+    let mut cluster = six();
+    let (b, e) = (cluster.snapshot(B), cluster.snapshot(E));
+    cluster.partition([A, F]).nominate(B).run_until_leading(B);
+    let x = cluster.commit(transfer(1, 2, 100));
+
+    // A, E and F know nothing of that view, and are the first to support B. So it asks for the same one.
+    cluster.roll_back(B, &b).roll_back(E, &e).heal().nominate(B);
+    cluster.lose(Messages::of("support").from([C, D])).start([B, E]).run_until_leading(B);
+
+    cluster.heal().assert_serves().assert_holds(x);
+    assert_no_view_is_led_twice(&cluster);
+}
+
+#[test]
+fn rule_6_three_promises_start_no_view() {
+    let mut cluster = six();
+    let before = cluster.snapshot(D);
+    cluster.partition([A, B]).pause([A, B]).nominate(F).lose(Messages::of("propose").to([C]));
+    cluster.lose(Messages::of("lead").to([C])).run_for(millis(400));
+    assert!(cluster.status(D).view > cluster.status(C).view, "D has promised");
+
+    // D forgets, and commits with the other three. Had F started its view, E's log would outrank theirs.
+    cluster.roll_back(D, &before).regroup([E, F]).start([D]).resume([A, B]).run_until_confirmed(D);
+    let x = cluster.commit_and_crash(A, transfer(1, 2, 100));
+    cluster.heal().assert_serves().assert_holds(x);
+}
+
+#[test]
+fn rule_7_delayed_promises_from_replicas_that_have_rolled_back_elect_nobody() {
+    let mut cluster = six();
+    let images = [C, D].map(|replica| (replica, cluster.snapshot(replica)));
+    cluster.partition([A, B]).pause([A, B]).nominate(F).hold(Messages::of("propose").to([C, D]));
+    cluster.run_until_held(Messages::of("propose")).settle().pause([F]);
+
+    // C promises, rolls back and rejoins A. Then so does D.
+    cluster.regroup([E, F]).hold(Messages::of("promise")).lose(Messages::of("refuse")).resume([A, B]);
+    for (replica, image) in &images {
+        cluster.release(Messages::of("propose").to([*replica]));
+        cluster.run_until_held(Messages::of("promise").from([*replica]));
+        cluster.roll_back(*replica, image).start([*replica]).run_until_confirmed(*replica);
+    }
+    let x = cluster.commit_and_crash(A, transfer(1, 2, 100));
+
+    cluster.regroup([A, B]).release(Messages::of("promise")).resume([F]);
+    cluster.assert_served_by([C, D, E, F]).heal().assert_holds(x);
+}
+
+#[test]
+fn rule_8_one_damaged_unacknowledged_entry_does_not_stall_all_six() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    let y = cluster.strand(A, [], transfer(1, 2, 7));
+
+    cluster.crash(ALL).heal().damage([A], y.position).start(ALL).assert_serves().assert_holds(x);
+    assert!(cluster.noted(|note| matches!(note, Note::SetAside(replica) if replica.0 == A)));
+    assert_eq!(cluster.assert_mends().position_of(y.transfer.id), None);
+}
+
+#[test]
+fn rule_8_a_report_is_set_aside_only_while_the_rest_are_a_trusted_set() {
+    let mut cluster = six();
+    let x = commit_on_four(&mut cluster);
+
+    cluster.damage([B, C, D], x.position);
+    cluster.start([B, C, D, E, F]).assert_refuses_writes();
+    let names_it = |replica| cluster.status(replica).trouble.contains(&format!("position {}", x.position));
+    assert!([B, C, D, E, F].into_iter().any(names_it), "{}", cluster.describe());
+    cluster.start([A]).assert_mends().assert_holds(x);
+}
+
+#[test]
+fn rule_8_a_later_view_outranks_a_longer_log() {
+    let mut cluster = six();
+    (0..3).for_each(|_| _ = cluster.strand(A, [], transfer(1, 2, 7)));
+    cluster.crash([A]).heal().nominate(B).run_until_leading(B).assert_converges();
+    let x = cluster.commit_and_crash(B, transfer(1, 2, 100));
+
+    cluster.crash([C]).nominate(A).start([A]).assert_serves().assert_holds(x);
+}
+
+#[test]
+fn rule_9_a_half_copied_log_does_not_outrank_a_whole_one() {
+    let mut cluster = six();
+    let x = cluster.lose(Messages::of("prepare").to([E, F])).commit_and_crash(A, transfer(1, 2, 100));
+
+    // Only E and F hear that B's view has started, and they cannot copy its log.
+    cluster.nominate(B).lose(Messages::of("lead").to([C, D])).lose(Messages::of("pulled"));
+    cluster.run_until_leading(B).settle().crash([B]);
+    cluster.heal().assert_serves().assert_holds(x);
+}
+
+#[test]
+fn rule_9_hearing_the_start_of_a_view_again_erases_nothing() {
+    let mut cluster = six();
+    cluster.tap(Messages::of("lead")).run_until_held(Messages::of("lead")).heal();
+    let x = commit_on_four(&mut cluster);
+
+    cluster.start([C, D]).settle().release(Messages::of("lead")).settle();
+    cluster.start([E, F]).assert_serves().assert_holds(x);
+}
+
+#[test]
+fn rule_9_what_lies_beyond_the_starting_log_is_dropped() {
+    let mut cluster = six();
+    (0..3).for_each(|_| _ = cluster.strand(A, [], transfer(1, 2, 7)));
+    cluster.crash([A]).heal().nominate(B).run_until_leading(B).start([A]).run_until_confirmed(A);
+
+    // Were they kept, A's three dead entries would now pass for the longest log of B's view.
+    let x = cluster.lose(Messages::of("prepare").to([A])).commit_and_crash(B, transfer(1, 2, 100));
+    cluster.crash([C]).heal().assert_serves().assert_holds(x);
+}
+
+#[test]
+fn rule_9_a_log_is_cut_at_the_first_mismatch() {
+    let mut cluster = six();
+    let y = cluster.strand(A, [], transfer(1, 2, 7));
+    let x = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
+    assert_eq!(x.position, y.position);
+
+    // The view that A comes back to starts with x, so that y is not beyond its starting log.
+    cluster.reboot([B, C, D, E, F]).assert_converges().start([A]).assert_mends().assert_holds(x);
+    assert_eq!(cluster.status(A).role, Role::Backup);
+    assert_eq!(cluster.run_for(seconds(1)).position_of(y.transfer.id), None);
+}
+
+#[track_caller]
+fn assert_no_view_is_led_twice(cluster: &Cluster) {
+    let mut led = BTreeSet::new();
+    for (_, note) in &cluster.world.notes {
+        if let Note::Leading { view, .. } = note {
+            assert!(led.insert(*view), "view {view} has been started twice");
+        }
+    }
+}

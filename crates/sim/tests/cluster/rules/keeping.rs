@@ -1,0 +1,141 @@
+//! Rules 13 and 14, and the two without numbers: what a replica keeps, and what it owns up to lacking.
+
+use mendlog_base::ReplicaId;
+use mendlog_replica::{Call, Lane, Note, Refusal};
+use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, seconds, transfer};
+use mendlog_store::{FileName, record};
+
+use super::commit_on_four;
+use crate::cast::*;
+
+#[test]
+fn rule_13_nothing_is_acknowledged_before_both_its_body_and_its_record_are_flushed() {
+    for lane in [Lane::Log, Lane::Record] {
+        for slow in [[A, B, C], [D, E, F]] {
+            let mut cluster = six();
+            let y = cluster.stall(slow, lane).submit(A, transfer(1, 2, 7));
+
+            cluster.assert_unanswered(y, millis(300)).unstall([slow[0]], lane);
+            assert!(cluster.response(y).is_ok());
+        }
+    }
+}
+
+#[test]
+fn rule_13_two_damaged_holders_still_report_their_entry() {
+    for harm in [Harm::FlipBit, Harm::Zero, Harm::Unreadable] {
+        let mut cluster = six();
+        let x = commit_on_four(&mut cluster);
+
+        cluster.damage_with([C, D], x.position, harm).start([C, D, E, F]).assert_refuses_writes();
+        cluster.start([B]).assert_mends().assert_holds(x);
+    }
+}
+
+#[test]
+fn rule_13_the_same_write_torn_on_three_replicas_does_not_stall_the_cluster() {
+    // The power fails before the body has been written at all, or else between it and the record.
+    for lane in [Lane::Log, Lane::Record] {
+        let mut cluster = six();
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.assert_converges().stall([A, B, C], lane).strand(A, [B, C], transfer(1, 2, 7));
+        cluster.crash(ALL).heal().unstall([A, B, C], lane);
+        if lane == Lane::Record {
+            cluster.damage_with([A, B, C], x.position + 1, Harm::GarbleSector);
+        }
+
+        cluster.assert_verifies(A).start(ALL).assert_serves().assert_holds(x);
+    }
+}
+
+/// Ruins both twins of the record that speaks of the last entry.
+fn ruin_newest_record(cluster: &mut Cluster, whom: [u8; 2]) {
+    for replica in whom {
+        let newest = record::read(&*cluster.world.machine(ReplicaId(replica)).disk).newest.unwrap();
+        for twin in [0, 256] {
+            cluster.damage_block([replica], (FileName::Record, twin + newest.sequence % 2), Harm::Zero);
+        }
+    }
+}
+
+#[test]
+fn rule_14_a_damaged_record_is_rebuilt_from_an_intact_body() {
+    let mut cluster = six();
+    let x = commit_on_four(&mut cluster);
+    ruin_newest_record(&mut cluster, [C, D]);
+
+    cluster.start([C, D, E, F]).assert_serves().assert_holds(x).assert_mends();
+    assert!(cluster.notes(C).any(|note| *note == Note::RecordRebuilt));
+}
+
+#[test]
+fn rule_14_two_holders_that_have_lost_both_record_and_body_do_not_lose_the_entry() {
+    let mut cluster = six();
+    let x = commit_on_four(&mut cluster);
+    ruin_newest_record(&mut cluster, [C, D]);
+
+    cluster.damage([C, D], x.position).may_be_empty([C, D]).start([C, D, E, F]).assert_refuses_writes();
+    cluster.start([A, B]).assert_mends().assert_holds(x);
+}
+
+#[test]
+fn rule_14_one_scratch_does_not_take_both_copies_of_a_record() {
+    let mut cluster = six();
+    let x = commit_on_four(&mut cluster);
+    for block in 0..64 {
+        cluster.damage_block([C, D], (FileName::Record, block), Harm::Zero);
+    }
+
+    cluster.damage([C, D], x.position).start([B, C, D, E]).assert_mends().assert_holds(x);
+    assert!(!cluster.noted(|note| matches!(note, Note::RecordRebuilt | Note::Empty)));
+}
+
+#[test]
+fn history_a_replica_counts_before_it_has_its_history_and_never_calls_that_absent() {
+    let mut cluster = six_tiny();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.pass_blocks(60).assert_converges();
+    // F takes the checkpoint, and then can get no more.
+    cluster.damage([A, B, C, D, E], x.position).lose(Messages::of("give").to([A, B, C, D, E]));
+    cluster.begin_rebuild(F).run_until_confirmed(F).lose(Messages::of("give"));
+    assert!(cluster.status(F).missing_blocks > 0);
+
+    cluster.put_back([A, B, C, D, E], x.position).stop([D, E]).assert_served_by([A]);
+    let read = cluster.reboot([F]).look_up(F, x.transfer.id);
+    cluster.assert_unanswered(read, seconds(2));
+    assert!(cluster.status(F).missing_blocks > 0);
+    cluster.heal().assert_mends().assert_holds(x);
+}
+
+#[test]
+fn history_a_replica_does_not_count_before_it_has_a_whole_checkpoint() {
+    let mut cluster = six_tiny();
+    cluster.pass_blocks(30).assert_converges().lose(Messages::of("give"));
+
+    cluster.begin_rebuild(F).assert_stay_suspect([F], seconds(2)).heal().assert_mends();
+}
+
+#[test]
+fn a_lost_entry_stops_writes_across_view_changes_and_restarts_until_it_is_put_back() {
+    let mut setup = Setup::of(6);
+    setup.geometry.chapter_blocks = 100;
+    let mut cluster = Cluster::led_by(A, setup);
+    let x = cluster.commit(transfer(1, 2, 100));
+    // It lies too far back for a start to check, and only F ever looks.
+    cluster.pass_blocks(300).assert_converges().damage(ALL, x.position).scrub(F);
+
+    let view = cluster.status(A).view;
+    assert_data_loss(&mut cluster, B);
+    assert!(cluster.status(F).trouble.contains(&format!("position {}", x.position)));
+    assert_eq!(cluster.run_for(seconds(3)).status(A).view, view, "a new view would not help");
+
+    assert_data_loss(cluster.stop([A]), C);
+    assert_data_loss(cluster.reboot(ALL), D);
+    cluster.put_back([E], x.position).assert_serves().assert_mends().assert_holds(x);
+}
+
+#[track_caller]
+fn assert_data_loss(cluster: &mut Cluster, door: u8) {
+    let request = cluster.run_for(seconds(1)).request(transfer(1, 2, 7));
+    assert_eq!(cluster.ask(door, Call::Write(request)), Err(Refusal::DataLoss));
+}

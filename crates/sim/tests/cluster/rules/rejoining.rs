@@ -1,0 +1,92 @@
+//! Rules 1, 10 and 11, and rule 4 again: how a replica that has restarted comes to count.
+
+use mendlog_sim::{Cluster, Messages, Paid, millis, seconds, transfer};
+
+use super::commit_and_forget;
+use crate::cast::*;
+
+/// A wakes among those who know of no later view. It gets no write through in the time that the contract
+/// gives E and F to bear witness.
+#[track_caller]
+fn assert_the_old_primary_is_powerless(cluster: &mut Cluster, x: Paid) {
+    let y = cluster.submit(A, transfer(1, 2, 7));
+    cluster.assert_unanswered(y, millis(300)).heal().assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_1_two_promisers_that_forget_do_not_help_the_old_primary_commit() {
+    let mut cluster = six();
+    let x = commit_and_forget(&mut cluster, [C, D]);
+
+    cluster.regroup([E, F]).start([C, D]).resume([A, B]);
+    assert_the_old_primary_is_powerless(&mut cluster, x);
+}
+
+#[test]
+fn rule_4_a_rejoiner_does_not_trust_the_answers_to_an_earlier_poll() {
+    let mut cluster = six();
+    cluster.tap(Messages::of("polled")).reboot([C, D]).assert_converges().heal();
+    let x = commit_and_forget(&mut cluster, [C, D]);
+
+    cluster.regroup([E, F]).start([C, D]).resume([A, B]).settle().release(Messages::of("polled"));
+    assert_the_old_primary_is_powerless(&mut cluster, x);
+}
+
+#[test]
+fn rule_10_a_rolled_back_replica_is_not_confirmed_by_replaying_an_obsolete_view_change() {
+    let mut cluster = six();
+    cluster.tap(Messages::of("lead").to([C])).run_until_held(Messages::of("lead")).heal();
+    let x = commit_and_forget(&mut cluster, [C]);
+
+    cluster.regroup([C]).start([C]).release(Messages::of("lead")).assert_stay_suspect([C], seconds(1));
+    cluster.heal().resume([A, B]).assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_10_those_counted_in_a_view_change_need_no_poll() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+
+    cluster.lose(Messages::of("poll")).crash(ALL).start([C, D, E, F]).assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_11_two_confirmed_peers_do_not_let_a_replica_rejoin_a_deposed_primary() {
+    let mut cluster = six();
+    let x = commit_and_forget(&mut cluster, [C]);
+
+    cluster.regroup([A, B, C]).start([C]).resume([A, B]).assert_stay_suspect([C], seconds(1));
+    cluster.heal().assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_11_suspects_do_not_confirm_one_another() {
+    let mut cluster = six();
+    let x = commit_and_forget(&mut cluster, [C, D]);
+
+    cluster.regroup([E, F]).start([C, D]).resume([A, B]).assert_stay_suspect([C, D], millis(300));
+    cluster.heal().assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_11_a_peer_in_a_later_view_does_not_count_toward_a_poll() {
+    let mut cluster = six();
+    let x = commit_and_forget(&mut cluster, [C]);
+
+    cluster.regroup([A, B, C]).allow(Messages::of("poll")).allow(Messages::of("polled"));
+    cluster.start([C]).resume([A, B]).assert_stay_suspect([C], seconds(1));
+    cluster.heal().assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_11_a_rejoiner_counts_only_once_it_holds_the_log_that_the_primary_reported() {
+    let mut cluster = six();
+    let before = cluster.snapshot(C);
+    cluster.lose(Messages::of("prepare").to([E, F])).lose(Messages::of("pulled")).lose(Messages::of("give"));
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.roll_back(C, &before).start([C]).assert_stay_suspect([C], seconds(1));
+
+    // Or else C, E and F would be three confirmed replicas, none of which has x.
+    cluster.crash([A, B]).wipe([D]).heal().start([D]).assert_refuses_writes();
+    cluster.start([A, B]).assert_converges().assert_holds(x);
+}

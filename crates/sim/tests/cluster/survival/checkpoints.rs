@@ -1,0 +1,124 @@
+//! Checkpoints that are interrupted, damaged, outrun or wrong.
+
+use std::sync::Arc;
+
+use mendlog_base::ReplicaId;
+use mendlog_replica::{Call, Lane, Note};
+use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, transfer};
+use mendlog_store::record::{self, Change};
+use mendlog_store::{Address, FileName, Store, VolumeKind, VolumeWriter};
+
+use super::{newest, six_with_history};
+use crate::cast::*;
+
+#[test]
+fn case_9_damage_to_all_that_a_checkpoint_is_being_made_from_is_mended() {
+    let (mut cluster, x) = six_with_history();
+    cluster.stall([F], Lane::Background).pass_blocks(4).settle().tamper([F], |drive| {
+        for file in drive.medium.list().into_iter().filter(|&file| !mendlog_sim::is_record(file)) {
+            drive.medium.edit((file, 0), |bytes| bytes[100] ^= 1);
+        }
+    });
+
+    let damaged_at = cluster.status(F).commit;
+    cluster.unstall([F], Lane::Background).pass_blocks(8).assert_mends().assert_holds(x);
+    assert!(cluster.status(F).checkpoint > damaged_at);
+}
+
+#[test]
+fn case_10_the_power_may_fail_at_any_write_of_a_checkpoint() {
+    // A lone replica has nobody to cover for it.
+    for writes in 0.. {
+        let mut cluster = Cluster::with(Setup { seed: writes.into(), ..Setup::of(1).tiny() });
+        cluster.pass_blocks(6).settle();
+        let before = cluster.status(0).checkpoint;
+        let x = cluster.stall([0], Lane::Background).commit(transfer(1, 2, 100));
+        cluster.crash_after([0], writes).unstall([0], Lane::Background).run_for(millis(200));
+        if cluster.world.machine(ReplicaId(0)).is_up() {
+            assert!(cluster.status(0).checkpoint > before && writes > 10, "only {writes} writes");
+            break;
+        }
+
+        cluster.assert_verifies(0).start([0]).assert_holds(x).assert_serves().assert_mends();
+    }
+}
+
+#[test]
+fn case_10_a_new_checkpoint_that_is_damaged_on_every_replica_is_made_again() {
+    for kind in [VolumeKind::Manifest, VolumeKind::Snapshot, VolumeKind::Run, VolumeKind::Chapter] {
+        let (mut cluster, x) = six_with_history();
+        let file = newest(&cluster, A, kind);
+
+        cluster.crash(ALL).damage_block(ALL, (file, 0), Harm::Zero).start(ALL);
+        cluster.assert_serves().assert_holds(x).assert_mends();
+        assert!(cluster.noted(|note| matches!(note, Note::Recomputing(_))), "{file}");
+    }
+}
+
+#[test]
+fn case_11_a_block_that_the_peers_have_merged_away_or_replaced_is_done_without() {
+    for kind in [VolumeKind::Manifest, VolumeKind::Snapshot, VolumeKind::Run] {
+        // The window is wide, so that F would otherwise replay the log from its own checkpoint.
+        let mut setup = Setup::of(6).tiny();
+        setup.tuning.window_blocks = 4096;
+        let mut cluster = Cluster::led_by(A, setup);
+        let x = cluster.commit(transfer(1, 2, 100));
+        let file = newest(cluster.pass_blocks(9).assert_converges().settle(), F, kind);
+        cluster.crash([F]).damage_block([F], (file, 0), Harm::Zero).pass_blocks(30).settle();
+        assert!(!cluster.files(A).contains(&file));
+
+        cluster.start([F]).assert_mends().assert_holds(x);
+    }
+}
+
+#[test]
+fn case_11_a_checkpoint_that_is_replaced_while_it_is_being_fetched_is_given_up_for_the_next() {
+    let (mut cluster, x) = six_with_history();
+    let wanted = newest(&cluster, A, VolumeKind::Snapshot);
+    cluster.lose(Messages::of("give")).begin_rebuild(F).pass_blocks(20).settle();
+    assert!(!cluster.files(A).contains(&wanted));
+
+    cluster.heal().assert_mends().assert_holds(x);
+}
+
+#[test]
+fn a_replica_whose_checkpoint_differs_from_the_rest_rebuilds() {
+    let (mut cluster, x) = six_with_history();
+    let right = cluster.ask(F, Call::StateHash);
+    forge_checkpoint(cluster.run_for(millis(100)).crash([F]), F);
+    let forged = cluster.partition([F]).start([F]).ask(F, Call::StateHash);
+    assert!(forged.is_ok() && forged != right);
+
+    cluster.heal().run_until_noted(F, "diverges", |note| matches!(note, Note::Diverged(_)));
+    cluster.assert_mends().assert_holds(x);
+    assert_eq!(cluster.ask(F, Call::StateHash), right);
+}
+
+/// Turns an account's pounds into dollars, as bad memory might have, and makes every hash agree with that.
+fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
+    let files = [VolumeKind::Snapshot, VolumeKind::Manifest].map(|kind| newest(cluster, replica, kind));
+    let (setup, machine) = (cluster.world.setup.cluster(), cluster.world.machine(ReplicaId(replica)));
+    let store = Store::new(Arc::clone(&machine.disk) as _, setup.id(), setup.geometry, 0);
+    machine.forged = true;
+
+    let (mut old, mut new) = (b"GBP".to_vec(), b"USD".to_vec());
+    for file in files {
+        let FileName::Volume(name) = file else { unreachable!() };
+        let count = machine.disk.drive().medium.written(file).len();
+        let blocks: Vec<_> = store.survey(Address::Volume(name, 0), count).into_iter().flatten().collect();
+        let mut writer = VolumeWriter::new(&store, name);
+        // So small a volume is one leaf, or a few and a root.
+        blocks[..(count - 1).max(1)].iter().for_each(|leaf| writer.push(&replace(leaf.body(), &old, &new)));
+        (old, new) = (blocks[count - 1].hash().0.to_vec(), writer.finish().unwrap().root.0.to_vec());
+    }
+    let newest = record::read(store.disk()).newest.unwrap();
+    record::write(store.disk(), newest.sequence + 1, &replace(&newest.contents, &old, &new), Change::Other)
+        .unwrap();
+}
+
+fn replace(bytes: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
+    match bytes.windows(old.len()).position(|window| window == old) {
+        Some(at) => [&bytes[..at], new, &bytes[at + old.len()..]].concat(),
+        None => bytes.to_vec(),
+    }
+}

@@ -1,0 +1,86 @@
+//! Retries. Each pays 100, so the balance says how often it ran.
+
+use mendlog_books::Receipt;
+use mendlog_ledger::Request;
+use mendlog_replica::{Call, Reply};
+use mendlog_sim::{Cluster, Messages, Paid, transfer};
+
+use crate::cast::*;
+
+#[track_caller]
+fn assert_ran_once(cluster: &mut Cluster, door: u8, request: &Request, receipt: Receipt) {
+    assert_eq!(cluster.ask(door, Call::Write(request.clone())), Ok(Reply::Written(receipt)));
+    assert_eq!(cluster.assert_promises_kept().balance(2), 100);
+}
+
+#[test]
+fn case_17_a_retry_crosses_a_fail_over() {
+    let mut cluster = six();
+    let request = cluster.request(transfer(1, 2, 100));
+    let Ok(Reply::Written(receipt)) = cluster.lose(Messages::of("lead")).ask(A, Call::Write(request.clone()))
+    else {
+        panic!("it was refused")
+    };
+
+    // No backup has applied it, so the retry goes into the log as well.
+    assert_ran_once(cluster.crash([A]).heal(), C, &request, receipt);
+}
+
+#[test]
+fn case_17_a_retry_crosses_checkpoints_and_a_restart() {
+    let mut cluster = six_tiny();
+    let request = cluster.request(transfer(1, 2, 100));
+    let receipt = cluster.write(&request);
+
+    cluster.pass_blocks(20).reboot(ALL).assert_converges();
+    assert!(cluster.status(C).checkpoint > receipt.first);
+    assert_ran_once(&mut cluster, C, &request, receipt);
+}
+
+#[test]
+fn case_17_a_retry_crosses_the_rebuilding_of_every_replica() {
+    let mut cluster = six_tiny();
+    let request = cluster.request(transfer(1, 2, 100));
+    let receipt = cluster.write(&request);
+
+    for replica in ALL {
+        cluster.pass_blocks(3).wipe([replica]).start([replica]).assert_converges();
+    }
+    assert_ran_once(&mut cluster, F, &request, receipt);
+}
+
+#[test]
+fn case_17_a_retry_arrives_beside_its_original_through_every_other_replica() {
+    let mut cluster = six();
+    let request = cluster.request(transfer(1, 2, 100));
+    let tickets = ALL.map(|door| cluster.call(door, Call::Write(request.clone())));
+
+    let (responses, receipt) = (tickets.map(|ticket| cluster.response(ticket)), cluster.write(&request));
+    assert_eq!(responses, ALL.map(|_| Ok(Reply::Written(receipt.clone()))));
+    assert_ran_once(&mut cluster, A, &request, receipt);
+}
+
+#[test]
+fn case_18_a_request_that_a_view_change_dropped_is_retried_and_runs_once() {
+    let mut cluster = six();
+    let request = cluster.request(transfer(1, 2, 100));
+    cluster.partition([A]).call(A, Call::Write(request.clone()));
+    let dropped = Paid::of(&request, cluster.settle().status(A).durable);
+    let other = cluster.crash([A]).heal().commit(transfer(3, 4, 1));
+    assert_eq!(other.position, dropped.position);
+
+    let receipt = cluster.start([A]).write(&request);
+    assert_eq!(receipt.first, other.position + 1);
+    assert_ran_once(&mut cluster, A, &request, receipt);
+}
+
+#[test]
+fn case_18_a_door_sends_a_dropped_request_again_and_its_client_never_knows() {
+    let mut cluster = six();
+    let request = cluster.request(transfer(1, 2, 100));
+    let ticket = cluster.lose(Messages::of("prepare")).call(C, Call::Write(request.clone()));
+    cluster.lose(Messages::of("pulled")).settle().crash([A]).heal();
+
+    let Ok(Reply::Written(receipt)) = cluster.response(ticket) else { panic!("it was refused") };
+    assert_ran_once(&mut cluster, D, &request, receipt);
+}

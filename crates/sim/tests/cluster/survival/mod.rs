@@ -1,0 +1,29 @@
+//! What a cluster must survive beyond the rules' own stories, numbered as in `docs/protocol.md`.
+
+mod checkpoints;
+mod clients;
+mod disks;
+mod network;
+mod upkeep;
+
+use mendlog_sim::{Cluster, Paid, transfer};
+use mendlog_store::{FileName, VolumeKind};
+
+use crate::cast::*;
+
+/// Six with files of every kind, and a payment from before their checkpoints.
+fn six_with_history() -> (Cluster, Paid) {
+    let mut cluster = six_tiny();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.pass_blocks(9).assert_converges().settle();
+    (cluster, x)
+}
+
+/// A replica's newest file of a kind.
+fn newest(cluster: &Cluster, replica: u8, kind: VolumeKind) -> FileName {
+    let volumes = cluster.files(replica).into_iter().filter_map(|file| match file {
+        FileName::Volume(name) if name.kind == kind => Some(name),
+        _ => None,
+    });
+    FileName::Volume(volumes.max_by_key(|name| (name.end, name.end - name.first)).expect("it has one"))
+}

@@ -1,0 +1,135 @@
+//! The network, and time.
+
+use std::time::Duration;
+
+use mendlog_replica::Call;
+use mendlog_sim::{Cluster, Messages, Setup, hold, micros, millis, seconds, transfer};
+
+use super::six_with_history;
+use crate::cast::*;
+
+/// Pays through one replica for a few seconds, and gives the longest wait.
+#[track_caller]
+fn longest_wait(cluster: &mut Cluster, door: u8) -> Duration {
+    let (until, mut longest) = (cluster.world.now() + seconds(3), Duration::ZERO);
+    while cluster.run_for(millis(20)).world.now() < until {
+        let (request, sent) = (cluster.request(transfer(1, 2, 1)), cluster.world.now());
+        assert!(cluster.ask(door, Call::Write(request)).is_ok());
+        longest = longest.max(cluster.world.now() - sent);
+    }
+    longest
+}
+
+#[test]
+fn case_12_a_primary_that_can_send_but_not_receive_is_replaced() {
+    let mut cluster = six();
+    cluster.cut([B, C, D, E, F], [A]);
+
+    assert!(longest_wait(&mut cluster, C) < millis(300));
+    assert_ne!(cluster.primary(), A);
+}
+
+#[test]
+fn case_12_a_primary_whose_disk_slows_a_hundredfold_is_replaced() {
+    let mut cluster = six();
+    longest_wait(cluster.slow_disk([A], 100), C);
+
+    assert_ne!(cluster.primary(), A);
+    assert!(longest_wait(&mut cluster, C) < millis(10));
+}
+
+#[test]
+fn case_12_a_deaf_backup_and_a_slow_one_cause_no_view_change_and_no_wait() {
+    let mut cluster = six();
+    let view = cluster.status(A).view;
+    cluster.cut(ALL, [B]).slow_disk([D], 100);
+
+    assert!(longest_wait(&mut cluster, C) < millis(10));
+    assert_eq!(cluster.heal().assert_converges().status(A).view, view);
+}
+
+#[test]
+fn case_13_a_paused_primary_that_wakes_to_a_read_gives_no_stale_answer() {
+    for clock_stood_still in [false, true] {
+        let mut cluster = six();
+        let x = cluster.pause([A]).commit(transfer(1, 2, 100));
+        let read = cluster.look_up(A, x.transfer.id);
+
+        cluster.world.resume(mendlog_base::ReplicaId(A), clock_stood_still);
+        assert!(cluster.response(read).is_ok());
+        cluster.assert_holds(x);
+    }
+}
+
+#[test]
+fn case_13_a_clock_that_jumps_either_way_changes_no_view_and_expires_no_hold() {
+    for jump in [-86_400, 86_400] {
+        let mut cluster = six();
+        let (held, view) = (cluster.commit(hold(1, 2, 100, 3600)), cluster.status(A).view);
+
+        let x = cluster.jump_clock([A], jump).run_for(seconds(1)).commit(transfer(1, 2, 100));
+        assert_eq!((x.position, cluster.status(A).view), (held.position + 1, view));
+        cluster.stop([A]).assert_serves().assert_holds(x);
+    }
+}
+
+#[test]
+fn case_14_a_view_change_may_interrupt_a_catch_up_at_any_point() {
+    for delay in (0..10).map(|step| millis(4) * step) {
+        let (mut cluster, x) = six_with_history();
+
+        cluster.begin_rebuild(F).run_for(delay).stop([A]).assert_serves().assert_mends().assert_holds(x);
+    }
+}
+
+#[test]
+fn case_14_an_empty_replica_that_crashes_while_rebuilding_still_cannot_vote() {
+    let (mut cluster, x) = six_with_history();
+    cluster.stop([E]).lose(Messages::of("give")).begin_rebuild(F).run_for(seconds(1));
+    assert!(cluster.status(F).durable >= x.position, "its record speaks of a log by now");
+
+    cluster.crash(ALL).heal().start([B, C, D, F]).assert_refuses_writes();
+    cluster.start([E]).assert_mends().assert_holds(x);
+}
+
+#[test]
+fn case_15_the_power_may_fail_again_during_a_cold_start_and_a_different_four_return() {
+    for step in 0..30 {
+        let mut cluster = Cluster::led_by(A, Setup { seed: step.into(), ..Setup::of(6) });
+        let x = cluster.stop([E, F]).commit(transfer(1, 2, 100));
+        cluster.strand(A, [B], transfer(1, 2, 7));
+        cluster.crash(ALL).heal().start([C, D, E, F]);
+        // First around the promises, and then around the start of the view.
+        let moment = Messages::of(if step < 10 { "propose" } else { "recheck" });
+        cluster.tap(moment.clone()).run_until_held(moment).run_for(micros(400) * (step % 20));
+
+        cluster.crash(ALL).heal().start([A, B, E, F]).assert_serves().assert_holds(x);
+        cluster.start([C, D]).assert_mends();
+    }
+}
+
+#[test]
+fn case_16_asking_for_a_block_sets_off_no_more_asking() {
+    let (mut cluster, x) = six_with_history();
+    cluster.damage([B, C, D, E, F], x.position).tap(Messages::of("ask"));
+
+    assert_eq!(cluster.scrub(F).repaired, 1);
+    cluster.run_for(seconds(1));
+    assert_eq!((cluster.held(&Messages::all().from([F])), cluster.held(&Messages::all())), (5, 5));
+}
+
+#[test]
+fn case_16_a_donor_that_never_answers_holds_up_only_a_little_of_a_catch_up() {
+    let mut setup = Setup::of(6).tiny();
+    setup.geometry.chapter_blocks = 40;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.pass_blocks(200).assert_converges();
+    let began =
+        cluster.hold(Messages::of("ask").to([B])).tap(Messages::of("give")).begin_rebuild(F).world.now();
+
+    cluster.assert_converges();
+    let (unanswered, answered) = (cluster.held(&Messages::of("ask")), cluster.held(&Messages::of("give")));
+    assert!(unanswered > 0 && unanswered * 5 < answered, "{unanswered} against {answered}");
+    assert!(cluster.world.now() - began < seconds(8), "{:?}", cluster.world.now() - began);
+    assert_eq!(cluster.held(&Messages::of("give").from([A])), 0, "the primary is spared");
+}

@@ -1,0 +1,110 @@
+//! Full disks, the background scrub, and long rebuilds.
+
+use mendlog_replica::{Call, Note, Refusal};
+use mendlog_sim::{Cluster, Messages, Setup, SimulatedDisk, millis, seconds, transfer};
+
+use super::six_with_history;
+use crate::cast::*;
+
+fn make_room(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>) -> &mut Cluster {
+    cluster.tamper(whom, |drive| drive.capacity = SimulatedDisk::ROOMY)
+}
+
+#[test]
+fn full_disks_refuse_writes_while_reads_and_repair_go_on_and_resume_when_there_is_room() {
+    let (mut cluster, x) = six_with_history();
+    let request = cluster.leave_room([A, B, C], 1 << 20).run_for(seconds(1)).request(transfer(1, 2, 7));
+
+    assert_eq!(cluster.ask(D, Call::Write(request.clone())), Err(Refusal::DisksFull));
+    assert!(cluster.status(D).trouble.contains("full"));
+    cluster.damage([B], x.position).assert_holds(x);
+    assert_eq!(cluster.status(B).counters.repaired_blocks, 1);
+
+    make_room(&mut cluster, [C]).write(&request);
+    make_room(&mut cluster, [A, B]).assert_mends().assert_holds(x);
+}
+
+#[test]
+fn one_full_replica_does_not_stop_the_other_five_even_if_it_leads() {
+    for full in [A, F] {
+        let (mut cluster, _) = six_with_history();
+        let x = cluster.leave_room([full], 0).pass_blocks(20).run_for(seconds(1)).commit(transfer(1, 2, 100));
+        assert!(cluster.status(full).trouble.contains("full") && cluster.primary() != full);
+
+        make_room(&mut cluster, [full]).assert_mends().assert_holds(x);
+    }
+}
+
+fn six_scrubbing_every(period: u64) -> Cluster {
+    let mut setup = Setup::of(6).tiny();
+    setup.tuning.scrub_period = seconds(period);
+    Cluster::led_by(A, setup)
+}
+
+#[test]
+fn the_background_scrub_finds_within_its_period_what_nobody_reads() {
+    let mut cluster = six_scrubbing_every(4);
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.pass_blocks(20).run_for(seconds(4)).damage([F], x.position);
+    let before = cluster.status(F).counters.scrubbed_blocks;
+
+    let after = cluster.run_for(seconds(4)).assert_verifies(F).status(F);
+    let (scrubbed, stored) = (after.counters.scrubbed_blocks - before, after.stored_bytes / 4096);
+    assert!((stored..stored * 2).contains(&scrubbed), "{scrubbed} blocks scrubbed, of {stored}");
+}
+
+#[test]
+fn the_background_scrub_resumes_where_it_was_after_a_restart() {
+    let mut cluster = six_scrubbing_every(8);
+    cluster
+        .pass_blocks(40)
+        .run_until("F is half way", |it| (0.5..0.8).contains(&it.status(F).scrub_progress));
+    let reached = cluster.run_for(millis(100)).status(F).scrub_progress;
+
+    let resumed = cluster.reboot([F]).run_for(seconds(1)).status(F).scrub_progress;
+    assert!(resumed > reached, "it had reached {reached}, and is at {resumed}");
+}
+
+#[test]
+fn a_read_that_meets_damage_has_the_blocks_around_it_checked() {
+    let mut cluster = six();
+    let [before, x, after] = [1, 2, 3].map(|amount| cluster.commit(transfer(1, 2, amount)));
+    cluster
+        .assert_converges()
+        .damage([F], before.position)
+        .damage([F], x.position)
+        .damage([F], after.position);
+
+    let read = cluster.look_up(F, x.transfer.id);
+    assert!(cluster.response(read).is_ok());
+    cluster.run_for(millis(100)).assert_verifies(F);
+}
+
+/// F has been wiped, has taken a checkpoint, and has begun on a long history.
+fn six_with_one_rebuilding() -> (Cluster, mendlog_sim::Paid) {
+    let (mut cluster, x) = six_with_history();
+    cluster.pass_blocks(100).begin_rebuild(F).run_until_confirmed(F);
+    assert!(cluster.status(F).catch_up.is_some_and(|catch_up| catch_up.progress < 0.5));
+    (cluster, x)
+}
+
+#[test]
+fn a_rebuild_goes_on_through_the_death_of_its_donors() {
+    let (mut cluster, x) = six_with_one_rebuilding();
+    let awaited = Messages::of("give").from([B, C]);
+
+    cluster.hold(awaited.clone()).run_until_held(awaited).crash([B, C]);
+    cluster.assert_converges().assert_verifies(F).assert_holds(x);
+}
+
+#[test]
+fn a_rebuild_goes_on_across_new_checkpoints_and_a_restart() {
+    let (mut cluster, x) = six_with_one_rebuilding();
+    let adopted = cluster.status(F).checkpoint;
+    cluster.lose(Messages::of("give")).pass_blocks(20).settle();
+    assert!(cluster.status(F).checkpoint > adopted && cluster.status(F).missing_blocks > 0);
+
+    cluster.heal().pass_blocks(4).reboot([F]).pass_blocks(4).assert_converges();
+    cluster.assert_verifies(F).assert_holds(x);
+    assert!(cluster.notes(F).any(|note| matches!(note, Note::CaughtUp(_))));
+}
