@@ -64,8 +64,7 @@ fn case_11_a_block_that_the_peers_have_merged_away_or_replaced_is_done_without()
         let mut cluster = Cluster::led_by(A, setup);
         let x = cluster.commit(transfer(1, 2, 100));
         let file = newest(cluster.pass_blocks(9).assert_converges().settle(), F, kind);
-        cluster.crash([F]).damage_block([F], (file, 0), Harm::Zero).pass_blocks(30).settle();
-        assert!(!cluster.files(A).contains(&file));
+        outrun(cluster.crash([F]).damage_block([F], (file, 0), Harm::Zero), file);
 
         cluster.start([F]).assert_mends().assert_holds(x);
     }
@@ -75,10 +74,16 @@ fn case_11_a_block_that_the_peers_have_merged_away_or_replaced_is_done_without()
 fn case_11_a_checkpoint_that_is_replaced_while_it_is_being_fetched_is_given_up_for_the_next() {
     let (mut cluster, x) = six_with_history();
     let wanted = newest(&cluster, A, VolumeKind::Snapshot);
-    cluster.lose(Messages::of("give")).begin_rebuild(F).pass_blocks(20).settle();
-    assert!(!cluster.files(A).contains(&wanted));
+    outrun(cluster.lose(Messages::of("give")).begin_rebuild(F).pause([F]), wanted);
 
-    cluster.heal().assert_mends().assert_holds(x);
+    cluster.heal().resume([F]).assert_mends().assert_holds(x);
+}
+
+/// The others go on without F, until none of them has this file.
+fn outrun(cluster: &mut Cluster, file: FileName) {
+    // They keep for a while what they have offered to F, or it has asked for.
+    cluster.pass_blocks(20).run_for(millis(600)).pass_blocks(10).settle();
+    assert!(cluster.all_but([F]).into_iter().all(|peer| !cluster.files(peer).contains(&file)));
 }
 
 #[test]
