@@ -23,7 +23,7 @@ pub struct Member {
     pub replica: u8,
 }
 
-fn cluster_name(name: &str) -> Result<String, String> {
+pub fn cluster_name(name: &str) -> Result<String, String> {
     if (1..=Cluster::MAX_NAME).contains(&name.len()) && !name.contains(char::is_control) {
         Ok(name.into())
     } else {

@@ -23,6 +23,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub struct Ports {
     pub clients: SocketAddr,
     pub peers: SocketAddr,
+    pub http: SocketAddr,
 }
 
 pub struct LocalCluster {
@@ -46,6 +47,10 @@ impl LocalCluster {
 
     pub fn client(&self) -> Result<Client> {
         Ok(Client::new(self.replicas.iter().map(Replica::address), Options::default())?)
+    }
+
+    pub fn console(&self, replica: usize) -> String {
+        format!("http://{}/", self.ports[replica].http)
     }
 
     pub fn data(&self, replica: usize) -> PathBuf {
@@ -81,7 +86,16 @@ impl LocalCluster {
         command.arg("start").arg("--data").arg(self.data(replica));
         command.args(["--cluster", self.name, "--replica", &replica.to_string(), "--insecure"]);
         command.args(["--peers", &peers.join(","), "--peer-listen", &peers[replica]]);
-        command.args(["--listen", self.replicas[replica].address()]);
+        command.args([
+            "--listen",
+            self.replicas[replica].address(),
+            "--http",
+            &self.ports[replica].http.to_string(),
+        ]);
+        // These may be set for some real cluster.
+        for name in ["CONFIG", "TLS_CA", "TLS_CERT", "TLS_KEY", "SHUT_OUT"] {
+            command.env_remove(format!("MENDLOG_{name}"));
+        }
         // In a group of its own, it does not hear the Ctrl-C that is meant for us.
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0).kill_on_drop(true);
         // SAFETY: between fork and exec this makes one system call, and neither allocates nor locks.

@@ -12,6 +12,7 @@ mod logging;
 mod once;
 mod output;
 mod payment;
+mod settings;
 mod signals;
 mod tuning;
 
@@ -29,7 +30,9 @@ struct Cli {
 
 fn main() -> ExitCode {
     abort_on_panic();
-    match Cli::parse().command.run() {
+    // SAFETY: no other thread has been started yet.
+    let cli = unsafe { settings::parse::<Cli>() };
+    match cli.and_then(|cli| cli.command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => error.report(),
     }
@@ -50,6 +53,6 @@ mod tests {
 
     #[test]
     fn the_flags_of_every_command_are_consistent() {
-        super::Cli::command().debug_assert();
+        crate::settings::complete(super::Cli::command()).debug_assert();
     }
 }

@@ -18,6 +18,7 @@
 mod disk;
 mod driver;
 mod lobby;
+mod monitor;
 mod peers;
 mod rpc;
 mod security;
@@ -27,6 +28,5 @@ mod throttle;
 
 pub use disk::{DirectoryError, FileDisk};
 pub use driver::Handle;
-pub use rpc::{CallKind, Observer};
-pub use security::Security;
+pub use security::{Claim, Identity, Security, TlsError, TlsFiles};
 pub use server::{Options, Server, StartError};

@@ -9,6 +9,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 
@@ -47,7 +48,9 @@ pub struct Lobby {
 pub struct Seat(oneshot::Receiver<()>);
 
 impl Lobby {
+    /// It has fewer seats if they could use up the descriptors that the disk needs.
     pub fn new(listener: TcpListener, seats: usize) -> Self {
+        let seats = getrlimit(Resource::Nofile).current.map_or(seats, |limit| seats.min(limit as usize / 8));
         Self {
             listener,
             seats,

@@ -12,9 +12,10 @@ use tokio::net::TcpListener;
 use tokio::runtime;
 
 use crate::driver::{Clock, Driver, Handle};
+use crate::monitor::Monitor;
 use crate::peers::{Peers, Runtimes};
 use crate::threads::{spawn_runtime, spawn_warmers};
-use crate::{DirectoryError, FileDisk, Observer, Security, lobby, rpc};
+use crate::{DirectoryError, FileDisk, Security, lobby, monitor, rpc};
 
 /// How long a replica that is told to stop waits for another to take over.
 const HANDOVER: Duration = Duration::from_secs(1);
@@ -29,8 +30,9 @@ pub struct Options {
     pub peers: Vec<String>,
     pub peer_listen: String,
     pub listen: String,
+    /// Where to serve metrics, probes and the console.
+    pub http: Option<String>,
     pub security: Security,
-    pub observer: Arc<dyn Observer>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -54,22 +56,35 @@ pub struct Server {
 
 impl Server {
     pub async fn start(options: Options) -> Result<Self, StartError> {
-        let Options { config, data, peers, peer_listen, listen, security, observer } = options;
+        let Options { config, data, peers, peer_listen, listen, http, security } = options;
         assert_eq!(peers.len(), usize::from(config.cluster.replicas));
         let open_files = raise_open_file_limit();
         let runtimes = Runtimes { live: spawn_runtime("live".into())?, bulk: spawn_runtime("bulk".into())? };
         let peer_listener = bind(&runtimes.live, "peers", peer_listen).await?;
         let client_listener = bind(&runtimes.bulk, "clients", listen).await?;
         let address = client_listener.local_addr()?;
+        let watcher = spawn_runtime("monitor".into())?;
+        let http_listener = match http {
+            Some(http) => Some(bind(&watcher, "operators", http).await?),
+            None => None,
+        };
 
         let (disk, clock) = (Arc::new(FileDisk::open(&data)?), Clock::start());
         let seed = getrandom::u64().map_err(io::Error::from)?;
         let replica = Replica::open(config.clone(), disk, seed, clock.now())?;
 
         let handle = Handle::default();
-        let house = rpc::House::new(config.clone(), handle.clone(), security.clone(), observer, open_files);
+        let guests = Arc::new(rpc::Guests::within(open_files));
+        let monitor = Monitor::new(config.clone(), handle.clone(), security.clone(), guests.clone());
+        let house =
+            rpc::House::new(config.clone(), handle.clone(), security.clone(), monitor.clone(), guests);
         let replies = rpc::start(house, client_listener, &runtimes.bulk)?;
-        let peers = Peers::start(&config, &peers, security, peer_listener, runtimes, handle.clone());
+        let peers =
+            Peers::start(&config, &peers, security, peer_listener, runtimes, handle.clone(), monitor.clone());
+        watcher.spawn(monitor.clone().keep_watch(peers.herald()));
+        if let Some(listener) = http_listener {
+            watcher.spawn(monitor::serve(monitor, listener));
+        }
         spawn_warmers()?;
         Driver::new(replica, clock, handle.clone(), peers, replies).spawn()?;
         Ok(Self { handle, address })

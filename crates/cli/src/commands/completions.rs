@@ -18,6 +18,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result {
     let mut script = Vec::new();
-    clap_complete::generate(args.shell, &mut crate::Cli::command(), "mendlog", &mut script);
+    clap_complete::generate(
+        args.shell,
+        &mut crate::settings::complete(crate::Cli::command()),
+        "mendlog",
+        &mut script,
+    );
     Ok(std::io::stdout().write_all(&script)?)
 }

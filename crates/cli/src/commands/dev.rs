@@ -13,6 +13,7 @@ use crate::signals;
 const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
 const DEFAULT_REPLICAS: u8 = 6;
 const PEER_PORTS_ABOVE: u16 = 100;
+const HTTP_PORTS_ABOVE: u16 = 200;
 
 /// Long enough to see the others carry on without it.
 const RESTART_AFTER: Duration = Duration::from_secs(5);
@@ -32,7 +33,8 @@ pub struct Args {
     /// Where to keep their data and logs
     #[arg(long, value_name = "DIR", default_value = "mendlog-data")]
     data: PathBuf,
-    /// Where the first listens for clients. The rest take the next ports, and peers those 100 higher
+    /// Where the first listens for clients. The rest take the next ports, peers those 100 higher, and
+    /// consoles those 200 higher
     #[arg(long, value_name = "IP:PORT", default_value = DEFAULT_LISTEN)]
     listen: SocketAddr,
 }
@@ -63,7 +65,11 @@ impl Args {
             return Err(Error::new(error).help(another));
         }
         let ports = (0..replicas.into()).map(|replica| {
-            Ok(Ports { clients: self.port(replica)?, peers: self.port(replica + PEER_PORTS_ABOVE)? })
+            Ok(Ports {
+                clients: self.port(replica)?,
+                peers: self.port(replica + PEER_PORTS_ABOVE)?,
+                http: self.port(replica + HTTP_PORTS_ABOVE)?,
+            })
         });
         let cluster = LocalCluster::new("dev", self.data.clone(), ports.collect::<Result<_>>()?)?;
         if last_time.is_none() {
@@ -115,7 +121,8 @@ fn welcome(args: &Args, cluster: &LocalCluster) -> String {
     format!(
         "{}
 
-The cluster is ready. In another terminal, try:
+The cluster is ready, and its console is at {}
+In another terminal, try:
 
 {export}  mendlog account create 1 2 --bank 1 --currency GBP --overdraft-limit 10000
   mendlog pay --from 1 --to 2 --amount 2500
@@ -125,6 +132,7 @@ The cluster is ready. In another terminal, try:
 
 Press Ctrl-C to stop it.",
         table([">REPLICA", "ADDRESS", ">PROCESS", "LOG"], rows),
+        cluster.console(0),
         args.listen
     )
 }

@@ -2,6 +2,7 @@
 
 mod account;
 mod bench;
+mod certs;
 mod completions;
 mod demo;
 mod dev;
@@ -36,6 +37,7 @@ pub enum Command {
     Statement(statement::Args),
     Log(log::Args),
     Import(import::Args),
+    Certs(certs::Args),
     Format(format::Args),
     Start(start::Args),
     Status(status::Args),
@@ -61,6 +63,7 @@ impl Command {
             Self::Statement(args) => block_on(statement::run(args)),
             Self::Log(args) => block_on(log::run(args)),
             Self::Import(args) => block_on(import::run(args)),
+            Self::Certs(args) => certs::run(args),
             Self::Format(args) => format::run(args),
             Self::Start(args) => block_on(start::run(args)),
             Self::Status(args) => block_on(status::run(args)),

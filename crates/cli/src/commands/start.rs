@@ -1,10 +1,10 @@
 //! `mendlog start`: runs one replica until it is told to stop.
 
 use std::io::ErrorKind;
-use std::sync::Arc;
+use std::path::PathBuf;
 
 use mendlog_replica::{Cluster, Config};
-use mendlog_server::{Options, Security, Server, StartError};
+use mendlog_server::{Options, Security, Server, StartError, TlsFiles};
 
 use crate::data::{self, Member};
 use crate::error::{Error, Exit, Result};
@@ -19,7 +19,9 @@ use crate::tuning::TuningFlags;
 #[command(after_help = "\
 Examples:
   mendlog start --data /var/lib/mendlog --cluster harrowgate --replica 0 \\
-      --peers a:7500,b:7500,c:7500,d:7500,e:7500,f:7500 --listen 0.0.0.0:7400 --insecure")]
+      --peers a:7500,b:7500,c:7500,d:7500,e:7500,f:7500 --listen 0.0.0.0:7400 \\
+      --tls-ca ca.pem --tls-cert replica-0.pem --tls-key replica-0.key --http 127.0.0.1:7600
+  mendlog start --config /etc/mendlog/replica.toml")]
 pub struct Args {
     #[command(flatten)]
     member: Member,
@@ -33,24 +35,47 @@ pub struct Args {
     /// Where to listen for clients
     #[arg(long, value_name = "HOST:PORT", env = "MENDLOG_LISTEN", value_parser = address)]
     listen: String,
-    /// Turn TLS and authorization off: anyone who can reach a port can move anyone's money
-    #[arg(long, env = "MENDLOG_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
-    insecure: bool,
+    /// Where to serve /metrics, /livez, /readyz and the console, to anyone who can reach it
+    #[arg(long, value_name = "HOST:PORT", env = "MENDLOG_HTTP", value_parser = address)]
+    http: Option<String>,
+    #[command(flatten)]
+    security: SecurityFlags,
     #[command(flatten)]
     tuning: TuningFlags,
     #[command(flatten)]
     logging: Logging,
 }
 
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Security (the files are read again every second)")]
+struct SecurityFlags {
+    /// The CA certificates that vouch for replicas, banks and the operator
+    #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_CA")]
+    tls_ca: Option<PathBuf>,
+    /// This replica's certificate, followed by any intermediate ones
+    #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_CERT")]
+    tls_cert: Option<PathBuf>,
+    /// Its private key
+    #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_KEY")]
+    tls_key: Option<PathBuf>,
+    /// Who is refused despite a good certificate, one to a line: bank-17, or serial=HEX for one certificate
+    #[arg(long, value_name = "FILE", env = "MENDLOG_SHUT_OUT")]
+    shut_out: Option<PathBuf>,
+    /// Turn TLS and authorization off: anyone who can reach a port can move anyone's money
+    #[arg(long, env = "MENDLOG_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
+    insecure: bool,
+}
+
 pub async fn run(args: Args) -> Result {
+    let _log = args.logging.start();
     let options = args.options()?;
     let cluster = options.config.cluster.clone();
     let stop = signals::stop()?;
-    let _log = args.logging.start();
 
     let server = Server::start(options).await.map_err(|error| explain(&args.member, &cluster, error))?;
     let (version, listen) = (env!("CARGO_PKG_VERSION"), server.address());
-    tracing::info!(cluster = cluster.name, replica = args.member.replica, %listen, version, "started");
+    let (replica, http, tls) = (args.member.replica, args.http, !args.security.insecure);
+    tracing::info!(cluster = cluster.name, replica, %listen, http, tls, version, "started");
 
     stop.await;
     server.retire().await;
@@ -67,18 +92,31 @@ impl Args {
             peers: self.peers.clone(),
             peer_listen: self.peer_listen.as_ref().unwrap_or(&self.peers[me.index()]).clone(),
             listen: self.listen.clone(),
-            security: self.security()?,
-            observer: Arc::new(()),
+            http: self.http.clone(),
+            security: self.security.open(&self.member)?,
         })
     }
+}
 
-    fn security(&self) -> Result<Security> {
-        if self.insecure {
-            return Ok(Security::Insecure);
-        }
-        Err(Error::new("no certificates were given")
-            .help("to run without TLS and authorization, on a network that you trust, pass --insecure")
-            .exit(Exit::Usage))
+impl SecurityFlags {
+    fn open(&self, member: &Member) -> Result<Security> {
+        let Self { tls_ca, tls_cert, tls_key, shut_out, insecure } = self.clone();
+        let error = match (tls_ca, tls_cert, tls_key, insecure) {
+            (Some(ca), Some(cert), Some(key), false) => {
+                let files = TlsFiles { ca, cert, key, shut_out };
+                return Security::tls(files, &member.cluster, member.id()).map_err(|error| {
+                    Error::new(error)
+                        .help("`mendlog certs` issues certificates; docs/security.md has the rules")
+                });
+            }
+            (None, None, None, true) if shut_out.is_none() => return Ok(Security::INSECURE),
+            (.., true) => Error::new("--insecure cannot go with certificates or --shut-out")
+                .help("drop one or the other; they may be coming from the environment or from --config"),
+            (.., false) => Error::new("--tls-ca, --tls-cert and --tls-key are all needed")
+                .help("`mendlog certs` makes them")
+                .help("to run without TLS and authorization, on a network that you trust, pass --insecure"),
+        };
+        Err(error.exit(Exit::Usage))
     }
 }
 
@@ -94,7 +132,11 @@ fn explain(member: &Member, cluster: &Cluster, error: StartError) -> Error {
         StartError::Directory(error) => data::unusable(&member.data, error),
         StartError::Open(error) => member.explain(cluster, error),
         StartError::Listen { whom, ref source, .. } => {
-            let flag = if whom == "clients" { "--listen" } else { "--peer-listen" };
+            let flag = match whom {
+                "clients" => "--listen",
+                "peers" => "--peer-listen",
+                _ => "--http",
+            };
             let help = match source.kind() {
                 ErrorKind::AddrInUse => format!("stop whatever is using that port, or give {flag} another"),
                 _ => format!("give {flag} an address of this machine, or 0.0.0.0:PORT for all of them"),

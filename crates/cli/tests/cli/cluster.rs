@@ -14,7 +14,9 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use mendlog_client::api::{GetStatusResponse, Role};
 use mendlog_client::{Client, Options, Replica};
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, kill_process, set_parent_process_death_signal, setrlimit,
+};
 use tempfile::TempDir;
 
 /// Only a failure waits this long, so it can be generous to a small and busy machine.
@@ -97,6 +99,8 @@ pub struct Cluster {
     pub flags: Box<dyn Fn(usize) -> Vec<String>>,
     /// What its clients are made with.
     pub options: Options,
+    /// A limit on the descriptors of the replicas that are started from now on.
+    pub open_files: Option<u64>,
 }
 
 impl Cluster {
@@ -114,6 +118,7 @@ impl Cluster {
             children: (0..replicas).map(|_| None).collect(),
             flags: Box::new(|_| vec!["--insecure".into()]),
             options: Options { deadline: PATIENCE, ..Options::default() },
+            open_files: None,
         };
         for replica in cluster.all() {
             Ran::of(cluster.member("format", replica).args(["--replicas", &replicas.to_string()]))
@@ -145,6 +150,10 @@ impl Cluster {
 
     pub fn peer_address(&self, replica: usize) -> String {
         self.address(100 + replica)
+    }
+
+    pub fn http_address(&self, replica: usize) -> String {
+        self.address(200 + replica)
     }
 
     pub fn addresses(&self) -> Vec<String> {
@@ -188,7 +197,12 @@ impl Cluster {
         let peers: Vec<_> = self.all().map(|peer| self.peer_address(peer)).collect();
         let mut command = self.member("start", replica);
         command.args(["--peers", &peers.join(","), "--listen", &self.address(replica)]);
-        command.args((self.flags)(replica));
+        command.args(["--http", &self.http_address(replica)]).args((self.flags)(replica));
+        if let limit @ Some(_) = self.open_files {
+            let limit = Rlimit { current: limit, maximum: limit };
+            // SAFETY: as in `mendlog`.
+            unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
+        }
         command
     }
 

@@ -1,11 +1,16 @@
 //! Tests of the `mendlog` binary, against real processes, sockets and files.
 
 mod bench;
+mod certificates;
 mod cluster;
+mod curl;
 mod faults;
 mod import;
 mod load;
 mod local;
 mod mistakes;
+mod operating;
 mod payments;
+mod permissions;
 mod readme;
+mod tls;

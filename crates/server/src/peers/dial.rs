@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::hello::{self, Mismatch};
 use super::outbox::Outbox;
 use super::{Class, DEAD_AFTER, Mesh, watch_for_death};
-use crate::security::Wire;
+use crate::security::{Pass, Wire};
 
 const FIRST_REST: Duration = Duration::from_millis(10);
 const LONGEST_REST: Duration = Duration::from_millis(320);
@@ -45,11 +45,15 @@ pub async fn keep_up(mesh: Arc<Mesh>, peer: ReplicaId, class: Class) {
     let (mut rest, mut down_since, mut complaint) = (FIRST_REST, Instant::now(), None);
     loop {
         match dial(&mesh, &link.address, peer, class).await {
-            Ok(wire) => {
+            Ok((wire, pass)) => {
                 if complaint.take().is_some() {
                     tracing::info!(%peer, address = link.address, "reached a peer again");
                 }
-                let error = send(wire, &link.outbox).await.err();
+                let error = tokio::select! {
+                    biased;
+                    () = pass.withdrawn() => None,
+                    ended = send(wire, &link.outbox) => ended.err(),
+                };
                 tracing::debug!(%peer, ?class, ?error, "a link closed");
                 (rest, down_since) = (FIRST_REST, Instant::now());
             }
@@ -68,14 +72,19 @@ pub async fn keep_up(mesh: Arc<Mesh>, peer: ReplicaId, class: Class) {
     }
 }
 
-async fn dial(mesh: &Mesh, address: &str, peer: ReplicaId, class: Class) -> Result<impl Wire, Mismatch> {
+async fn dial(
+    mesh: &Mesh,
+    address: &str,
+    peer: ReplicaId,
+    class: Class,
+) -> Result<(impl Wire, Pass), Mismatch> {
     let socket = connect(address).await?;
     socket.set_nodelay(true)?;
     watch_for_death(&socket)?;
     let greet = async {
-        let mut wire = mesh.security.connect_peer(socket, peer).await?;
+        let (mut wire, pass) = mesh.security.connect_peer(socket, peer).await?;
         hello::offer(&mut wire, mesh.cluster, mesh.me, peer, class).await?;
-        Ok(wire)
+        Ok((wire, pass))
     };
     timeout(DEAD_AFTER, greet).await.map_err(io::Error::from)?
 }

@@ -16,10 +16,10 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use super::hello::{self, Mismatch};
-use super::{Class, LENGTH_SIZE, Mesh, Runtimes, watch_for_death};
+use super::{Class, LENGTH_SIZE, MESSAGE, Mesh, Runtimes, VITALS, watch_for_death};
 use crate::driver::{Handle, Input};
 use crate::lobby::{Lobby, Seat};
-use crate::security::Wire;
+use crate::security::{Pass, Wire};
 use crate::throttle::Throttle;
 
 const LOBBY_SEATS: usize = 256;
@@ -50,31 +50,42 @@ pub async fn accept(mesh: Arc<Mesh>, socket: TcpListener, runtimes: Runtimes, in
 impl Listener {
     async fn admit(self: Arc<Self>, socket: TcpStream, address: SocketAddr, seat: Seat) {
         match seat.greet(self.identify(socket)).await {
-            Some(Ok((wire, peer, class))) => {
-                self.runtimes.of(class).spawn(self.clone().serve(wire, address, peer, class));
+            Some(Ok((wire, pass, peer, class))) => {
+                self.runtimes.of(class).spawn(self.clone().serve(wire, pass, address, peer, class));
             }
             Some(Err(mismatch)) => self.complain(address, &mismatch),
             None => {}
         }
     }
 
-    async fn identify(&self, socket: TcpStream) -> Result<(impl Wire + use<>, ReplicaId, Class), Mismatch> {
+    async fn identify(
+        &self,
+        socket: TcpStream,
+    ) -> Result<(impl Wire + use<>, Pass, ReplicaId, Class), Mismatch> {
         watch_for_death(&socket)?;
-        let (mut wire, proved) = self.mesh.security.accept_peer(socket).await?;
+        let (mut wire, proved, pass) = self.mesh.security.accept_peer(socket).await?;
         let (peer, class) = hello::answer(&mut wire, self.mesh.cluster, self.mesh.me).await?;
         if proved.is_some_and(|proved| proved != peer) || !self.mesh.links.contains_key(&(peer, class)) {
             return Err(Mismatch::Impostor(peer.0));
         }
-        Ok((wire, peer, class))
+        Ok((wire, pass, peer, class))
     }
 
-    async fn serve(self: Arc<Self>, wire: impl Wire, address: SocketAddr, peer: ReplicaId, class: Class) {
+    async fn serve(
+        self: Arc<Self>,
+        wire: impl Wire,
+        pass: Pass,
+        address: SocketAddr,
+        peer: ReplicaId,
+        class: Class,
+    ) {
         let (newest, replaced) = oneshot::channel();
         self.newest.lock().insert((peer, class), newest);
         self.mesh.links[&(peer, class)].seen.notify_one();
         tokio::select! {
             biased;
             _ = replaced => {}
+            () = pass.withdrawn() => {}
             ended = self.receive(wire, peer) => {
                 if let Err(error) = ended {
                     self.complain(address, &error.into());
@@ -89,12 +100,20 @@ impl Listener {
     async fn receive(&self, wire: impl Wire, from: ReplicaId) -> io::Result<()> {
         let codec = LengthDelimitedCodec::builder()
             .length_field_length(LENGTH_SIZE)
-            .max_frame_length(Message::MAX_SIZE)
+            .max_frame_length(1 + Message::MAX_SIZE)
             .new_codec();
         let mut frames = FramedRead::with_capacity(wire, codec, READ_BUFFER);
         let room = Arc::new(Semaphore::new(ROOM));
         while let Some(frame) = frames.next().await.transpose()? {
-            let message = Message::decode(self.mesh.cluster, &frame)
+            let bytes = match frame.split_first() {
+                Some((&MESSAGE, bytes)) => bytes,
+                Some((&VITALS, bytes)) => {
+                    self.mesh.monitor.hear(from, bytes);
+                    continue;
+                }
+                _ => continue,
+            };
+            let message = Message::decode(self.mesh.cluster, bytes)
                 .map_err(|malformed| io::Error::new(io::ErrorKind::InvalidData, malformed))?;
             let room = room.clone().acquire_many_owned(frame.len() as u32).await.map_err(io::Error::other)?;
             self.inbox.send(Input::Message { from, message, room });
@@ -107,6 +126,7 @@ impl Listener {
         if matches!(mismatch, Mismatch::Io(error) if error.kind() != io::ErrorKind::InvalidData) {
             return;
         }
+        self.mesh.monitor.peer_refused();
         if let Some(skipped) = self.complaints.lock().admit(discriminant(mismatch), Instant::now()) {
             tracing::warn!(%address, skipped, "closed a connection to the peer port: {mismatch}");
         }

@@ -6,7 +6,7 @@
 //!
 //! The protocol repeats whatever matters, which lets a link be simple: when a queue is full or a peer is
 //! down, messages are dropped. After the hello, a connection carries frames: a length of four bytes, big
-//! end first, and then a message.
+//! end first, and then a byte for what follows, which is a message or a replica's vitals for the console.
 
 mod dial;
 mod hello;
@@ -30,6 +30,7 @@ use tokio::sync::mpsc;
 
 use crate::Security;
 use crate::driver::Handle;
+use crate::monitor::Monitor;
 use dial::Link;
 
 /// How many of the driver's turns may be waiting to be encoded.
@@ -40,6 +41,10 @@ const TURNS: usize = 4096;
 const DEAD_AFTER: Duration = Duration::from_secs(2);
 
 const LENGTH_SIZE: usize = 4;
+
+/// What a frame holds. One of an unknown kind is skipped.
+const MESSAGE: u8 = 0;
+const VITALS: u8 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Class {
@@ -52,6 +57,7 @@ struct Mesh {
     cluster: ClusterId,
     me: ReplicaId,
     security: Security,
+    monitor: Arc<Monitor>,
     links: BTreeMap<(ReplicaId, Class), Link>,
 }
 
@@ -70,7 +76,10 @@ impl Runtimes {
 type Turn = Vec<(ReplicaSet, Message)>;
 
 /// The driver's end of the links. For each class, it gathers a turn's messages and hands them over at once.
-pub struct Peers([(Turn, mpsc::Sender<Turn>); 2]);
+pub struct Peers {
+    mesh: Arc<Mesh>,
+    turns: [(Turn, mpsc::Sender<Turn>); 2],
+}
 
 impl Peers {
     /// `listener` must belong to the live runtime.
@@ -81,6 +90,7 @@ impl Peers {
         listener: TcpListener,
         runtimes: Runtimes,
         inbox: Handle,
+        monitor: Arc<Monitor>,
     ) -> Self {
         let classes = [Class::Live, Class::Bulk];
         let links = ReplicaSet::all(config.cluster.replicas)
@@ -88,26 +98,37 @@ impl Peers {
             .iter()
             .flat_map(|peer| classes.map(|class| ((peer, class), Link::new(&addresses[peer.index()]))))
             .collect();
-        let mesh = Arc::new(Mesh { cluster: config.cluster.id(), me: config.me, security, links });
+        let mesh = Arc::new(Mesh { cluster: config.cluster.id(), me: config.me, security, monitor, links });
         for &(peer, class) in mesh.links.keys() {
             runtimes.of(class).spawn(dial::keep_up(mesh.clone(), peer, class));
         }
-        let peers = Self(classes.map(|class| {
+        let turns = classes.map(|class| {
             let (sender, turns) = mpsc::channel(TURNS);
             runtimes.of(class).spawn(encode(mesh.clone(), class, turns));
             (Turn::new(), sender)
-        }));
-        runtimes.live.clone().spawn(listen::accept(mesh, listener, runtimes, inbox));
-        peers
+        });
+        runtimes.live.clone().spawn(listen::accept(mesh.clone(), listener, runtimes, inbox));
+        Self { mesh, turns }
+    }
+
+    /// A way to send this replica's vitals to all the others.
+    pub fn herald(&self) -> impl Fn(&[u8]) + use<> {
+        let mesh = self.mesh.clone();
+        move |vitals| {
+            let frame = frame(&mut Vec::new(), VITALS, |buffer| buffer.extend(vitals));
+            for (_, link) in mesh.links.iter().filter(|((_, class), _)| *class == Class::Bulk) {
+                link.outbox.push(frame.clone());
+            }
+        }
     }
 
     pub fn push(&mut self, to: ReplicaSet, message: Message) {
         let class = if message.is_bulk() { Class::Bulk } else { Class::Live };
-        self.0[class as usize].0.push((to, message));
+        self.turns[class as usize].0.push((to, message));
     }
 
     pub fn flush(&mut self) {
-        for (turn, sender) in self.0.iter_mut().filter(|(turn, _)| !turn.is_empty()) {
+        for (turn, sender) in self.turns.iter_mut().filter(|(turn, _)| !turn.is_empty()) {
             sender.try_send(take(turn)).ok();
         }
     }
@@ -118,17 +139,22 @@ async fn encode(mesh: Arc<Mesh>, class: Class, mut turns: mpsc::Receiver<Turn>) 
     let mut buffer = Vec::new();
     while let Some(turn) = turns.recv().await {
         for (to, message) in turn {
-            buffer.clear();
-            buffer.extend([0; LENGTH_SIZE]);
-            message.encode(mesh.cluster, &mut buffer);
-            let length = (buffer.len() - LENGTH_SIZE) as u32;
-            buffer[..LENGTH_SIZE].copy_from_slice(&length.to_be_bytes());
-            let frame = Bytes::copy_from_slice(&buffer);
+            let frame = frame(&mut buffer, MESSAGE, |buffer| message.encode(mesh.cluster, buffer));
             for link in to.iter().filter_map(|peer| mesh.links.get(&(peer, class))) {
                 link.outbox.push(frame.clone());
             }
         }
     }
+}
+
+fn frame(buffer: &mut Vec<u8>, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+    buffer.clear();
+    buffer.extend([0; LENGTH_SIZE]);
+    buffer.push(kind);
+    fill(buffer);
+    let length = (buffer.len() - LENGTH_SIZE) as u32;
+    buffer[..LENGTH_SIZE].copy_from_slice(&length.to_be_bytes());
+    Bytes::copy_from_slice(buffer)
 }
 
 /// Has the kernel notice when the other end has vanished, even while there is nothing to say.

@@ -1,4 +1,4 @@
-//! Bounds the memory that calls hold while they wait, for each connection and for the whole replica.
+//! Bounds the memory that calls hold while they wait, for each bank and for the whole replica.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

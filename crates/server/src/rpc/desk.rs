@@ -18,29 +18,10 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use super::budget::Charge;
 use super::{House, Visitor};
 use crate::driver::Input;
+use crate::monitor::CallKind;
 
 /// Roughly what a call holds besides its items, here and in the replica.
 const OVERHEAD: usize = 512;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum CallKind {
-    Write,
-    Read,
-    /// A page of the log, or a wait for one.
-    Feed,
-    /// A scrub or a state hash.
-    Upkeep,
-}
-
-/// Sees every call end, on the thread that serves it. It must be quick.
-pub trait Observer: Send + Sync {
-    fn answered(&self, kind: CallKind, latency: Duration, reply: &Result<Reply, Refusal>);
-}
-
-/// Nobody is watching.
-impl Observer for () {
-    fn answered(&self, _: CallKind, _: Duration, _: &Result<Reply, Refusal>) {}
-}
 
 /// A reply, which stays charged to its connection until it has been encoded.
 pub struct Answered {
@@ -108,7 +89,7 @@ impl Desk {
     pub(super) fn submit(&self, visitor: &Visitor, call: Call, to: ReplyTo) -> Result<usize, Refusal> {
         let (kind, bytes) = size_up(&call);
         let Some(charge) = visitor.budget.charge(OVERHEAD + bytes) else {
-            self.house.observer.answered(kind, Duration::ZERO, &Err(Refusal::Overloaded));
+            self.house.monitor.calls.answered(kind, Duration::ZERO, &Err(Refusal::Overloaded));
             return Err(Refusal::Overloaded);
         };
         self.calls.lock().push((call, Waiter { door: self.door, to, kind, since: Instant::now(), charge }));
@@ -131,7 +112,7 @@ impl Desk {
         while let Some(turn) = turns.recv().await {
             let now = Instant::now();
             for (Waiter { to, kind, since, charge, .. }, reply) in turn {
-                self.house.observer.answered(kind, now - since, &reply);
+                self.house.monitor.calls.answered(kind, now - since, &reply);
                 // The caller may have gone.
                 match to {
                     ReplyTo::Call(call) => drop(call.send(Answered { reply, charge })),

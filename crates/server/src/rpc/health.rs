@@ -9,9 +9,9 @@ use std::time::Duration;
 use connectrpc::{ConnectError, Router};
 use connectrpc_health::{Checker, HealthService, Status, StatusStream, apply_request_limits, request_limits};
 use mendlog_api::{LEDGER_SERVICE_SERVICE_NAME, REPLICA_SERVICE_SERVICE_NAME};
-use mendlog_replica::Role;
 
 use crate::driver::Handle;
+use crate::monitor::readiness;
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 
@@ -26,9 +26,7 @@ impl Checker for Health {
     async fn check(&self, service: &str) -> Result<Status, ConnectError> {
         match service {
             "" | LEDGER_SERVICE_SERVICE_NAME => {
-                let status = self.0.status().await;
-                let serving =
-                    matches!(status.role, Role::Primary | Role::Backup) && status.trouble.is_empty();
+                let serving = readiness(&self.0.status().await).is_ok();
                 Ok(if serving { Status::Serving } else { Status::NotServing })
             }
             REPLICA_SERVICE_SERVICE_NAME => Ok(Status::Serving),

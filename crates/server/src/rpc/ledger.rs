@@ -42,7 +42,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::CreateAccountsRequest>,
     ) -> ServiceResult<api::WriteResponse> {
-        let visitor = Visitor::of(&context)?;
+        let visitor = Visitor::operator(&context, "open accounts")?;
         self.write(visitor, decode::accounts(visitor.caller, request.view())?).await
     }
 

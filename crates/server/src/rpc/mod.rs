@@ -8,12 +8,14 @@ mod decode;
 mod desk;
 mod encode;
 mod feed;
+mod guests;
 mod health;
 mod ledger;
 mod pipeline;
 mod replica;
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,16 +29,17 @@ use mendlog_ledger::Caller;
 use mendlog_replica::Config;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime;
-use tokio::sync::Semaphore;
 use tower_service::Service;
 
 use crate::driver::Handle;
 use crate::lobby::{Lobby, Seat};
+use crate::monitor::Monitor;
 use crate::security::Wire;
 use crate::{Security, threads};
 use budget::Budget;
 use desk::Desk;
-pub use desk::{CallKind, Observer, Replies, Waiter};
+pub use desk::{Replies, Waiter};
+pub use guests::Guests;
 
 /// The largest request is 10,000 transfers: 1.6 MB, or about twice that as JSON.
 const MAX_MESSAGE: usize = 4 << 20;
@@ -50,18 +53,15 @@ const MAX_STREAMS: u32 = 1024;
 /// A connection that is this silent is asked whether it is still there, and has as long again to answer.
 const SILENCE: Duration = Duration::from_secs(20);
 
-const MAX_CONNECTIONS: u64 = 16_384;
-const LOBBY_SEATS: u64 = 2048;
+const LOBBY_SEATS: usize = 2048;
 
 /// What all the doors share.
 pub struct House {
     config: Config,
     replica: Handle,
     security: Security,
-    observer: Arc<dyn Observer>,
-    budget: Arc<Budget>,
-    connections: Semaphore,
-    lobby_seats: usize,
+    monitor: Arc<Monitor>,
+    guests: Arc<Guests>,
 }
 
 impl House {
@@ -69,14 +69,10 @@ impl House {
         config: Config,
         replica: Handle,
         security: Security,
-        observer: Arc<dyn Observer>,
-        open_files: u64,
+        monitor: Arc<Monitor>,
+        guests: Arc<Guests>,
     ) -> Arc<Self> {
-        // However many clients come, there must be descriptors left for the disk and the peers.
-        let connections = Semaphore::new(MAX_CONNECTIONS.min(open_files / 3) as usize);
-        let lobby_seats = LOBBY_SEATS.min(open_files / 8) as usize;
-        let budget = Budget::for_replica();
-        Arc::new(Self { config, replica, security, observer, budget, connections, lobby_seats })
+        Arc::new(Self { config, replica, security, monitor, guests })
     }
 }
 
@@ -90,6 +86,13 @@ struct Visitor {
 impl Visitor {
     fn of(context: &RequestContext) -> Result<&Self, ConnectError> {
         context.extensions().get().ok_or_else(|| ConnectError::unauthenticated("the caller is unknown"))
+    }
+
+    /// For a call that no bank may make. What a bank may do with the others is for the ledger to say.
+    fn operator<'a>(context: &'a RequestContext, to: &str) -> Result<&'a Self, ConnectError> {
+        Some(Self::of(context)?)
+            .filter(|visitor| visitor.caller == Caller::Operator)
+            .ok_or_else(|| ConnectError::permission_denied(format!("only the operator may {to}")))
     }
 }
 
@@ -108,11 +111,11 @@ pub fn start(house: Arc<House>, listener: TcpListener, acceptor: &runtime::Handl
         doors.push(Arc::new(Door { house: house.clone(), runtime, service: service(&house, desk) }));
     }
     acceptor.spawn(async move {
-        let mut lobby = Lobby::new(listener, house.lobby_seats);
+        let mut lobby = Lobby::new(listener, LOBBY_SEATS);
         for door in doors.iter().cycle() {
-            let (socket, _, seat) = lobby.accept().await;
+            let (socket, address, seat) = lobby.accept().await;
             if let Ok(socket) = socket.into_std() {
-                door.runtime.spawn(door.clone().admit(socket, seat));
+                door.runtime.spawn(door.clone().admit(socket, address, seat));
             }
         }
     });
@@ -131,12 +134,20 @@ fn service(house: &Arc<House>, desk: Arc<Desk>) -> ConnectRpcService {
 }
 
 impl Door {
-    async fn admit(self: Arc<Self>, socket: std::net::TcpStream, seat: Seat) {
+    async fn admit(self: Arc<Self>, socket: std::net::TcpStream, address: SocketAddr, seat: Seat) {
         let greet = async { self.house.security.accept_client(TcpStream::from_std(socket)?).await };
-        if let Some(Ok((wire, caller))) = seat.greet(greet).await
-            && let Ok(_place) = self.house.connections.try_acquire()
-        {
-            self.serve(wire, Visitor { caller, budget: self.house.budget.for_connection() }).await;
+        let (wire, caller, pass) = match seat.greet(greet).await {
+            Some(Ok(greeted)) => greeted,
+            Some(Err(error)) => return self.house.monitor.client_handshake_failed(address, &error),
+            None => return,
+        };
+        let mut place = self.house.guests.seat(caller);
+        let visitor = Visitor { caller, budget: place.budget.clone() };
+        tokio::select! {
+            biased;
+            () = pass.withdrawn() => {}
+            () = place.needed() => {}
+            () = self.serve(wire, visitor) => {}
         }
     }
 

@@ -18,7 +18,8 @@ pub struct Replica {
 
 impl Replica {
     async fn call(&self, context: &RequestContext, call: Call) -> Result<Reply, ConnectError> {
-        self.desk.call(Visitor::of(context)?, call).await.map_err(encode::refusal)
+        let visitor = Visitor::operator(context, "scrub a replica or read its state hash")?;
+        self.desk.call(visitor, call).await.map_err(encode::refusal)
     }
 }
 

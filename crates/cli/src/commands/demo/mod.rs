@@ -49,10 +49,11 @@ pub async fn run(_: Args) -> Result {
 
 fn free_ports() -> Result<Vec<Ports>> {
     let listeners =
-        (0..2 * REPLICAS).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<Vec<_>, _>>()?;
-    let ports =
-        |pair: &[TcpListener]| Ok(Ports { clients: pair[0].local_addr()?, peers: pair[1].local_addr()? });
-    listeners.chunks(2).map(ports).collect()
+        (0..3 * REPLICAS).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<Vec<_>, _>>()?;
+    let ports = |its: &[TcpListener]| {
+        Ok(Ports { clients: its[0].local_addr()?, peers: its[1].local_addr()?, http: its[2].local_addr()? })
+    };
+    listeners.chunks(3).map(ports).collect()
 }
 
 fn step(title: &str) -> Result {
@@ -68,7 +69,10 @@ async fn perform(cluster: &mut LocalCluster) -> Result {
     print("1. Start six replicas, each a process with a directory of its own")?;
     cluster.format()?;
     cluster.start_all().await?;
-    tell(format!("replica {} is the primary", cluster.settle().await?.replica))?;
+    let primary = cluster.settle().await?.replica as usize;
+    tell(format!("replica {primary} is the primary"))?;
+    // The primary's own console would die with it.
+    tell(format!("watch on the console, at {}", cluster.console((primary + REPLICAS - 1) % REPLICAS)))?;
 
     step("2. Open accounts, and keep paying from here to the end")?;
     let banks = Banks::open(cluster.client()?).await?;

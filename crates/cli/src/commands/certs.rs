@@ -1,0 +1,181 @@
+//! `mendlog certs`: a small certificate authority, for those who have none of their own.
+
+use std::fs;
+use std::io::Write;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use mendlog_base::ReplicaId;
+use mendlog_ledger::BankId;
+use mendlog_server::{Claim, Identity};
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose, SanType,
+};
+use rustls_pki_types::CertificateDer;
+use rustls_pki_types::pem::PemObject;
+
+use crate::data::cluster_name;
+use crate::error::{Context, Error, Exit, Result};
+use crate::output::{print, table};
+
+const CA_LIFE: Duration = Duration::from_secs(3653 * 24 * 3600);
+
+/// So that a new certificate is good at once, on a machine whose clock is behind.
+const BACKDATE: Duration = Duration::from_secs(3600);
+
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+/// Make a CA, and certificates for the replicas, the banks and the operator; or issue more
+///
+/// It writes ca.pem and ca.key, and a .pem and a .key for each replica-I, each bank-N and operator. Whoever
+/// has ca.key can be anyone, so keep it off the replicas.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog certs --dir certs --cluster harrowgate --replicas 6 --hosts a,b,c,d,e,f --banks 1-900
+  mendlog certs --dir certs --cluster harrowgate --issue bank-901
+  mendlog certs --dir certs --cluster harrowgate --issue replica-2 --hosts c,10.0.1.7")]
+pub struct Args {
+    /// Where to write them
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// The cluster's name
+    #[arg(long, value_name = "NAME", env = "MENDLOG_CLUSTER", value_parser = cluster_name)]
+    cluster: String,
+    /// How many replicas the cluster has
+    #[arg(long, value_name = "N", required_unless_present = "issue")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(ReplicaId::LIMIT)))]
+    replicas: Option<u8>,
+    /// The names and IP addresses by which clients dial replicas. Each replica's certificate has them all
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = host)]
+    hosts: Vec<String>,
+    /// The banks' numbers, or ranges of them such as 1-900
+    #[arg(long, value_name = "N,...", value_delimiter = ',', value_parser = banks)]
+    banks: Vec<RangeInclusive<u32>>,
+    /// Use the CA that is in DIR to issue or renew only these: replica-I, bank-N or operator
+    #[arg(long, value_name = "HOLDER,...", value_delimiter = ',', conflicts_with_all = ["replicas", "banks"])]
+    issue: Vec<Identity>,
+    /// How long the certificates are good for. A new CA is good for ten years
+    #[arg(long, value_name = "TIME", default_value = "1year", value_parser = life)]
+    valid_for: Duration,
+}
+
+fn banks(text: &str) -> Result<RangeInclusive<u32>, &'static str> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    match (first.parse(), last.parse()) {
+        (Ok(first @ 1..), Ok(last)) if first <= last => Ok(first..=last),
+        _ => Err("it must be a number from 1, or a range such as 1-900"),
+    }
+}
+
+fn host(text: &str) -> Result<String, &'static str> {
+    let name = rustls_pki_types::ServerName::try_from(text.strip_prefix("*.").unwrap_or(text));
+    name.map(|_| text.into()).map_err(|_| "it must be a DNS name or an IP address, without a port")
+}
+
+fn life(text: &str) -> Result<Duration, String> {
+    let life = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    if life > CA_LIFE { Err("it must be at most 10years".into()) } else { Ok(life) }
+}
+
+pub fn run(args: Args) -> Result {
+    let holders = args.holders();
+    if args.hosts.is_empty() && holders.iter().any(|holder| matches!(holder, Identity::Replica(_))) {
+        return Err(Error::new("a replica's certificate needs --hosts")
+            .help("give the names or IP addresses that clients dial, as in --hosts ledger-0,10.0.1.5")
+            .exit(Exit::Usage));
+    }
+    let ca = if args.issue.is_empty() { args.found_ca()? } else { args.open_ca()? };
+    let mut rows = Vec::new();
+    for holder in holders {
+        let path = args.dir.join(format!("{holder}.pem"));
+        let old =
+            CertificateDer::from_pem_file(&path).ok().and_then(|old| Claim::read(&old, &args.cluster).ok());
+        let new = args.issue(&ca, holder, &path)?;
+        let expires = humantime::format_rfc3339_seconds(new.expires).to_string();
+        let replaces = old.map_or("-".into(), |old| old.serial.to_string());
+        rows.push([path.display().to_string(), new.serial.to_string(), expires, replaces]);
+    }
+    print(table(["FILE", "CERTIFICATE", "EXPIRES", "REPLACES"], rows))
+}
+
+impl Args {
+    fn holders(&self) -> Vec<Identity> {
+        let Some(replicas) = self.replicas else { return self.issue.clone() };
+        let replicas = (0..replicas).map(ReplicaId).map(Identity::Replica);
+        let banks = self.banks.iter().cloned().flatten().map(BankId).map(Identity::Bank);
+        replicas.chain(banks).chain([Identity::Operator]).collect()
+    }
+
+    fn found_ca(&self) -> Result<Issuer<'static, KeyPair>> {
+        let path = self.dir.join("ca.pem");
+        if path.exists() || path.with_extension("key").exists() {
+            return Err(Error::new(format!("{} holds a CA already", self.dir.display())).help(
+                "to issue or renew a certificate with it, use --issue; for a new CA, give --dir another",
+            ));
+        }
+        fs::create_dir_all(&self.dir).context(format!("cannot make {}", self.dir.display()))?;
+        // While one CA takes over from another, both are trusted, and some TLS libraries tell them by name.
+        let name = format!("mendlog CA {:08x}", rand::random::<u32>());
+        let (key, mut params) = (KeyPair::generate()?, self.params(&name, Vec::new(), CA_LIFE)?);
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        save(&path, &params.self_signed(&key)?.pem(), &key)?;
+        Ok(Issuer::new(params, key))
+    }
+
+    fn open_ca(&self) -> Result<Issuer<'static, KeyPair>> {
+        let open = || -> Result<_> {
+            let key = KeyPair::from_pem(&fs::read_to_string(self.dir.join("ca.key"))?)?;
+            Ok(Issuer::from_ca_cert_pem(&fs::read_to_string(self.dir.join("ca.pem"))?, key)?)
+        };
+        open()
+            .context(format!("cannot use ca.pem and ca.key in {}", self.dir.display()))
+            .map_err(|error| error.help("--issue needs the directory in which `mendlog certs` made the CA"))
+    }
+
+    fn issue(&self, ca: &Issuer<KeyPair>, holder: Identity, path: &Path) -> Result<Claim> {
+        let serves = matches!(holder, Identity::Replica(_));
+        let hosts = if serves { self.hosts.clone() } else { Vec::new() };
+        let (key, mut params) =
+            (KeyPair::generate()?, self.params(&holder.to_string(), hosts, self.valid_for)?);
+        params.subject_alt_names.push(SanType::URI(holder.uri(&self.cluster).try_into()?));
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        params.extended_key_usages.extend(serves.then_some(ExtendedKeyUsagePurpose::ServerAuth));
+        let certificate = params.signed_by(&key, ca)?;
+        save(path, &certificate.pem(), &key)?;
+        Claim::read(certificate.der(), &self.cluster).map_err(Error::new)
+    }
+
+    fn params(&self, name: &str, hosts: Vec<String>, life: Duration) -> Result<CertificateParams> {
+        let (mut params, now) = (CertificateParams::new(hosts)?, SystemTime::now());
+        (params.not_before, params.not_after) = ((now - BACKDATE).into(), (now + life).into());
+        params.distinguished_name = DistinguishedName::new();
+        params.distinguished_name.push(DnType::OrganizationName, self.cluster.as_str());
+        params.distinguished_name.push(DnType::CommonName, name);
+        Ok(params)
+    }
+}
+
+fn save(path: &Path, certificate: &str, key: &KeyPair) -> Result {
+    replace(&path.with_extension("key"), &key.serialize_pem(), SECRET)?;
+    replace(path, certificate, PUBLIC)
+}
+
+/// Whole or not at all, since a running replica may be reading it.
+fn replace(path: &Path, text: &str, mode: u32) -> Result {
+    let write = || -> Result {
+        let permissions = std::os::unix::fs::PermissionsExt::from_mode(mode);
+        let directory = path.parent().expect("it was joined to a directory");
+        let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        Ok(file.persist(path)?.sync_all()?)
+    };
+    write().context(format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,186 @@
+//! Every call, as each identity, and with every kind of bad certificate.
+
+use std::process::Command;
+use std::time::Duration;
+
+use mendlog_client::{AccountId, Client, Error, Outcome, Transfer, Uuid};
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, eventually};
+use crate::curl;
+
+const OPERATORS_ALONE: [&str; 3] =
+    ["LedgerService/CreateAccounts", "ReplicaService/GetStateHash", "ReplicaService/Scrub"];
+
+/// Taken from the proto, so that a new call cannot go untried.
+fn every_call() -> Vec<String> {
+    let (mut service, mut calls) = ("", Vec::new());
+    for line in include_str!("../../../../proto/mendlog/v1/ledger.proto").lines() {
+        match line.trim().split([' ', '(']).collect::<Vec<_>>()[..] {
+            ["service", name, ..] => service = name,
+            ["rpc", name, ..] => calls.push(format!("{service}/{name}")),
+            _ => {}
+        }
+    }
+    calls
+}
+
+fn payment(client: Uuid, from: u64, to: u64) -> Value {
+    let transfer = json!({"id": Uuid::new_v4(), "debitAccount": from, "creditAccount": to, "amount": 5});
+    json!({"clientId": client, "requestNumber": 1, "transfers": [transfer]})
+}
+
+/// A sound request, about bank 1's account where it is about any.
+fn request(call: &str) -> Value {
+    match call.split_once('/').unwrap().1 {
+        "CreateAccounts" => {
+            json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "accounts": [{"id": 9, "bank": 1, "currency": "GBP"}]})
+        }
+        "CreateTransfers" | "StreamTransfers" => payment(Uuid::new_v4(), 1, 2),
+        "GetAccounts" => json!({"ids": [1]}),
+        "GetTransfers" => json!({"ids": [Uuid::new_v4()]}),
+        "GetStatement" => json!({"account": 1}),
+        "ReadLog" | "GetStatus" | "GetStateHash" | "Scrub" => json!({}),
+        other => panic!("give this test a request for {other}, and say who may make it"),
+    }
+}
+
+#[tokio::test]
+async fn each_identity_may_make_its_own_calls_and_no_others() {
+    let cluster = Cluster::secure(1).await;
+    assert_eq!(every_call().len(), 10);
+    for call in every_call() {
+        let [operator, owner, other] = ["operator", "bank-1", "bank-3"]
+            .map(|who| cluster.curl(&format!("certs/{who}"), &call, &request(&call)));
+        assert!(operator.is_ok(), "{call}: {operator:?}");
+        if OPERATORS_ALONE.contains(&&*call) {
+            assert_eq!([owner, other], [(); 2].map(|()| Err("permission_denied".into())), "{call}");
+            continue;
+        }
+        let (owner, other) = (owner.expect(&call), other.unwrap_or_else(Value::from));
+        match call.split_once('/').unwrap().1 {
+            "CreateTransfers" | "StreamTransfers" => {
+                assert_eq!(
+                    [&owner["outcomes"][0], &other["outcomes"][0]],
+                    ["OUTCOME_ACCEPTED", "OUTCOME_NOT_PERMITTED"]
+                );
+            }
+            "GetAccounts" => {
+                assert!(owner["accounts"][0].is_object() && other["accounts"][0].is_null(), "{other}")
+            }
+            "GetStatement" => assert!(owner["entries"][0].is_object() && other == "not_found", "{other}"),
+            _ => assert!(other.is_object(), "{call}: {other}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn without_a_good_certificate_no_call_gets_through() {
+    let cluster = Cluster::secure(1).await;
+    let issue = |flags: &str, keep_in: &str| {
+        let issued = cluster.certs(&format!("--dir certs --issue operator {flags}"));
+        cluster.copy("certs/operator", keep_in);
+        issued.split_whitespace().find(|word| word.starts_with("serial=")).unwrap().to_owned()
+    };
+    issue("--valid-for 0s", "expired");
+    cluster.shut_out(&format!("bank-1\n{}\n", issue("", "stolen")));
+    cluster.certs("--dir foreign --replicas 1");
+    cluster.run("certs --dir certs --cluster other --issue operator").assert_ok();
+    cluster.copy("certs/operator", "other-cluster");
+    issue("", "good");
+    eventually(async || {
+        match ["expired", "stolen"].map(|who| cluster.curl(who, "ReplicaService/GetStatus", &json!({}))) {
+            [Err(_), Err(_)] => Ok(()),
+            answers => Err(format!("{answers:?}")),
+        }
+    })
+    .await;
+
+    for (holder, alert, logged) in [
+        ("", "certificate required", "sent no certificates"),
+        ("expired", "certificate expired", "expired"),
+        ("foreign/operator", "unknown ca", "UnknownIssuer"),
+        ("other-cluster", "certificate unknown", "not in the cluster \"test\""),
+        ("certs/bank-1", "certificate unknown", "bank-1 (serial="),
+        ("stolen", "certificate unknown", "operator (serial="),
+        ("certs/replica-0", "certificate unknown", "replica-0's, which has no business"),
+    ] {
+        for call in every_call() {
+            let said =
+                cluster.curl(holder, &call, &request(&call)).expect_err(&format!("{holder} made {call}"));
+            // A TLS 1.3 client may be writing when it is refused, and then says only that it failed.
+            assert!(
+                said.starts_with("curl: (") && (said.contains(alert) || !said.contains("alert")),
+                "{said}"
+            );
+        }
+        eventually(async || cluster.log(0).contains(logged).then_some(()).ok_or(format!("no {logged:?}")))
+            .await;
+        if !holder.is_empty() {
+            let denied = cluster.client_as(holder).account(AccountId(1)).await;
+            assert!(matches!(denied, Err(Error::Denied(_))), "{holder}: {denied:?}");
+        }
+    }
+    for call in every_call() {
+        let in_plain = format!("http://{}/mendlog.v1.{call}", cluster.address(0));
+        assert!(
+            curl::call(Command::new("curl"), &in_plain, &request(&call)).unwrap_err().starts_with("curl: (")
+        );
+    }
+    let status = cluster.curl("good", "ReplicaService/GetStatus", &json!({})).unwrap();
+    assert_eq!(status["durablePosition"], "3", "only the three accounts are in the log");
+}
+
+async fn feed(client: &Client) -> Vec<u64> {
+    let (mut feed, mut positions) = (client.read_log(0), Vec::new());
+    while let Some(page) = feed.next().await.unwrap() {
+        positions.extend(page.iter().map(|entry| entry.position));
+    }
+    positions
+}
+
+#[tokio::test]
+async fn a_bank_moves_and_sees_only_what_is_its_own() {
+    let cluster = Cluster::secure(3).await;
+    let [payer, payee, stranger] = [1, 2, 3].map(|bank| cluster.client_as(&format!("certs/bank-{bank}")));
+    let hold = Transfer::hold(AccountId(1), AccountId(2), 70, Duration::from_secs(600));
+    let outcome = async |bank: &Client, transfer| bank.submit(vec![transfer]).await.unwrap().outcomes[0];
+
+    assert_eq!(outcome(&payer, hold.clone()).await, Outcome::Accepted);
+    assert_eq!(outcome(&payee, Transfer::new(AccountId(1), AccountId(2), 1)).await, Outcome::NotPermitted);
+    assert_eq!(outcome(&stranger, hold.void()).await, Outcome::NotPermitted);
+    assert_eq!(outcome(&stranger, hold.post(70)).await, Outcome::NotPermitted);
+    assert_eq!(outcome(&payee, hold.post(70)).await, Outcome::Accepted);
+
+    let all = [1, 2, 3].map(AccountId);
+    for (bank, own, sees_hold) in [(&payer, 1, true), (&payee, 2, true), (&stranger, 3, false)] {
+        let accounts = bank.accounts(&all).await.unwrap();
+        assert_eq!(accounts.iter().map(|state| state.account.id).collect::<Vec<_>>(), [AccountId(own)]);
+        assert_eq!(bank.transfer(hold.id).await.unwrap().is_some(), sees_hold);
+        let positions = feed(bank).await;
+        assert_eq!(positions.iter().filter(|&&position| position <= 3).collect::<Vec<_>>(), [&own]);
+        assert_eq!([4, 8].map(|position| positions.contains(&position)), [sees_hold; 2]);
+    }
+    assert!(matches!(stranger.statement(AccountId(1), None, 10).await, Err(Error::NotFound(_))));
+
+    let log = cluster.curl("certs/operator", "LedgerService/ReadLog", &json!({})).unwrap();
+    let senders =
+        log["entries"].as_array().unwrap().iter().map(|entry| entry["senderBank"].as_u64().unwrap_or(0));
+    assert_eq!(senders.collect::<Vec<_>>(), [0, 0, 0, 1, 2, 3, 3, 2]);
+}
+
+#[tokio::test]
+async fn a_bank_can_neither_take_anothers_client_id_nor_fetch_its_answers() {
+    let (cluster, shared) = (Cluster::secure(1).await, Uuid::new_v4());
+    let send = |bank: u32, request: &Value| {
+        let answer =
+            cluster.curl(&format!("certs/bank-{bank}"), "LedgerService/CreateTransfers", request).unwrap();
+        ["/firstPosition", "/outcomes/0"].map(|at| answer.pointer(at).unwrap().as_str().unwrap().to_owned())
+    };
+    let original = payment(shared, 1, 2);
+
+    assert_eq!(send(2, &payment(shared, 2, 1)), ["4", "OUTCOME_ACCEPTED"]);
+    assert_eq!(send(1, &original), ["5", "OUTCOME_ACCEPTED"]);
+    assert_eq!(send(3, &original), ["6", "OUTCOME_DUPLICATE_ID"]);
+    assert_eq!(send(1, &original), ["5", "OUTCOME_ACCEPTED"]);
+}

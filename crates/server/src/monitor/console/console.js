@@ -1,0 +1,183 @@
+// Fetches console.json once a second and draws it. All text goes in as text, never as markup.
+
+const SILENT_SECONDS = 3;
+const DAY = 86400;
+const ROLES = {
+  primary: ["Primary", "lead"],
+  backup: ["Backup", "good"],
+  changing_view: ["Changing view", "note"],
+  recovering: ["Recovering", "note"],
+};
+
+const $ = (selector, within = document) => within.querySelector(selector);
+const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
+const whole = (number) => Math.round(number).toLocaleString("en");
+const counted = (number, one, many = one + "s") => `${whole(number)} ${Math.round(number) === 1 ? one : many}`;
+const percent = (share) => `${Math.floor(share * 100)}%`;
+const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
+const wait = (micros) => (micros < 1e6 ? `${+(micros / 1e3).toPrecision(2)} ms` : `${+(micros / 1e6).toPrecision(2)} s`);
+
+function size(bytes) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(bytes, 1)) / 3));
+  return `${+(bytes / 1000 ** power).toPrecision(3)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+function span(seconds) {
+  if (seconds > 1000 * DAY) return "years";
+  if (seconds > 10 * DAY) return counted(seconds / DAY, "day");
+  if (seconds > 1.05 * DAY) return `${(seconds / DAY).toFixed(1)} days`;
+  if (seconds > 5400) return counted(seconds / 3600, "hour");
+  return seconds > 90 ? `${whole(seconds / 60)} min` : `${whole(seconds)} s`;
+}
+
+const diskTone = (seconds) => (seconds === null || seconds > 3 * DAY ? "" : seconds > DAY ? "note" : "bad");
+
+function put(element, text, tone = "") {
+  // A screen reader announces each change, and a selection does not survive one.
+  if (element.textContent !== text) element.textContent = text;
+  element.dataset.tone = tone;
+}
+
+// The worst thing that is true of the replicas that are in touch.
+function verdict(live, replicas) {
+  if (live.some((it) => it.trouble.startsWith("writes are refused"))) return ["Writes are refused", "bad"];
+  if (!live.some((it) => it.role === "primary")) return ["No primary", "bad"];
+  if (live.length < replicas) return [`${live.length} of ${replicas} replicas in touch`, "note"];
+  if (live.some((it) => it.trouble)) return ["Needs attention", "note"];
+  if (live.some((it) => it.damaged_blocks > 0)) return ["Mending", "note"];
+  if (live.some((it) => it.role === "recovering" || it.catch_up_progress !== null)) return ["Catching up", "note"];
+  return ["Healthy", "good"];
+}
+
+function drawTotals(live, last = { entries: 0 }) {
+  const tile = (id, figure, caption, tone) => {
+    put($(`#${id} strong`), figure, tone);
+    put($(`#${id} p`), caption);
+  };
+  tile("rate", whole(last.entries), `committed to position ${whole(Math.max(0, ...live.map((it) => it.commit)))}`);
+  tile("wait", last.entries ? wait(last.p99) : "–", last.entries ? `median ${wait(last.p50)}` : "no writes just now");
+
+  const [found, mended, left] = ["found", "mended", "damaged"].map((what) => sum(live, (it) => it[`${what}_blocks`]));
+  const caption = `${whole(found)} found, ${left ? whole(left) : "none"} waiting`;
+  tile("damage", whole(mended), caption, left ? "bad" : mended ? "note" : "");
+
+  const [first] = live.filter((it) => it.disk_seconds_left !== null).sort((a, b) => a.disk_seconds_left - b.disk_seconds_left);
+  if (!first) return tile("disk", "–", "the log is not growing");
+  const seconds = first.disk_seconds_left;
+  tile("disk", seconds ? span(seconds) : "Full", `at the recent rate; replica ${first.number} fills first`, diskTone(seconds));
+}
+
+function drawReplica(card, replica, number) {
+  const field = (name, text, tone) => put($(`[data-field=${name}]`, card), text, tone);
+  const bar = (name, share, tone) => {
+    const element = $(`[data-bar=${name}]`, card);
+    element.style.setProperty("--filled", `${share * 100}%`);
+    element.dataset.tone = tone;
+  };
+  field("name", `Replica ${number}`);
+  if (!replica || replica.silent_seconds > SILENT_SECONDS) {
+    card.className = "silent";
+    return field("role", replica ? `Silent ${span(replica.silent_seconds)}` : "Not heard", "bad");
+  }
+  const it = replica.vitals;
+  card.className = it.role;
+  field("role", ...(ROLES[it.role] ?? [it.role]));
+  field("rate", `${whole(sum(it.waits, ([, count]) => count))} /s`);
+  field("lag", it.lag ? counted(it.lag, "entry", "entries") : "none");
+
+  if (it.damaged_blocks) field("damage", `${whole(it.damaged_blocks)} to mend`, "bad");
+  else if (it.found_blocks) field("damage", `${whole(it.found_blocks)} found, ${whole(it.mended_blocks)} mended`, "note");
+  else field("damage", "none");
+
+  const [progress, left] = [it.catch_up_progress, it.catch_up_seconds_left];
+  const behind = progress !== null || it.role === "recovering";
+  const going = progress === null ? "starting" : percent(progress) + (left === null ? "" : `, ${span(left)} left`);
+  field("catchUp", behind ? going : "up to date", behind ? "note" : "");
+  bar("catchUp", behind ? (progress ?? 0) : 1, behind ? "note" : "good");
+
+  field("scrub", `${percent(it.scrub_progress)} of a round`);
+  bar("scrub", it.scrub_progress, "lead");
+
+  const seconds = it.disk_seconds_left;
+  field("disk", seconds === null ? "not growing" : seconds ? `${span(seconds)} left` : "full", diskTone(seconds));
+  field("bytes", `${size(it.stored_bytes)} stored, ${size(it.free_bytes)} free`);
+  bar("disk", it.stored_bytes / (it.stored_bytes + it.free_bytes || 1), diskTone(seconds));
+}
+
+// The least of 1, 2, 2.5, 5, 10, 20… that is no less than a number.
+function roundUp(number) {
+  const power = 10 ** Math.floor(Math.log10(number));
+  return [1, 2, 2.5, 5, 10].find((step) => step * power >= number) * power;
+}
+
+// Each series is a name, and a point's value in it or null for a gap. `least` is the smallest step of the axis.
+function drawChart(svg, history, series, label, least) {
+  const [left, right, top, bottom] = [52, svg.clientWidth - 4, 10, svg.clientHeight - 22];
+  const end = history.at(-1)?.time ?? 0;
+  const seconds = [60, 120, 300].find((it) => it >= history.length) ?? 600;
+  const points = history.filter((point) => point.time >= end - seconds && point.time <= end);
+  const step = roundUp(Math.max(least, ...series.flatMap(([, value]) => points.map((point) => value(point) / 4))));
+  const x = (time) => right - ((end - time) / seconds) * (right - left);
+  const y = (value) => bottom - (value / step / 4) * (bottom - top);
+  const add = (tag, attributes, text = "") => {
+    const element = svg.appendChild(document.createElementNS(svg.namespaceURI, tag));
+    Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+    element.textContent = text;
+  };
+
+  svg.replaceChildren();
+  for (const value of [0, 1, 2, 3, 4].map((line) => line * step)) {
+    add("line", { x1: left, x2: right, y1: y(value), y2: y(value) });
+    add("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, value ? label(value) : "0");
+  }
+  for (let ago = 0; ago <= seconds; ago += seconds > 120 ? seconds / 5 : seconds / 4) {
+    const anchor = ago === 0 ? "end" : ago === seconds ? "start" : "middle";
+    const text = ago === 0 ? "now" : seconds > 120 ? `−${ago / 60} min` : `−${ago} s`;
+    add("text", { x: x(end - ago), y: bottom + 17, "text-anchor": anchor }, text);
+  }
+  for (const [name, value] of series) {
+    const runs = [[]];
+    points.forEach((point) => (value(point) === null ? runs.push([]) : runs.at(-1).push([x(point.time), y(value(point))])));
+    for (const run of runs.filter((run) => run.length)) {
+      const line = `M${run[0]}L${run.join("L")}`;
+      add("path", { class: "area", "data-series": name, d: `${line}V${bottom}H${run[0][0]}Z` });
+      add("path", { class: "line", "data-series": name, d: line });
+    }
+  }
+}
+
+function drawTroubles(live) {
+  const troubles = Map.groupBy(live.filter((it) => it.trouble), (it) => it.trouble);
+  const lines = [...troubles].map(([text, by]) => `Replica${by[1] ? "s" : ""} ${by.map((it) => it.number).join(", ")}: ${text}`);
+  if (lines.join("") === $("#troubles").textContent) return;
+  $("#troubles").replaceChildren(...lines.map((textContent) => Object.assign(document.createElement("li"), { textContent })));
+}
+
+function draw({ cluster, replica, version, tls, replicas, history }) {
+  const live = replicas.flatMap((it, number) => (it && it.silent_seconds <= SILENT_SECONDS ? [{ ...it.vitals, number }] : []));
+  const [health, tone] = verdict(live, replicas.length);
+  document.title = `${cluster}: ${health} · mendlog`;
+  put($("#cluster"), cluster);
+  put($("#verdict"), health, tone);
+  put($("#where"), `view ${Math.max(0, ...live.map((it) => it.view))} · as replica ${replica} sees it`);
+  put($("#version"), `mendlog ${version} · ${tls ? "mutual TLS" : "insecure: no TLS"} · damage is counted since each replica started`);
+  drawTroubles(live);
+  drawTotals(live, history.at(-1));
+
+  const waits = ["p99", "p50"].map((name) => [name, (point) => (point.entries ? point[name] : null)]);
+  drawChart($("#rate-chart svg"), history, [["entries", (point) => point.entries]], brief, 5);
+  drawChart($("#wait-chart svg"), history, waits, wait, 500);
+
+  const cards = $("#replicas").children;
+  while (cards.length < replicas.length) $("#replicas").append($("#replica").content.cloneNode(true));
+  replicas.forEach((it, number) => drawReplica(cards[number], it, number));
+}
+
+for (;;) {
+  const asking = fetch("console.json", { signal: AbortSignal.timeout(3000) });
+  const board = await asking.then((response) => response.json()).catch(() => null);
+  document.body.classList.toggle("stale", !board);
+  if (board) draw(board);
+  else put($("#verdict"), "This replica does not answer; try another's console", "bad");
+  await new Promise((resume) => setTimeout(resume, 1000));
+}

@@ -1,0 +1,122 @@
+//! `/metrics`. All but the counts of calls are read from the replica at the moment of the scrape.
+
+use std::time::UNIX_EPOCH;
+
+use mendlog_replica::{Role, Status};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::vitals::{lag, role_name};
+use super::{Monitor, readiness};
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+struct Page(Registry);
+
+impl Page {
+    fn gauge(&mut self, name: &str, help: &str, value: f64) {
+        self.0.register(name, help, ConstGauge::new(value));
+    }
+
+    fn level(&mut self, name: &str, help: &str, value: impl Into<u64>) {
+        self.0.register(name, help, ConstGauge::new(value.into()));
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(name, help, ConstCounter::new(value));
+    }
+
+    fn labelled<'a>(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (&'a str, bool)>) {
+        let family = Family::<[(String, String); 1], Gauge>::default();
+        for (value, holds) in values {
+            family.get_or_create(&[(name.into(), value.into())]).set(holds.into());
+        }
+        self.0.register(name, help, family);
+    }
+}
+
+pub fn scrape(monitor: &Monitor, status: &Status) -> String {
+    // The library writes a label's value as it is given.
+    let cluster = monitor.config.cluster.name.replace('\\', "\\\\").replace('"', "\\\"");
+    let labels =
+        [("cluster".into(), cluster.into()), ("replica".into(), monitor.config.me.0.to_string().into())];
+    let mut page = Page(Registry::with_prefix_and_labels("mendlog", labels.into_iter()));
+    replication(&mut page, monitor, status);
+    disk(&mut page, monitor, status);
+    connections(&mut page, monitor);
+    monitor.calls.register(&mut page.0);
+
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &page.0).expect("writing to a string cannot fail");
+    text
+}
+
+fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
+    let roles = [Role::Primary, Role::Backup, Role::ChangingView, Role::Recovering];
+    let in_touch =
+        status.peers.iter().filter(|peer| peer.silent_for < monitor.config.tuning.timeout * 10).count();
+    page.labelled("version", "1 for the version that is running", [(env!("CARGO_PKG_VERSION"), true)]);
+    page.labelled(
+        "role",
+        "1 for this replica's role",
+        roles.map(|role| (role_name(role), role == status.role)),
+    );
+    page.level("ready", "1 if /readyz succeeds", readiness(status).is_ok());
+    page.level("replicas", "Replicas in the cluster", monitor.config.cluster.replicas);
+    page.level("replicas_in_touch", "Replicas heard from lately, this one included", in_touch as u64 + 1);
+    page.level("view", "The view that this replica is in", status.view.0);
+    page.level("durable_position", "The end of the log that is durable here", status.durable.0);
+    page.level("commit_position", "The last position known here to be committed", status.commit.0);
+    page.level("applied_position", "The last position applied here", status.applied.0);
+    page.level("checkpoint_position", "The position of the newest checkpoint", status.checkpoint.0);
+    page.level("lag_entries", "Committed entries that are not applied here", lag(status));
+    page.counter("view_changes", "Views that this replica has joined", status.counters.views);
+    page.counter("batches", "Batches sealed as the primary", status.counters.batches);
+    page.counter("checkpoints", "Checkpoints made", status.counters.checkpoints);
+}
+
+fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
+    let (counters, caught_up) = (status.counters, status.catch_up.map_or(1.0, |it| it.progress));
+    page.level(
+        "damaged_blocks",
+        "Blocks that failed verification and are not yet mended",
+        status.damaged_blocks,
+    );
+    page.level("missing_blocks", "Blocks yet to be fetched: a gap, not damage", status.missing_blocks);
+    page.counter("found_damaged_blocks", "Blocks found damaged", counters.found_damaged_blocks);
+    page.counter("repaired_blocks", "Damaged blocks mended", counters.repaired_blocks);
+    page.counter("repair_bytes", "Bytes fetched to mend damage", counters.repair_bytes);
+    page.counter("catch_up_bytes", "Bytes fetched to fill gaps", counters.catch_up_bytes);
+    page.gauge("catch_up_progress_ratio", "How much of a gap has been filled; 1 if there is none", caught_up);
+    page.counter("scrubbed_blocks", "Blocks read back and checked", counters.scrubbed_blocks);
+    page.gauge("scrub_progress_ratio", "How far the scrubber is through its round", status.scrub_progress);
+    page.level("stored_bytes", "Bytes kept on the disk", status.stored_bytes);
+    page.level("free_bytes", "Bytes free on the disk", status.free_bytes);
+    page.level(
+        "reserve_bytes",
+        "The disk counts as full with fewer free",
+        monitor.config.tuning.reserve_bytes,
+    );
+    if let Some(left) = monitor.disk_seconds_left(status) {
+        page.gauge("disk_left_seconds", "Until the disk is full, at about the last hour's growth", left);
+    }
+}
+
+fn connections(page: &mut Page, monitor: &Monitor) {
+    let refused = monitor.refused_connections.load(Relaxed);
+    page.level("client_connections", "Open connections of clients", monitor.guests.count() as u64);
+    page.counter("refused_connections", "Connections, to either port, that failed their handshake", refused);
+    if let Some(standing) = monitor.security.standing() {
+        let expires = standing.expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        page.level(
+            "certificate_expiry_timestamp_seconds",
+            "When this replica's certificate expires",
+            expires,
+        );
+        page.level("tls_files_usable", "0 if a changed TLS file is being ignored", standing.files_usable);
+        page.level("shut_out_lines", "Holders and certificates that are shut out", standing.shut_out as u64);
+    }
+}

@@ -1,0 +1,132 @@
+//! What an operator can see of a replica: metrics, probes and the console.
+//!
+//! It all runs on one thread of its own. A call pays for a few additions in [`calls`], and the driver for
+//! one status a second and one for each scrape.
+
+mod board;
+mod calls;
+mod http;
+mod metrics;
+mod vitals;
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use mendlog_base::ReplicaId;
+use mendlog_replica::{Config, Role, Status};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::Security;
+use crate::driver::Handle;
+use crate::rpc::Guests;
+use crate::throttle::Throttle;
+use board::Board;
+pub use calls::CallKind;
+use calls::Calls;
+pub use http::serve;
+use vitals::{Growth, Vitals};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Real vitals are a few thousand bytes at most.
+const MAX_VITALS: usize = 64 << 10;
+
+const COMPLAINT_KINDS: usize = 256;
+
+pub struct Monitor {
+    pub calls: Calls,
+    config: Config,
+    replica: Handle,
+    security: Security,
+    guests: Arc<Guests>,
+    refused_connections: AtomicU64,
+    complaints: Mutex<Throttle<usize>>,
+    growth: Mutex<Growth>,
+    board: Mutex<Board>,
+}
+
+/// Whether clients should be sent to a replica, and if not, why not.
+pub fn readiness(status: &Status) -> Result<(), String> {
+    match status.role {
+        _ if !status.trouble.is_empty() => Err(status.trouble.clone()),
+        Role::Primary | Role::Backup => Ok(()),
+        Role::ChangingView => Err("changing view".into()),
+        Role::Recovering => Err("recovering".into()),
+    }
+}
+
+/// An error's words without its numbers, such as the time at which a certificate was found expired.
+fn gist(error: &std::io::Error) -> String {
+    error.to_string().replace(|c: char| c.is_ascii_digit(), "")
+}
+
+impl Monitor {
+    pub fn new(config: Config, replica: Handle, security: Security, guests: Arc<Guests>) -> Arc<Self> {
+        Arc::new(Self {
+            calls: Calls::default(),
+            board: Mutex::new(Board::new(config.cluster.replicas)),
+            config,
+            replica,
+            security,
+            guests,
+            refused_connections: AtomicU64::new(0),
+            complaints: Mutex::new(Throttle::new(2, 30 * SECOND)),
+            growth: Mutex::default(),
+        })
+    }
+
+    /// Takes this replica's vitals on each whole second and tells its peers. Theirs are taken at about the
+    /// same moment, so half a second later all have come, and the second can be plotted.
+    pub async fn keep_watch(self: Arc<Self>, tell_peers: impl Fn(&[u8])) {
+        loop {
+            let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+            sleep(SECOND - Duration::from_nanos(wall.subsec_nanos().into())).await;
+            let (waits, status) = (self.calls.take_waits(), self.replica.status().await);
+            let steady = readiness(&status).is_ok() && status.catch_up.is_none();
+            self.growth.lock().observe(Instant::now(), steady.then_some(status.stored_bytes));
+            let vitals = Vitals::new(&status, self.disk_seconds_left(&status), waits);
+            tell_peers(&serde_json::to_vec(&vitals).expect("vitals are plain data"));
+            self.board.lock().post(Instant::now(), self.config.me, vitals);
+
+            sleep(SECOND / 2).await;
+            self.board.lock().plot(Instant::now(), wall.as_secs() + 1);
+        }
+    }
+
+    /// Takes a peer's vitals.
+    pub fn hear(&self, peer: ReplicaId, bytes: &[u8]) {
+        if let Some(Ok(vitals)) = (bytes.len() <= MAX_VITALS).then(|| serde_json::from_slice(bytes)) {
+            self.board.lock().post(Instant::now(), peer, vitals);
+        }
+    }
+
+    pub fn peer_refused(&self) {
+        self.refused_connections.fetch_add(1, Relaxed);
+    }
+
+    /// A handshake that merely broke off, as a load balancer's probe does, is not a refusal.
+    pub fn client_handshake_failed(&self, address: SocketAddr, error: &std::io::Error) {
+        if error.kind() == ErrorKind::InvalidData {
+            self.refused_connections.fetch_add(1, Relaxed);
+            // One client that keeps knocking should not hide the others, nor many of them fill the log.
+            let kind =
+                BuildHasherDefault::<DefaultHasher>::new().hash_one(gist(error)) as usize % COMPLAINT_KINDS;
+            if let Some(skipped) = self.complaints.lock().admit(kind, Instant::now()) {
+                tracing::warn!(event = "ClientRefused", %address, skipped, "refused a client: {error}");
+            }
+        }
+    }
+
+    fn disk_seconds_left(&self, status: &Status) -> Option<f64> {
+        self.growth.lock().seconds_to_fill(status.free_bytes.saturating_sub(self.config.tuning.reserve_bytes))
+    }
+
+    fn console(&self) -> String {
+        self.board.lock().to_json(Instant::now(), &self.config, self.security.standing().is_some())
+    }
+}

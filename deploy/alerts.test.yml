@@ -1,0 +1,215 @@
+# For `promtool test rules`. Each story lists all the alerts that fire, so any other fails it.
+
+rule_files: [alerts.yml]
+evaluation_interval: 20s
+
+tests:
+  - name: Good health, with one block mended and one replica restarted, is quiet
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_ready{cluster="h",replica="0"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="1"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="2"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="3"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="4"}', values: 1x30}
+      - {series: 'mendlog_replicas{cluster="h",replica="0"}', values: 6x30}
+      - {series: 'mendlog_ready{cluster="h",replica="5"}', values: 1 1 1 0 1x26}
+      - {series: 'mendlog_replicas_in_touch{cluster="h",replica="0"}', values: 6 6 6 5 6x26}
+      - {series: 'mendlog_found_damaged_blocks_total{cluster="h",replica="0"}', values: 0 0 1x28}
+      - {series: 'mendlog_damaged_blocks{cluster="h",replica="0"}', values: 0 0 1 0x27}
+      - {series: 'mendlog_lag_entries{cluster="h",replica="0"}', values: 300x30}
+      - {series: 'mendlog_catch_up_progress_ratio{cluster="h",replica="0"}', values: 1x30}
+      - {series: 'mendlog_catch_up_bytes_total{cluster="h",replica="0"}', values: 0x30}
+      - {series: 'mendlog_disk_left_seconds{cluster="h",replica="0"}', values: 500000x30}
+      - {series: 'mendlog_free_bytes{cluster="h",replica="0"}', values: 1e12x30}
+      - {series: 'mendlog_reserve_bytes{cluster="h",replica="0"}', values: 5e8x30}
+      - {series: 'mendlog_call_duration_seconds_bucket{cluster="h",replica="0",kind="write",le="0.1"}', values: 0+1000x30}
+      - {series: 'mendlog_call_duration_seconds_bucket{cluster="h",replica="0",kind="write",le="0.2"}', values: 0+1005x30}
+      - {series: 'mendlog_call_duration_seconds_bucket{cluster="h",replica="0",kind="write",le="+Inf"}', values: 0+1005x30}
+      - {series: 'mendlog_view_changes_total{cluster="h",replica="0"}', values: 1 1 1 2x27}
+      - {series: 'mendlog_certificate_expiry_timestamp_seconds{cluster="h",replica="0"}', values: 3e7x30}
+      - {series: 'mendlog_tls_files_usable{cluster="h",replica="0"}', values: 1x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+
+  - name: Five of six is no emergency
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_ready{cluster="h",replica="0"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="1"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="2"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="3"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="4"}', values: 1x30}
+      - {series: 'mendlog_replicas{cluster="h",replica="0"}', values: 6x30}
+      - {series: 'up{job="mendlog",instance="b"}', values: 0x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="MendlogReplicaDown"}', value: 1}
+
+  - name: A lost site leaves none to spare
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_ready{cluster="h",replica="0"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="1"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="2"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="3"}', values: 1x30}
+      - {series: 'mendlog_replicas{cluster="h",replica="0"}', values: 6x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="MendlogNoReplicaToSpare"}', value: 1}
+
+  - name: Three of six refuse writes
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_ready{cluster="h",replica="0"}', values: 0x30}
+      - {series: 'mendlog_ready{cluster="h",replica="1"}', values: 0x30}
+      - {series: 'mendlog_ready{cluster="h",replica="2"}', values: 0x30}
+      - {series: 'mendlog_replicas{cluster="h",replica="0"}', values: 6x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="MendlogWritesRefused"}', value: 1}
+
+  - name: Silence is not health
+    interval: 1m
+    input_series:
+      - {series: 'up{job="other"}', values: 1x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="MendlogUnreachable"}', value: 1}
+
+  - name: A replica that is cut off
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_ready{cluster="h",replica="0"}', values: 0x30}
+      - {series: 'mendlog_ready{cluster="h",replica="1"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="2"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="3"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="4"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="5"}', values: 1x30}
+      - {series: 'mendlog_replicas{cluster="h",replica="0"}', values: 6x30}
+      - {series: 'mendlog_replicas_in_touch{cluster="h",replica="0"}', values: 1x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="MendlogReplicaCutOff"}', value: 1}
+          - {labels: '{alertname="MendlogReplicaNotReady"}', value: 1}
+
+  - name: An entry with no intact copy
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_damaged_blocks{cluster="h",replica="0"}', values: 0 1x29}
+      - {series: 'mendlog_failed_calls_total{cluster="h",replica="0",reason="data_loss"}', values: 0+50x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="MendlogDamageNotMended"}', value: 1}
+          - {labels: '{alertname="MendlogEntryLost"}', value: 1}
+
+  - name: A disk that keeps going bad, though all is mended
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_found_damaged_blocks_total{cluster="h",replica="0"}', values: 0+1x30}
+      - {series: 'mendlog_damaged_blocks{cluster="h",replica="0"}', values: 0x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="MendlogDiskGoingBad"}', value: 1}
+
+  - name: A catch-up that gets nowhere
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_catch_up_progress_ratio{cluster="h",replica="0"}', values: 0.4x30}
+      - {series: 'mendlog_catch_up_bytes_total{cluster="h",replica="0"}', values: 1000x30}
+      - {series: 'mendlog_lag_entries{cluster="h",replica="0"}', values: 2e6x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="MendlogCatchUpStalled"}', value: 1}
+          - {labels: '{alertname="MendlogReplicaLagging"}', value: 1}
+
+  - name: A scrubber that has stopped
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_scrubbed_blocks_total{cluster="h",replica="0"}', values: 77x130}
+      - {series: 'mendlog_stored_bytes{cluster="h",replica="0"}', values: 1e12x130}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2h
+        exp_samples:
+          - {labels: '{alertname="MendlogScrubStalled"}', value: 1}
+
+  - name: Two days of disk
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_disk_left_seconds{cluster="h",replica="0"}', values: 172800x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="MendlogDiskFilling"}', value: 1}
+
+  - name: A full disk, on which the log no longer grows
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_free_bytes{cluster="h",replica="0"}', values: 4e8x30}
+      - {series: 'mendlog_reserve_bytes{cluster="h",replica="0"}', values: 5e8x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="MendlogDiskNearlyFull"}', value: 1}
+
+  - name: Too much load
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_call_duration_seconds_bucket{cluster="h",replica="0",kind="write",le="0.1"}', values: 0+900x30}
+      - {series: 'mendlog_call_duration_seconds_bucket{cluster="h",replica="0",kind="write",le="0.2"}', values: 0+1000x30}
+      - {series: 'mendlog_call_duration_seconds_bucket{cluster="h",replica="0",kind="write",le="+Inf"}', values: 0+1000x30}
+      - {series: 'mendlog_failed_calls_total{cluster="h",replica="0",reason="overloaded"}', values: 0+600x30}
+      - {series: 'mendlog_view_changes_total{cluster="h",replica="0"}', values: 0+1x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="MendlogOverloaded"}', value: 1}
+          - {labels: '{alertname="MendlogPrimaryUnsteady"}', value: 1}
+          - {labels: '{alertname="MendlogSlowWrites"}', value: 1}
+
+  - name: A renewal that went wrong
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_certificate_expiry_timestamp_seconds{cluster="h",replica="0"}', values: 864000x30}
+      - {series: 'mendlog_tls_files_usable{cluster="h",replica="0"}', values: 0x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="MendlogCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="MendlogTlsFileUnusable"}', value: 1}

@@ -1,0 +1,152 @@
+# Alerts for a mendlog cluster. `page` cannot wait for the morning, and `ticket` can.
+
+groups:
+  - name: mendlog
+    rules:
+      - alert: MendlogWritesRefused
+        expr: max by (cluster) (mendlog_ready) == 0
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: "No replica of {{ $labels.cluster }} is ready. Their /readyz says why."
+          runbook: docs/operations.md#when-writes-are-refused
+
+      - alert: MendlogUnreachable
+        expr: absent(up{job="mendlog"} == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Prometheus can reach no replica at all."
+          runbook: docs/operations.md#a-lost-site
+
+      - alert: MendlogEntryLost
+        expr: sum by (cluster) (increase(mendlog_failed_calls_total{reason="data_loss"}[2m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Calls to {{ $labels.cluster }} are failing because committed data has no intact copy in reach."
+          runbook: docs/operations.md#an-entry-with-no-intact-copy
+
+      - alert: MendlogNoReplicaToSpare
+        expr: sum by (cluster) (mendlog_ready) == floor(max by (cluster) (mendlog_replicas > 2) / 2) + 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "One more failure will stop {{ $labels.cluster }}."
+          runbook: docs/operations.md#a-lost-site
+
+      - alert: MendlogReplicaDown
+        expr: up{job="mendlog"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/operations.md#a-lost-site
+
+      - alert: MendlogReplicaNotReady
+        expr: mendlog_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} is running but not ready. Its /readyz says why."
+          runbook: docs/operations.md#when-writes-are-refused
+
+      - alert: MendlogReplicaCutOff
+        expr: mendlog_replicas_in_touch < on (cluster) group_left count by (cluster) (mendlog_ready)
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} does not hear from a peer that is running."
+          runbook: docs/operations.md#a-lost-site
+
+      - alert: MendlogReplicaLagging
+        expr: mendlog_lag_entries > 1e6
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} is more than a million entries behind."
+          runbook: docs/operations.md#a-replaced-disk
+
+      - alert: MendlogCatchUpStalled
+        expr: mendlog_catch_up_progress_ratio < 1 and increase(mendlog_catch_up_bytes_total[10m]) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} has a gap, and is fetching nothing."
+          runbook: docs/operations.md#a-replaced-disk
+
+      - alert: MendlogDamageNotMended
+        expr: mendlog_damaged_blocks > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Replica {{ $labels.replica }} has damage that it has not been able to mend."
+          runbook: docs/operations.md#an-entry-with-no-intact-copy
+
+      - alert: MendlogDiskGoingBad
+        expr: increase(mendlog_found_damaged_blocks_total[1d]) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} found more than ten damaged blocks in a day. Replace its disk."
+          runbook: docs/operations.md#a-replaced-disk
+
+      - alert: MendlogScrubStalled
+        expr: increase(mendlog_scrubbed_blocks_total[6h]) == 0 and mendlog_stored_bytes > 1e9
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} is not reading back its disk, so damage would go unseen."
+          runbook: docs/operations.md#a-replaced-disk
+
+      - alert: MendlogDiskFilling
+        expr: mendlog_disk_left_seconds < 3 * 86400
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of replica {{ $labels.replica }} will be full within three days."
+          runbook: docs/operations.md#a-full-disk
+
+      - alert: MendlogDiskNearlyFull
+        expr: mendlog_free_bytes < 2 * mendlog_reserve_bytes or mendlog_disk_left_seconds < 12 * 3600
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of replica {{ $labels.replica }} is full, or will be within twelve hours."
+          runbook: docs/operations.md#a-full-disk
+
+      - alert: MendlogSlowWrites
+        expr: histogram_quantile(0.99, sum by (cluster, le) (rate(mendlog_call_duration_seconds_bucket{kind="write"}[5m]))) > 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "More than one write in a hundred to {{ $labels.cluster }} takes over 100 ms."
+          runbook: docs/operations.md#slow-writes
+
+      - alert: MendlogOverloaded
+        expr: sum by (cluster) (rate(mendlog_failed_calls_total{reason="overloaded"}[5m])) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.cluster }} is turning calls away for want of capacity."
+          runbook: docs/operations.md#slow-writes
+
+      - alert: MendlogPrimaryUnsteady
+        expr: max by (cluster) (increase(mendlog_view_changes_total[15m])) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.cluster }} keeps changing its primary."
+          runbook: docs/operations.md#slow-writes
+
+      - alert: MendlogCertificateExpiring
+        expr: mendlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of replica {{ $labels.replica }} expires within 30 days."
+          runbook: docs/operations.md#renewing-a-certificate
+
+      - alert: MendlogTlsFileUnusable
+        expr: mendlog_tls_files_usable == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} is ignoring a changed TLS file, and would not start with it. Its log says why."
+          runbook: docs/operations.md#renewing-a-certificate

@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# need.sh COMMAND[=PACKAGE]...: makes sure that each command is there, from Debian's packages if it is not.
+set -euo pipefail
+
+missing=()
+for wanted in "$@"; do
+    command -v "${wanted%=*}" >/dev/null || missing+=("${wanted#*=}")
+done
+[ ${#missing[@]} -gt 0 ] || exit 0
+
+as_root=()
+[ "$(id -u)" = 0 ] || as_root=(sudo --non-interactive)
+if ! command -v apt-get >/dev/null || ! "${as_root[@]}" true 2>/dev/null; then
+    echo "error: the tests need ${missing[*]}, and cannot run apt-get as root to install that" >&2
+    echo "help: install it yourself, as in: sudo apt-get install ${missing[*]}" >&2
+    exit 1
+fi
+apt=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=120)
+"${apt[@]}" update
+"${apt[@]}" install --yes --no-install-recommends "${missing[@]}" >/dev/null
