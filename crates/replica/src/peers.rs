@@ -25,8 +25,6 @@ pub(crate) struct Gossip {
     /// The checkpoints that it holds whole, newest first, and the size of the newest's snapshot.
     pub checkpoints: [Option<Checkpoint>; 2],
     pub snapshot_blocks: u64,
-    /// The first log block of which it can get no intact copy.
-    pub lost_block: Option<u64>,
     pub damaged_blocks: u64,
     pub missing_blocks: u64,
     pub wall: Timestamp,

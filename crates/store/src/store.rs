@@ -76,6 +76,19 @@ impl Store {
         results
     }
 
+    /// [`check`](Self::check), for blocks that a killed process may have written and never flushed.
+    pub fn check_durable(&self, names: &[BlockRef]) -> Vec<Result<Block, Damage>> {
+        let (mut results, mut flushed) = (self.check(names), None);
+        for (result, &block) in results.iter_mut().zip(names).filter(|(result, _)| result.is_ok()) {
+            let file = self.0.geometry.place(block.address).0;
+            flushed.take_if(|&mut (other, _)| other != file);
+            if !flushed.get_or_insert_with(|| (file, self.0.disk.flush(file).is_ok())).1 {
+                *result = Err(Damage { block, flaw: Flaw::Unreadable });
+            }
+        }
+        results
+    }
+
     /// Reads whatever is at some consecutive addresses. The blocks are sound and in their own places,
     /// but nothing has vouched for them.
     pub fn survey(&self, first: Address, count: usize) -> Vec<Result<Block, Flaw>> {

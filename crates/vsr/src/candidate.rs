@@ -16,6 +16,8 @@ pub(crate) struct Candidate {
     pub view: View,
     began: Instant,
     reports: BTreeMap<ReplicaId, Report>,
+    /// When the last of them came. Round two must allow that replica as long as round one did.
+    last_promise_at: Instant,
     /// Heads of which no intact copy could be had.
     unobtainable: Vec<Head>,
     stage: Stage,
@@ -58,6 +60,7 @@ impl Candidate {
             view,
             began: seat.now,
             reports: BTreeMap::new(),
+            last_promise_at: seat.now,
             unobtainable: Vec::new(),
             stage: Stage::Gathering,
             since: seat.now,
@@ -65,10 +68,10 @@ impl Candidate {
         }
     }
 
-    pub fn on_promise(&mut self, from: ReplicaId, report: Report) {
+    pub fn on_promise(&mut self, seat: &Seat, from: ReplicaId, report: Report) {
         if !matches!(self.stage, Stage::Rechecking { .. }) && !self.reports.contains_key(&from) {
             self.reports.insert(from, report);
-            self.unobtainable.clear(); // The newcomer may have what nobody else had.
+            self.last_promise_at = seat.now;
         }
     }
 
@@ -99,7 +102,7 @@ impl Candidate {
 
     pub fn poll(&mut self, seat: &mut Seat, local: &Local) -> Verdict {
         if let Some(report) = seat.report(local) {
-            self.on_promise(seat.me, report);
+            self.on_promise(seat, seat.me, report);
         }
         if too_far(seat, local, self.commit()) {
             return Verdict::Failed;
@@ -168,7 +171,8 @@ impl Candidate {
             Stage::Gathering if self.has_majority(seat) => {
                 self.since.max(self.began + seat.timing.grace) + seat.patience()
             }
-            Stage::Gathering | Stage::Rechecking { .. } => self.since + seat.patience(),
+            Stage::Gathering => self.since + seat.patience(),
+            Stage::Rechecking { .. } => self.since + seat.patience() + (self.last_promise_at - self.began),
             // A fetch ends by itself, unless this replica's own disk hangs.
             Stage::Fetching(_) => self.since + seat.patience() * 16,
         }

@@ -147,7 +147,7 @@ impl Node {
                 self.on_propose(view, asker)
             }
             (Message::Promise { view, report, .. }, Role::Candidate(candidate)) if view == candidate.view => {
-                candidate.on_promise(from, report);
+                candidate.on_promise(seat, from, report);
             }
             (Message::Recheck { asker, view }, Role::Voter(voter)) if voter.is_for(view, asker) => {
                 self.watch.hear_leader(seat);
@@ -265,7 +265,10 @@ impl Node {
             Role::Backup(backup) => backup.poll(seat, local),
             Role::Candidate(candidate) => match candidate.poll(seat, local) {
                 Verdict::Undecided => {}
-                Verdict::Failed => self.resign("the view change failed"),
+                Verdict::Failed => {
+                    self.resign("the view change failed");
+                    self.watch.stand_back(&self.seat);
+                }
                 Verdict::Elected(election) => {
                     self.role = Role::Primary(Box::new(Primary::take_office(seat, candidate.view, election)));
                     self.poll_role(local);

@@ -15,6 +15,8 @@ const RELUCTANCE: u32 = 6;
 pub(crate) struct Watch {
     /// When the primary or candidate that we are waiting on will have been silent too long.
     lapses_at: Instant,
+    /// We support others meanwhile, but do not stand.
+    stands_back_until: Instant,
     canvass: Repeater,
     /// When we sent the canvass that each peer last supported, and how much it knew to be committed.
     support: [Option<(Instant, Head)>; ReplicaId::LIMIT as usize],
@@ -22,7 +24,12 @@ pub(crate) struct Watch {
 
 impl Watch {
     pub fn lapsed(seat: &Seat) -> Self {
-        Self { lapses_at: seat.now, canvass: Repeater::default(), support: Default::default() }
+        Self {
+            lapses_at: seat.now,
+            stands_back_until: seat.now,
+            canvass: Repeater::default(),
+            support: Default::default(),
+        }
     }
 
     pub fn hear_leader(&mut self, seat: &Seat) {
@@ -31,6 +38,11 @@ impl Watch {
 
     pub fn lose_leader(&mut self, seat: &Seat) {
         self.lapses_at = self.lapses_at.min(seat.now);
+    }
+
+    /// After our own attempt has failed. One that we cannot hear may do better, if we let it finish.
+    pub fn stand_back(&mut self, seat: &Seat) {
+        self.stands_back_until = seat.now + seat.timing.timeout * seat.setbacks.min(RELUCTANCE);
     }
 
     pub fn has_lapsed(&self, seat: &Seat) -> bool {
@@ -79,7 +91,8 @@ impl Watch {
     fn turn_at(&self, seat: &Seat, local: &Local) -> Instant {
         let turn = seat.quorums.turn(seat.quorums.owner(seat.oath.view), seat.me);
         let reluctance = if local.reluctant && !seat.peers().is_empty() { RELUCTANCE } else { 0 };
-        self.lapses_at + seat.timing.heartbeat * u32::from(turn) + seat.timing.timeout * reluctance
+        let from = self.lapses_at.max(self.stands_back_until);
+        from + seat.timing.heartbeat * u32::from(turn) + seat.timing.timeout * reluctance
     }
 }
 

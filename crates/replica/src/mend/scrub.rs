@@ -186,17 +186,6 @@ impl Scrubber {
             Allowance::of((blocks * BLOCK_SIZE as u64) as f64 / (cx.tuning.scrub_period.as_secs_f64() * 0.8));
     }
 
-    /// Checks one block of the log soon, if it is committed here.
-    pub fn look_at(&mut self, index: u64, shelf: &Shelf, log: &Log) {
-        let only = index..index.saturating_add(1);
-        match shelf.piece_around(Address::Log(index), only.clone(), log) {
-            _ if !shelf.can_list() || self.nearby.blocks_left() > NEARBY_BLOCKS => {}
-            Some(piece @ Piece::Tail(_)) => self.nearby.add(piece.indexes(), piece),
-            Some(piece) => self.nearby.add(only, piece),
-            None => {}
-        }
-    }
-
     /// Sectors go bad in clusters, and a misdirected write has a second victim.
     fn look_around(&mut self, cx: &Context, hits: &[Address], shelf: &Shelf, log: &Log) {
         let (reach, mut covered) = (cx.tuning.stride_blocks.div_ceil(2), None);

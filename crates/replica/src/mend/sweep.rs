@@ -41,12 +41,20 @@ impl Piece {
 
     /// Reads some of its blocks from the disk. It fails if it cannot even learn their hashes.
     pub fn check(&self, store: &Store, indexes: Range<u64>) -> Swept {
-        let names = match self {
-            Self::Volume(volume) => volume.names(store, indexes)?,
-            Self::History(chapter) => chapter.log_blocks(store, indexes)?,
-            Self::Tail(names) => names[indexes.start as usize..indexes.end as usize].to_vec(),
-        };
-        Ok(store.check(&names).into_iter().filter_map(Result::err).collect())
+        Ok(store.check(&self.names(store, indexes)?).into_iter().filter_map(Result::err).collect())
+    }
+
+    /// What a catch-up finds already there may be an earlier boot's, which a power cut could still take.
+    fn check_durable(&self, store: &Store, indexes: Range<u64>) -> Swept {
+        Ok(store.check_durable(&self.names(store, indexes)?).into_iter().filter_map(Result::err).collect())
+    }
+
+    fn names(&self, store: &Store, indexes: Range<u64>) -> Result<Vec<BlockRef>, Damage> {
+        match self {
+            Self::Volume(volume) => volume.names(store, indexes),
+            Self::History(chapter) => chapter.log_blocks(store, indexes),
+            Self::Tail(names) => Ok(names[indexes.start as usize..indexes.end as usize].to_vec()),
+        }
     }
 
     fn volume(&self) -> Option<Volume> {
@@ -154,7 +162,8 @@ impl Sweep {
                 indexes: stride.clone(),
                 state: State::Running(id),
             });
-            cx.run(Lane::Background, "sweep", move |store| Finished::Swept(id, piece.check(store, stride)));
+            let check = if self.insists { Piece::check_durable } else { Piece::check };
+            cx.run(Lane::Background, "sweep", move |store| Finished::Swept(id, check(&piece, store, stride)));
         }
     }
 

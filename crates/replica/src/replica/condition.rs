@@ -49,7 +49,10 @@ impl Replica {
             // One that is cut off cannot know that nobody has it.
             lost: self.mender.summary().loss.is_some() && self.peers.has_majority(cx),
             full,
-            recomputing: self.keeper.is_recomputing(),
+            // Peers wait for a replica that says this, so one that cannot get on with it must not.
+            recomputing: self.keeper.is_recomputing()
+                && !self.health.must_not_grow(cx)
+                && self.peers.has_majority(cx),
             fetching: (!self.keeper.shelf.has_whole_checkpoint()).then(|| self.keeper.shelf.chapters()),
             // Another may be in touch with more replicas that have room.
             reluctant: full
@@ -97,7 +100,6 @@ impl Replica {
             applied: self.applied().position,
             checkpoints: whole.map_or([None; 2], |_| [shelf.current, shelf.previous]),
             snapshot_blocks: whole.map_or(0, |manifest| manifest.snapshot.blocks()),
-            lost_block: self.mender.summary().loss.map(|(loss, _)| loss.block.address.index()),
             damaged_blocks: self.damaged_blocks(),
             missing_blocks: self.missing_blocks(),
             wall: self.wall,
@@ -114,11 +116,6 @@ impl Replica {
         let (cx, shelf) = (&self.cx, &self.keeper.shelf);
         self.mender
             .retain(|block, _| !matches!(block.address, Address::Volume(name, _) if !shelf.keeps(name)));
-
-        // We may reach a copy that the peer cannot, and once ours is mended it can have that.
-        for index in self.peers.gossip(cx).filter_map(|(_, gossip)| gossip.lost_block) {
-            self.scrubber.look_at(index, shelf, &self.log);
-        }
 
         let primary = cx.quorums.owner(self.node.oath().view);
         let remedy = Remedies::for_divergence(cx, &self.peers, shelf)

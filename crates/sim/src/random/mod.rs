@@ -135,20 +135,27 @@ impl Nemesis {
         let done = |cluster: &Cluster| cluster.clients.as_ref().is_none_or(Clients::are_done);
         let served = cluster.wait(Cluster::RECOVERY * 2, millis(100), done);
         ensure!(served, Promise::Live, "some clients were never served\n{}", cluster.describe());
+        let mended = cluster.world.truth.commit_position();
         cluster.assert_mends();
 
         let now = cluster.world.now();
         let walls = cluster.world.machines.iter().map(|machine| machine.clock.wall(now));
         let overdue = walls.min().expect("there is a replica");
         cluster.run_for(seconds(1)).check_history(overdue);
-        self.check_tools(cluster);
+        cluster.stop(cluster.all());
+        self.check_tools(cluster, mended);
+
+        // All that a replica has come to rely on must have been flushed.
+        cluster.crash(cluster.all());
+        for replica in cluster.world.those(|machine| !machine.disk.drive().medium.tampered).iter() {
+            cluster.assert_verifies(replica.0).world.tally.reach(Mark::VerifiedAfterCrash);
+        }
     }
 
     /// `inspect` must point at an entry's own bytes, and `verify` must notice one bit of them.
-    fn check_tools(&mut self, cluster: &mut Cluster) {
+    fn check_tools(&mut self, cluster: &mut Cluster, mended: Position) {
         let replica = ReplicaId(self.dice.below(cluster.all().len()) as u8);
-        let position = Position(self.dice.within(1..=cluster.status(replica.0).durable.0));
-        cluster.crash([replica.0]);
+        let position = Position(self.dice.within(1..=mended.0));
         let ((file, index), span) =
             cluster.world.find_entry(replica, position).expect("it has the whole log");
         let place =

@@ -1,8 +1,11 @@
 //! A story for each bug that the random runs found. `journal/simulator-bugs.md` tells how.
 
+use mendlog_base::Position;
 use mendlog_ledger::Operation;
 use mendlog_replica::{Call, Lane, Note, Refusal};
-use mendlog_sim::{Cluster, Fault, Files, Harm, Messages, Setup, millis, seconds, transfer};
+use mendlog_sim::{
+    Cluster, Ending, Fault, Files, Harm, Messages, Setup, millis, replicas, seconds, transfer,
+};
 use mendlog_store::{FileName, VolumeKind};
 
 /// Six replicas that have made a dozen checkpoints.
@@ -84,17 +87,33 @@ fn a_new_primary_rewrites_the_uncommitted_blocks_that_it_had_to_splice() {
 #[test]
 fn a_replica_that_is_recomputing_goes_further_back_rather_than_adopt_what_is_lost() {
     let mut cluster = with_history();
-    let all = cluster.all();
-    let lost = [
-        *volumes(&cluster, VolumeKind::Snapshot).last().unwrap(),
-        volumes(&cluster, VolumeKind::Manifest)[0],
-    ];
-    let lost = [&lost[..], &volumes(&cluster, VolumeKind::Run)].concat();
+    let (all, snapshots) = (cluster.all(), volumes(&cluster, VolumeKind::Snapshot));
     cluster
         .crash(all.clone())
-        .tamper(all.clone(), |drive| lost.iter().for_each(|&file| drive.medium.lose_file(file)));
+        .tamper(all.clone(), |drive| snapshots.iter().for_each(|&file| drive.medium.lose_file(file)));
 
-    cluster.start(all).assert_serves().assert_mends().assert_promises_kept();
+    cluster.start(all).run_until("one goes back to the start", |cluster| {
+        cluster.noted(|note| *note == Note::Recomputing(Position(0)))
+    });
+    assert!(!cluster.noted(|note| matches!(note, Note::Adopting(_))));
+    cluster.assert_serves().assert_mends().assert_promises_kept();
+}
+
+#[test]
+fn nobody_waits_for_a_replica_that_has_no_room_to_recompute() {
+    let mut cluster = with_history();
+    let (all, chapter) = (cluster.all(), volumes(&cluster, VolumeKind::Chapter)[0]);
+    let first = (cluster.primary() + 1) % 6;
+    cluster
+        .leave_room([first], 0)
+        .run_for(seconds(1))
+        .tamper(all.clone(), |drive| drive.medium.lose_file(chapter));
+    cluster.call(first, Call::Scrub);
+    cluster.run_until("it recomputes", |cluster| {
+        cluster.notes(first).any(|note| matches!(note, Note::Recomputing(_)))
+    });
+
+    assert!(cluster.scrub((first + 1) % 6).repaired > 0);
 }
 
 #[test]
@@ -163,4 +182,47 @@ fn a_door_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload() 
 
     let ticket = cluster.submit(door, transfer(1, 2, 1));
     assert_eq!(cluster.response(ticket), Err(Refusal::DataLoss));
+}
+
+#[test]
+fn a_catch_up_flushes_what_a_killed_process_had_fetched() {
+    for calls in 0..60 {
+        let mut cluster = with_history();
+        cluster.wipe([5]).lose(Messages::of("pull")).start([5]);
+        cluster
+            .run_until("it adopts", |cluster| cluster.notes(5).any(|note| matches!(note, Note::Adopting(_))));
+        cluster.heal().crash_after([5], calls).world.machines[5].doom = Ending::Kill;
+        cluster.run_until("it dies", |cluster| !cluster.world.machines[5].is_up());
+
+        cluster.start([5]).assert_converges().settle().crash([5]).assert_verifies(5);
+    }
+}
+
+#[test]
+fn round_two_waits_for_a_distant_replica_as_long_as_round_one_did() {
+    let mut cluster = Cluster::of(6);
+    let all = cluster.all();
+    cluster
+        .crash(all.clone())
+        .world
+        .network
+        .change(replicas([0]), replicas(1..6), |link| link.delay = millis(400));
+
+    cluster.start(all).assert_served_by(1..6);
+    assert!(cluster.world.now() < seconds(3));
+}
+
+#[test]
+fn a_candidate_that_keeps_failing_stands_back_for_one_that_it_cannot_hear() {
+    let mut cluster = Cluster::of(6);
+    cluster.lose(Messages::all().from([0]).to([2])).lose(Messages::all().from([2]).to([0]));
+    cluster
+        .crash(cluster.all())
+        .lose(Messages::of("canvass").from([0, 1, 3, 4, 5]))
+        .lose(Messages::of("rechecked"));
+    cluster.start(cluster.all()).run_until("2 has failed twice", |cluster| cluster.status(1).view.0 > 14);
+    cluster.tap(Messages::of("resign").from([2]).to([1])).run_until_held(Messages::all());
+
+    let (view, timeout) = (cluster.status(2).view, cluster.world.setup.tuning.timeout);
+    assert_eq!(cluster.run_for(timeout * 2).status(2).view, view);
 }
