@@ -67,7 +67,9 @@ impl Scrubber {
     pub fn restart(&mut self, cx: &Context) {
         (self.round, self.nearby) = (Round::NotBefore(cx.now), Sweep::default());
         if let Some(pass) = &mut self.pass {
-            pass.report += pass.sweep.take().map(|sweep| sweep.report).unwrap_or_default();
+            // Whatever is not mended by the new books, the next sweep will find and count again.
+            let report = pass.sweep.take().map(|sweep| sweep.report).unwrap_or_default();
+            pass.report += ScrubReport { repaired: report.damaged, ..report };
         }
     }
 
