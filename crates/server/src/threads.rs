@@ -5,11 +5,21 @@
 
 use std::{future, io, thread};
 
+use std::time::*;
+thread_local!(static WOKE: std::cell::Cell<Instant> = Instant::now().into());
 use tokio::runtime::{Builder, Handle};
 
 /// Starts a thread that runs whatever is spawned on it, for as long as the process lives.
 pub fn spawn_runtime(name: String) -> io::Result<Handle> {
-    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let pace = Duration::from_micros(
+        std::env::var(if name.starts_with("door") { "PACE" } else { "NETPACE" })
+            .map_or(0, |v| v.parse().unwrap()),
+    );
+    let runtime = Builder::new_current_thread()
+        .enable_all()
+        .on_thread_unpark(|| WOKE.set(Instant::now()))
+        .on_thread_park(move || thread::sleep(pace.saturating_sub(WOKE.get().elapsed())))
+        .build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name(name).spawn(move || runtime.block_on(future::pending::<()>()))?;
     Ok(handle)
@@ -17,6 +27,9 @@ pub fn spawn_runtime(name: String) -> io::Result<Handle> {
 
 /// How many threads serve clients. Past four, the replica is busy before they are.
 pub fn doors() -> usize {
+    if let Ok(v) = std::env::var("DOORS") {
+        return v.parse().unwrap();
+    }
     (thread::available_parallelism().map_or(1, usize::from) / 2).clamp(1, 4)
 }
 

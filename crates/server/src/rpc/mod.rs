@@ -7,6 +7,7 @@ mod budget;
 mod decode;
 mod desk;
 mod encode;
+mod express;
 mod feed;
 mod guests;
 mod health;
@@ -100,6 +101,7 @@ struct Door {
     house: Arc<House>,
     runtime: runtime::Handle,
     service: ConnectRpcService,
+    desk: Arc<Desk>,
 }
 
 /// Opens the doors, and accepts connections for them on the runtime that `listener` belongs to.
@@ -108,7 +110,12 @@ pub fn start(house: Arc<House>, listener: TcpListener, acceptor: &runtime::Handl
     for number in 0..threads::doors() {
         let runtime = threads::spawn_runtime(format!("door-{number}"))?;
         let desk = Desk::open(&house, &runtime, &mut replies);
-        doors.push(Arc::new(Door { house: house.clone(), runtime, service: service(&house, desk) }));
+        doors.push(Arc::new(Door {
+            house: house.clone(),
+            runtime,
+            service: service(&house, desk.clone()),
+            desk,
+        }));
     }
     acceptor.spawn(async move {
         let mut lobby = Lobby::new(listener, LOBBY_SEATS);
@@ -162,10 +169,18 @@ impl Door {
             .max_concurrent_streams(MAX_STREAMS)
             .keep_alive_interval(SILENCE)
             .keep_alive_timeout(SILENCE);
-        let service = self.service.clone();
+        let (service, desk) = (self.service.clone(), self.desk.clone());
+        let express = std::env::var_os("MENDLOG_EXPRESS").is_some();
         let route = service_fn(move |mut request: hyper::Request<Incoming>| {
+            use futures::future::{Either, TryFutureExt, ok};
+            use http_body_util::Either::{Left, Right};
+            if express && express::takes(&request) {
+                return Either::Left(ok(
+                    express::serve(desk.clone(), visitor.clone(), request.into_body()).map(Left)
+                ));
+            }
             request.extensions_mut().insert(visitor.clone());
-            service.clone().call(request)
+            Either::Right(service.clone().call(request).map_ok(|response| response.map(Right)))
         });
         if let Err(error) = http.serve_connection(TokioIo::new(wire), route).await {
             tracing::debug!(%error, "a client's connection broke");
