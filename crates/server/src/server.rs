@@ -23,6 +23,8 @@ const HANDOVER: Duration = Duration::from_secs(1);
 /// Time for the last replies and messages to reach their sockets.
 const LAST_WORDS: Duration = Duration::from_millis(20);
 
+const EXPECTED_FILES: u64 = 16_000;
+
 pub struct Options {
     pub config: Config,
     pub data: PathBuf,
@@ -79,6 +81,7 @@ impl Server {
         let house =
             rpc::House::new(config.clone(), handle.clone(), security.clone(), monitor.clone(), guests);
         let replies = rpc::start(house, client_listener, &runtimes.bulk)?;
+        let live = runtimes.live.clone();
         let peers =
             Peers::start(&config, &peers, security, peer_listener, runtimes, handle.clone(), monitor.clone());
         watcher.spawn(monitor.clone().keep_watch(peers.herald()));
@@ -86,7 +89,7 @@ impl Server {
             watcher.spawn(monitor::serve(monitor, listener));
         }
         spawn_warmers()?;
-        Driver::new(replica, clock, handle.clone(), peers, replies).spawn()?;
+        Driver::new(replica, clock, handle.clone(), peers, replies).spawn(&live)?;
         Ok(Self { handle, address })
     }
 
@@ -122,5 +125,9 @@ async fn bind(
 fn raise_open_file_limit() -> u64 {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    // Each time the kernel doubles a process's table of files, all its threads that open one stall for
+    // milliseconds. That would be just when another replica's banks arrive, so have it done now.
+    rustix::io::fcntl_dupfd_cloexec(io::stderr(), limit.saturating_sub(1).min(EXPECTED_FILES) as i32).ok();
+    limit
 }

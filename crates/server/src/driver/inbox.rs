@@ -4,12 +4,11 @@
 //! messages to its connection's room, and jobs are as many as the replica asked for.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use mendlog_base::ReplicaId;
 use mendlog_replica::{Call, Done, Message, Status};
-use parking_lot::{Condvar, Mutex};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
 use crate::rpc::Waiter;
 
@@ -30,7 +29,7 @@ pub struct Handle(Arc<Inbox>);
 #[derive(Default)]
 struct Inbox {
     inputs: Mutex<Vec<Input>>,
-    arrived: Condvar,
+    arrived: Notify,
 }
 
 impl Handle {
@@ -55,12 +54,15 @@ impl Handle {
         self.0.arrived.notify_one();
     }
 
-    /// Waits for inputs until the deadline, and swaps them for an empty list.
-    pub(super) fn collect(&self, empty: &mut Vec<Input>, deadline: Instant) {
-        let mut inputs = self.0.inputs.lock();
-        if inputs.is_empty() {
-            self.0.arrived.wait_until(&mut inputs, deadline);
+    /// Ends once there is something to collect.
+    pub(super) async fn arrival(&self) {
+        while self.0.inputs.lock().is_empty() {
+            self.0.arrived.notified().await;
         }
-        std::mem::swap(&mut *inputs, empty);
+    }
+
+    /// Swaps the inputs for an empty list.
+    pub(super) fn collect(&self, empty: &mut Vec<Input>) {
+        std::mem::swap(&mut *self.0.inputs.lock(), empty);
     }
 }

@@ -4,28 +4,27 @@
 //! carry them out, and sleeps until there is more or the replica's deadline comes. It never waits for a
 //! disk or a socket. The busier the machine, the more each turn finds waiting, so batches grow by themselves.
 
+mod alarm;
 mod inbox;
 mod notes;
 mod pool;
 
 use std::collections::HashMap;
-use std::num::NonZero;
+use std::io;
 use std::time::{Duration, SystemTime};
-use std::{io, thread};
 
 use mendlog_base::{Instant, ReplicaSet, Timestamp};
 use mendlog_replica::{Effect, Now, Replica, Ticket};
+use tokio::runtime;
 use tokio::sync::oneshot;
 
 use crate::peers::Peers;
 use crate::rpc::{Replies, Waiter};
+use alarm::Alarm;
 pub use inbox::Handle;
 pub(crate) use inbox::Input;
 use notes::Notes;
 use pool::Pools;
-
-/// The kernel's default lets a sleep run 50 µs over, which would be added to every batch's wait.
-const TIMER_SLACK_NANOS: u64 = 1_000;
 
 #[derive(Clone, Copy)]
 pub struct Clock(std::time::Instant);
@@ -74,13 +73,13 @@ impl Driver {
         }
     }
 
-    pub fn spawn(self) -> io::Result<()> {
-        thread::Builder::new().name("driver".into()).spawn(|| self.run()).map(drop)
+    pub fn spawn(self, runtime: &runtime::Handle) -> io::Result<()> {
+        let _inside = runtime.enter();
+        runtime.spawn(self.run(Alarm::new()?));
+        Ok(())
     }
 
-    fn run(mut self) {
-        // Without it the replica is a little slower, and no less right.
-        rustix::thread::set_current_timer_slack(NonZero::new(TIMER_SLACK_NANOS)).ok();
+    async fn run(mut self, mut alarm: Alarm) {
         let (mut inputs, mut effects) = (Vec::new(), Vec::new());
         loop {
             let now = self.clock.now();
@@ -90,7 +89,14 @@ impl Driver {
             if let Some(retired) = self.retiring.take_if(|_| self.replica.has_retired()) {
                 retired.send(()).ok();
             }
-            self.inbox.collect(&mut inputs, self.clock.when(deadline));
+            // However much is waiting, the links get their turn to send and receive.
+            tokio::task::yield_now().await;
+            tokio::select! {
+                biased;
+                () = self.inbox.arrival() => {}
+                () = alarm.ring_by(self.clock.when(deadline)) => {}
+            }
+            self.inbox.collect(&mut inputs);
         }
     }
 
