@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use tokio::runtime;
 use crate::driver::{Clock, Driver, Handle};
 use crate::monitor::Monitor;
 use crate::peers::{Peers, Runtimes};
-use crate::threads::{spawn_runtime, spawn_warmers};
+use crate::threads::{spawn_runtime, spawn_warmers, usual_doors};
 use crate::{DirectoryError, FileDisk, Security, lobby, monitor, rpc};
 
 /// How long a replica that is told to stop waits for another to take over.
@@ -23,6 +24,7 @@ const HANDOVER: Duration = Duration::from_secs(1);
 /// Time for the last replies and messages to reach their sockets.
 const LAST_WORDS: Duration = Duration::from_millis(20);
 
+/// Nearly all of them are clients' connections.
 const EXPECTED_FILES: u64 = 16_000;
 
 pub struct Options {
@@ -35,6 +37,8 @@ pub struct Options {
     /// Where to serve metrics, probes and the console.
     pub http: Option<String>,
     pub security: Security,
+    /// How many threads serve clients, if not as many as suit this machine.
+    pub client_threads: Option<NonZero<u8>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -58,7 +62,7 @@ pub struct Server {
 
 impl Server {
     pub async fn start(options: Options) -> Result<Self, StartError> {
-        let Options { config, data, peers, peer_listen, listen, http, security } = options;
+        let Options { config, data, peers, peer_listen, listen, http, security, client_threads } = options;
         assert_eq!(peers.len(), usize::from(config.cluster.replicas));
         let open_files = raise_open_file_limit();
         let runtimes = Runtimes { live: spawn_runtime("live".into())?, bulk: spawn_runtime("bulk".into())? };
@@ -80,7 +84,8 @@ impl Server {
         let monitor = Monitor::new(config.clone(), handle.clone(), security.clone(), guests.clone());
         let house =
             rpc::House::new(config.clone(), handle.clone(), security.clone(), monitor.clone(), guests);
-        let replies = rpc::start(house, client_listener, &runtimes.bulk)?;
+        let doors = client_threads.map_or_else(usual_doors, |threads| threads.get().into());
+        let replies = rpc::start(house, doors, client_listener, &runtimes.bulk)?;
         let live = runtimes.live.clone();
         let peers =
             Peers::start(&config, &peers, security, peer_listener, runtimes, handle.clone(), monitor.clone());

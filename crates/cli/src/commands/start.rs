@@ -93,6 +93,7 @@ impl Args {
             peer_listen: self.peer_listen.as_ref().unwrap_or(&self.peers[me.index()]).clone(),
             listen: self.listen.clone(),
             http: self.http.clone(),
+            client_threads: self.tuning.client_threads,
             security: self.security.open(&self.member)?,
         })
     }

@@ -1,5 +1,6 @@
 //! Tests of the `mendlog` binary, against real processes, sockets and files.
 
+mod api;
 mod bench;
 mod certificates;
 mod cluster;

@@ -26,7 +26,9 @@ impl Alarm {
     pub fn new() -> io::Result<Self> {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
-        Ok(Self { timer: AsyncFd::with_interest(timer, Interest::READABLE)?, set_for: None })
+        // SAFETY: an `OwnedFd` stays open, and the same, until it is dropped, and nothing here replaces it.
+        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+        Ok(Self { timer, set_for: None })
     }
 
     /// Ends at the deadline, or before: setting a timer costs, so one that is set for sooner is left alone.

@@ -1,6 +1,6 @@
-//! The one thread that owns the replica.
+//! The one task that owns the replica.
 //!
-//! It takes all the inputs that have gathered, polls once, hands the effects to the threads that will
+//! It takes all the inputs that have gathered, polls once, hands the effects to those that will
 //! carry them out, and sleeps until there is more or the replica's deadline comes. It never waits for a
 //! disk or a socket. The busier the machine, the more each turn finds waiting, so batches grow by themselves.
 

@@ -1,4 +1,9 @@
 //! `StreamTransfers` over plain gRPC, framed here rather than by the RPC library.
+//!
+//! The library hands a stream's messages from one task to another one at a time, so each waits for every
+//! other connection of its door to have a turn. That caps the busiest bank, and only when the door is busy,
+//! which is where the tail of latency is made (`journal/rpc.md`). Here all that has arrived is taken at
+//! once. Streams in any other protocol or encoding go through the library, to the same [`Pipeline`].
 
 use std::convert::Infallible;
 use std::pin::Pin;
@@ -10,70 +15,150 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use connectrpc::ConnectError;
 use futures::{Stream, StreamExt};
 use hyper::body::{Body, Frame, Incoming};
+use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
+use hyper::{Method, Version};
 use mendlog_api as api;
-use mendlog_ledger::{Caller, Request};
+use mendlog_ledger::Request;
+use mendlog_replica::Refusal;
+use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 
+use super::budget::Charge;
 use super::desk::Desk;
 use super::pipeline::Pipeline;
-use super::{MAX_MESSAGE, Visitor, decode};
+use super::upload::FREE_BYTES;
+use super::{MAX_MESSAGE, Visitor, decode, encode};
 
+const PATH: &str = "/mendlog.v1.LedgerService/StreamTransfers";
+
+/// Before each message: a byte that says whether it is compressed, and its length in four.
 const PREFIX: usize = 5;
 
+/// Answers share a buffer of this size, and a frame is sent once it holds as much.
+const ANSWER_BYTES: usize = 4096;
+
+/// What gRPC escapes in the text of an error, besides all that is not ASCII.
+const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
+
 pub fn takes(request: &hyper::Request<Incoming>) -> bool {
-    let header = |name| request.headers().get(name).map(|value| value.as_bytes());
-    request.uri().path() == "/mendlog.v1.LedgerService/StreamTransfers"
+    let header = |name| request.headers().get(name).map(HeaderValue::as_bytes);
+    request.uri().path() == PATH
+        && (request.method(), request.version()) == (&Method::POST, Version::HTTP_2)
         && matches!(header("content-type"), Some(b"application/grpc" | b"application/grpc+proto"))
-        && header("grpc-encoding").is_none()
+        && matches!(header("grpc-encoding"), None | Some(b"identity"))
 }
 
 pub(super) fn serve(desk: Arc<Desk>, visitor: Visitor, body: Incoming) -> hyper::Response<Answers> {
-    let requests = Requests { body, caller: visitor.caller, buffer: BytesMut::new() };
-    let answers =
-        Answers { pipeline: Pipeline::new(desk, visitor, requests), buffer: BytesMut::new(), end: None };
-    hyper::Response::builder()
-        .header("content-type", "application/grpc")
-        .body(answers)
-        .expect("a valid header")
+    let pipeline = Pipeline::new(desk, visitor.clone(), Requests::new(body, visitor));
+    let mut response = hyper::Response::new(Answers { pipeline, buffer: BytesMut::new(), end: End::NotYet });
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
+    response
 }
 
-struct Requests {
-    body: Incoming,
-    caller: Caller,
-    buffer: BytesMut,
+struct Requests<B> {
+    body: B,
+    visitor: Visitor,
+    /// What is left of the last frame.
+    frame: Bytes,
+    /// The start of a message that spans frames.
+    gathered: Vec<u8>,
+    charge: Option<Charge>,
 }
 
-impl Stream for Requests {
+impl<B> Requests<B> {
+    fn new(body: B, visitor: Visitor) -> Self {
+        Self { body, visitor, frame: Bytes::new(), gathered: Vec::new(), charge: None }
+    }
+
+    /// The next message with its prefix, or `None` if the frame is used up before its end.
+    fn take_message(&mut self) -> Result<Option<Bytes>, ConnectError> {
+        if self.gathered.is_empty()
+            && let Some(size) = size_of_message(&self.frame)?.filter(|&size| size <= self.frame.len())
+        {
+            return Ok(Some(self.frame.split_to(size)));
+        }
+        self.gather(PREFIX);
+        let Some(size) = size_of_message(&self.gathered)? else { return Ok(None) };
+        if size > FREE_BYTES && self.charge.is_none() {
+            let overloaded = || encode::refusal(Refusal::Overloaded);
+            self.charge = Some(self.visitor.budget.charge(size).ok_or_else(overloaded)?);
+        }
+        self.gather(size);
+        if self.gathered.len() < size {
+            return Ok(None);
+        }
+        self.charge = None;
+        Ok(Some(std::mem::take(&mut self.gathered).into()))
+    }
+
+    fn gather(&mut self, size: usize) {
+        let wanted = size.saturating_sub(self.gathered.len());
+        self.gathered.reserve_exact(wanted);
+        self.gathered.put((&mut self.frame).take(wanted));
+    }
+
+    fn decode(&self, message: &[u8]) -> Result<Request, ConnectError> {
+        let view = api::CreateTransfersRequestView::decode_view(&message[PREFIX..]).map_err(|error| {
+            ConnectError::invalid_argument(format!("not a CreateTransfersRequest: {error}"))
+        })?;
+        decode::transfers(self.visitor.caller, &view)
+    }
+}
+
+/// With its prefix. `None` if the prefix is not all there.
+fn size_of_message(bytes: &[u8]) -> Result<Option<usize>, ConnectError> {
+    let Some([compressed, length @ ..]) = bytes.first_chunk::<PREFIX>() else { return Ok(None) };
+    match u32::from_be_bytes(*length) as usize {
+        _ if *compressed != 0 => Err(ConnectError::invalid_argument("compressed, but with no grpc-encoding")),
+        length @ ..=MAX_MESSAGE => Ok(Some(PREFIX + length)),
+        length => Err(ConnectError::resource_exhausted(format!(
+            "a message may have {MAX_MESSAGE} bytes, not {length}; send fewer transfers in each"
+        ))),
+    }
+}
+
+impl<B: Body<Data = Bytes> + Unpin> Stream for Requests<B> {
     type Item = Result<Request, ConnectError>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         loop {
-            if let Some(&[_, a, b, c, d]) = self.buffer.first_chunk() {
-                let length = u32::from_be_bytes([a, b, c, d]) as usize;
-                if length > MAX_MESSAGE {
-                    return Poll::Ready(Some(Err(ConnectError::resource_exhausted(
-                        "the message is too large",
-                    ))));
-                }
-                if let Some(message) = self.buffer.get(PREFIX..PREFIX + length) {
-                    let request = api::CreateTransfersRequestView::decode_view(message)
-                        .map_err(|error| ConnectError::invalid_argument(error.to_string()))
-                        .and_then(|view| decode::transfers(self.caller, &view));
-                    self.buffer.advance(PREFIX + length);
-                    return Poll::Ready(Some(request));
-                }
+            if let Some(message) = self.take_message().transpose() {
+                return Poll::Ready(Some(message.and_then(|message| self.decode(&message))));
             }
-            match ready!(Pin::new(&mut self.body).poll_frame(context)) {
-                Some(Ok(frame)) => self.buffer.extend_from_slice(&frame.into_data().unwrap_or_default()),
-                Some(Err(_)) | None => return Poll::Ready(None),
-            }
+            let error = match ready!(Pin::new(&mut self.body).poll_frame(context)) {
+                Some(Ok(frame)) => {
+                    self.frame = frame.into_data().unwrap_or_default();
+                    continue;
+                }
+                None if self.gathered.is_empty() => return Poll::Ready(None),
+                None => ConnectError::invalid_argument("the stream ended in the middle of a message"),
+                Some(Err(_)) => ConnectError::unavailable("the stream of requests broke"),
+            };
+            return Poll::Ready(Some(Err(error)));
         }
     }
 }
 
 pub struct Answers {
-    pipeline: Pipeline<Requests>,
+    pipeline: Pipeline<Requests<Incoming>>,
     buffer: BytesMut,
-    end: Option<u32>,
+    end: End,
+}
+
+enum End {
+    NotYet,
+    Due(HeaderMap),
+    Sent,
+}
+
+impl Answers {
+    fn append(&mut self, response: &api::WriteResponse) {
+        if self.buffer.capacity() == 0 {
+            self.buffer.reserve(ANSWER_BYTES);
+        }
+        self.buffer.put_u8(0);
+        self.buffer.put_u32(response.encoded_len());
+        response.encode(&mut self.buffer);
+    }
 }
 
 impl Body for Answers {
@@ -84,26 +169,95 @@ impl Body for Answers {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        while self.end.is_none()
+        while matches!(self.end, End::NotYet)
+            && self.buffer.len() < ANSWER_BYTES
             && let Poll::Ready(next) = self.pipeline.poll_next_unpin(context)
         {
-            match next {
-                Some(Ok(response)) => {
-                    self.buffer.reserve(4096);
-                    self.buffer.put_u8(0);
-                    self.buffer.put_u32(response.encoded_len() as u32);
-                    response.encode(&mut self.buffer);
-                }
-                Some(Err(error)) => self.end = Some(error.code.grpc_code()),
-                None => self.end = Some(0),
+            match next.transpose() {
+                Ok(Some(response)) => self.append(&response),
+                ended => self.end = End::Due(trailers(ended.err())),
             }
         }
         if !self.buffer.is_empty() {
             return Poll::Ready(Some(Ok(Frame::data(self.buffer.split().freeze()))));
         }
-        let Some(code) = self.end else { return Poll::Pending };
-        let mut trailers = hyper::HeaderMap::new();
-        trailers.insert("grpc-status", code.into());
-        Poll::Ready(Some(Ok(Frame::trailers(trailers))))
+        if matches!(self.end, End::NotYet) {
+            return Poll::Pending;
+        }
+        match std::mem::replace(&mut self.end, End::Sent) {
+            End::Due(trailers) => Poll::Ready(Some(Ok(Frame::trailers(trailers)))),
+            _ => Poll::Ready(None),
+        }
+    }
+}
+
+fn trailers(error: Option<ConnectError>) -> HeaderMap {
+    let mut trailers = HeaderMap::new();
+    trailers.insert("grpc-status", error.as_ref().map_or(0, |error| error.code.grpc_code()).into());
+    if let Some(message) = error.and_then(|error| error.message)
+        && let Ok(message) = utf8_percent_encode(&message, ESCAPED).to_string().try_into()
+    {
+        trailers.insert("grpc-message", message);
+    }
+    trailers
+}
+
+#[cfg(test)]
+mod tests {
+    use connectrpc::ErrorCode;
+    use futures::executor::block_on_stream;
+    use http_body_util::StreamBody;
+    use mendlog_ledger::Caller;
+
+    use super::*;
+    use crate::rpc::budget::Budget;
+
+    fn message(request_number: u64, transfers: u128) -> Vec<u8> {
+        let transfer = |id| {
+            let id = api::id::format(id);
+            api::Transfer { id, debit_account: 1, credit_account: 2, amount: 3, ..Default::default() }
+        };
+        let (client_id, transfers) = (api::id::format(7), (1..=transfers).map(transfer).collect());
+        let body = api::CreateTransfersRequest { client_id, request_number, transfers, ..Default::default() };
+        [&[0][..], &body.encoded_len().to_be_bytes(), &body.encode_to_vec()].concat()
+    }
+
+    /// The numbers and sizes of the requests in these bytes, when they come in frames of one size.
+    fn read(bytes: &[u8], frame: usize, budget: &Arc<Budget>) -> Result<Vec<(u64, usize)>, ErrorCode> {
+        let frames = bytes.chunks(frame).map(|chunk| Ok::<_, Infallible>(Frame::data(chunk.to_vec().into())));
+        let visitor = Visitor { caller: Caller::Operator, budget: budget.clone() };
+        block_on_stream(Requests::new(StreamBody::new(futures::stream::iter(frames)), visitor))
+            .map(|request| request.map(|request| (request.id().number, request.count())).map_err(|e| e.code))
+            .collect()
+    }
+
+    #[test]
+    fn messages_are_found_wherever_the_frames_are_cut() {
+        let bytes = [message(1, 1), message(2, 1), message(3, 500), message(4, 2)].concat();
+        for frame in (1..300).chain([bytes.len()]) {
+            assert_eq!(
+                read(&bytes, frame, &Budget::for_replica()).unwrap(),
+                [(1, 1), (2, 1), (3, 500), (4, 2)]
+            );
+        }
+    }
+
+    #[test]
+    fn bad_framing_is_an_error_and_not_an_end() {
+        let (good, budget) = (message(1, 1), Budget::for_replica());
+        for cut in 1..good.len() {
+            assert_eq!(read(&good[..cut], 7, &budget), Err(ErrorCode::InvalidArgument));
+        }
+        assert_eq!(read(&[&[1], &good[1..]].concat(), 7, &budget), Err(ErrorCode::InvalidArgument));
+        assert_eq!(read(&[0, 0, 0, 0, 1, 0xff], 7, &budget), Err(ErrorCode::InvalidArgument));
+        assert_eq!(read(&[0, 0xff, 0xff, 0xff, 0xff], 7, &budget), Err(ErrorCode::ResourceExhausted));
+    }
+
+    #[test]
+    fn a_large_message_is_not_gathered_unless_the_budget_has_room() {
+        let budget = Budget::for_replica();
+        let _all: Vec<_> = std::iter::from_fn(|| budget.charge(FREE_BYTES)).collect();
+
+        assert_eq!(read(&message(1, 500), 1000, &budget), Err(ErrorCode::ResourceExhausted));
     }
 }

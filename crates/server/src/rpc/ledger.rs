@@ -11,11 +11,12 @@ use futures::StreamExt;
 use mendlog_api as api;
 use mendlog_books::{Answer, Found, Query};
 use mendlog_ledger::Request;
-use mendlog_replica::{Call, Reply};
+use mendlog_replica::{Call, Refusal, Reply};
 
 use super::desk::Desk;
 use super::feed::Feed;
 use super::pipeline::Pipeline;
+use super::upload::Meter;
 use super::{Visitor, decode, encode};
 
 pub struct Ledger {
@@ -61,8 +62,15 @@ impl api::LedgerService for Ledger {
         messages: InboundStream<api::CreateTransfersRequest>,
     ) -> ServiceResult<ServiceStream<api::WriteResponse>> {
         let visitor = Visitor::of(&context)?.clone();
-        let caller = visitor.caller;
-        let requests = messages.map(move |message| decode::transfers(caller, message?.view()));
+        let (caller, meter) =
+            (visitor.caller, context.extensions().get::<Meter>().cloned().unwrap_or_default());
+        let requests = messages.map(move |message| {
+            if meter.is_overdrawn() {
+                return Err(encode::refusal(Refusal::Overloaded));
+            }
+            meter.reset();
+            decode::transfers(caller, message?.view())
+        });
         Response::stream_ok(Pipeline::new(self.desk.clone(), visitor, requests))
     }
 

@@ -14,20 +14,24 @@ mod health;
 mod ledger;
 mod pipeline;
 mod replica;
+mod upload;
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use connectrpc::{ConnectError, ConnectRpcService, Limits, RequestContext, Router};
+use connectrpc::{ConnectError, ConnectRpcBody, ConnectRpcService, Limits, RequestContext, Router};
 use connectrpc_reflection::Reflector;
+use http_body_util::Either;
 use hyper::body::Incoming;
+use hyper::header::{CONTENT_TYPE, HeaderMap};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use mendlog_ledger::Caller;
-use mendlog_replica::Config;
+use mendlog_replica::{Config, Refusal};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime;
 use tower_service::Service;
@@ -41,6 +45,7 @@ use budget::Budget;
 use desk::Desk;
 pub use desk::{Replies, Waiter};
 pub use guests::Guests;
+use upload::Meter;
 
 /// The largest request is 10,000 transfers: 1.6 MB, or about twice that as JSON.
 const MAX_MESSAGE: usize = 4 << 20;
@@ -105,18 +110,19 @@ struct Door {
 }
 
 /// Opens the doors, and accepts connections for them on the runtime that `listener` belongs to.
-pub fn start(house: Arc<House>, listener: TcpListener, acceptor: &runtime::Handle) -> io::Result<Replies> {
-    let (mut doors, mut replies) = (Vec::new(), Replies::default());
-    for number in 0..threads::doors() {
+pub fn start(
+    house: Arc<House>,
+    doors: usize,
+    listener: TcpListener,
+    acceptor: &runtime::Handle,
+) -> io::Result<Replies> {
+    let mut replies = Replies::default();
+    let open = |number| {
         let runtime = threads::spawn_runtime(format!("door-{number}"))?;
         let desk = Desk::open(&house, &runtime, &mut replies);
-        doors.push(Arc::new(Door {
-            house: house.clone(),
-            runtime,
-            service: service(&house, desk.clone()),
-            desk,
-        }));
-    }
+        Ok(Arc::new(Door { house: house.clone(), runtime, service: service(&house, desk.clone()), desk }))
+    };
+    let doors = (0..doors).map(open).collect::<io::Result<Vec<_>>>()?;
     acceptor.spawn(async move {
         let mut lobby = Lobby::new(listener, LOBBY_SEATS);
         for door in doors.iter().cycle() {
@@ -158,7 +164,7 @@ impl Door {
         }
     }
 
-    async fn serve(&self, wire: impl Wire, visitor: Visitor) {
+    async fn serve(self: &Arc<Self>, wire: impl Wire, visitor: Visitor) {
         let mut http = auto::Builder::new(TokioExecutor::new());
         http.http1().timer(TokioTimer::new()).header_read_timeout(SILENCE);
         http.http2()
@@ -169,21 +175,30 @@ impl Door {
             .max_concurrent_streams(MAX_STREAMS)
             .keep_alive_interval(SILENCE)
             .keep_alive_timeout(SILENCE);
-        let (service, desk) = (self.service.clone(), self.desk.clone());
-        let express = std::env::var_os("MENDLOG_EXPRESS").is_some();
-        let route = service_fn(move |mut request: hyper::Request<Incoming>| {
-            use futures::future::{Either, TryFutureExt, ok};
-            use http_body_util::Either::{Left, Right};
-            if express && express::takes(&request) {
-                return Either::Left(ok(
-                    express::serve(desk.clone(), visitor.clone(), request.into_body()).map(Left)
-                ));
-            }
-            request.extensions_mut().insert(visitor.clone());
-            Either::Right(service.clone().call(request).map_ok(|response| response.map(Right)))
-        });
+        let route = service_fn(|request| self.clone().route(visitor.clone(), request));
         if let Err(error) = http.serve_connection(TokioIo::new(wire), route).await {
             tracing::debug!(%error, "a client's connection broke");
         }
+    }
+
+    async fn route(
+        self: Arc<Self>,
+        visitor: Visitor,
+        request: hyper::Request<Incoming>,
+    ) -> Result<hyper::Response<Either<express::Answers, ConnectRpcBody>>, Infallible> {
+        if express::takes(&request) {
+            return Ok(express::serve(self.desk.clone(), visitor, request.into_body()).map(Either::Left));
+        }
+        let (meter, content_type) = (Meter::default(), request.headers().get(CONTENT_TYPE).cloned());
+        let mut request = request.map(|body| meter.watch(body, visitor.budget.clone()));
+        request.extensions_mut().insert(visitor);
+        request.extensions_mut().insert(meter.clone());
+        let mut response = self.service.clone().call(request).await?;
+        // The library calls any body that fails an internal error, which a client would not send again.
+        if meter.is_overdrawn() {
+            let protocol = HeaderMap::from_iter(content_type.map(|value| (CONTENT_TYPE, value)));
+            response = encode::refusal(Refusal::Overloaded).into_http_response(&protocol);
+        }
+        Ok(response.map(Either::Right))
     }
 }

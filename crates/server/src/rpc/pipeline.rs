@@ -22,6 +22,9 @@ use super::{Visitor, encode};
 /// In the budget's bytes: about 15,000 single transfers, or 16 full requests.
 const MAX_UNDER_WAY: usize = 8 << 20;
 
+/// After taking this much, a stream lets the other connections of its door have a turn.
+const TURN: usize = 128 << 10;
+
 const GRACE: Duration = Duration::from_millis(100);
 
 pub struct Pipeline<Requests> {
@@ -43,6 +46,7 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Re
     }
 
     fn take_requests(&mut self, context: &mut Context) {
+        let turn_ends = self.under_way + TURN;
         while self.under_way < MAX_UNDER_WAY
             && let Some(requests) = &mut self.requests
             && let Poll::Ready(next) = requests.poll_next_unpin(context)
@@ -51,6 +55,9 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Re
                 Some(Ok(bytes)) => self.under_way += bytes,
                 Some(Err(error)) => self.fail(error),
                 None => self.requests = None,
+            }
+            if self.under_way >= turn_ends {
+                return context.waker().wake_by_ref();
             }
         }
     }

@@ -1,0 +1,108 @@
+//! The API as a stranger's tools see it, with none of our client's checks in the way.
+
+use std::process::Command;
+
+use mendlog_client::{AccountId, Transfer, Uuid};
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, eventually};
+use crate::curl;
+use crate::load::open_accounts;
+
+/// The answer or the error, as JSON.
+fn post(cluster: &Cluster, method: &str, request: &Value) -> Result<Value, String> {
+    let mut curl = Command::new("curl");
+    curl.args(["--header", "content-type: application/json", "--data-binary", "@-"]);
+    curl.arg(format!("http://{}/{method}", cluster.address(0)));
+    let (_, body) = curl::fetch(&mut curl, request.to_string().as_bytes())?;
+    Ok(serde_json::from_slice(&body).unwrap())
+}
+
+fn ledger(cluster: &Cluster, method: &str, request: Value) -> Value {
+    post(cluster, &format!("mendlog.v1.LedgerService/{method}"), &request).unwrap()
+}
+
+#[track_caller]
+fn assert_refused(error: Value, code: &str, beginning: &str) {
+    assert!(error["code"] == code && error["message"].as_str().unwrap().starts_with(beginning), "{error}");
+}
+
+#[tokio::test]
+async fn a_malformed_request_is_told_its_field_and_uses_up_nothing() {
+    let cluster = Cluster::of(1).await;
+    open_accounts(&cluster.client()).await;
+    let (client, id) = (Uuid::from_u128(1), Uuid::from_u128(2));
+    let good = json!({"id": id, "debit_account": 1, "credit_account": 2, "amount": 5});
+    let pay = |transfers: Vec<Value>| {
+        ledger(
+            &cluster,
+            "CreateTransfers",
+            json!({"client_id": client, "request_number": 1, "transfers": transfers}),
+        )
+    };
+    let with = |field: &str, value: Value| {
+        let mut transfer = good.clone();
+        transfer[field] = value;
+        transfer
+    };
+
+    let flaws = [
+        ("id", json!("payment")),
+        ("kind", json!("TRANSFER_KIND_EXPIRE")),
+        ("credit_account", json!(1)),
+        ("amount", json!(0)),
+        ("hold_id", json!(id)),
+        ("timeout_seconds", json!(1)),
+        ("linked", json!(true)),
+        ("reference", json!("é".repeat(18))),
+    ];
+    for (field, value) in flaws {
+        let error = pay(vec![good.clone(), with(field, value)]);
+        assert_refused(error, "invalid_argument", &format!("transfers[1].{field} "));
+    }
+    assert_refused(pay(vec![good.clone(); 10_001]), "invalid_argument", "transfers ");
+    assert_refused(pay(vec![with("reference", json!("x".repeat(4 << 20)))]), "resource_exhausted", "");
+    assert_refused(
+        ledger(&cluster, "GetTransfers", json!({"ids": [id, "x"]})),
+        "invalid_argument",
+        "ids[1] ",
+    );
+    assert_refused(ledger(&cluster, "GetStatement", json!({"account": 99})), "not_found", "there is no");
+
+    assert_eq!(pay(vec![good.clone()])["firstPosition"], "14");
+    assert_refused(pay(vec![with("amount", json!(6))]), "already_exists", "");
+}
+
+#[tokio::test]
+async fn the_log_is_read_from_anywhere_and_up_to_any_limit_across_pages() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.client();
+    open_accounts(&client).await;
+    let transfers = (0..10_000).map(|_| Transfer::new(AccountId(1), AccountId(2), 1)).collect();
+    client.submit(transfers).await.unwrap().all_accepted().unwrap();
+
+    for (after, limit, last) in [(0, 1, 1), (5, 5000, 5005), (4000, 20_000, 10_013), (20_000, 9, 20_000)] {
+        let (mut feed, mut positions) = (client.read_log(after).limit(limit), Vec::new());
+        while let Some(page) = feed.next().await.unwrap() {
+            positions.extend(page.iter().map(|entry| entry.position));
+        }
+        assert!(positions.into_iter().eq(after + 1..=last), "after {after}, limit {limit}");
+    }
+}
+
+#[tokio::test]
+async fn the_health_service_follows_the_quorum() {
+    let mut cluster = Cluster::of(3).await;
+    let becomes = async |cluster: &Cluster, wanted: &str| {
+        eventually(async || {
+            let answer = post(cluster, "grpc.health.v1.Health/Check", &json!({}))?;
+            if answer["status"] == wanted { Ok(()) } else { Err(answer.to_string()) }
+        })
+        .await;
+    };
+
+    becomes(&cluster, "SERVING").await;
+    cluster.kill([1, 2]);
+    becomes(&cluster, "NOT_SERVING").await;
+    assert_refused(ledger(&cluster, "GetAccounts", json!({"ids": [1]})), "unavailable", "");
+}
