@@ -7,11 +7,12 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::throttle::Throttle;
 
@@ -41,11 +42,16 @@ pub struct Lobby {
     seats: usize,
     /// Oldest first. Dropping one throws its connection out.
     taken: VecDeque<oneshot::Sender<()>>,
+    /// One that is thrown out holds its descriptor until its thread gets round to it.
+    vacant: Arc<Semaphore>,
     complaints: Throttle<()>,
 }
 
 /// A place in the lobby.
-pub struct Seat(oneshot::Receiver<()>);
+pub struct Seat {
+    needed: oneshot::Receiver<()>,
+    _occupied: OwnedSemaphorePermit,
+}
 
 impl Lobby {
     /// It has fewer seats if they could use up the descriptors that the disk needs.
@@ -55,6 +61,7 @@ impl Lobby {
             listener,
             seats,
             taken: VecDeque::new(),
+            vacant: Arc::new(Semaphore::new(seats)),
             complaints: Throttle::new(1, Duration::from_secs(10)),
         }
     }
@@ -63,7 +70,7 @@ impl Lobby {
         loop {
             match self.listener.accept().await {
                 Ok((socket, address)) if socket.set_nodelay(true).is_ok() => {
-                    return (socket, address, self.seat());
+                    return (socket, address, self.seat().await);
                 }
                 Ok(_) => {}
                 Err(error) => {
@@ -76,14 +83,15 @@ impl Lobby {
         }
     }
 
-    fn seat(&mut self) -> Seat {
+    async fn seat(&mut self) -> Seat {
         self.taken.retain(|seat| !seat.is_closed());
         if self.taken.len() >= self.seats {
             self.taken.pop_front();
         }
-        let (held, seat) = oneshot::channel();
+        let _occupied = self.vacant.clone().acquire_owned().await.expect("it is never closed");
+        let (held, needed) = oneshot::channel();
         self.taken.push_back(held);
-        Seat(seat)
+        Seat { needed, _occupied }
     }
 }
 
@@ -93,7 +101,7 @@ impl Seat {
         tokio::select! {
             biased;
             greeted = tokio::time::timeout(PATIENCE, handshake) => greeted.ok(),
-            _ = self.0 => None,
+            _ = self.needed => None,
         }
     }
 }
@@ -109,10 +117,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_silent_make_way_for_newcomers_and_then_time_out() {
         let mut lobby = Lobby::new(listen("127.0.0.1:0").await.unwrap(), 2);
-        let [oldest, older, newcomer] = [(); 3].map(|()| lobby.seat());
+        let (oldest, older) = (lobby.seat().await, lobby.seat().await);
 
+        let mut newcomer = std::pin::pin!(lobby.seat());
+        assert!(newcomer.as_mut().now_or_never().is_none(), "the oldest has yet to leave");
         assert_eq!(oldest.greet(pending::<()>()).now_or_never(), Some(None));
-        assert_eq!(newcomer.greet(ready("hello")).await, Some("hello"));
+        assert_eq!(newcomer.await.greet(ready("hello")).await, Some("hello"));
 
         let began = tokio::time::Instant::now();
         assert_eq!(older.greet(pending::<()>()).await, None);
