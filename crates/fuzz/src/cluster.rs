@@ -1,0 +1,251 @@
+//! Running replicas, with a forger on the wire and in their records.
+//!
+//! The simulator's world would stop at the first broken promise, and a forger breaks them freely. So this
+//! is a plainer one, in lockstep and with no checkers. The input also restarts, wipes, damages and cuts off
+//! replicas, so that forgeries find them in every role and with every kind of request outstanding.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_ledger::Caller;
+use mendlog_replica::{Call, Config, Effect, Job, Message, Now, Replica, Ticket};
+use mendlog_sim::{Dice, Medium, Packet, Setup, SimulatedDisk, millis};
+use mendlog_store::record::{self, Change};
+use mendlog_store::{BLOCK_SIZE, FileName};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::input::Edits;
+use crate::{Input, sample};
+
+const STEPS: usize = 24;
+const TICK: Duration = millis(12);
+/// Exchanges of messages and jobs in one tick.
+const TURNS: usize = 6;
+const CHECKSUM_SIZE: usize = 8;
+/// Where a block's header names its cluster.
+const CLUSTER_OFFSET: usize = 32;
+
+#[rustfmt::skip]
+pub const MESSAGE_KINDS: [&str; 22] = [
+    "canvass", "support", "propose", "promise", "recheck", "rechecked", "refuse", "lead", "follow", "resign",
+    "poll", "polled", "ask-read", "grant-read", "gossip", "forward", "answer", "prepare", "pull", "pulled",
+    "ask", "give",
+];
+
+pub fn run(input: &mut Input) {
+    let mut world = World::new(*input.of(&[3, 3, 6, 1]));
+    for _ in 0..STEPS {
+        if input.is_empty() {
+            break;
+        }
+        world.act(input);
+        world.pass(input.below(32) * input.below(4), input);
+    }
+    world.pass(40 * TURNS, input);
+}
+
+struct World {
+    setup: Setup,
+    machines: Vec<Machine>,
+    now: Duration,
+    packets: Vec<Packet>,
+    /// The last message of each kind.
+    heard: BTreeMap<&'static str, Packet>,
+    /// For each kind of message, what is to be done to the next few.
+    ambushes: BTreeMap<&'static str, (Edits, usize)>,
+    cut_off: ReplicaSet,
+    counter: u64,
+    requests: u64,
+}
+
+struct Machine {
+    disk: Arc<SimulatedDisk>,
+    /// `None` if it has refused its disk.
+    replica: Option<Replica>,
+    jobs: Vec<Job>,
+}
+
+impl World {
+    fn new(replicas: u8) -> Self {
+        let mut setup = Setup::of(replicas).tiny();
+        setup.tuning.grace = millis(50);
+        let machine = |me| {
+            let disk = Arc::new(SimulatedDisk::new(Medium::default(), Dice::new(0)));
+            mendlog_replica::format(&*disk, &setup.cluster(), me).expect("the disk is blank");
+            Machine { disk, replica: None, jobs: Vec::new() }
+        };
+        let machines = setup.everyone().iter().map(machine).collect();
+        let (now, packets, heard, ambushes, cut_off, counter, requests) = Default::default();
+        let mut world = Self { setup, machines, now, packets, heard, ambushes, cut_off, counter, requests };
+        world.setup.everyone().iter().for_each(|me| world.start(me));
+        world
+    }
+
+    fn act(&mut self, input: &mut Input) {
+        let me = ReplicaId(input.below(self.machines.len()) as u8);
+        match input.below(20) {
+            0..=4 => {
+                self.requests += 1;
+                self.call(me, Call::Write(sample::request(self.requests - 1)));
+            }
+            5 => self.call(me, Call::Read(Caller::Operator, input.of(&sample::queries()).clone())),
+            6 => self.call(me, input.of(&[Call::Scrub, Call::StateHash]).clone()),
+            7..=10 => {
+                _ = self.ambushes.insert(*input.of(&MESSAGE_KINDS), (input.edits(), 1 + input.below(8)))
+            }
+            11..=13 => self.replay(me, input),
+            14 => {
+                self.cut_off = if self.cut_off.is_empty() { self.cut_off.with(me) } else { ReplicaSet::NONE }
+            }
+            15 => self.start(me),
+            16 => {
+                self.machines[me.index()].disk.drive().medium = Medium::default();
+                self.start(me);
+            }
+            17 => self.damage(me, input),
+            _ => self.forge_record(me, input),
+        }
+    }
+
+    fn clock(&self) -> Now {
+        Now { instant: Instant(1) + self.now, wall: Timestamp(1 << 60) + self.now }
+    }
+
+    fn start(&mut self, me: ReplicaId) {
+        let config = Config { cluster: self.setup.cluster(), me, tuning: self.setup.tuning.clone() };
+        let (now, machine) = (self.clock(), &mut self.machines[me.index()]);
+        self.counter += 1;
+        machine.jobs.clear();
+        machine.replica = Replica::open(config, machine.disk.clone(), self.counter, now).ok();
+    }
+
+    fn call(&mut self, me: ReplicaId, call: Call) {
+        let now = self.clock();
+        self.counter += 1;
+        if let Some(replica) = &mut self.machines[me.index()].replica {
+            replica.call(now, Ticket(self.counter), call);
+        }
+    }
+
+    /// Sends a forgery of an earlier message, perhaps to someone else or in another's name.
+    fn replay(&mut self, other: ReplicaId, input: &mut Input) {
+        let Some(mut packet) = self.heard.get(input.of(&MESSAGE_KINDS)).cloned() else { return };
+        match input.below(3) {
+            0 => packet.to = other,
+            1 => packet.from = other,
+            _ => {}
+        }
+        let edits = input.edits();
+        self.packets.extend(self.forge(packet, &edits, input));
+    }
+
+    fn forge(&self, packet: Packet, edits: &Edits, input: &mut Input) -> Option<Packet> {
+        let (cluster, mut original) = (self.setup.cluster().id(), Vec::new());
+        packet.message.encode(cluster, &mut original);
+        let mut garbled = original.clone();
+        edits.apply(&mut garbled);
+        assert!(garbled == original || Message::decode(cluster, &garbled).is_err(), "a bad checksum passed");
+
+        let mut bytes = original[..original.len() - CHECKSUM_SIZE].to_vec();
+        edits.apply(&mut bytes);
+        let is_block =
+            |&start: &usize| original[start + CLUSTER_OFFSET..].starts_with(&cluster.0.to_le_bytes());
+        for start in (0..bytes.len().min(original.len()).saturating_sub(BLOCK_SIZE - 1)).filter(is_block) {
+            sample::rehash(&mut bytes[start..]);
+        }
+        bytes.extend(xxh3_64_with_seed(&bytes, cluster.0).to_le_bytes());
+        let message = Message::decode(cluster, &bytes).ok()?;
+        let role = self.machines[packet.to.index()].replica.as_ref()?.status().role;
+        input.reach(message.kind());
+        input.reach(format!("{role:?}"));
+        Some(Packet { message, ..packet })
+    }
+
+    /// Restarts a replica on a record that has been edited and given a good hash.
+    fn forge_record(&mut self, me: ReplicaId, input: &mut Input) {
+        let disk = &*self.machines[me.index()].disk;
+        let Some(mut copy) = record::read(disk).newest else { return };
+        // Edits to the padding would change nothing, and those to the identity only stop the start.
+        copy.contents.truncate(copy.contents.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 8));
+        let identity = if input.one_in(8) { 0 } else { copy.contents.len().min(31) };
+        let mut state = copy.contents.split_off(identity);
+        input.edits().apply(&mut state);
+        copy.contents.extend(state);
+        copy.contents.truncate(record::CONTENTS_SIZE);
+        let sequence = if input.one_in(16) { input.edge() } else { copy.sequence + 1 };
+        record::write(disk, sequence, &copy.contents, Change::Other).expect("the disk has room");
+        if input.one_in(8) {
+            disk.drive().medium.lose_file(FileName::Record);
+        }
+        self.start(me);
+        input.reach("record");
+    }
+
+    /// Spoils one block, on this replica and perhaps on all, with or without a good hash.
+    fn damage(&mut self, me: ReplicaId, input: &mut Input) {
+        let spots: Vec<_> = {
+            let medium = &self.machines[me.index()].disk.drive().medium;
+            let spots = |file| medium.written(file).into_iter().map(move |index| (file, index));
+            medium.list().into_iter().flat_map(spots).collect()
+        };
+        if spots.is_empty() {
+            return;
+        }
+        let (spot, victims) = (*input.of(&spots), if input.one_in(2) { 1 } else { self.machines.len() });
+        for victim in self.machines.iter().cycle().skip(me.index()).take(victims) {
+            victim.disk.drive().medium.edit(spot, |block| {
+                let mut bytes = block.to_vec();
+                input.edits().apply(&mut bytes);
+                bytes.resize(BLOCK_SIZE, 0);
+                if input.one_in(4) {
+                    sample::rehash(&mut bytes);
+                }
+                block.copy_from_slice(&bytes);
+            });
+        }
+        self.call(me, Call::Scrub);
+    }
+
+    fn pass(&mut self, turns: usize, input: &mut Input) {
+        for _ in 0..turns {
+            self.now += TICK / TURNS as u32;
+            for packet in std::mem::take(&mut self.packets) {
+                self.deliver(packet, input);
+            }
+            self.setup.everyone().iter().for_each(|me| self.turn(me));
+        }
+        self.machines.iter().filter_map(|machine| machine.replica.as_ref()).for_each(|it| _ = it.status());
+    }
+
+    fn deliver(&mut self, mut packet: Packet, input: &mut Input) {
+        let (now, kind) = (self.clock(), packet.message.kind());
+        self.heard.insert(kind, packet.clone());
+        if let Some((edits, left)) = self.ambushes.remove(kind).filter(|&(_, left)| left > 0) {
+            packet = self.forge(packet.clone(), &edits, input).unwrap_or(packet);
+            self.ambushes.insert(kind, (edits, left - 1));
+        }
+        let linked = !self.cut_off.contains(packet.from) && !self.cut_off.contains(packet.to);
+        if let Some(replica) = self.machines[packet.to.index()].replica.as_mut().filter(|_| linked) {
+            replica.receive(now, packet.from, packet.message);
+        }
+    }
+
+    fn turn(&mut self, from: ReplicaId) {
+        let (now, mut effects) = (self.clock(), Vec::new());
+        let Machine { replica: Some(replica), jobs, .. } = &mut self.machines[from.index()] else { return };
+        jobs.drain(..).for_each(|job| replica.finish(now, job.run()));
+        replica.poll(now, &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Run(job) => jobs.push(job),
+                Effect::Send(to, message) => self.packets.push(Packet { from, to, message }),
+                Effect::Broadcast(all, message) => {
+                    self.packets.extend(all.iter().map(|to| Packet { from, to, message: message.clone() }));
+                }
+                Effect::Reply(..) | Effect::Note(_) => {}
+            }
+        }
+    }
+}

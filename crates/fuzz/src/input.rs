@@ -1,0 +1,140 @@
+//! A fuzzer's bytes, read as choices and as edits. Once they run out, every choice is zero.
+
+use std::collections::BTreeSet;
+
+pub struct Input<'a> {
+    bytes: &'a [u8],
+    pub reached: BTreeSet<String>,
+}
+
+impl<'a> Input<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, reached: BTreeSet::new() }
+    }
+
+    /// Notes that something came about, so that a test can tell that its inputs get that far.
+    pub fn reach(&mut self, what: impl Into<String>) {
+        self.reached.insert(what.into());
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    pub fn rest(&mut self) -> &'a [u8] {
+        std::mem::take(&mut self.bytes)
+    }
+
+    pub fn byte(&mut self) -> u8 {
+        self.bytes.split_off_first().copied().unwrap_or(0)
+    }
+
+    pub fn below(&mut self, count: usize) -> usize {
+        let high = if count > 256 { self.byte() } else { 0 };
+        usize::from(u16::from_be_bytes([high, self.byte()])) % count
+    }
+
+    pub fn one_in(&mut self, odds: usize) -> bool {
+        self.below(odds) == odds - 1
+    }
+
+    pub fn of<'c, T>(&mut self, choices: &'c [T]) -> &'c T {
+        &choices[self.below(choices.len())]
+    }
+
+    /// A number at or next to a power of two, where limits are.
+    pub fn edge(&mut self) -> u64 {
+        let power = 1u64.checked_shl(self.below(80) as u32).unwrap_or(0);
+        power.wrapping_add_signed(self.below(4) as i64 - 2)
+    }
+
+    pub fn edits(&mut self) -> Edits {
+        Edits((0..=self.below(3)).map(|_| (self.place(), self.change())).collect())
+    }
+
+    /// Lengths and counts are mostly near one end or the other.
+    fn place(&mut self) -> Place {
+        match self.below(4) {
+            0 => Place::FromStart(self.below(32)),
+            1 => Place::FromStart(self.below(192)),
+            2 => Place::FromEnd(self.below(192)),
+            _ => Place::FromStart(self.below(1 << 16)),
+        }
+    }
+
+    fn change(&mut self) -> Change {
+        match self.below(16) {
+            0..=2 => Change::Set(self.byte()),
+            3..=6 => Change::Add(self.below(9) as i8 - 4),
+            7..=10 => Change::Word(self.edge(), 8),
+            11 => Change::Word(self.edge(), 4),
+            12 => Change::Copy(self.place(), 8 << self.below(4)),
+            13 => Change::Varint(self.edge()),
+            14 => Change::Insert(self.byte()),
+            _ => Change::Truncate,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Edits(Vec<(Place, Change)>);
+
+#[derive(Clone, Copy)]
+enum Place {
+    FromStart(usize),
+    FromEnd(usize),
+}
+
+#[derive(Clone, Copy)]
+enum Change {
+    Set(u8),
+    Add(i8),
+    /// A number, in so many bytes.
+    Word(u64, usize),
+    /// So many bytes from elsewhere, which is how a hash or a head comes to be in the wrong field.
+    Copy(Place, usize),
+    /// In place of one byte.
+    Varint(u64),
+    Insert(u8),
+    Truncate,
+}
+
+impl Place {
+    fn within(self, length: usize) -> usize {
+        match self {
+            Self::FromStart(offset) => offset % length,
+            Self::FromEnd(offset) => length - 1 - offset % length,
+        }
+    }
+}
+
+impl Edits {
+    pub fn apply(&self, bytes: &mut Vec<u8>) {
+        for &(place, change) in &self.0 {
+            if bytes.is_empty() {
+                return;
+            }
+            let at = place.within(bytes.len());
+            let overwrite = |bytes: &mut [u8], new: &[u8]| {
+                bytes[at..].iter_mut().zip(new).for_each(|(old, new)| *old = *new);
+            };
+            match change {
+                Change::Set(byte) => bytes[at] = byte,
+                Change::Add(step) => bytes[at] = bytes[at].wrapping_add_signed(step),
+                Change::Word(number, size) => overwrite(bytes, &number.to_le_bytes()[..size]),
+                Change::Copy(from, size) => {
+                    let copy: Vec<u8> =
+                        bytes[from.within(bytes.len())..].iter().copied().take(size).collect();
+                    overwrite(bytes, &copy);
+                }
+                Change::Varint(number) => {
+                    let mut varint = Vec::new();
+                    mendlog_base::varint::put(&mut varint, number);
+                    bytes.splice(at..=at, varint);
+                }
+                Change::Insert(byte) => bytes.insert(at, byte),
+                Change::Truncate => bytes.truncate(at),
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Real things to spoil: a little traffic of every kind, and the questions that can be asked about it.
+
+use mendlog_base::{Hash, Position};
+use mendlog_books::Query;
+use mendlog_ledger::{
+    AccountId, BankId, Caller, ClientId, Operation, Reference, Request, RequestId, Transfer, TransferId,
+    TransferKind,
+};
+use mendlog_sim::{account, transfer};
+use mendlog_store::{BLOCK_SIZE, ClusterId};
+
+pub const CLUSTER: ClusterId = ClusterId(7);
+
+/// The first opens accounts. Each of the others pays, makes holds, and closes two of the last one's holds.
+pub fn request(nth: u64) -> Request {
+    let caller = if nth.is_multiple_of(2) { Caller::Operator } else { Caller::Bank(BankId(1)) };
+    let id = RequestId { caller, client: ClientId(u128::from(nth % 5 + 1)), number: nth + 1 };
+    let hold = |item| transfer_id(nth.saturating_sub(1), item);
+    let kinds = [
+        TransferKind::Immediate,
+        TransferKind::Hold { timeout_seconds: 60 },
+        TransferKind::Hold { timeout_seconds: 60 },
+        TransferKind::Hold { timeout_seconds: 1 },
+        TransferKind::Post { hold: hold(1) },
+        TransferKind::Void { hold: hold(2) },
+    ];
+    let pay = |(kind, item)| {
+        let (id, reference) = (transfer_id(nth, item), Reference::new("rent").expect("it is short"));
+        Operation::Transfer(Transfer {
+            id,
+            kind,
+            linked: item == 0,
+            reference,
+            ..transfer(1, 2 + nth % 8 / 4, 10)
+        })
+    };
+    let operations: Vec<Operation> = match nth {
+        0 => (1..=4).map(account).map(Operation::Account).collect(),
+        _ => kinds.into_iter().zip(0..).map(pay).collect(),
+    };
+    Request::new(id, &operations).expect("it is well-formed")
+}
+
+fn transfer_id(request: u64, item: u64) -> TransferId {
+    TransferId(u128::from(request * 8 + item + 1))
+}
+
+pub fn queries() -> [Query; 7] {
+    [
+        Query::Accounts((1..=5).map(AccountId).collect()),
+        Query::Transfers((0..20).map(|request| transfer_id(request, request % 6)).collect()),
+        Query::Statement { account: AccountId(1), before: None, limit: 100 },
+        Query::Statement { account: AccountId(2), before: Some(Position(20)), limit: 100 },
+        Query::Log { after: Position(0), limit: 1000 },
+        Query::Log { after: Position(20), limit: 1000 },
+        Query::Log { after: Position(50), limit: 1000 },
+    ]
+}
+
+/// Gives some edited bytes of a block the hash that they should have.
+pub fn rehash(block: &mut [u8]) {
+    if let Some(block) = block.get_mut(..BLOCK_SIZE) {
+        block[..Hash::SIZE].fill(0);
+        let hash = Hash::of(block);
+        block[..Hash::SIZE].copy_from_slice(&hash.0);
+    }
+}

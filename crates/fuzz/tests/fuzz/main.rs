@@ -1,0 +1,62 @@
+//! A short, fixed run of each target, which must get as far as it is meant to.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::panic::catch_unwind;
+use std::path::Path;
+
+use mendlog_fuzz::{MESSAGE_KINDS, Target};
+use mendlog_sim::Dice;
+
+fn fuzz(name: &str, inputs: u64, expected: &[&str]) {
+    let (target, mut reached) = (Target::named(name).unwrap(), BTreeSet::new());
+    let mut failed = Vec::new();
+    for seed in 0..inputs {
+        let mut bytes = [0; 256];
+        Dice::new(seed).fork().fill(&mut bytes);
+        match catch_unwind(|| target.run(&bytes)) {
+            Ok(more) => reached.extend(more),
+            Err(_) => failed.push(seed),
+        }
+    }
+    assert!(failed.is_empty(), "{name} failed on seeds {failed:?}");
+    let missed: Vec<_> = expected.iter().filter(|&&what| !reached.contains(what)).collect();
+    assert!(missed.is_empty(), "{name} never reached {missed:?}");
+}
+
+#[test]
+fn a_request_is_refused_or_read_exactly() {
+    fuzz("requests", 20_000, &["request"]);
+}
+
+#[test]
+fn spoiled_blocks_splice_into_the_original_or_into_nothing() {
+    fuzz("blocks", 1_000, &["batch", "spliced", "lost"]);
+}
+
+#[test]
+fn any_log_can_be_applied_and_checkpointed() {
+    fuzz("log", 500, &["entries"]);
+}
+
+#[test]
+fn a_senseless_checkpoint_panics_nothing() {
+    fuzz("volumes", 1_500, &["Manifest", "Snapshot", "Run", "Chapter"]);
+}
+
+#[test]
+fn forged_messages_and_records_panic_no_replica_in_any_role() {
+    let others = ["record", "Primary", "Backup", "ChangingView", "Recovering"];
+    fuzz("cluster", 1_000, &[&MESSAGE_KINDS[..], &others].concat());
+}
+
+/// Each file in `found/` is named for its target, and then for what it broke.
+#[test]
+fn inputs_that_once_failed_pass() {
+    for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("found")).unwrap() {
+        let path = file.unwrap().path();
+        let name = path.file_name().unwrap().to_str().unwrap();
+        println!("{name}");
+        Target::named(name.split('-').next().unwrap()).unwrap().run(&fs::read(&path).unwrap());
+    }
+}
