@@ -1,7 +1,7 @@
 //! Places in the log.
 
-use std::fmt;
 use std::ops::{Add, Sub};
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -72,7 +72,7 @@ impl fmt::Debug for Hash {
 }
 
 /// The end of a log, always between two batches. Blocks are chained, so it names the whole log.
-#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize)]
 pub struct Head {
     /// How many blocks the log has, which is also the index of the next.
     pub blocks: u64,
@@ -88,6 +88,10 @@ impl Head {
     /// The empty log.
     pub const GENESIS: Self = Self { blocks: 0, position: Position(0), time: Timestamp(0), hash: Hash::ZERO };
 
+    /// Four pebibytes of log, and seven years at 150,000 entries a second.
+    const MOST_BLOCKS: u64 = 1 << 40;
+    const LAST_POSITION: Position = Position(1 << 45);
+
     /// The longer of two prefixes of one log.
     pub fn max(self, other: Self) -> Self {
         if other.blocks > self.blocks { other } else { self }
@@ -96,6 +100,15 @@ impl Head {
     /// The shorter of two prefixes of one log.
     pub fn min(self, other: Self) -> Self {
         if other.blocks < self.blocks { other } else { self }
+    }
+}
+
+/// A head from a disk or a peer is within these limits, so no arithmetic on one need fear overflow.
+impl BorshDeserialize for Head {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (blocks, position, time, hash) = BorshDeserialize::deserialize_reader(reader)?;
+        let possible = blocks <= Self::MOST_BLOCKS && position <= Self::LAST_POSITION;
+        possible.then_some(Self { blocks, position, time, hash }).ok_or(io::ErrorKind::InvalidData.into())
     }
 }
 

@@ -107,7 +107,6 @@ impl Record {
             && terms.oath.log_view <= terms.oath.view
             && checkpoints.all(|checkpoint| checkpoint.head.blocks <= hints.commit.blocks)
             && hints.commit.blocks <= head.blocks
-            && head.blocks < 1 << 36
     }
 }
 

@@ -11,4 +11,4 @@ static TARGET: LazyLock<Target> = LazyLock::new(|| {
     Target::named(&name).expect("MENDLOG_FUZZ_TARGET must name a target")
 });
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| _ = TARGET.run(bytes));
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| drop(TARGET.run(bytes)));

@@ -85,8 +85,7 @@ struct Recent {
 impl Log {
     pub fn open(cx: &mut Context, found: &State) -> Self {
         let (head, commit) = (found.head, found.hints.commit);
-        let mut tail =
-            Tail::unknown(found.terms.checkpoint.map_or(0, |checkpoint| checkpoint.head.blocks), head.blocks);
+        let mut tail = Tail::unknown(found.terms.checkpoint.map_or(0, |checkpoint| checkpoint.head.blocks));
         tail.learn_head(commit);
         cx.run(Lane::Log, "check uncommitted blocks", move |store| {
             Finished::TailChecked(walk_back(store, last_block(head), head.blocks - commit.blocks, |block| {
@@ -259,7 +258,7 @@ impl Log {
         assert!(self.is_idle() && to.blocks >= self.head.blocks);
         self.forget(cx, u64::MAX);
         (self.head, self.commit, self.cuts) = (to, to, self.cuts + 1);
-        (self.tail, self.uncommitted) = (Tail::unknown(to.blocks, to.blocks), Uncommitted::Intact);
+        (self.tail, self.uncommitted) = (Tail::unknown(to.blocks), Uncommitted::Intact);
         if let Some(copy) = &mut self.copy {
             copy.matched = to;
         }

@@ -1,6 +1,6 @@
 //! The hashes that the log's blocks must have, from the checkpoint to the head.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use mendlog_base::{Hash, Head};
@@ -8,16 +8,19 @@ use mendlog_store::{Address, BlockRef};
 
 use super::{Walked, last_block};
 
+const PAGE: u64 = 512;
+
 /// After a start these are learned by walking back from the record, so for a while some are unknown.
+/// Only those that are known take memory, however long the record says that the log is.
 pub(crate) struct Tail {
     base: u64,
     /// Zero where unknown.
-    hashes: VecDeque<Hash>,
+    pages: BTreeMap<u64, Vec<Hash>>,
 }
 
 impl Tail {
-    pub fn unknown(base: u64, end: u64) -> Self {
-        Self { base, hashes: vec![Hash::ZERO; (end - base) as usize].into() }
+    pub fn unknown(base: u64) -> Self {
+        Self { base, pages: BTreeMap::new() }
     }
 
     /// The first block that is not history.
@@ -26,7 +29,7 @@ impl Tail {
     }
 
     pub fn name(&self, index: u64) -> Option<BlockRef> {
-        let hash = *self.hashes.get(usize::try_from(index.checked_sub(self.base)?).ok()?)?;
+        let hash = self.pages.get(&(index / PAGE))?[(index % PAGE) as usize];
         (hash != Hash::ZERO).then_some(BlockRef { address: Address::Log(index), hash })
     }
 
@@ -35,16 +38,24 @@ impl Tail {
         indexes.map_while(|index| self.name(index)).collect()
     }
 
+    /// The names of all of these blocks that are known.
+    pub fn known(&self, indexes: Range<u64>) -> impl Iterator<Item = BlockRef> {
+        let Range { start, end } = indexes;
+        let pages = self.pages.range(start / PAGE..).map(|(page, _)| page * PAGE);
+        let indexes = pages.flat_map(move |first| first.max(start)..first + PAGE);
+        indexes.take_while(move |&index| index < end).filter_map(|index| self.name(index))
+    }
+
     pub fn has(&self, head: Head) -> bool {
         head.blocks > 0 && self.name(head.blocks - 1) == Some(last_block(head))
     }
 
-    /// Takes the hash of a block in the tail, or of the next.
+    /// Takes the hash of a block, unless it is history.
     pub fn learn(&mut self, name: BlockRef) {
-        match name.address.index().checked_sub(self.base).map(|nth| nth as usize) {
-            Some(nth) if nth == self.hashes.len() => self.hashes.push_back(name.hash),
-            Some(nth) => self.hashes[nth] = name.hash,
-            None => {}
+        let index = name.address.index();
+        if index >= self.base {
+            let page = self.pages.entry(index / PAGE).or_insert_with(|| vec![Hash::ZERO; PAGE as usize]);
+            page[(index % PAGE) as usize] = name.hash;
         }
     }
 
@@ -64,13 +75,14 @@ impl Tail {
     }
 
     pub fn truncate(&mut self, end: u64) {
-        self.hashes.truncate((end - self.base) as usize);
+        self.pages.split_off(&(end / PAGE + 1));
+        self.pages.entry(end / PAGE).and_modify(|page| page[(end % PAGE) as usize..].fill(Hash::ZERO));
     }
 
     /// Moves the boundary with history, either way.
     pub fn rebase(&mut self, base: u64) {
-        self.hashes.drain(..base.saturating_sub(self.base) as usize);
-        (base..self.base).for_each(|_| self.hashes.push_front(Hash::ZERO));
+        self.pages = self.pages.split_off(&(base / PAGE));
+        self.pages.entry(base / PAGE).and_modify(|page| page[..(base % PAGE) as usize].fill(Hash::ZERO));
         self.base = base;
     }
 }

@@ -207,5 +207,5 @@ impl Shelf {
 fn tail_piece(log: &Log, indexes: Range<u64>) -> Piece {
     let indexes =
         indexes.start.max(log.tail().base())..indexes.end.min(log.commit().min(log.flushed()).blocks);
-    Piece::Tail(indexes.filter_map(|index| log.tail().name(index)).collect())
+    Piece::Tail(log.tail().known(indexes).collect())
 }
