@@ -67,7 +67,7 @@ impl Books {
             });
         };
         let runs = work::each(manifest.runs.iter().map(|&volume| Run::open(&store, volume)).collect());
-        let loading = work::both(runs, snapshot::load(&store, manifest.snapshot, seed));
+        let loading = work::both(runs, snapshot::load(&store, &manifest, seed));
         work::map(loading, move |(runs, loaded)| {
             Self::new(store, seed, loaded, manifest.chapters.into(), runs)
         })

@@ -13,6 +13,7 @@ use mendlog_ledger::{
 use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Block, Store, Volume, VolumeKind, VolumeName};
 use parking_lot::{RwLock, RwLockWriteGuard};
 
+use crate::Manifest;
 use crate::books::{Shared, State};
 use crate::work::{self, BoxedWork, STEP_BLOCKS, nonsense};
 
@@ -125,7 +126,8 @@ impl Drop for Scan {
     }
 }
 
-pub(crate) fn load(store: &Store, volume: Volume, seed: u64) -> BoxedWork<(Ledger, Clients)> {
+pub(crate) fn load(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<(Ledger, Clients)> {
+    let (volume, position) = (manifest.snapshot, manifest.checkpoint.head.position);
     // Gone for good if the bytes make no sense, since reading them again would not help.
     let mut loader = Some((Restore::new(seed), ClientsRestore::new(seed, client_limits(store))));
     let (store, mut next) = (store.clone(), 0);
@@ -138,7 +140,8 @@ pub(crate) fn load(store: &Store, volume: Volume, seed: u64) -> BoxedWork<(Ledge
             loader = Some(streams);
             return Ok(None);
         }
-        Ok(Some(streams.0.finish().ok().zip(streams.1.finish().ok()).ok_or(nonsense(volume))?))
+        let ledger = streams.0.finish().ok().filter(|ledger| ledger.applied() <= position);
+        Ok(Some(ledger.zip(streams.1.finish().ok()).ok_or(nonsense(volume))?))
     })
 }
 

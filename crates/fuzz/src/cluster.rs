@@ -87,8 +87,11 @@ impl World {
         let me = ReplicaId(input.below(self.machines.len()) as u8);
         match input.below(20) {
             0..=4 => {
-                self.requests += 1;
-                self.call(me, Call::Write(sample::request(self.requests - 1)));
+                for _ in 0..=input.below(6) {
+                    self.call(me, Call::Write(sample::request(self.requests)));
+                    self.requests += 1;
+                    self.pass(1, input);
+                }
             }
             5 => self.call(me, Call::Read(Caller::Operator, input.of(&sample::queries()).clone())),
             6 => self.call(me, input.of(&[Call::Scrub, Call::StateHash]).clone()),
@@ -137,8 +140,10 @@ impl World {
             1 => packet.from = other,
             _ => {}
         }
-        let edits = input.edits();
-        self.packets.extend(self.forge(packet, &edits, input));
+        for edits in if input.one_in(2) { input.barrage() } else { vec![input.edits()] } {
+            self.packets.extend(self.forge(packet.clone(), &edits, input));
+            self.pass(2, input);
+        }
     }
 
     fn forge(&self, packet: Packet, edits: &Edits, input: &mut Input) -> Option<Packet> {

@@ -44,12 +44,20 @@ impl<'a> Input<'a> {
 
     /// A number at or next to a power of two, where limits are.
     pub fn edge(&mut self) -> u64 {
-        let power = 1u64.checked_shl(self.below(80) as u32).unwrap_or(0);
+        let exponent = if self.one_in(2) { *self.of(&[32, 40, 64, 64]) } else { self.below(64) as u32 };
+        let power = 1u64.checked_shl(exponent).unwrap_or(0);
         power.wrapping_add_signed(self.below(4) as i64 - 2)
     }
 
     pub fn edits(&mut self) -> Edits {
         Edits((0..=self.below(3)).map(|_| (self.place(), self.change())).collect())
+    }
+
+    /// One number at each of a row of offsets, so that some are sure to land squarely on a field.
+    pub fn barrage(&mut self) -> Vec<Edits> {
+        let (first, change) = (self.below(256), Change::Word(self.edge(), *self.of(&[8, 8, 4])));
+        let place = if self.one_in(2) { Place::FromEnd } else { Place::FromStart };
+        (first..first + 8).map(|offset| Edits(vec![(place(offset), change)])).collect()
     }
 
     /// Lengths and counts are mostly near one end or the other.

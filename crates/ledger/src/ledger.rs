@@ -37,6 +37,11 @@ impl Ledger {
         }
     }
 
+    /// No entry after this one has changed anything.
+    pub fn applied(&self) -> Position {
+        self.applied
+    }
+
     /// Runs one request or one group of expiries, logged from `first` on, and appends a posting for each operation.
     ///
     /// The operations must be well-formed, as those of a [`Request`](crate::Request) and decoded ones are. `taken`

@@ -41,13 +41,13 @@ fn any_log_can_be_applied_and_checkpointed() {
 
 #[test]
 fn a_senseless_checkpoint_panics_nothing() {
-    fuzz("volumes", 1_500, &["Manifest", "Snapshot", "Run", "Chapter"]);
+    fuzz("volumes", 2_000, &["Manifest", "Snapshot", "Run", "Chapter"]);
 }
 
 #[test]
 fn forged_messages_and_records_panic_no_replica_in_any_role() {
     let others = ["record", "Primary", "Backup", "ChangingView", "Recovering"];
-    fuzz("cluster", 1_000, &[&MESSAGE_KINDS[..], &others].concat());
+    fuzz("cluster", 600, &[&MESSAGE_KINDS[..], &others].concat());
 }
 
 /// Each file in `found/` is named for its target, and then for what it broke.

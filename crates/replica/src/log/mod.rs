@@ -257,7 +257,7 @@ impl Log {
     pub fn leap(&mut self, cx: &mut Context, to: Head) {
         assert!(self.is_idle() && to.blocks >= self.head.blocks);
         self.forget(cx, u64::MAX);
-        (self.head, self.commit, self.cuts) = (to, to, self.cuts + 1);
+        (self.head, self.commit, self.cuts) = (to, to, self.cuts.wrapping_add(1));
         (self.tail, self.uncommitted) = (Tail::unknown(to.blocks), Uncommitted::Intact);
         if let Some(copy) = &mut self.copy {
             copy.matched = to;
@@ -332,7 +332,7 @@ impl Log {
         }
         self.written = self.written.min(self.recent.len());
         self.tail.truncate(to.blocks);
-        (self.head, self.uncommitted, self.cuts) = (to, Uncommitted::Intact, self.cuts + 1);
+        (self.head, self.uncommitted, self.cuts) = (to, Uncommitted::Intact, self.cuts.wrapping_add(1));
         cx.note(Note::Truncated(to.position));
     }
 
