@@ -4,10 +4,11 @@
 //! give it the world that it expects.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use mendlog_client::{AccountId, Transfer};
 use rustix::process::Signal;
@@ -196,4 +197,36 @@ async fn garbage_and_silence_on_every_port_keep_neither_banks_nor_peers_out() {
     open_accounts(&cluster.client_of(0)).await;
     let complaints = cluster.log(0).matches("peer protocol").count();
     assert!((1..5).contains(&complaints), "{}", cluster.log(0));
+}
+
+#[tokio::test]
+async fn senseless_frames_after_a_good_hello_harm_nobody() {
+    const HELLO_SIZE: usize = 19;
+    let mut cluster = Cluster::formatted(3);
+    cluster.start([0, 1]).settle().await;
+    let greet = |cluster_id: &[u8]| {
+        let (mut socket, mut answer) =
+            (TcpStream::connect(cluster.peer_address(0)).unwrap(), [0; HELLO_SIZE]);
+        socket.write_all(&[b"mendlog\x01", cluster_id, &[2, 0, 0]].concat()).unwrap();
+        socket.read_exact(&mut answer).unwrap();
+        (socket, answer)
+    };
+    let (_, answer) = greet(&[0; 8]);
+
+    // Frames of every kind, with every body, and then one that is too long and must end the link.
+    let most = u64::MAX;
+    let vitals = format!(r#"{{"lag":{most},"scrub_progress":-1e308,"waits":[[{most},{most}],[0,{most}]]}}"#);
+    let bodies = [&b""[..], &[0; 9], &[0xff; 5000], &[b'['; 5000], vitals.as_bytes()];
+    let frames = (0..4).flat_map(|kind| bodies.map(|body| [&[kind], body].concat())).chain([Vec::new()]);
+    for frame in frames {
+        let (mut socket, _) = greet(&answer[8..16]);
+        let length = (frame.len() as u32).to_be_bytes();
+        socket.write_all(&[&[0], &length[..], &frame, &[0xff; 4]].concat()).unwrap();
+        socket.read_to_end(&mut Vec::new()).ok();
+    }
+    // Vitals are added up once a second.
+    tokio::time::sleep(Duration::from_millis(1200)).await;
+
+    open_accounts(&cluster.client_of(0)).await;
+    assert!(cluster.log(0).contains("frame size too big") || cluster.log(0).contains("not a message"));
 }

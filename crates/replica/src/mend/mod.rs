@@ -99,6 +99,13 @@ impl Mender {
         self.summary.loss = Some((loss, None));
     }
 
+    /// A peer that has lost an entry is asking for these. Our own copies get a look, so that if they are
+    /// bad too we seek them as well: we may be in touch with a holder that the peer cannot reach.
+    pub fn look_into(&mut self, blocks: &[BlockRef]) {
+        let unknown = blocks.iter().find(|block| !self.wants.contains_key(block));
+        self.hits.extend(unknown.map(|block| block.address));
+    }
+
     pub fn wants(&self, block: &BlockRef) -> bool {
         self.wants.contains_key(block)
     }

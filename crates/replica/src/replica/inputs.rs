@@ -154,7 +154,12 @@ impl Replica {
                     self.follower.on_pulled(cx, from, start, batches, &mut self.log);
                 }
             }
-            Body::Ask(ask) => self.donor.on_ask(from, ask),
+            Body::Ask(ask) => {
+                if self.peers.gossip(cx).any(|(peer, gossip)| peer == from && gossip.alarms.lost) {
+                    self.mender.look_into(&ask.blocks);
+                }
+                self.donor.on_ask(from, ask);
+            }
             Body::Give(give) if give.asker == cx.boot => self.mender.on_give(cx, from, give),
             Body::Answer { .. } | Body::Prepare { .. } | Body::Give(_) => {}
         }

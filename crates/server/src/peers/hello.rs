@@ -132,6 +132,24 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_hello_with_any_byte_changed_or_cut_off_is_refused_or_says_something_else() {
+        let good = [Hello::new(OURS, ReplicaId(1), 2, 0).as_bytes(), &[0]].concat();
+        for (place, byte) in
+            (0..size_of::<Hello>()).flat_map(|place| (0..=255).map(move |byte| (place, byte)))
+        {
+            let mut changed = good.clone();
+            changed[place] = byte;
+            for bytes in [&changed[..], &changed[..place]] {
+                let (mut near, mut far) = tokio::io::duplex(64);
+                say(&mut near, bytes).await.unwrap();
+                near.shutdown().await.unwrap();
+                let link = answer(&mut far, OURS, ReplicaId(2)).await.ok();
+                assert_eq!(link == Some((ReplicaId(1), Class::Live)), bytes == good, "{bytes:?}");
+            }
+        }
+    }
+
+    #[tokio::test]
     async fn a_hello_whose_dialler_has_given_up_makes_no_link() {
         let (mut near, mut far) = tokio::io::duplex(64);
         say(&mut near, Hello::new(OURS, ReplicaId(1), 2, 0).as_bytes()).await.unwrap();
