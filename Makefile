@@ -3,14 +3,24 @@
 
 export MENDLOG := $(abspath $(or $(CARGO_TARGET_DIR),target))/debug/mendlog
 
-.PHONY: build test fmt clippy proto rust python binary
+.PHONY: build test evaluation planted-bugs patches fmt clippy proto rust python binary
 .NOTPARALLEL:
 
 build:
 	cargo build --release --locked
 
 # The quickest first.
-test: fmt proto clippy rust python
+test: fmt patches proto clippy rust python
+
+# PAR's evaluation in full, and proof that the tests can fail. docs/evaluation.md tells of both.
+evaluation:
+	cargo run --release --locked --package mendlog-sim --example evaluation
+
+planted-bugs:
+	scripts/planted-bugs.sh
+
+patches:
+	scripts/planted-bugs.sh --check
 
 fmt:
 	cargo fmt --all --check

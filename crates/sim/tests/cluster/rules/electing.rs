@@ -53,7 +53,7 @@ fn rule_3_two_confirmed_replicas_are_not_enough_to_cut_the_grace_short() {
 fn rule_4_a_rolled_back_primary_cannot_reuse_its_old_promises() {
     let mut cluster = six();
     let before = cluster.snapshot(B);
-    cluster.nominate(B).tap(Messages::all().to([B])).stop([A]).run_until_leading(B);
+    cluster.nominate(B).tap(Messages::all().to([B])).stop([A, F]).run_until_leading(B);
     let replies =
         ["support", "promise", "rechecked"].map(|kind| cluster.take_held(Messages::of(kind))).concat();
     let x = cluster.commit(transfer(1, 2, 100));

@@ -121,15 +121,15 @@ fn a_lost_entry_stops_writes_across_view_changes_and_restarts_until_it_is_put_ba
     setup.geometry.chapter_blocks = 100;
     let mut cluster = Cluster::led_by(A, setup);
     let x = cluster.commit(transfer(1, 2, 100));
-    // It lies too far back for a start to check, and only F ever looks.
-    cluster.pass_blocks(300).assert_converges().damage(ALL, x.position).scrub(F);
+    // It lies too far back for a start to check. F finds it, and the primary has only F's word for it.
+    cluster.pass_blocks(300).assert_converges().stall([A], Lane::Background).damage(ALL, x.position).scrub(F);
 
     let view = cluster.status(A).view;
     assert_data_loss(&mut cluster, B);
     assert!(cluster.status(F).trouble.contains(&format!("position {}", x.position)));
     assert_eq!(cluster.run_for(seconds(3)).status(A).view, view, "a new view would not help");
 
-    assert_data_loss(cluster.stop([A]), C);
+    assert_data_loss(cluster.stop([A]).unstall([A], Lane::Background), C);
     assert_data_loss(cluster.reboot(ALL), D);
     cluster.put_back([E], x.position).assert_serves().assert_mends().assert_holds(x);
 }
