@@ -68,7 +68,7 @@ impl Error {
             Unknown(_) => self.exit(Exit::NoAnswer),
             Invalid(_) => self.exit(Exit::Usage),
             NotFound(_) => self.exit(Exit::NotFound),
-            Denied(_) => self.help("check --tls-ca and --tls-cert, and that replicas' certificates name these hosts"),
+            Denied(_) => self.help("check that --tls-cert is a caller who may do this, and that it and --tls-ca are this cluster's"),
             Unavailable(_) => self
                 .help("check --addresses, and --tls-ca if the cluster uses TLS; `mendlog status` shows what is up")
                 .help("`mendlog dev` starts a cluster on this machine")

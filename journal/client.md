@@ -1,0 +1,98 @@
+# The clients and the benchmark
+
+All figures are from one 32-core machine that was shared with builds and other clusters, at a load average of
+35 to 65. Compare them within a table only. They say what the client costs, not what the cluster can do.
+
+## When to leave a replica
+
+Every replica forwards to the primary, so a client cannot tell a frozen replica from a healthy one whose primary
+has failed. It need not: a request that is sent twice runs once. So it leaves after 200 ms without *any* answer
+while one is due. A timeout for each request would also fire in a long queue that is draining well. The wait grows
+with the request's size, with the usual silence, and by half after each silence in a row, so that a slow network or
+a long view change does not keep clients circling.
+
+Six replicas, 64 clients, 20,000 transfers a second for 5 s, one process frozen for 2 s; two runs each:
+
+| Frozen | Longest wait | Clients that moved |
+|---|---|---|
+| A backup | 216, 214 ms | 10, 10 |
+| The primary | 209, 226 ms | 11, 11 |
+
+That is a sixth of the clients, as it should be. The view change took less than their patience, so the rest stayed.
+
+**A wrong guess: that an attempt which is given up should be cancelled.** Looking up 10,000 scattered transfers
+took a loaded replica seconds. The client cancelled it, started again at the next, and so on through all six until
+its deadline: it failed on a healthy cluster. Now an overdue attempt runs on beside the next, and the first answer
+wins (9761a84). Writes never had the problem, since they go on committing when their caller leaves. The Python
+client, whose calls block, allows more time for each entry instead.
+
+## "Nothing ran" has to be earned
+
+A frozen process accepts connections, and with TLS 1.3 a client hears that its certificate was refused only after
+it has written. If a write went out at once, both would have to be called "outcome unknown". So a new connection is
+first asked for `GetStatus`. It costs a round trip for each move, and makes "never sent" a fact.
+
+For the same reason, a denial after an attempt that may have run is reported as unknown: a bank can be shut out
+between its payment's commit and its retry.
+
+## Merging
+
+There is no timer to fill a batch, which would tax a quiet bank. A payment leaves at once while fewer than 16 requests
+are unanswered, and those that wait leave together. One client with 2,000 payments always in flight, three pairs of runs:
+
+| | Thousand transfers a second |
+|---|---|
+| A request each | 190, 96, 107 |
+| Merged | 272, 192, 224 |
+
+`bench` does not merge unless asked, because the load that matters is from banks that send one at a time.
+
+## The library's stream was the busiest bank's ceiling
+
+With 900 unequal clients at 150,000 a second, the largest sends 20,000. The benchmark showed a p99 of seconds with no
+pause in the cluster. The first guess was its window of 1,024 requests; sixteen times that changed nothing. connectrpc's
+sender has a channel of 32 messages, so a stream passes 32 each time the runtime comes round, and on a thread with 225
+clients that is too seldom. The client now supplies the request's body itself, and sends all that is ready as one piece.
+Alternating runs of 5 s:
+
+| | p99, ms |
+|---|---|
+| The library's sender (9761a84) | 457, 3,359, 2,146 |
+| One piece (18d2cd9) | 231, 86, 178 |
+
+## A quiet feed
+
+A quiet log, a frozen replica and one that is cut off from its peers all send nothing. HTTP/2 pings find the second
+but not the third. Reopening the feed on every silence would find both, but a bank's feed skips others' entries, so it
+would search the same stretch again and again. So after half a second the client asks for a linearizable read, which
+only a replica in touch with a quorum can answer. The other two were reasoned about and not built.
+
+## An import that can be run again
+
+| Option | Why not |
+|---|---|
+| A file of progress beside the CSV | It can be lost, or be one request behind |
+| A client ID or transfer IDs from the file's hash | Mending one refused line changes the hash, and pays all the others again |
+| IDs from line numbers | So does inserting a line |
+| IDs from each line's contents alone | Next month's identical payroll is silently not paid |
+
+So a line's ID is its own, or comes from a name that the user must give, its contents, and its count among equal lines.
+Each step looks its IDs up before it writes, so that a second run adds no refusals to a log that is kept for good. A million
+lines took 5.4 s, and 6.7 s to find already done.
+
+## The benchmark's clock and cost
+
+Tokio's timers tick once a millisecond, and an open loop charges that delay to the cluster. At 20,000 a second against a
+server that only echoes, the median wait was 0.88 to 0.96 ms with Tokio's timer, and 0.31 to 0.33 ms with a thread that
+wakes the senders every 200 µs (three runs each). What remains is reported as "own delay".
+
+Against that echo, with four threads and before the change to the stream above:
+
+| Load | Cores used |
+|---|---|
+| 150,000 a second, singly, on 900 connections | 2.7 to 3.4, nearly half of it in the kernel |
+| 2 million a second in batches of 1,000 | 1.3 |
+| As fast as answered, in batches of 8,000: 8.6 million a second | 3.9 |
+
+The first version of "longest pause" let a request that timed out end a pause, so a dead cluster could never show one
+longer than the deadline. Its own test caught that.
