@@ -20,6 +20,9 @@ use crate::data::cluster_name;
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::{print, table};
 
+/// Not the library's default, P-384: it makes a handshake so dear that banks dialling together time out.
+const ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
+
 const CA_LIFE: Duration = Duration::from_secs(3653 * 24 * 3600);
 
 /// So that a new certificate is good at once, on a machine whose clock is behind.
@@ -120,7 +123,7 @@ impl Args {
         fs::create_dir_all(&self.dir).context(format!("cannot make {}", self.dir.display()))?;
         // While one CA takes over from another, both are trusted, and some TLS libraries tell them by name.
         let name = format!("mendlog CA {:08x}", rand::random::<u32>());
-        let (key, mut params) = (KeyPair::generate()?, self.params(&name, Vec::new(), CA_LIFE)?);
+        let (key, mut params) = (KeyPair::generate_for(ALGORITHM)?, self.params(&name, Vec::new(), CA_LIFE)?);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         save(&path, &params.self_signed(&key)?.pem(), &key)?;
@@ -141,7 +144,7 @@ impl Args {
         let serves = matches!(holder, Identity::Replica(_));
         let hosts = if serves { self.hosts.clone() } else { Vec::new() };
         let (key, mut params) =
-            (KeyPair::generate()?, self.params(&holder.to_string(), hosts, self.valid_for)?);
+            (KeyPair::generate_for(ALGORITHM)?, self.params(&holder.to_string(), hosts, self.valid_for)?);
         params.subject_alt_names.push(SanType::URI(holder.uri(&self.cluster).try_into()?));
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
