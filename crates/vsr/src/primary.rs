@@ -100,7 +100,9 @@ impl Primary {
         seat.confirm(self.view, self.start, local);
         self.count_acks(seat, local);
         let head = self.head(local);
-        if local.halted || self.established && head == self.commit {
+        // With nothing to commit, a view is still of no use if it could not vouch for a read.
+        let confirmed = self.in_touch(seat).filter(|(_, peer)| peer.ack.is_some()).count() + 1;
+        if local.halted || self.established && head == self.commit && confirmed >= seat.quorums.witnesses() {
             self.progressed_at = seat.now;
         }
         // Before the heartbeat, which could overtake a resignation and make the backups wait on us again.

@@ -77,3 +77,17 @@ fn a_copy_that_only_the_backups_can_reach_ends_the_primarys_loss() {
     cluster.run_until("the primary gives it up", |it| it.noted(|note| matches!(note, Note::Lost(_))));
     cluster.assert_served_by(others).heal().assert_mends().assert_holds(paid);
 }
+
+#[test]
+fn reads_do_not_wait_for_a_write_to_end_a_view_that_has_too_few_confirmed_replicas() {
+    let mut cluster = Cluster::of(6);
+    let (paid, all) = (cluster.commit(transfer(1, 2, 100)), cluster.all());
+    // It is counted in the cold start, and so looks sure to be confirmed, but it never gets the log.
+    cluster.crash(all.clone()).wipe([5]).lose(Messages::of("pulled").to([5]));
+    cluster.lose(Messages::of("canvass").from([5])).start(all).assert_serves();
+    let primary = cluster.primary();
+    let backups = cluster.all_but([primary, 5]);
+
+    cluster.stop(backups[..3].to_vec()).start(backups[..2].to_vec());
+    assert_eq!(cluster.balance(2), paid.transfer.amount as i64 + 1);
+}
