@@ -1,7 +1,7 @@
 //! One open file, read and written in aligned blocks.
 
 use std::fs::File;
-use std::io::{self, Seek, SeekFrom};
+use std::io;
 use std::num::NonZero;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -20,10 +20,6 @@ use super::directory::Directory;
 const SHRINK_STEP: u64 = 16 << 20;
 const SHRINK_REST: Duration = Duration::from_millis(2);
 
-/// A small append to the log brings zeros up to a multiple of this. The next few then find their space
-/// allocated, and flush no metadata.
-const GROWTH_STEP: u64 = 256 << 10;
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
     Read,
@@ -38,8 +34,6 @@ pub struct OpenFile {
     /// Whether the directory has been flushed since this was opened. An earlier process may not have.
     name_is_durable: AtomicBool,
     flushing: Mutex<()>,
-    /// Held by a write past the end, so that its zeros cannot land on another's blocks.
-    growing: Mutex<()>,
 }
 
 impl OpenFile {
@@ -56,14 +50,7 @@ impl OpenFile {
         };
         let direct = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
         let inode = file.metadata()?.ino();
-        Ok(Some(Self {
-            file,
-            inode,
-            direct,
-            name_is_durable: false.into(),
-            flushing: Mutex::new(()),
-            growing: Mutex::new(()),
-        }))
+        Ok(Some(Self { file, inode, direct, name_is_durable: false.into(), flushing: Mutex::new(()) }))
     }
 
     pub fn inode(&self) -> u64 {
@@ -90,18 +77,12 @@ impl OpenFile {
         Ok(Bytes::from_owner(pages).slice(..filled))
     }
 
-    pub fn write(&self, first_block: u64, blocks: &[Bytes], grow_in_steps: bool) -> io::Result<()> {
-        let (start, mut length) =
-            (offset(first_block)?, blocks.iter().map(|block| block.len() as u64).sum::<u64>());
-        let grows = || Ok::<_, io::Error>(start + length > (&self.file).seek(SeekFrom::End(0))?);
-        let growing = (grow_in_steps && grows()?).then(|| self.growing.lock());
-        if growing.is_some() && length <= GROWTH_STEP / 4 && grows()? {
-            length = (start + length).next_multiple_of(GROWTH_STEP) - start;
-        }
-        let mut pages = Pages::zeroed((length as usize).div_ceil(BLOCK_SIZE))?;
+    pub fn write(&self, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+        let length: usize = blocks.iter().map(Bytes::len).sum();
+        let mut pages = Pages::zeroed(length.div_ceil(BLOCK_SIZE))?;
         let mut rest = pages.0.as_mut_bytes();
         blocks.iter().for_each(|block| rest.put_slice(block));
-        self.file.write_all_at(pages.as_ref(), start)
+        self.file.write_all_at(pages.as_ref(), offset(first_block)?)
     }
 
     /// The kernel tells only one of two simultaneous flushes about a failure, so they take turns.

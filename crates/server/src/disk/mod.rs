@@ -123,11 +123,7 @@ impl Disk for FileDisk {
         let file = self.handle(name, Access::Create)?.ok_or(io::ErrorKind::NotFound)?;
         // Before, so that a loss during the write counts against it. After, in case a flush came between.
         self.unflushed.note_write(name);
-        file.write(
-            first_block,
-            blocks,
-            matches!(name, FileName::Segment(_)) && std::env::var_os("MENDLOG_STEPS").is_some(),
-        )?;
+        file.write(first_block, blocks)?;
         self.unflushed.note_write(name);
         Ok(())
     }
