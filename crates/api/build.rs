@@ -4,13 +4,16 @@ use std::{env, error::Error, fs, path::PathBuf};
 
 const ROOT: &str = "../../proto";
 const FILE: &str = "mendlog/v1/ledger.proto";
+const STANDARD: &str = "standard";
+const HEALTH: &str = "health.proto";
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo:rerun-if-changed={ROOT}");
+    println!("cargo:rerun-if-changed={STANDARD}");
 
-    let mut compiler = protox::Compiler::new([ROOT])?;
+    let mut compiler = protox::Compiler::new([ROOT, STANDARD])?;
     // Source info carries the proto's comments into the Rust docs, and to those who use reflection.
-    compiler.include_imports(true).include_source_info(true).open_file(FILE)?;
+    compiler.include_imports(true).include_source_info(true).open_files([FILE, HEALTH])?;
     let descriptors = PathBuf::from(env::var("OUT_DIR")?).join("descriptors.bin");
     fs::write(&descriptors, compiler.encode_file_descriptor_set())?;
 

@@ -10,7 +10,7 @@ connectrpc::include_generated!();
 
 pub use mendlog::v1::*;
 
-/// The proto as an encoded `FileDescriptorSet`, for server reflection.
+/// The proto and the health service as an encoded `FileDescriptorSet`, for server reflection.
 pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
 /// The most accounts, transfers or IDs that one request may carry.

@@ -59,7 +59,10 @@ pub async fn run(args: Args) -> Result {
 pub async fn ask(replicas: &[Replica]) -> Vec<Report> {
     join_all(replicas.iter().map(async |replica| {
         let answer = match tokio::time::timeout(PATIENCE, replica.status()).await {
-            Ok(answer) => answer.map_err(|error| error.to_string()),
+            Ok(answer) => answer.map_err(|error| match error {
+                mendlog_client::Error::Unavailable(why) => why,
+                error => error.to_string(),
+            }),
             Err(_) => Err(format!("{} was silent for {PATIENCE:?}", replica.address())),
         };
         Report {

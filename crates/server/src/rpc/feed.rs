@@ -1,7 +1,7 @@
 //! `ReadLog`: the log as a stream of pages.
 //!
 //! A page is read only when HTTP/2 has room for it, and nothing is kept between pages but a position. So
-//! a slow consumer holds one page of memory and slows nobody else.
+//! a slow consumer holds one page of memory, which is charged to its budget, and slows nobody else.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +12,9 @@ use mendlog_api as api;
 use mendlog_base::Position;
 use mendlog_books::{Entry, Found, Query};
 use mendlog_ledger::Caller;
-use mendlog_replica::Call;
+use mendlog_replica::{Call, Refusal};
 
+use super::budget::Charge;
 use super::desk::Desk;
 use super::{Visitor, encode, ledger};
 
@@ -36,13 +37,24 @@ pub struct Feed {
     /// Without `follow`: where the log ended when the first page was read.
     end: Option<Position>,
     caught_up: bool,
+    /// For the page that the consumer has yet to take.
+    charge: Option<Charge>,
 }
 
 impl Feed {
     pub(super) fn new(desk: Arc<Desk>, visitor: Visitor, request: &api::ReadLogRequestView) -> Self {
         let wanted = usize::try_from(request.limit).ok().filter(|&limit| limit > 0).unwrap_or(usize::MAX);
         let after = Position(request.after_position);
-        Self { desk, visitor, after, wanted, follow: request.follow, end: None, caught_up: false }
+        Self {
+            desk,
+            visitor,
+            after,
+            wanted,
+            follow: request.follow,
+            end: None,
+            caught_up: false,
+            charge: None,
+        }
     }
 
     pub fn into_stream(self) -> impl Stream<Item = Result<api::ReadLogResponse, ConnectError>> {
@@ -58,6 +70,7 @@ impl Feed {
     }
 
     async fn next_page(&mut self) -> Result<Vec<Entry>, ConnectError> {
+        self.charge = None;
         let mut limit = LARGE_PAGE;
         if self.caught_up {
             tokio::time::sleep(GATHER).await;
@@ -75,6 +88,8 @@ impl Feed {
             entries.retain(|entry| entry.position <= end);
         }
         entries.truncate(self.wanted);
+        let charge = self.visitor.budget.charge(size_of_val(&entries[..]));
+        self.charge = Some(charge.ok_or_else(|| encode::refusal(Refusal::Overloaded))?);
         self.wanted -= entries.len();
         self.after = self.after.max(through);
         self.caught_up = self.after >= answer.position;
