@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Instant, Position, ReplicaId, Timestamp, View};
+use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, Timestamp, View};
 use mendlog_books::{Answer, Query, Receipt};
 use mendlog_ledger::{Caller, Request};
 use mendlog_store::{Address, Damage, FileName};
@@ -107,8 +107,8 @@ pub enum Effect {
 /// Something that an operator would want in a log, and a test may want to have seen.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Note {
-    #[error("leading view {view}")]
-    Leading { view: View, cold_start: bool },
+    #[error("leading view {view}, from position {}", start.position)]
+    Leading { view: View, start: Head, cold_start: bool },
     #[error("following replica {primary} in view {view}")]
     Following { view: View, primary: ReplicaId },
     #[error("no longer leading view {view}: {why}")]

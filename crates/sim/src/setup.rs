@@ -66,7 +66,7 @@ impl Setup {
         let tuning = Tuning {
             heartbeat,
             timeout: heartbeat * 7,
-            grace: heartbeat * 20,
+            grace: heartbeat * dice.of(&[10, 20]),
             patience: seconds(dice.of(&[1, 2, 4])),
             linger: micros(dice.of(&[0, 700, 5_000])),
             window_blocks: dice.of(&[4, 16, 4096]),

@@ -55,7 +55,7 @@ impl Primary {
     pub fn take_office(seat: &mut Seat, view: View, election: Election) -> Self {
         let Election { start, commit, counted, cold_start } = election;
         seat.copy(view, start);
-        seat.effects.extend([Effect::Commit(commit), Effect::Leading { view, cold_start }]);
+        seat.effects.extend([Effect::Commit(commit), Effect::Leading { view, start, cold_start }]);
         let peer = Peer { heard_at: seat.now, received: start.blocks, counts: true, vouched: 0, ack: None };
         Self {
             view,

@@ -39,6 +39,7 @@ pub enum Effect {
 
     Leading {
         view: View,
+        start: Head,
         cold_start: bool,
     },
     Resigned {

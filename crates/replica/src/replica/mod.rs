@@ -253,9 +253,9 @@ impl Replica {
                     }
                 }
                 vsr::Effect::Commit(head) => self.log.hear_commit(cx, head),
-                vsr::Effect::Leading { view, cold_start } => {
+                vsr::Effect::Leading { view, start, cold_start } => {
                     self.desk = Some(Desk::new(view));
-                    cx.note(Note::Leading { view, cold_start });
+                    cx.note(Note::Leading { view, start, cold_start });
                 }
                 vsr::Effect::Resigned { view, why } => {
                     self.desk = None;

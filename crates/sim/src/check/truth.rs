@@ -1,14 +1,15 @@
 //! What is really committed, and where its bytes really are.
 //!
-//! Every log block that becomes durable anywhere is noted, with who has held it. When a replica takes a
-//! head for committed, that head must lie on the one committed chain, and a quorum of disks must have
-//! flushed it. So a fork or an early acknowledgment is caught at once, not only if a crash later exposes it.
+//! Every log block that becomes durable anywhere is noted, with who could have acknowledged it. When a
+//! replica takes a head for committed, that head must lie on the one committed chain, and a quorum of
+//! confirmed replicas must have flushed it. Every view must start from all that earlier views commit. So a
+//! mistake is caught when it is made, and not only if later faults happen to expose it to a client.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use mendlog_base::{Hash, Head, Position, ReplicaId, ReplicaSet};
+use mendlog_base::{Hash, Head, Position, ReplicaId, ReplicaSet, View};
 use mendlog_store::{Address, Block, FileName, Geometry, LogBlock};
 
 use super::{Promise, ensure};
@@ -17,9 +18,14 @@ use crate::{Setup, Spot, World};
 pub struct Truth {
     geometry: Geometry,
     quorum: usize,
-    /// Every block that has ever been durable, and on whose disks.
+    /// Every block that has ever been durable, and the replicas that have held it while confirmed.
     blocks: BTreeMap<Hash, (LogBlock, ReplicaSet)>,
+    /// For each replica, what it has flushed since it was last confirmed.
+    unvouched: Vec<Vec<Hash>>,
     committed: Vec<LogBlock>,
+    /// The log that each view started from, and the most that each has committed.
+    starts: BTreeMap<View, Head>,
+    commits: BTreeMap<View, Head>,
 }
 
 /// An entry whose own bytes are intact on none of some replicas.
@@ -38,7 +44,10 @@ impl Truth {
             geometry: setup.geometry,
             quorum: setup.quorum(),
             blocks: BTreeMap::new(),
+            unvouched: vec![Vec::new(); usize::from(setup.replicas)],
             committed: Vec::new(),
+            starts: BTreeMap::new(),
+            commits: BTreeMap::new(),
         }
     }
 
@@ -57,24 +66,51 @@ impl Truth {
 
     pub(crate) fn observe_durable(&mut self, replica: ReplicaId, bytes: Bytes) {
         let claimed = Hash(*bytes.first_chunk().expect("a block starts with its hash"));
-        match self.blocks.get_mut(&claimed) {
-            Some((block, holders)) if *block.block().bytes() == bytes => holders.insert(replica),
-            // A torn write.
-            Some(_) => {}
-            None => self
-                .blocks
-                .extend(parse(bytes).map(|block| (claimed, (block, ReplicaSet::NONE.with(replica))))),
+        if !self.blocks.contains_key(&claimed) {
+            self.blocks.extend(parse(bytes.clone()).map(|block| (claimed, (block, ReplicaSet::NONE))));
+        }
+        // Otherwise it is torn.
+        if self.blocks.get(&claimed).is_some_and(|(block, _)| *block.block().bytes() == bytes) {
+            self.unvouched[replica.index()].push(claimed);
         }
     }
 
-    pub(crate) fn observe_commit(&mut self, replica: ReplicaId, head: Head) {
+    /// From now on its word counts for all that it has flushed.
+    pub(crate) fn observe_confirmed(&mut self, replica: ReplicaId) {
+        for hash in self.unvouched[replica.index()].drain(..) {
+            self.blocks.entry(hash).and_modify(|(_, holders)| holders.insert(replica));
+        }
+    }
+
+    pub(crate) fn observe_start(&mut self, view: View, start: Head) {
+        let earlier = self.starts.insert(view, start);
+        ensure!(earlier.is_none(), Promise::Wary, "view {view} has been started twice");
+        for (_, &commit) in self.commits.range(..view).rev().take(1) {
+            self.check_start(view, start, commit);
+        }
+    }
+
+    fn check_start(&self, view: View, start: Head, commit: Head) {
+        let mut chain =
+            std::iter::successors(Some(start.hash), |hash| Some(self.blocks.get(hash)?.0.block().parent()));
+        let includes = start.blocks.checked_sub(commit.blocks).and_then(|beyond| chain.nth(beyond as usize))
+            == Some(commit.hash);
+        ensure!(
+            includes,
+            Promise::Durable,
+            "view {view} starts from {start:?}, but an earlier one committed {commit:?}"
+        );
+    }
+
+    /// `view` is asked for only if this is news, which it can be only to a primary.
+    pub(crate) fn observe_commit(&mut self, replica: ReplicaId, head: Head, view: impl FnOnce() -> View) {
         let (mut blocks, mut hash, mut newly) = (head.blocks as usize, head.hash, Vec::new());
         while blocks > self.committed.len() {
             let holders = self.blocks.get(&hash).map_or(ReplicaSet::NONE, |&(_, holders)| holders);
             ensure!(
                 holders.len() >= self.quorum,
                 Promise::Durable,
-                "replica {replica} has committed {head:?}, but only {holders:?} have flushed block {}",
+                "replica {replica} has committed {head:?}, but only {holders:?} have flushed block {} while confirmed",
                 blocks - 1
             );
             let block = &self.blocks[&hash].0;
@@ -87,7 +123,14 @@ impl Truth {
             Promise::Durable,
             "replica {replica} has committed {head:?}, which forks from what was committed before block {blocks}"
         );
-        self.committed.extend(newly.into_iter().rev());
+        if !newly.is_empty() {
+            let view = view();
+            self.committed.extend(newly.into_iter().rev());
+            self.commits.insert(view, head);
+            self.starts
+                .range(View(view.0 + 1)..)
+                .for_each(|(&later, &start)| self.check_start(later, start, head));
+        }
     }
 }
 

@@ -21,8 +21,8 @@ pub(crate) struct Clients {
     gap: Duration,
     /// When the next new call is due, unless they have been told to stop.
     next: Option<Duration>,
-    /// Calls that are to be made, by when.
-    waiting: BTreeMap<(Duration, u64), Errand>,
+    /// Calls that are to be made, by when, and of which replica if it matters.
+    waiting: BTreeMap<(Duration, u64), (Errand, Option<ReplicaId>)>,
     in_flight: BTreeMap<Ticket, Errand>,
     answered: Vec<Request>,
     errands: u64,
@@ -77,13 +77,19 @@ impl Clients {
     }
 
     /// Several writes close together, so that queues fill and a fault finds something in flight.
-    pub(super) fn rush(&mut self, now: Duration, over: Duration) {
+    pub(super) fn rush(&mut self, now: Duration, over: Duration, door: Option<ReplicaId>) {
         for _ in 0..self.dice.scale(1..=8) {
             if self.waiting.len() + self.in_flight.len() < CROWD {
                 let (time, request) = (now + self.dice.span(Duration::ZERO, over), self.workload.write());
-                self.plan(time, Errand::Write(request));
+                self.plan_at(time, Errand::Write(request), door);
             }
         }
+    }
+
+    /// A read of one replica at one moment.
+    pub(super) fn look(&mut self, time: Duration, door: ReplicaId, end: Position) {
+        let (caller, query) = self.workload.read(end);
+        self.plan_at(time, Errand::Once(Call::Read(caller, query)), Some(door));
     }
 
     pub(super) fn send_largest(&mut self, time: Duration) {
@@ -105,12 +111,12 @@ impl Clients {
             }
         }
         while let Some(due) = self.waiting.first_entry().filter(|first| first.key().0 <= now) {
-            let errand = due.remove();
+            let (errand, door) = due.remove();
             let call = match &errand {
                 Errand::Write(request) => Call::Write(request.clone()),
                 Errand::Once(call) | Errand::Feed(call, _) => call.clone(),
             };
-            let replica = ReplicaId(self.dice.below(world.machines.len()) as u8);
+            let replica = door.unwrap_or(ReplicaId(self.dice.below(world.machines.len()) as u8));
             let ticket = world.call(replica, call);
             match world.responses.remove(&ticket) {
                 Some(refused) => self.hear(world, errand, refused),
@@ -120,8 +126,12 @@ impl Clients {
     }
 
     fn plan(&mut self, time: Duration, errand: Errand) {
+        self.plan_at(time, errand, None);
+    }
+
+    fn plan_at(&mut self, time: Duration, errand: Errand, door: Option<ReplicaId>) {
         self.errands += 1;
-        self.waiting.insert((time, self.errands), errand);
+        self.waiting.insert((time, self.errands), (errand, door));
     }
 
     fn think(&mut self, world: &World) {

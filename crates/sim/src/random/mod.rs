@@ -5,8 +5,10 @@
 //! not hold every entry. All else stays broken, and they must serve. The run ends with every replica
 //! mended, and with every answer checked against the log.
 
+mod ambush;
 mod clients;
 mod nemesis;
+mod siege;
 mod trials;
 mod vandal;
 mod workload;
@@ -66,7 +68,11 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     let (mut entries_in_storms, mut slowest_recovery) = (0, Duration::ZERO);
     for _ in 0..dice.within(1..=3) {
         let before = cluster.world.truth.commit_position();
-        nemesis.storm(&mut cluster, dice.about(seconds(3)));
+        if dice.one_in(3) {
+            nemesis.siege(&mut cluster, dice.within(8..=24));
+        } else {
+            nemesis.storm(&mut cluster, dice.about(seconds(3)));
+        }
         entries_in_storms += cluster.world.truth.commit_position() - before;
         slowest_recovery = slowest_recovery.max(nemesis.calm(&mut cluster));
         if dice.one_in(4) {

@@ -7,49 +7,30 @@
 use std::time::Duration;
 
 use mendlog_base::{ReplicaId, ReplicaSet};
-use mendlog_replica::Note;
+use mendlog_replica::{Lane, Note};
 
-use crate::{Cluster, Dice, Ending, Fault, Image, Link, Machine, Mark, SimulatedDisk, Weather, World};
+use super::ambush::LANES;
+use crate::{
+    Cluster, Dice, Ending, Fault, Image, Link, Machine, Mark, Messages, SimulatedDisk, Weather, World,
+};
 use crate::{millis, numbers, seconds};
 
-/// The faults that are dealt one at a time. The rest are weather, or follow from a crash.
-const DECK: [Fault; 31] = {
+/// The faults that are dealt one at a time, in families. The rest are weather, or follow from a crash.
+#[rustfmt::skip]
+const DECK: [&[Fault]; 5] = {
     use Fault::*;
     [
-        BitFlip,
-        GarbledSector,
-        ZeroedBlock,
-        UnreadableSector,
-        DamageOnEveryCopy,
-        LostWrite,
-        MisdirectedWrite,
-        MisdirectedRead,
-        FailedRead,
-        FailedWrite,
-        FailedFlush,
-        MissingFile,
-        TruncatedFile,
-        OverlongFile,
-        RuinedRecord,
-        LostRecordWrites,
-        SlowDisk,
-        StalledDisk,
-        FullDisk,
-        WipedDisk,
-        RolledBackDisk,
-        RolledBackFiles,
-        Retirement,
-        Pause,
-        ClockJump,
-        Partition,
-        OneWayPartition,
-        FlappingLink,
-        SlowLink,
-        ReplayedMessage,
-        Blackout,
+        &[BitFlip, GarbledSector, ZeroedBlock, UnreadableSector, DamageOnEveryCopy, MissingFile, TruncatedFile,
+          OverlongFile],
+        &[LostWrite, MisdirectedWrite, MisdirectedRead, FailedRead, FailedWrite, FailedFlush, FullDisk],
+        &[RuinedRecord, LostRecordWrites, WipedDisk, RolledBackDisk, RolledBackDisk, RolledBackFiles],
+        &[Kill, PowerCut, PowerCut, CrashMidWrite, Blackout, Retirement, Pause, ClockJump, SlowDisk, StalledDisk,
+          StalledJobs],
+        &[Partition, OneWayPartition, FlappingLink, SlowLink, StrandedPrimary, StrandedPrimary, HeldMessages,
+          HeldMessages, ReplayedMessage],
     ]
 };
-const CRASHES: [Fault; 3] = [Fault::Kill, Fault::PowerCut, Fault::CrashMidWrite];
+const IMAGES: usize = 5;
 
 pub(super) struct Nemesis {
     pub(super) dice: Dice,
@@ -66,26 +47,30 @@ pub(super) struct Nemesis {
     plans: Vec<(Duration, Plan)>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Plan {
+#[derive(PartialEq)]
+pub(super) enum Plan {
     Strike(ReplicaId),
     Kill(ReplicaId),
     Start(ReplicaId),
+    Pause(ReplicaId),
     Resume(ReplicaId),
     MendLinks(ReplicaSet, ReplicaSet),
     Hasten(ReplicaId),
     MakeRoom(ReplicaId),
+    Unstall(ReplicaId, Lane),
+    Release(Messages),
 }
 
 impl Nemesis {
     pub(super) fn draw(mut dice: Dice, replicas: u8) -> Self {
-        let (mut hand, odds) = (Vec::new(), dice.of(&[1, 2, 3, 6]));
-        for (fault, most) in DECK.map(|fault| (fault, 3)).into_iter().chain(CRASHES.map(|fault| (fault, 6))) {
-            if dice.one_in(odds) {
-                hand.extend(std::iter::repeat_n(fault, dice.scale(1..=most) as usize));
+        let mut hand = vec![dice.of(&[Fault::Kill, Fault::PowerCut, Fault::CrashMidWrite])];
+        for family in DECK {
+            let odds = dice.of(&[1, 2, 3, u64::MAX]);
+            for &fault in family {
+                let weight = if dice.one_in(odds) { dice.scale(1..=4) } else { 0 };
+                hand.extend(std::iter::repeat_n(fault, weight as usize));
             }
         }
-        hand.push(dice.of(&CRASHES));
         let weather = Weather {
             loss: dice.of(&[0.0, 0.0, 0.005, 0.03, 0.2]),
             repetition: dice.of(&[0.0, 0.02, 0.02, 0.1]),
@@ -111,7 +96,7 @@ impl Nemesis {
         cluster.world.tell(format_args!("== a storm, with {:?}", self.weather));
         cluster.world.network.weather = self.weather;
         while cluster.world.now() < end {
-            cluster.step(self.plans.iter().map(|&(time, _)| time).fold(next.min(end), Duration::min));
+            cluster.step(self.next_plan().min(next).min(end));
             let now = cluster.world.now();
             for nth in std::mem::replace(&mut heard, cluster.world.notes.len())..heard {
                 self.overhear(&cluster.world, nth);
@@ -120,14 +105,39 @@ impl Nemesis {
                 next = now + self.dice.about(self.gap);
                 self.take_aim(cluster);
             }
-            for (_, plan) in self.plans.extract_if(.., |&mut (time, _)| time <= now).collect::<Vec<_>>() {
-                self.carry_out(cluster, plan);
-            }
+            self.carry_out_plans(cluster);
             for replica in cluster.world.those(|machine| !machine.is_up()).iter() {
-                if self.plans.iter().all(|&(_, plan)| plan != Plan::Start(replica)) {
-                    self.later(now, Plan::Start(replica));
+                if self.plans.iter().all(|(_, plan)| *plan != Plan::Start(replica)) {
+                    // A quick restart meets the messages that were meant for the last boot.
+                    let longest = self.dice.of(&[self.longest, self.longest, millis(20)]);
+                    self.plans.push((now + self.dice.span(longest / 64, longest), Plan::Start(replica)));
                 }
             }
+        }
+    }
+
+    /// Deals nothing new, until a deadline or until something has come about.
+    pub(super) fn pass_time(
+        &mut self,
+        cluster: &mut Cluster,
+        deadline: Duration,
+        has_come: impl Fn(&World) -> bool,
+    ) {
+        let glance = Self::round_trip(&cluster.world) / 4;
+        while cluster.world.now() < deadline && !has_come(&cluster.world) {
+            cluster.step(self.next_plan().min(deadline).min(cluster.world.now() + glance));
+            self.carry_out_plans(cluster);
+        }
+    }
+
+    fn next_plan(&self) -> Duration {
+        self.plans.iter().map(|&(time, _)| time).min().unwrap_or(Duration::MAX)
+    }
+
+    fn carry_out_plans(&mut self, cluster: &mut Cluster) {
+        let now = cluster.world.now();
+        for (_, plan) in self.plans.extract_if(.., |&mut (time, _)| time <= now).collect::<Vec<_>>() {
+            self.carry_out(cluster, plan);
         }
     }
 
@@ -136,7 +146,10 @@ impl Nemesis {
         let world = &mut cluster.world;
         world.network.weather = Weather { repetition: self.weather.repetition, ..Weather::default() };
         world.network.change(core, core, |link| *link = Link::default());
+        cluster.release(Messages::all()).world.network.rules.clear();
+        let world = &mut cluster.world;
         for replica in core.iter() {
+            LANES.into_iter().for_each(|lane| world.stall(replica, lane, false));
             let machine = world.machine(replica);
             (machine.slowness, machine.stalled_until) = (1, Duration::ZERO);
             let mut drive = world.drive(replica);
@@ -144,7 +157,7 @@ impl Nemesis {
             drive.lies.clear();
         }
         for replica in core.iter() {
-            if self.plans.extract_if(.., |&mut (_, plan)| plan == Plan::Kill(replica)).count() > 0 {
+            if self.plans.extract_if(.., |(_, plan)| *plan == Plan::Kill(replica)).count() > 0 {
                 cluster.world.end(replica, Ending::Kill);
             }
             self.carry_out(cluster, Plan::Resume(replica));
@@ -162,28 +175,27 @@ impl Nemesis {
     }
 
     /// About how long a write takes from call to reply.
-    fn round_trip(world: &World) -> Duration {
+    pub(super) fn round_trip(world: &World) -> Duration {
         world.setup.network_latency * 4 + world.setup.disk_latency * 8 + world.setup.tuning.linger
     }
 
     fn take_aim(&mut self, cluster: &mut Cluster) {
         let (now, round_trip) = (cluster.world.now(), Self::round_trip(&cluster.world));
-        let anyone = ReplicaId(self.dice.below(self.images.len()) as u8);
-        if self.dice.one_in(2) {
-            self.take_image(&cluster.world, anyone);
-        }
-        if let Some(clients) = cluster.clients.as_mut().filter(|_| self.dice.one_in(2)) {
-            clients.rush(now, round_trip);
-        }
         let primary = cluster.leader().filter(|_| self.dice.one_in(4));
         let victim = primary.map_or(ReplicaId(self.dice.below(self.images.len()) as u8), ReplicaId);
+        if self.dice.one_in(2) {
+            self.take_image(&cluster.world, victim);
+        }
+        if let Some(clients) = cluster.clients.as_mut().filter(|_| self.dice.one_in(2)) {
+            clients.rush(now, round_trip, None);
+        }
         self.plans.push((now + self.dice.about(round_trip) - round_trip / 2, Plan::Strike(victim)));
     }
 
     pub(super) fn take_image(&mut self, world: &World, replica: ReplicaId) {
         let (images, image) = (&mut self.images[replica.index()], world.machines[replica.index()].image());
-        if images.len() == 3 {
-            images.remove(self.dice.below(3));
+        if images.len() == IMAGES {
+            images.remove(self.dice.below(IMAGES));
         }
         images.push(image);
     }
@@ -203,7 +215,11 @@ impl Nemesis {
         }
     }
 
-    fn later(&mut self, now: Duration, plan: Plan) {
+    pub(super) fn at(&mut self, time: Duration, plan: Plan) {
+        self.plans.push((time, plan));
+    }
+
+    pub(super) fn later(&mut self, now: Duration, plan: Plan) {
         self.plans.push((now + self.dice.span(self.longest / 64, self.longest), plan));
     }
 
@@ -213,18 +229,24 @@ impl Nemesis {
             Plan::Strike(victim) => self.strike(cluster, victim),
             Plan::Kill(replica) => world.end(replica, Ending::Kill),
             Plan::Start(replica) => self.start(cluster, replica),
+            Plan::Pause(replica) => world.pause(replica),
             Plan::Resume(replica) => world.resume(replica, self.dice.one_in(3)),
             Plan::MendLinks(some, others) => {
                 world.tell(format_args!("the links between {some:?} and {others:?} are mended"));
                 world.network.change(some, others, |link| *link = Link::default());
                 world.network.change(others, some, |link| *link = Link::default());
             }
+            Plan::Unstall(replica, lane) => world.stall(replica, lane, false),
+            Plan::Release(messages) => {
+                world.network.rules.retain(|(held, _)| *held != messages);
+                cluster.release(messages);
+            }
             Plan::Hasten(replica) => world.machine(replica).slowness = 1,
             Plan::MakeRoom(replica) => world.drive(replica).capacity = SimulatedDisk::ROOMY,
         }
     }
 
-    fn strike(&mut self, cluster: &mut Cluster, victim: ReplicaId) {
+    pub(super) fn strike(&mut self, cluster: &mut Cluster, victim: ReplicaId) {
         use Fault::*;
         let (fault, now) = (self.dice.of(&self.hand), cluster.world.now());
         match fault {
@@ -234,6 +256,9 @@ impl Nemesis {
             Partition | OneWayPartition | FlappingLink | SlowLink => {
                 self.sever(&mut cluster.world, fault, victim)
             }
+            StrandedPrimary => self.strand_primary(cluster),
+            HeldMessages => self.hold_messages(&mut cluster.world, victim),
+            StalledJobs => self.stall_jobs(&mut cluster.world, victim),
             ReplayedMessage => {
                 let world = &mut cluster.world;
                 for packet in self.dice.several(12, world.network.echoes.clone()) {
@@ -301,27 +326,5 @@ impl Nemesis {
             _ => world.end(victim, ending),
         }
         world.inject(fault, format_args!("r{victim}"));
-    }
-
-    fn sever(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
-        let side = self.company(world, victim);
-        let rest = world.setup.everyone().minus(side);
-        // Sometimes a few replicas still reach both sides.
-        let rest =
-            if self.dice.one_in(3) { rest.iter().filter(|_| self.dice.one_in(2)).collect() } else { rest };
-        let (from, to) = self.dice.of(&[(side, rest), (rest, side)]);
-        let link = match fault {
-            Fault::FlappingLink => {
-                Link { flaps: Some(self.dice.span(millis(10), seconds(1))), ..Link::default() }
-            }
-            Fault::SlowLink => Link { delay: self.dice.span(millis(10), millis(500)), ..Link::default() },
-            _ => Link { cut: true, ..Link::default() },
-        };
-        world.inject(fault, format_args!("{from:?} to {to:?}, {link:?}"));
-        world.network.change(from, to, |old| *old = link);
-        if fault != Fault::OneWayPartition {
-            world.network.change(to, from, |old| *old = link);
-        }
-        self.later(world.now(), Plan::MendLinks(from, to));
     }
 }

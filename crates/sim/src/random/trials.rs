@@ -62,17 +62,32 @@ impl Nemesis {
         cluster.assert_serves().world.tally.reach(Mark::ResumedAfterLoss);
     }
 
+    /// Has as few as a quorum take writes, perhaps in a new view, and gives those. Once most of them have
+    /// forgotten it, only one may know.
+    fn go_on_without_some(&mut self, cluster: &mut Cluster) -> ReplicaSet {
+        let (everyone, quorum) = (cluster.world.setup.everyone(), cluster.world.setup.quorum());
+        let size = self.dice.of(&[quorum, quorum, quorum + 1, everyone.len()]);
+        let holders: ReplicaSet = self.dice.several(size, everyone.iter()).into_iter().collect();
+        if let Some(primary) = cluster.leader().filter(|_| self.dice.one_in(2)) {
+            cluster.stop([primary]).start([primary]);
+        }
+        cluster.partition(numbers(holders)).assert_served_by(numbers(holders));
+        cluster.run_for(self.dice.span(millis(1), seconds(1)));
+        holders
+    }
+
     /// Three old disks while the others run or, after a power cut, three among six or two among five.
     fn roll_several_back(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         everyone.iter().for_each(|replica| self.take_image(&cluster.world, replica));
-        cluster.assert_serves().run_for(self.dice.span(millis(1), seconds(1)));
+        let holders = self.go_on_without_some(cluster);
         let (blackout, most) = (self.dice.one_in(2), cluster.world.setup.quorum() - 1);
-        let mut chosen = self.dice.several(most, everyone.iter());
+        let mut chosen = self.dice.several(most, holders.iter());
         let absent = if blackout && everyone.len() == 6 && self.dice.one_in(2) { chosen.pop() } else { None };
         let absent: ReplicaSet = absent.into_iter().collect();
         let victims: ReplicaSet = chosen.into_iter().collect();
         if victims.is_empty() || !cluster.world.can_spare(victims) {
+            cluster.heal();
             return;
         }
         cluster.world.tell(format_args!("== {victims:?} are to be rolled back together"));

@@ -135,7 +135,8 @@ impl Nemesis {
     }
 
     fn make_forget(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
-        let image = self.dice.pick(&self.images[victim.index()]);
+        let images = &self.images[victim.index()];
+        let image = images.iter().rev().nth(self.dice.scale(1..=images.len().max(1) as u64) as usize - 1);
         let only_blocks = fault == Fault::RolledBackFiles && self.dice.one_in(2);
         let condition = match (fault, image) {
             (Fault::WipedDisk, _) => Condition { old: false, empty: true },

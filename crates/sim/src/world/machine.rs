@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_replica::{Config, Job, Lane, Now, Refusal, Replica, Status, Ticket};
 use parking_lot::MutexGuard;
 
@@ -69,6 +69,7 @@ pub(super) struct Process {
     pub(super) replica: Replica,
     pub(super) started: Duration,
     pub(super) origin: Instant,
+    pub(super) committed_at_start: Position,
     pub(super) confirmed: bool,
     /// When it is next to be polled.
     pub(super) alarm: Option<Duration>,
@@ -180,6 +181,7 @@ impl World {
             replica,
             started: self.now,
             origin,
+            committed_at_start: self.truth.commit_position(),
             confirmed: false,
             alarm: None,
             jobs: BTreeMap::new(),

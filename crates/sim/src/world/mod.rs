@@ -238,7 +238,11 @@ impl World {
         {
             Promise::Prompt.broken(format_args!("replica {me} has left call {} unanswered", ticket.0));
         }
-        self.truth.observe_commit(me, process.replica.committed());
+        process.confirmed |= effects.iter().any(|effect| matches!(effect, Effect::Note(Note::Confirmed(_))));
+        if process.confirmed {
+            self.truth.observe_confirmed(me);
+        }
+        self.truth.observe_commit(me, process.replica.committed(), || process.replica.status().view);
         for effect in effects.drain(..) {
             self.carry_out(me, effect);
         }
@@ -275,9 +279,20 @@ impl World {
         let some_disk_is_old = !self.those(|machine| machine.is_up() && machine.condition.old).is_empty();
         let machine = &mut self.machines[me.index()];
         match note {
-            Note::Confirmed(_) => machine.process.iter_mut().for_each(|process| process.confirmed = true),
-            Note::Leading { cold_start: true, .. } if some_disk_is_old => {
-                self.tally.reach(Mark::ColdStartWithOldDisk);
+            Note::Confirmed(_) => {
+                let process = machine.process.as_ref().expect("it has just been polled");
+                let (holds, owes) = (process.replica.status().durable, process.committed_at_start);
+                ensure!(
+                    holds >= owes,
+                    Promise::Wary,
+                    "replica {me} counts at {holds}, but {owes} was committed before it started"
+                );
+            }
+            Note::Leading { view, start, cold_start } => {
+                self.truth.observe_start(view, start);
+                if cold_start && some_disk_is_old {
+                    self.tally.reach(Mark::ColdStartWithOldDisk);
+                }
             }
             Note::Empty => {
                 ensure!(machine.condition.empty, Promise::Durable, "replica {me} gave up a sound disk")
