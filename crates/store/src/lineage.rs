@@ -4,16 +4,16 @@
 //! It can from that block's, and so on back to one that is sound somewhere. So the copies of a whole row
 //! of blocks are spliced forward, on guesses, and the one hash that is known vouches for them all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use mendlog_base::{Hash, Position};
+use mendlog_base::{Hash, Position, View};
 
 use crate::block::Header;
 use crate::splice::{bodies, intact_through, splice};
-use crate::{Address, BLOCK_SIZE, Block, BlockRef, ClusterId};
+use crate::{Address, BLOCK_SIZE, Block, BlockRef, ClusterId, LogBlock};
 
-/// The most different copies of one block that are kept, and the most guesses carried to the next.
+/// The most different copies of one block that are kept, and the most parents tried for one body.
 const COPIES: usize = 16;
 const GUESSES: usize = 16;
 
@@ -22,6 +22,13 @@ pub struct Lineage {
     cluster: ClusterId,
     wanted: BlockRef,
     copies: BTreeMap<u64, Vec<Bytes>>,
+}
+
+#[derive(Clone, Copy)]
+struct Guess {
+    hash: Hash,
+    /// Of the entries that it was made from, if it was.
+    view: Option<View>,
 }
 
 impl Lineage {
@@ -41,13 +48,14 @@ impl Lineage {
         let index = self.wanted.address.index();
         let first =
             self.anchor().unwrap_or_else(|| self.copies.keys().next().map_or(index, |&it| it.min(index)));
-        let mut parents = vec![vec![Hash::ZERO]];
+        let mut parents = vec![vec![Guess { hash: Hash::ZERO, view: None }]];
         for earlier in first..index {
             parents.push(self.guesses(earlier, &parents[parents.len() - 1]));
         }
         let (mut blocks, mut wanted) = (Vec::new(), self.wanted);
         for (index, parents) in (first..=index).rev().zip(parents.iter().rev()) {
-            let Some(block) = splice(self.cluster, wanted, self.at(index), parents) else { break };
+            let parents: Vec<Hash> = parents.iter().map(|parent| parent.hash).collect();
+            let Some(block) = splice(self.cluster, wanted, self.at(index), &parents) else { break };
             wanted = BlockRef { address: Address::Log(index.wrapping_sub(1)), hash: block.parent() };
             blocks.push(block);
             if self.sound(wanted.address.index()).any(|hash| hash == wanted.hash) {
@@ -90,21 +98,28 @@ impl Lineage {
         settled.map(|(&index, _)| index)
     }
 
-    /// What a block's hash may be, the likeliest first, given what its parent's may be.
-    fn guesses(&self, index: u64, parents: &[Hash]) -> Vec<Hash> {
+    /// What a block's hash may be, given what its parent's may be.
+    fn guesses(&self, index: u64, parents: &[Guess]) -> Vec<Guess> {
         let (copies, address) = (self.at(index), Address::Log(index));
-        let (headers, bodies) =
-            (copies.iter().filter_map(|copy| Header::claimed(copy)), bodies(self.cluster, index, copies));
-        let seal =
-            |parent| bodies.iter().map(move |body| Block::seal(self.cluster, address, parent, body).hash());
-        let inherited = parents.iter().copied().flat_map(seal).take(GUESSES);
-        let claimed = headers.flat_map(|header| seal(header.parent).chain([header.hash]));
+        let headers = copies.iter().filter_map(|copy| Header::claimed(copy));
+        let headers = headers.filter(|header| (header.hash, header.parent) != (Hash::ZERO, Hash::ZERO));
         let mut guesses = Vec::new();
-        for guess in self.sound(index).chain(inherited).chain(claimed) {
-            if !guesses.contains(&guess) {
-                guesses.push(guess);
-            }
+        for body in bodies(self.cluster, index, copies) {
+            let seal = |parent| Block::seal(self.cluster, address, parent, &body);
+            let view = LogBlock::parse(seal(Hash::ZERO)).map(|block| block.stamp().view);
+            // A view has only one log, so a block of the same view is the likeliest parent.
+            let mut parents = parents.to_vec();
+            parents.sort_by_key(|parent| parent.view != view);
+            let inherited = parents.iter().take(GUESSES).map(|parent| parent.hash);
+            let sealed = inherited
+                .chain(headers.clone().map(|header| header.parent))
+                .map(|parent| seal(parent).hash());
+            guesses.extend(sealed.map(|hash| Guess { hash, view }));
         }
+        guesses.extend(headers.map(|header| Guess { hash: header.hash, view: None }));
+        let (sound, mut seen): (Vec<Hash>, _) = (self.sound(index).collect(), BTreeSet::new());
+        guesses.retain(|guess| seen.insert(guess.hash));
+        guesses.sort_by_key(|guess| !sound.contains(&guess.hash));
         guesses
     }
 }

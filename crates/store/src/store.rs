@@ -114,10 +114,10 @@ impl Store {
                 match block {
                     Ok(_) | Err(Flaw::Absent) => block,
                     // The read may have been at fault, or only a neighbour, so ask again for this one alone.
-                    Err(_) => self
-                        .remains(address)
-                        .ok_or(Flaw::Unreadable)
-                        .and_then(|bytes| self.verify(address, bytes)),
+                    Err(_) => {
+                        let bytes = self.0.disk.read(file, offset + nth as u64, 1);
+                        self.verify(address, bytes.map_err(|_| Flaw::Unreadable)?)
+                    }
                 }
             }));
         }

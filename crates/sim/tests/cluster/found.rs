@@ -1,6 +1,6 @@
 //! A story for each bug that the random runs found. `journal/simulator-bugs.md` tells how.
 
-use mendlog_base::Position;
+use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::Operation;
 use mendlog_replica::{Call, Lane, Note, Refusal};
 use mendlog_sim::{
@@ -225,4 +225,14 @@ fn a_candidate_that_keeps_failing_stands_back_for_one_that_it_cannot_hear() {
 
     let (view, timeout) = (cluster.status(2).view, cluster.world.setup.tuning.timeout);
     assert_eq!(cluster.run_for(timeout * 2).status(2).view, view);
+}
+
+#[test]
+fn a_block_cut_short_in_its_padding_is_mended_even_beside_an_unreadable_one() {
+    let mut cluster = Cluster::of(6);
+    let [first, last] = [1, 2].map(|amount| cluster.commit(transfer(1, 2, amount)).position);
+    let ((file, index), _) = cluster.assert_converges().world.find_entry(ReplicaId(0), last).unwrap();
+    cluster.settle().damage_with([0], first, Harm::Unreadable);
+
+    cluster.tamper([0], |drive| drive.medium.truncate(file, index * 4096 + 2048)).assert_mends();
 }

@@ -137,3 +137,19 @@ fn a_row_of_blocks_with_no_header_and_no_whole_body_anywhere_is_spliced_forward(
     assert!(spliced.iter().map(Block::name).eq(log[4..=9].iter().rev().map(|block| block.block().name())));
     assert!(!lineage.needs_more_than(6));
 }
+
+#[test]
+fn an_abandoned_views_blocks_beside_a_long_row_do_not_crowd_the_right_guess_out() {
+    let root = batch(Head::GENESIS, 1, 1);
+    let row = |view| {
+        let batches = std::iter::successors(Some(root.clone()), |last| Some(batch(last.head(), view, 1)));
+        batches.skip(1).take(40).map(|batch| batch.blocks()[0].clone()).collect::<Vec<_>>()
+    };
+    let (abandoned, kept) = (row(2), row(3));
+    let mut lineage = Lineage::of(CLUSTER, kept[39].block().name());
+    lineage.add(0, root.blocks()[0].block().bytes().clone());
+    abandoned.iter().for_each(|block| lineage.add(block.index(), block.block().bytes().clone()));
+    kept.iter().for_each(|block| lineage.add(block.index(), without(block, [HEADER])));
+
+    assert_eq!(lineage.splice().len(), 40);
+}
