@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use mendlog_replica::{Note, Role};
-use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
+use mendlog_base::ReplicaId;
+use mendlog_replica::{Lane, Note, Role};
+use mendlog_sim::{Cluster, Messages, Packet, millis, seconds, transfer};
 
 use super::commit_on_four;
 use crate::cast::*;
@@ -193,6 +194,65 @@ fn rule_9_a_log_is_cut_at_the_first_mismatch() {
     cluster.reboot([B, C, D, E, F]).assert_converges().start([A]).assert_mends().assert_holds(x);
     assert_eq!(cluster.status(A).role, Role::Backup);
     assert_eq!(cluster.run_for(seconds(1)).position_of(y.transfer.id), None);
+}
+
+#[test]
+fn rule_9_nothing_is_overwritten_while_the_record_still_speaks_of_it() {
+    for restarts in [false, true] {
+        let mut cluster = six();
+        cluster.strand(A, [], transfer(1, 2, 7));
+        let x = cluster.regroup([A]).pause([A]).commit(transfer(1, 2, 100));
+        cluster.stall([A], Lane::Record).heal().resume([A]);
+        if restarts {
+            cluster.reboot([A]);
+        }
+
+        // A crash now would otherwise leave a record whose head is nowhere to be had.
+        cluster.run_for(millis(200)).assert_verifies(A);
+        cluster.unstall([A], Lane::Record).assert_mends().assert_holds(x);
+    }
+}
+
+#[test]
+fn rule_9_a_backup_is_never_given_a_later_views_entries_for_its_own() {
+    for donor_restarts in [false, true] {
+        let mut cluster = six();
+        cluster.hold(Messages::of("pull").from([B])).strand(A, [], transfer(1, 2, 7));
+        cluster.run_until_held(Messages::of("pull")).regroup([A, B]).pause([A, B]);
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.assert_converges().run_for(millis(100)).partition([C]);
+        if donor_restarts {
+            cluster.reboot([C]).settle();
+        }
+
+        // B's ack of x would pass, with A, for an ack of what A has in the same place.
+        let pulls = cluster.take_held(Messages::of("pull")).into_iter();
+        cluster.allow(Messages::of("pulled").from([C])).resume([B]);
+        cluster.deliver(pulls.map(|pull| Packet { to: ReplicaId(C), ..pull })).settle();
+        assert!(cluster.status(B).durable < x.position);
+    }
+}
+
+#[test]
+fn rule_9_a_mismatch_is_cut_even_while_it_is_still_being_written() {
+    let mut cluster = six();
+    cluster.stall([B], Lane::Log);
+    (0..3).for_each(|_| _ = cluster.strand(A, [B], transfer(1, 2, 7)));
+    let x = cluster.crash([A]).regroup([B]).pause([B]).commit(transfer(1, 2, 100));
+
+    cluster.heal().resume([B]).run_for(millis(100)).unstall([B], Lane::Log);
+    cluster.pass_blocks(3).assert_converges().assert_verifies(B).assert_holds(x);
+}
+
+#[test]
+fn rule_5_there_is_no_report_until_the_promise_is_flushed_and_the_log_is_at_rest() {
+    for lane in [Lane::Record, Lane::Log] {
+        let mut cluster = six();
+        cluster.stall([C], lane).strand(A, [C], transfer(1, 2, 7));
+        cluster.crash([A]).heal().nominate(B).tap(Messages::of("promise").from([C])).run_until_leading(B);
+
+        assert_eq!(cluster.held(&Messages::all()), 0);
+    }
 }
 
 #[track_caller]

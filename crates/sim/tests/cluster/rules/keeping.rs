@@ -1,6 +1,7 @@
 //! Rules 13 and 14, and the two without numbers: what a replica keeps, and what it owns up to lacking.
 
 use mendlog_base::ReplicaId;
+use mendlog_ledger::Operation;
 use mendlog_replica::{Call, Lane, Note, Refusal};
 use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, seconds, transfer};
 use mendlog_store::{FileName, record};
@@ -49,7 +50,7 @@ fn rule_13_the_same_write_torn_on_three_replicas_does_not_stall_the_cluster() {
 }
 
 /// Ruins both twins of the record that speaks of the last entry.
-fn ruin_newest_record(cluster: &mut Cluster, whom: [u8; 2]) {
+fn ruin_newest_record(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>) {
     for replica in whom {
         let newest = record::read(&*cluster.world.machine(ReplicaId(replica)).disk).newest.unwrap();
         for twin in [0, 256] {
@@ -76,6 +77,29 @@ fn rule_14_two_holders_that_have_lost_both_record_and_body_do_not_lose_the_entry
 
     cluster.damage([C, D], x.position).may_be_empty([C, D]).start([C, D, E, F]).assert_refuses_writes();
     cluster.start([A, B]).assert_mends().assert_holds(x);
+}
+
+#[test]
+fn rule_14_a_record_is_not_rebuilt_from_what_an_abandoned_view_left_behind() {
+    let mut cluster = six();
+    (0..3).for_each(|_| _ = cluster.strand(A, [], transfer(1, 2, 7)));
+    cluster.crash([A]).heal().nominate(B).run_until_leading(B).start([A]).assert_converges();
+    let x = cluster.commit(transfer(1, 2, 100));
+    ruin_newest_record(cluster.assert_converges().crash([A]), [A]);
+
+    assert_eq!(cluster.start([A]).status(A).durable, x.position);
+}
+
+#[test]
+fn rule_14_a_record_is_not_rebuilt_from_half_a_batch() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.run_for(millis(100)).stall([F], Lane::Record);
+    cluster.commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); 200]);
+    let last = cluster.settle().world.truth.commit_position();
+    ruin_newest_record(cluster.crash([F]).damage_with([F], last, Harm::Zero), [F]);
+
+    assert_eq!(cluster.start([F]).status(F).durable, x.position);
 }
 
 #[test]
@@ -113,6 +137,15 @@ fn history_a_replica_does_not_count_before_it_has_a_whole_checkpoint() {
     cluster.pass_blocks(30).assert_converges().lose(Messages::of("give"));
 
     cluster.begin_rebuild(F).assert_stay_suspect([F], seconds(2)).heal().assert_mends();
+}
+
+#[test]
+fn history_a_replica_does_not_count_before_it_has_checked_its_log() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.pass_blocks(2).run_for(millis(100)).crash([F]).damage([F], x.position).hold(Messages::of("ask"));
+
+    cluster.start([F]).assert_stay_suspect([F], millis(500)).heal().run_until_confirmed(F).assert_verifies(F);
 }
 
 #[test]

@@ -148,7 +148,7 @@ fn case_7_one_bad_copy_of_the_record_is_renewed_running_or_not() {
             let report = cluster.scrub(F);
             assert_eq!((report.damaged, report.repaired), (1, 1));
 
-            cluster.crash([F]).damage_block([F], (file, block), Harm::Unreadable);
+            cluster.assert_verifies(F).crash([F]).damage_block([F], (file, block), Harm::Unreadable);
             cluster.start([F]).assert_converges().assert_verifies(F);
             assert_eq!(cluster.status(F).counters.repaired_blocks, 1);
         }

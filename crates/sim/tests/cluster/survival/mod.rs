@@ -4,6 +4,7 @@ mod checkpoints;
 mod clients;
 mod disks;
 mod network;
+mod reckoning;
 mod upkeep;
 
 use mendlog_sim::{Cluster, Paid, transfer};

@@ -66,9 +66,27 @@ fn the_background_scrub_resumes_where_it_was_after_a_restart() {
 }
 
 #[test]
+fn the_background_scrub_reaches_the_end_of_the_log_and_its_progress_only_grows_until_then() {
+    let mut setup = Setup::of(6);
+    (setup.tuning.scrub_period, setup.tuning.stride_blocks) = (seconds(4), 2);
+    let mut cluster = Cluster::led_by(A, setup);
+    let x = cluster.pass_blocks(20).commit(transfer(1, 2, 100));
+    cluster.assert_converges().damage([F], x.position);
+
+    let mut progress = vec![0.0];
+    while cluster.run_for(millis(50)).status(F).counters.repaired_blocks == 0 {
+        assert!(cluster.world.now() < seconds(5), "it was not found in time");
+        progress.push(cluster.status(F).scrub_progress);
+    }
+    assert!(progress.is_sorted() && (0.8..=1.0).contains(progress.last().unwrap()), "{progress:?}");
+}
+
+#[test]
 fn a_read_that_meets_damage_has_the_blocks_around_it_checked() {
-    let mut cluster = six();
-    let [before, x, after] = [1, 2, 3].map(|amount| cluster.commit(transfer(1, 2, amount)));
+    let mut setup = Setup::of(6);
+    setup.tuning.stride_blocks = 6;
+    let mut cluster = Cluster::led_by(A, setup);
+    let [before, x, after] = [1, 2, 3].map(|amount| cluster.pass_blocks(2).commit(transfer(1, 2, amount)));
     cluster
         .assert_converges()
         .damage([F], before.position)
