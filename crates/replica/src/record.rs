@@ -310,3 +310,38 @@ impl Recorder {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use mendlog_base::{Hash, View};
+    use mendlog_store::{Geometry, MemoryDisk, Volume, VolumeKind, VolumeName};
+
+    use super::*;
+
+    #[test]
+    fn a_record_that_contradicts_itself_is_no_record_however_good_its_checksum() {
+        let reads_back = |change: fn(&mut Record)| {
+            let cluster = Cluster { name: "test".into(), replicas: 6, geometry: Geometry::default() };
+            let mut record = Record { cluster, me: ReplicaId(5), state: State::default() };
+            change(&mut record);
+            let disk = MemoryDisk::default();
+            record.write(&disk, 1, Change::Other).unwrap();
+            Record::decode(&record::read(&disk)).is_ok()
+        };
+        assert!(reads_back(|_| {}));
+        assert!(!reads_back(|record| record.me = ReplicaId(6)));
+        assert!(!reads_back(|record| record.cluster.replicas = ReplicaId::LIMIT + 1));
+        assert!(!reads_back(|record| record.cluster.geometry.segment_blocks = 0));
+        assert!(!reads_back(|record| record.state.terms.oath.log_view = View(1)));
+        assert!(!reads_back(|record| record.state.hints.commit = one_block()));
+        assert!(!reads_back(|record| {
+            let name = VolumeName { kind: VolumeKind::Manifest, first: 0, end: 1 };
+            let manifest = Volume { name, leaves: 1, root: Hash::ZERO };
+            record.state.terms.previous = Some(Checkpoint { head: one_block(), manifest });
+        }));
+    }
+
+    fn one_block() -> Head {
+        Head { blocks: 1, position: mendlog_base::Position(1), hash: Hash::of(b"block"), ..Head::GENESIS }
+    }
+}

@@ -39,12 +39,14 @@ pub fn find_entry(cluster: ClusterId, index: u64, copy: &[u8], position: Positio
         let before = body.get(..offset)?.last_chunk().map(|&checksum| u32::from_le_bytes(checksum));
         Frame::at(body, offset)?.follows(before.unwrap_or(chain_start(cluster, index)))
     };
-    // An entry after a ruined one has nothing to be chained to, but the next is still chained to it.
+    // An entry after a ruined one has nothing to be chained to, but the next is still chained to it,
+    // or else only padding follows.
     let span_of = |position: Position| {
         let tagged = |offset| Frame::at(body, offset).filter(|frame| frame.is_tagged(position));
         let mut spans =
             (0..body.len()).filter_map(|offset| Some(offset..offset + tagged(offset)?.bytes.len()));
-        spans.find(|span| chained_at(span.start).or(chained_at(span.end)).is_some())
+        let is_last = |span: &Range<usize>| body[span.end..].iter().all(|&byte| byte == 0);
+        spans.find(|span| chained_at(span.start).or(chained_at(span.end)).is_some() || is_last(span))
     };
     let between = || match (span_of(Position(position.0.checked_sub(1)?)), span_of(position + 1)) {
         (None, None) => None,

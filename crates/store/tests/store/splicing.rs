@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use mendlog_base::{Hash, Head};
-use mendlog_store::{Address, BLOCK_SIZE, Block, Lineage, LogBlock, splice};
+use mendlog_store::{Address, BLOCK_SIZE, Block, Lineage, LogBlock, find_entry, splice};
 
 use crate::{Bench, CLUSTER, batch, flip};
 
@@ -152,4 +152,16 @@ fn an_abandoned_views_blocks_beside_a_long_row_do_not_crowd_the_right_guess_out(
     kept.iter().for_each(|block| lineage.add(block.index(), without(block, [HEADER])));
 
     assert_eq!(lineage.splice().len(), 40);
+}
+
+#[test]
+fn an_entrys_place_is_found_in_a_damaged_copy_even_if_it_or_a_neighbour_is_what_is_ruined() {
+    let block = block_of_view(1);
+    for ruined in block.entries() {
+        let copy = without(&block, [HEADER, ruined.span]);
+        for entry in block.entries() {
+            assert_eq!(find_entry(CLUSTER, block.index(), &copy, entry.position), Some(entry.span));
+        }
+        assert_eq!(find_entry(CLUSTER, block.index(), &copy, block.last() + 2), None);
+    }
 }
