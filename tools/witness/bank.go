@@ -1,0 +1,220 @@
+// The writing clients. Each is impatient, as a retry that races its original is the hardest one to run once.
+
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"witness/api"
+)
+
+const (
+	silence  = 250 * time.Millisecond // before a request also goes to another replica
+	meanSize = 10.6                   // of what size gives
+	burst    = 4                      // requests on one stream
+)
+
+type Bank struct {
+	*Load
+	name     Name
+	home     int
+	holds    []*api.Transfer // accepted, and perhaps expired since
+	answered []*api.CreateTransfersRequest
+}
+
+func (l *Load) newBank() *Bank {
+	return &Bank{Load: l, name: Name{Client: newID()}, home: l.anyReplica()}
+}
+
+func newID() string {
+	digits := fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64())
+	return digits[:8] + "-" + digits[8:12] + "-" + digits[12:16] + "-" + digits[16:20] + "-" + digits[20:]
+}
+
+func oneIn(n int) bool { return rand.IntN(n) == 0 }
+
+func (b *Bank) nextName() Name {
+	b.name.Number++
+	return b.name
+}
+
+func (b *Bank) request(transfers ...*api.Transfer) *api.CreateTransfersRequest {
+	name := b.nextName()
+	return &api.CreateTransfersRequest{ClientId: name.Client, RequestNumber: name.Number, Transfers: transfers}
+}
+
+// insist sends a write to one replica after another until it is answered. Earlier attempts are left
+// running, and their answers are recorded too.
+func (b *Bank) insist(call Call, request proto.Message) *api.WriteResponse {
+	answers := make(chan *api.WriteResponse, 1)
+	for wait := silence; b.patient(); b.home = b.anyReplica() {
+		attempt, failed := call, make(chan struct{})
+		attempt.Replica = b.home
+		b.pending.Go(func() {
+			reply := new(api.WriteResponse)
+			if !b.Ask(attempt, callLimit, request, reply) {
+				time.AfterFunc(silence/4, func() { close(failed) })
+				return
+			}
+			select {
+			case answers <- reply:
+			default:
+			}
+		})
+		select {
+		case answer := <-answers:
+			b.note(answer)
+			return answer
+		case <-failed:
+		case <-time.After(wait):
+			wait = min(2*wait, 2*time.Second)
+		}
+	}
+	return nil
+}
+
+func (b *Bank) note(answer *api.WriteResponse) {
+	last := answer.FirstPosition + uint64(len(answer.Outcomes)) - 1
+	for seen := b.newest.Load(); last > seen && !b.newest.CompareAndSwap(seen, last); {
+		seen = b.newest.Load()
+	}
+}
+
+func callOf(request *api.CreateTransfersRequest) Call {
+	return Call{Method: CreateTransfers, Name: Name{strings.ToLower(request.ClientId), request.RequestNumber}}
+}
+
+func (b *Bank) send(request *api.CreateTransfersRequest) *api.WriteResponse {
+	return b.insist(callOf(request), request)
+}
+
+func (b *Bank) trade() {
+	streams, gap := oneIn(4), float64(time.Second)*meanSize*float64(b.Banks)/b.Rate
+	for due := time.Now(); b.running(); time.Sleep(min(time.Until(due), time.Until(b.end))) {
+		requests := []*api.CreateTransfersRequest{b.draw()}
+		var answers map[uint64]*api.WriteResponse
+		if streams {
+			for len(requests) < burst {
+				requests = append(requests, b.draw())
+			}
+			answers = b.Stream(b.home, requests)
+		}
+		for _, request := range requests {
+			answer := answers[request.RequestNumber]
+			if answer == nil {
+				answer = b.send(request)
+			}
+			b.remember(request, answer)
+			due = due.Add(time.Duration(rand.ExpFloat64() * gap))
+		}
+		if oneIn(30) {
+			b.repeat()
+		}
+		// Clients that flee a fault must come back, or a deposed primary would never be written to.
+		if oneIn(20) {
+			b.home = b.anyReplica()
+		}
+	}
+	for range 5 {
+		b.repeat()
+	}
+}
+
+func (b *Bank) remember(request *api.CreateTransfersRequest, answer *api.WriteResponse) {
+	if len(answer.GetOutcomes()) != len(request.Transfers) {
+		return
+	}
+	b.note(answer)
+	for i, transfer := range request.Transfers {
+		// The holds that are forgotten here are left to expire.
+		if transfer.Kind == api.TransferKind_TRANSFER_KIND_HOLD && answer.Outcomes[i] == accepted && !oneIn(5) {
+			b.holds = append(b.holds, transfer)
+		}
+	}
+	if len(b.answered) == 0 || oneIn(20) {
+		b.answered = append(b.answered, request)
+	}
+}
+
+// repeat sends an old request again: as it was, in capitals, or with other contents.
+func (b *Bank) repeat() {
+	if len(b.answered) == 0 {
+		return
+	}
+	request := proto.CloneOf(b.answered[rand.IntN(len(b.answered))])
+	transfer := request.Transfers[rand.IntN(len(request.Transfers))]
+	call := callOf(request)
+	switch b.home = b.anyReplica(); rand.IntN(4) {
+	case 0:
+		transfer.Amount++
+		call.Conflict, call.Replica = true, b.home
+		b.pending.Go(func() { b.Ask(call, callLimit, request, new(api.WriteResponse)) })
+		return
+	case 1:
+		request.ClientId, transfer.Id = strings.ToUpper(request.ClientId), strings.ToUpper(transfer.Id)
+	}
+	b.insist(call, request)
+}
+
+func size() int {
+	switch draw := rand.IntN(1000); {
+	case draw == 0:
+		return 1 + rand.IntN(8_000)
+	case draw < 50:
+		return 1 + rand.IntN(200)
+	case draw < 200:
+		return 2 + rand.IntN(9)
+	}
+	return 1
+}
+
+func (b *Bank) draw() *api.CreateTransfersRequest {
+	transfers := make([]*api.Transfer, size())
+	for i := range transfers {
+		transfers[i] = b.payment()
+		transfers[i].Linked = i+1 < len(transfers) && oneIn(8)
+	}
+	// Readers look for it before it is answered, and after.
+	b.recent[rand.IntN(len(b.recent))].Store(transfers[rand.IntN(len(transfers))])
+	return b.request(transfers...)
+}
+
+// anyAccount favours the first few, so that writes contend for them.
+func (l *Load) anyAccount() uint64 {
+	return l.firstAccount + uint64(rand.IntN(1+rand.IntN(l.Accounts)))
+}
+
+// payment is any well-formed transfer. Between them they earn every outcome but two: NOT_PERMITTED needs
+// certificates, and OVERFLOW a fortune.
+func (b *Bank) payment() *api.Transfer {
+	t := &api.Transfer{Id: newID(), DebitAccount: b.anyAccount(), CreditAccount: b.anyAccount(), Amount: 1 + rand.Uint64N(1_000)}
+	if t.DebitAccount == t.CreditAccount {
+		t.CreditAccount = b.firstAccount - 1 // which does not exist
+	}
+	switch draw := rand.IntN(100); {
+	case draw < 15:
+		t.Kind, t.TimeoutSeconds = api.TransferKind_TRANSFER_KIND_HOLD, 1+rand.Uint32N(longestHold)
+	case draw < 35 && len(b.holds) > 0:
+		hold := b.holds[len(b.holds)-1]
+		b.holds = b.holds[:len(b.holds)-1]
+		t.HoldId, t.DebitAccount, t.CreditAccount = hold.Id, hold.DebitAccount, hold.CreditAccount
+		if t.Kind = api.TransferKind_TRANSFER_KIND_POST; oneIn(3) {
+			t.Kind = api.TransferKind_TRANSFER_KIND_VOID
+		}
+		if !oneIn(4) {
+			t.Amount = hold.Amount
+		}
+	case draw == 98:
+		t.Reference = t.Id[:rand.IntN(36)]
+	case draw == 99:
+		if other := b.recent[rand.IntN(len(b.recent))].Load(); other != nil {
+			t.Id = other.Id
+		}
+	}
+	return t
+}

@@ -1,0 +1,8 @@
+# After a change to the API, run `buf generate` here.
+version: v2
+inputs:
+  - directory: ../../proto
+plugins:
+  - local: [go, tool, protoc-gen-go]
+    out: .
+    opt: [module=witness, "Mmendlog/v1/ledger.proto=witness/api"]

@@ -1,0 +1,183 @@
+// The checks that need only the record: order in real time, errors, promptness, and what replicas say of
+// themselves.
+
+package main
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"witness/api"
+)
+
+const (
+	answerLimit = 5 * time.Second
+	// Statuses that are answered further apart than this leave room for a fault between them.
+	probeSlack = 3 * probeGap
+)
+
+// checkOrder wants each call to come after all that had been shown to anyone when it began.
+func checkOrder(h *History, v *Verdict) {
+	for _, read := range h.reads {
+		if floor := h.ShownBefore(read.Sent); read.position < floor {
+			v.Break(Ordered, "%v answers at %d, but %d had been shown", read.Call, read.position, floor)
+		}
+	}
+	for _, call := range h.calls {
+		if e := call.Excerpt; e.AtEnd && e.After+e.Count < h.ShownBefore(call.Sent) {
+			v.Break(Ordered, "%v ends at %d, but %d had been shown", call, e.After+e.Count, h.ShownBefore(call.Sent))
+		}
+	}
+	for name, write := range h.writes {
+		if len(write.answers) == 0 {
+			v.Break(Answered, "%v was never answered; its first attempt was %v", name, write.first)
+			continue
+		}
+		position := decode[api.WriteResponse](write.answers[0].Reply).FirstPosition
+		if floor := h.ShownBefore(write.first.Sent); position <= floor {
+			v.Break(Ordered, "%v lands at %d, but %d had been shown", write.first, position, floor)
+		}
+	}
+}
+
+// checkErrors knows that every request was well formed, and names only accounts that exist. A broken
+// connection shows as UNAVAILABLE.
+func checkErrors(h *History, v *Verdict) {
+	for _, call := range h.calls {
+		if call.Abandoned {
+			v.Count("calls: abandoned", 1)
+			continue
+		}
+		v.Count("calls: "+call.Code.String(), 1)
+		switch call.Code {
+		case codes.Unavailable, codes.ResourceExhausted, codes.DataLoss:
+		case codes.OK, codes.AlreadyExists:
+			if call.Conflict == call.ok() {
+				v.Break(Once, "%v, of %v, ended with %v; had its contents changed? %v", call, call.Name, call.Code, call.Conflict)
+			}
+		default:
+			v.Break(Answered, "%v ended with %v: %s", call, call.Code, call.Message)
+		}
+	}
+}
+
+// checkPromptness counts against a call only the time in which its replica was answering statuses. One that
+// is frozen or out of reach cannot keep any promise of time.
+func checkPromptness(h *History, v *Verdict) {
+	probes := make([][]int64, h.replicas)
+	for _, call := range h.calls {
+		if call.Method == GetStatus && call.ok() {
+			probes[call.Replica] = append(probes[call.Replica], call.Done)
+		}
+	}
+	for _, call := range h.calls {
+		if slices.Contains([]Method{StreamTransfers, ReadLog, Scrub, GetStateHash}, call.Method) {
+			continue
+		}
+		var awake time.Duration
+		times := probes[call.Replica]
+		for i, _ := slices.BinarySearch(times, call.Sent); i+1 < len(times) && times[i+1] <= call.Done; i++ {
+			if gap := time.Duration(times[i+1] - times[i]); gap <= probeSlack {
+				awake += gap
+			}
+		}
+		if v.Peak("ms that a call waited at a responsive replica, at most", int(awake.Milliseconds())); awake > answerLimit {
+			v.Break(Answered, "%v waited %v while statuses were answered, and ended with %v", call, awake, call.Code)
+		}
+	}
+}
+
+func checkReplicas(h *History, v *Verdict) {
+	primaries, hashes := map[uint64]int{}, map[uint64]string{}
+	last := make([]map[Method]*Call, h.replicas)
+	for replica := range last {
+		last[replica] = map[Method]*Call{}
+	}
+	for _, call := range h.calls {
+		if call.Closing {
+			last[call.Replica][call.Method] = call
+		}
+		if call.Method == GetStateHash && call.ok() {
+			reply := decode[api.GetStateHashResponse](call.Reply)
+			if other, seen := hashes[reply.Position]; seen && other != reply.Hash {
+				v.Break(Convergent, "%v has the hash %s at %d, and another had %s", call, reply.Hash, reply.Position, other)
+			}
+			hashes[reply.Position] = reply.Hash
+		}
+		if call.Method == GetStatus && call.ok() {
+			if status := decode[api.GetStatusResponse](call.Reply); status.Role == api.Role_ROLE_PRIMARY {
+				if other, seen := primaries[status.View]; !seen {
+					v.notes = append(v.notes, fmt.Sprintf("%s replica %d leads view %d", clock(call.Done), call.Replica, status.View))
+				} else if other != call.Replica {
+					v.Break(Ordered, "replicas %d and %d both lead view %d", other, call.Replica, status.View)
+				}
+				primaries[status.View] = call.Replica
+			}
+		}
+	}
+	v.Count("views seen", len(primaries))
+	checkClosing(h, last, v)
+}
+
+// checkClosing takes each replica's last closing call of each method.
+func checkClosing(h *History, last []map[Method]*Call, v *Verdict) {
+	positions := map[uint64]bool{}
+	for replica, calls := range last {
+		failed := slices.IndexFunc([]Method{GetStatus, Scrub, GetStateHash, ReadLog, GetAccounts}, func(method Method) bool {
+			call := calls[method]
+			if call == nil {
+				v.Break(Convergent, "replica %d was never ready for %s: %v", replica, method, decode[api.GetStatusResponse](replyOf(calls[GetStatus])))
+			} else if !call.ok() {
+				v.Break(Convergent, "after the faults, %v ended with %v: %s", call, call.Code, call.Message)
+			}
+			return call == nil || !call.ok()
+		})
+		if failed >= 0 {
+			continue
+		}
+		if status := decode[api.GetStatusResponse](calls[GetStatus].Reply); !healthy(status) {
+			v.Break(Convergent, "replica %d ends unwell: %v", replica, status)
+		}
+		if scrub := decode[api.ScrubResponse](calls[Scrub].Reply); scrub.DamagedBlocks > 0 || scrub.CheckedBlocks == 0 {
+			v.Break(Convergent, "replica %d's last scrub says %v", replica, scrub)
+		}
+		hash := decode[api.GetStateHashResponse](calls[GetStateHash].Reply)
+		if positions[hash.Position] = true; hash.Position < h.ShownBefore(calls[GetStatus].Sent) {
+			v.Break(Convergent, "replica %d ends behind, at %d", replica, hash.Position)
+		}
+	}
+	if len(positions) > 1 {
+		v.Break(Convergent, "the replicas end at %d different positions", len(positions))
+	}
+}
+
+func replyOf(call *Call) []byte {
+	if call == nil {
+		return nil
+	}
+	return call.Reply
+}
+
+// notePauses lists the times in which writes waited and none was answered, to be set beside the faults.
+func notePauses(h *History, v *Verdict) {
+	var nextAnswer, waitingSince int64
+	for _, call := range slices.Backward(h.calls) {
+		write := h.writes[call.Name]
+		if write == nil || len(write.answers) == 0 || call != write.answers[0] {
+			continue
+		}
+		if nextAnswer == 0 {
+			nextAnswer, waitingSince = call.Done, call.Done
+		}
+		from := max(call.Done, waitingSince)
+		pause := time.Duration(nextAnswer - from)
+		if v.Peak("ms in the longest pause", int(pause.Milliseconds())); pause > time.Second {
+			v.notes = append(v.notes, fmt.Sprintf("%s no write is answered for %.1f s", clock(from), pause.Seconds()))
+		}
+		nextAnswer, waitingSince = call.Done, min(waitingSince, write.first.Sent)
+	}
+	slices.Sort(v.notes)
+}

@@ -1,0 +1,203 @@
+// The way to the replicas: single attempts, each of which goes into the record.
+//
+// All calls to a replica share one connection. So a status that is answered shows that the other calls
+// could have been answered too, which is how the five-second promise is judged without knowing the faults.
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"witness/api"
+)
+
+// Twice what is promised, so that a late answer is seen to be late.
+const callLimit = 10 * time.Second
+
+type Cluster struct {
+	replicas []*grpc.ClientConn
+	recorder *Recorder
+	pending  sync.WaitGroup // attempts that nobody waits for
+}
+
+func Dial(addresses []string) (*Cluster, error) {
+	cluster := new(Cluster)
+	for _, address := range addresses {
+		replica, err := grpc.NewClient("passthrough:///"+address,
+			grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithInitialWindowSize(8<<20), grpc.WithInitialConnWindowSize(32<<20),
+			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: callLimit, Timeout: callLimit}),
+			// The first moments after a start are the likeliest to give a wrong answer.
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second},
+				MinConnectTimeout: 2 * time.Second,
+			}))
+		if err != nil {
+			return nil, err
+		}
+		cluster.replicas = append(cluster.replicas, replica)
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) anyReplica() int { return rand.IntN(len(c.replicas)) }
+
+// within is like context.WithTimeout, but does not tell the replica, which must keep time by itself.
+func within(limit time.Duration) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	timer := time.AfterFunc(limit, cancel)
+	return ctx, func() { timer.Stop(); cancel() }
+}
+
+func (c *Cluster) finish(ctx context.Context, call Call, reply proto.Message, err error) bool {
+	call.Done, call.Code = now(), status.Code(err)
+	if err != nil {
+		call.Message = status.Convert(err).Message()
+		call.Abandoned = ctx.Err() != nil && call.Code == codes.Canceled
+	} else if reply != nil {
+		call.Reply = encode(reply)
+	}
+	c.recorder.Add(&call)
+	return err == nil
+}
+
+// Ask makes one unary call, and says whether reply was filled in.
+func (c *Cluster) Ask(call Call, limit time.Duration, request, reply proto.Message) bool {
+	ctx, stop := within(limit)
+	defer stop()
+	call.Request, call.Sent = encode(request), now()
+	return c.finish(ctx, call, reply, c.replicas[call.Replica].Invoke(ctx, call.Method.path(), request, reply))
+}
+
+// Stream sends requests on one stream without waiting between them, and returns the answers by number.
+func (c *Cluster) Stream(replica int, requests []*api.CreateTransfersRequest) map[uint64]*api.WriteResponse {
+	ctx, stop := within(time.Second)
+	defer stop()
+	open, answers := map[uint64]Call{}, map[uint64]*api.WriteResponse{}
+	both := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+	stream, err := c.replicas[replica].NewStream(ctx, both, StreamTransfers.path())
+	if err != nil {
+		return answers
+	}
+	for _, request := range requests {
+		name := Name{request.ClientId, request.RequestNumber}
+		open[name.Number] = Call{Method: StreamTransfers, Replica: replica, Name: name, Request: encode(request), Sent: now()}
+		stream.SendMsg(request) // RecvMsg gives the reason for a failure
+	}
+	for len(open) > 0 {
+		reply := new(api.WriteResponse)
+		if err = stream.RecvMsg(reply); err != nil {
+			break
+		}
+		call, asked := open[reply.RequestNumber]
+		if !asked {
+			err = fmt.Errorf("an answer that was not asked for: %v", reply)
+			break
+		}
+		delete(open, reply.RequestNumber)
+		answers[reply.RequestNumber] = reply
+		c.finish(ctx, call, reply, nil)
+	}
+	for _, call := range open {
+		c.finish(ctx, call, nil, err)
+	}
+	return answers
+}
+
+func (c *Cluster) readLog(ctx context.Context, replica int, request *api.ReadLogRequest, each func([]*api.Entry)) error {
+	stream, err := c.replicas[replica].NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, ReadLog.path())
+	if err != nil {
+		return err
+	}
+	stream.SendMsg(request)
+	stream.CloseSend()
+	for {
+		reply := new(api.ReadLogResponse)
+		if err := stream.RecvMsg(reply); err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		each(reply.Entries)
+	}
+}
+
+// Excerpt reads from the log for a limited time. What it got counts even if the stream then fails.
+func (c *Cluster) Excerpt(call Call, limit time.Duration, request *api.ReadLogRequest) Excerpt {
+	ctx, stop := within(limit)
+	defer stop()
+	call.Method, call.Request, call.Sent = ReadLog, encode(request), now()
+	excerpt := Excerpt{After: request.AfterPosition}
+	err := c.readLog(ctx, call.Replica, request, func(entries []*api.Entry) {
+		for _, entry := range entries {
+			excerpt.Count++
+			excerpt.Sum += digest(entry) * (excerpt.After + excerpt.Count)
+		}
+	})
+	excerpt.AtEnd = err == nil && (request.Limit == 0 || excerpt.Count < request.Limit)
+	call.Excerpt = excerpt
+	c.finish(ctx, call, nil, err)
+	return excerpt
+}
+
+// A Log gives the entries in order, some at a time.
+type Log = iter.Seq2[[]*api.Entry, error]
+
+// Log reads up to a position, in stripes from all the replicas at once.
+func (c *Cluster) Log(end uint64) Log {
+	const stripe = 50_000
+	type result struct {
+		entries []*api.Entry
+		err     error
+	}
+	return func(yield func([]*api.Entry, error) bool) {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		var ahead []chan result
+		for after := uint64(0); after < end || len(ahead) > 0; ahead = ahead[1:] {
+			for ; after < end && len(ahead) < 3*len(c.replicas); after += stripe {
+				request := &api.ReadLogRequest{AfterPosition: after, Limit: min(stripe, end-after)}
+				replica, done := int(after/stripe)%len(c.replicas), make(chan result, 1)
+				ahead = append(ahead, done)
+				go func() {
+					entries, err := c.readStripe(ctx, replica, request)
+					done <- result{entries, err}
+				}()
+			}
+			if next := <-ahead[0]; !yield(next.entries, next.err) {
+				return
+			}
+		}
+	}
+}
+
+// readStripe turns to the other replicas if it must: one that stays down has already broken another promise.
+func (c *Cluster) readStripe(ctx context.Context, first int, request *api.ReadLogRequest) ([]*api.Entry, error) {
+	var failures error
+	for i := range c.replicas {
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		entries := make([]*api.Entry, 0, request.Limit)
+		err := c.readLog(ctx, (first+i)%len(c.replicas), request, func(more []*api.Entry) { entries = append(entries, more...) })
+		cancel()
+		if err == nil {
+			return entries, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
+}

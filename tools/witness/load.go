@@ -1,0 +1,176 @@
+// The course of a recording: open accounts, write and read while somebody else makes faults, and then take a
+// last look at every replica. Nothing is judged here.
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"witness/api"
+)
+
+const (
+	longestHold = 3 // seconds
+	expiryGrace = 5 * time.Second
+)
+
+type Load struct {
+	Duration, Patience time.Duration
+	Rate               float64
+	Banks, Accounts    int
+
+	*Cluster
+	firstAccount uint64 // drawn at random, to keep clear of other traffic
+	end, giveUp  time.Time
+	newest       atomic.Uint64 // the highest position acknowledged
+	recent       [256]atomic.Pointer[api.Transfer]
+}
+
+func (l *Load) running() bool { return time.Now().Before(l.end) }
+
+func (l *Load) patient() bool { return time.Now().Before(l.giveUp) }
+
+func (l *Load) Run(cluster *Cluster) error {
+	l.Cluster, l.firstAccount, l.giveUp = cluster, 1<<62|rand.Uint64N(1<<40)<<20, time.Now().Add(l.Patience)
+	if !l.openAccounts() {
+		return errors.New("the cluster opened no accounts; is it running, with --insecure, at these addresses?")
+	}
+	l.end = time.Now().Add(l.Duration)
+	l.giveUp = l.end.Add(l.Patience)
+	fmt.Println(clock(now()), "recording")
+
+	var clients, watchers sync.WaitGroup
+	var written atomic.Bool
+	for range l.Banks {
+		clients.Go(l.newBank().trade)
+	}
+	for i := range purses * clientsPerPurse {
+		clients.Go(func() { l.newBank().usePurse(1 + i%purses) })
+	}
+	clients.Go(l.follow)
+	for replica := range l.replicas {
+		clients.Go(func() { l.read(replica) })
+		watchers.Go(func() {
+			for ; !written.Load(); time.Sleep(probeGap) {
+				l.Ask(Call{Method: GetStatus, Replica: replica}, callLimit, &api.GetStatusRequest{}, new(api.GetStatusResponse))
+			}
+		})
+	}
+	clients.Wait()
+	l.pending.Wait()
+	written.Store(true)
+	watchers.Wait()
+
+	fmt.Println(clock(now()), "settling")
+	l.settle()
+	l.pending.Wait()
+	fmt.Println(clock(now()), "recorded")
+	return nil
+}
+
+// openAccounts opens the traders' accounts, many of them poor and a few in another currency, and then two
+// for each purse.
+func (l *Load) openAccounts() bool {
+	var accounts []*api.Account
+	for i := range l.Accounts + 2*purses {
+		account := &api.Account{Id: l.firstAccount + uint64(i), Bank: uint32(1 + i%900), Currency: "XTS"}
+		if i >= l.Accounts {
+			account.OverdraftLimit = purseLimit
+		} else if account.OverdraftLimit = uint64(i%4) * 5_000; i%100 == 99 {
+			account.Currency = "XXX"
+		}
+		accounts = append(accounts, account)
+	}
+	for bank := l.newBank(); len(accounts) > 0; {
+		count, name := min(len(accounts), 10_000), bank.nextName()
+		request := &api.CreateAccountsRequest{ClientId: name.Client, RequestNumber: name.Number, Accounts: accounts[:count]}
+		if bank.insist(Call{Method: CreateAccounts, Name: name}, request) == nil {
+			return false
+		}
+		accounts = accounts[count:]
+	}
+	return true
+}
+
+// settle gives the replicas time to mend and the holds time to expire, and then makes the closing calls.
+func (l *Load) settle() {
+	expired := time.After(longestHold*time.Second + expiryGrace + time.Second)
+	l.onEach(func(replica int) {
+		l.awaitHealth(replica)
+		// The second pass must find nothing.
+		for pass := 1; l.patient(); time.Sleep(probeGap) {
+			found := new(api.ScrubResponse)
+			if l.Ask(closing(Scrub, replica), time.Until(l.giveUp), &api.ScrubRequest{}, found) {
+				if found.DamagedBlocks == 0 || pass == 2 {
+					return
+				}
+				pass++
+			}
+		}
+	})
+	<-expired
+	// A last write shows how far the cluster's clock has come.
+	bank := l.newBank()
+	bank.send(bank.request(bank.payment()))
+	l.onEach(l.awaitHealth)
+	for !l.hashAtOnePosition() && l.patient() {
+		time.Sleep(time.Second)
+	}
+	l.onEach(func(replica int) {
+		for range 20 {
+			request := &api.ReadLogRequest{AfterPosition: rand.Uint64N(l.newest.Load()), Limit: 2_000}
+			l.Excerpt(closing(ReadLog, replica), callLimit, request)
+		}
+		request := &api.GetAccountsRequest{}
+		for i := range min(l.Accounts, 10_000) {
+			request.Ids = append(request.Ids, l.firstAccount+uint64(i))
+		}
+		l.Ask(closing(GetAccounts, replica), callLimit, request, new(api.GetAccountsResponse))
+	})
+}
+
+func closing(method Method, replica int) Call {
+	return Call{Method: method, Replica: replica, Closing: true}
+}
+
+func (l *Load) onEach(do func(replica int)) {
+	var all sync.WaitGroup
+	for replica := range l.replicas {
+		all.Go(func() { do(replica) })
+	}
+	all.Wait()
+}
+
+func healthy(s *api.GetStatusResponse) bool {
+	serving := s.Role == api.Role_ROLE_PRIMARY || s.Role == api.Role_ROLE_BACKUP
+	return serving && s.DamagedBlocks == 0 && s.MissingBlocks == 0 && s.Trouble == ""
+}
+
+func (l *Load) awaitHealth(replica int) {
+	for ; ; time.Sleep(probeGap) {
+		status := new(api.GetStatusResponse)
+		l.Ask(closing(GetStatus, replica), callLimit, &api.GetStatusRequest{}, status)
+		if healthy(status) && status.AppliedPosition >= l.newest.Load() || !l.patient() {
+			return
+		}
+	}
+}
+
+// hashAtOnePosition asks all for their hashes, and says whether those can be compared.
+func (l *Load) hashAtOnePosition() bool {
+	hashes := make([]api.GetStateHashResponse, len(l.replicas))
+	l.onEach(func(replica int) {
+		l.Ask(closing(GetStateHash, replica), callLimit, &api.GetStateHashRequest{}, &hashes[replica])
+	})
+	for i := range hashes {
+		if hashes[i].Position == 0 || hashes[i].Position != hashes[0].Position {
+			return false
+		}
+	}
+	return true
+}

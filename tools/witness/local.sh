@@ -1,0 +1,67 @@
+#!/usr/bin/env bash
+# local.sh [MENDLOG]: the whole check on one machine, in under two minutes. It keeps its files if it fails.
+set -euo pipefail
+here=$(cd "$(dirname "$0")" && pwd)
+MENDLOG=$(realpath "${1:-$here/../../target/release/mendlog}")
+port=${PORT:-7700} rate=${RATE:-3000} seconds=45
+home=$(mktemp -d -t witness.XXXXXX)
+export MENDLOG WITNESS=$home/witness MENDLOG_CLUSTER=witness
+go build -C "$here" -o "$WITNESS" .
+
+all=(0 1 2 3 4 5)
+list() { seq -s, -f 127.0.0.1:%g "$1" $(($1 + 5)); }
+addresses=$(list "$port")
+
+# on "0 1" ACTION...: does it to those replicas at once.
+on() {
+    local replica jobs=()
+    for replica in $1; do
+        NOTES=$home/notes-$replica MENDLOG_DATA=$home/data-$replica MENDLOG_REPLICA=$replica \
+            MENDLOG_PEERS=$(list $((port + 10))) MENDLOG_LISTEN=127.0.0.1:$((port + replica)) \
+            "$here/replica.sh" "${@:2}" &
+        jobs+=($!)
+    done
+    for job in "${jobs[@]}"; do wait "$job" || return; done
+}
+
+# fault WHO DO SECONDS UNDO
+fault() {
+    echo "$(date -u +%T.%3N) $2 $1"
+    on "$1" "$2"
+    sleep "$3"
+    on "$1" "$4"
+    sleep 1.5
+}
+
+primary() {
+    "$MENDLOG" status --addresses "$addresses" --json | grep -i '"role": *"[a-z_]*primary' |
+        grep -o '"replica": *[0-9]' | head -1 | tr -dc 0-9 || true
+}
+
+trap 'on "${all[*]}" kill; echo "FAILED: see $home"' EXIT
+on "${all[*]}" found 6
+"$WITNESS" record --addresses "$addresses" --record "$home/record" --duration ${seconds}s --rate "$rate" &
+recorder=$!
+
+sleep 2
+on 4 copy
+fault "$(primary)" kill 1 start
+fault "$(primary)" freeze 2 thaw
+fault "2 3" kill 1 start
+on "${all[*]}" damage 20
+fault "${all[*]}" kill 0.5 start
+fault 1 wipe 0.5 start
+sleep 3
+fault "0 2 5" freeze 6 thaw
+fault 4 put-back 0.5 start
+sleep 3
+on "${all[*]}" damage 20
+fault "${all[*]}" kill 0.5 start
+
+wait $recorder
+"$WITNESS" check --addresses "$addresses" --record "$home/record"
+"$WITNESS" tamper --addresses "$addresses" --record "$home/record"
+on "${all[*]}" finish
+trap - EXIT
+rm -rf "$home"
+echo "all held"

@@ -1,0 +1,96 @@
+// Witness tests a mendlog cluster from outside, knowing only its documents. See README.md.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+)
+
+const usage = `usage: witness COMMAND [FLAGS]
+
+  record   drive a cluster, and write down every call
+  check    hold a record, and the cluster's log, against each promise
+  tamper   falsify a sound record in many ways, and make sure that check notices each
+  damage   spoil sectors in a replica's directory
+
+Each takes -h. It exits 0 if all held, 1 if a promise broke, and 2 if it could not tell.`
+
+var errBroken = errors.New("a promise broke")
+
+func main() {
+	commands := map[string]func(*flag.FlagSet) func() error{
+		"record": recordCommand, "check": checkCommand, "tamper": tamperCommand, "damage": damageCommand,
+	}
+	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
+		fmt.Fprintln(os.Stderr, usage)
+		os.Exit(2)
+	}
+	flags := flag.NewFlagSet(os.Args[1], flag.ExitOnError)
+	run := commands[os.Args[1]](flags)
+	flags.Parse(os.Args[2:])
+	if err := run(); err != nil {
+		fmt.Fprintln(os.Stderr, "error:", err)
+		if errors.Is(err, errBroken) {
+			os.Exit(1)
+		}
+		os.Exit(2)
+	}
+}
+
+// commonFlags gives the record's path, and a way to reach the cluster once the flags are parsed.
+func commonFlags(flags *flag.FlagSet) (*string, func() (*Cluster, error)) {
+	addresses := flags.String("addresses", "", "where every replica listens for clients, in order, with commas")
+	path := flags.String("record", "witness.record", "the record's file")
+	return path, func() (*Cluster, error) {
+		if *addresses == "" {
+			return nil, errors.New("--addresses is needed, as in a:7400,b:7400,c:7400")
+		}
+		return Dial(strings.Split(*addresses, ","))
+	}
+}
+
+func recordCommand(flags *flag.FlagSet) func() error {
+	path, dial := commonFlags(flags)
+	var load Load
+	flags.DurationVar(&load.Duration, "duration", time.Minute, "how long to write; all faults must end by then")
+	flags.DurationVar(&load.Patience, "patience", 2*time.Minute, "how long after that the cluster may take to settle")
+	flags.Float64Var(&load.Rate, "rate", 10_000, "transfers a second to offer")
+	flags.IntVar(&load.Banks, "clients", 200, "writing clients")
+	flags.IntVar(&load.Accounts, "accounts", 5_000, "accounts that they share")
+	return func() (err error) {
+		cluster, err := dial()
+		if err != nil {
+			return err
+		}
+		if cluster.recorder, err = NewRecorder(*path); err != nil {
+			return err
+		}
+		return errors.Join(load.Run(cluster), cluster.recorder.Close())
+	}
+}
+
+func checkCommand(flags *flag.FlagSet) func() error {
+	path, dial := commonFlags(flags)
+	skewed := flags.Bool("skewed-clocks", false, "replicas' clocks were wrong, so judge expiry by the log's times alone")
+	return func() error {
+		cluster, err := dial()
+		if err != nil {
+			return err
+		}
+		calls, err := ReadRecord(*path)
+		if err != nil {
+			return err
+		}
+		history := NewHistory(calls)
+		verdict := Check(history, cluster.Log(history.End()), *skewed)
+		verdict.Print()
+		if len(verdict.broken) > 0 {
+			return errBroken
+		}
+		return nil
+	}
+}

@@ -1,0 +1,95 @@
+// A second opinion on order, from Porcupine, which trusts neither positions nor the log nor our model.
+//
+// A purse is two accounts that a few clients alone use. Its whole state is one number, and payments are
+// often refused, so their order shows in their outcomes.
+
+package main
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"witness/api"
+)
+
+const (
+	purses          = 8
+	clientsPerPurse = 3
+	purseLimit      = 100
+)
+
+func (b *Bank) usePurse(purse int) {
+	first := b.firstAccount + uint64(b.Accounts+2*(purse-1))
+	for ; b.running(); time.Sleep(rand.N(60 * time.Millisecond)) {
+		if b.home = b.anyReplica(); oneIn(2) {
+			call := Call{Method: GetAccounts, Replica: b.home, Purse: purse}
+			b.Ask(call, callLimit, &api.GetAccountsRequest{Ids: []uint64{first}}, new(api.GetAccountsResponse))
+			continue
+		}
+		side := rand.Uint64N(2)
+		request := b.request(&api.Transfer{
+			Id: newID(), DebitAccount: first + side, CreditAccount: first + 1 - side, Amount: 1 + rand.Uint64N(purseLimit),
+		})
+		call := callOf(request)
+		call.Purse = purse
+		b.insist(call, request)
+	}
+}
+
+// The input is what the first account gains, or 0 for a read. The output is an outcome, or a balance.
+var purseModel = porcupine.Model{
+	Init: func() any { return int64(0) },
+	Step: func(state, input, output any) (bool, any) {
+		balance, gain := state.(int64), input.(int64)
+		if gain == 0 {
+			return output == balance, balance
+		}
+		if after := balance + gain; -purseLimit <= after && after <= purseLimit {
+			return output == accepted, after
+		}
+		return output == api.Outcome_OUTCOME_INSUFFICIENT_FUNDS, balance
+	},
+}
+
+// purseHistories has a write last from its first attempt to its first answer.
+func purseHistories(h *History) map[int][]porcupine.Operation {
+	histories := map[int][]porcupine.Operation{}
+	for _, call := range h.calls {
+		if call.Purse == 0 || !call.ok() {
+			continue
+		}
+		operation := porcupine.Operation{Input: int64(0), Call: call.Sent, Return: call.Done}
+		if call.Method == GetAccounts {
+			for _, state := range decode[api.GetAccountsResponse](call.Reply).Accounts {
+				operation.Output = state.Balance
+			}
+		} else if write := h.writes[call.Name]; call == write.answers[0] {
+			transfer := decode[api.CreateTransfersRequest](call.Request).Transfers[0]
+			operation.Call, operation.Input = write.first.Sent, int64(transfer.Amount)
+			if transfer.DebitAccount < transfer.CreditAccount {
+				operation.Input = -int64(transfer.Amount)
+			}
+			for _, outcome := range decode[api.WriteResponse](call.Reply).Outcomes {
+				operation.Output = outcome
+			}
+		} else {
+			continue
+		}
+		histories[call.Purse] = append(histories[call.Purse], operation)
+	}
+	return histories
+}
+
+func checkPurses(h *History, v *Verdict) {
+	histories := purseHistories(h)
+	for _, purse := range slices.Sorted(maps.Keys(histories)) {
+		v.Count("operations through Porcupine", len(histories[purse]))
+		if result := porcupine.CheckOperationsTimeout(purseModel, histories[purse], time.Minute); result != porcupine.Ok {
+			v.Break(Linearizable, "Porcupine says of purse %d: %s", purse, result)
+		}
+	}
+}

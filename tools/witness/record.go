@@ -1,0 +1,149 @@
+// The record: every call that was made, with its bytes and its times.
+//
+// All times come from one monotonic clock, the recorder's, so nothing depends on the replicas' clocks.
+
+package main
+
+import (
+	"bufio"
+	"encoding/gob"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+)
+
+// A Method is the last part of a call's gRPC path.
+type Method string
+
+const (
+	CreateAccounts  Method = "CreateAccounts"
+	CreateTransfers Method = "CreateTransfers"
+	StreamTransfers Method = "StreamTransfers"
+	GetAccounts     Method = "GetAccounts"
+	GetTransfers    Method = "GetTransfers"
+	GetStatement    Method = "GetStatement"
+	ReadLog         Method = "ReadLog"
+	GetStatus       Method = "GetStatus"
+	GetStateHash    Method = "GetStateHash"
+	Scrub           Method = "Scrub"
+)
+
+func (m Method) path() string {
+	if m == GetStatus || m == GetStateHash || m == Scrub {
+		return "/mendlog.v1.ReplicaService/" + string(m)
+	}
+	return "/mendlog.v1.LedgerService/" + string(m)
+}
+
+// A Name is what makes a write the same write: its client ID, in lower case, and its request number.
+type Name struct {
+	Client string
+	Number uint64
+}
+
+// A Call is one attempt at one replica. A retry is another Call.
+type Call struct {
+	Method     Method
+	Replica    int
+	Sent, Done int64 // nanoseconds
+	Request    []byte
+	Reply      []byte
+	Code       codes.Code
+	Message    string
+	Abandoned  bool // the recorder stopped waiting, so Code is not the replica's
+
+	Name     Name    // of a write
+	Conflict bool    // the name had been answered for other contents
+	Purse    int     // from 1, in the history that Porcupine gets
+	Closing  bool    // part of the last look at the cluster, after all faults
+	Excerpt  Excerpt // in place of ReadLog's reply
+}
+
+// An Excerpt stands for the entries that a stream gave, which are too many to keep.
+type Excerpt struct {
+	After, Count uint64
+	Sum          uint64 // of their digests
+	AtEnd        bool   // the replica said that the log ends here
+}
+
+func (c *Call) ok() bool { return c.Code == codes.OK }
+
+var began = time.Now()
+
+// now is Unix time as of the start, advanced by the monotonic clock.
+func now() int64 { return began.UnixNano() + int64(time.Since(began)) }
+
+func clock(at int64) string { return time.Unix(0, at).UTC().Format("15:04:05.000") }
+
+// A Recorder appends calls to a file, from any goroutine.
+type Recorder struct {
+	mutex   sync.Mutex
+	file    *os.File
+	buffer  *bufio.Writer
+	encoder *gob.Encoder
+	err     error
+}
+
+func NewRecorder(path string) (*Recorder, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	buffer := bufio.NewWriterSize(file, 1<<20)
+	return &Recorder{file: file, buffer: buffer, encoder: gob.NewEncoder(buffer)}, nil
+}
+
+func (r *Recorder) Add(call *Call) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.err == nil {
+		r.err = r.encoder.Encode(call)
+	}
+}
+
+func (r *Recorder) Close() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return errors.Join(r.err, r.buffer.Flush(), r.file.Close())
+}
+
+func ReadRecord(path string) ([]*Call, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var calls []*Call
+	for decoder := gob.NewDecoder(bufio.NewReaderSize(file, 1<<20)); ; {
+		call := new(Call)
+		if err := decoder.Decode(call); err == io.EOF {
+			return calls, nil
+		} else if err != nil {
+			return nil, err
+		}
+		calls = append(calls, call)
+	}
+}
+
+func encode(message proto.Message) []byte { return must(proto.Marshal(message)) }
+
+// decode is for bytes that encode made.
+func decode[T any, P interface {
+	*T
+	proto.Message
+}](bytes []byte) P {
+	message := P(new(T))
+	return must(message, proto.Unmarshal(bytes, message))
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

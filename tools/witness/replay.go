@@ -1,0 +1,284 @@
+// The checks that need the log. It goes once through the model, other clients' entries included, and each
+// write and read of the record is compared as its position comes by.
+
+package main
+
+import (
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"witness/api"
+)
+
+// How far apart the replicas' clocks may be, when nobody has skewed them.
+const clockSlack = 250 * time.Millisecond
+
+// Sixty-four request numbers of one client share a word.
+type numbers struct {
+	client ID
+	word   uint64
+}
+
+type Replay struct {
+	*History
+	*Verdict
+	model        *Model
+	skewedClocks bool
+
+	position, time uint64
+	sums           []uint64            // up to each position, of digest times position
+	ran            map[numbers]uint64  // the requests seen so far
+	statements     map[uint64][]uint64 // for each of our accounts, the positions of its accepted transfers
+	deadlines      map[ID]uint64       // of every accepted hold
+	unread         []Read
+}
+
+func checkLog(h *History, log Log, skewedClocks bool, v *Verdict) {
+	r := &Replay{
+		History: h, Verdict: v, model: NewModel(h.End()), skewedClocks: skewedClocks, unread: h.reads,
+		sums: make([]uint64, 1, h.End()+1), ran: map[numbers]uint64{}, statements: map[uint64][]uint64{},
+		deadlines: map[ID]uint64{},
+	}
+	if r.walk(log) {
+		r.checkNothingIsMissing()
+		r.checkExcerpts()
+		r.checkOpenHolds()
+	}
+	v.Count("log: entries", int(r.position))
+}
+
+// walk says whether the log could be read to its end.
+func (r *Replay) walk(log Log) bool {
+	var request []*api.Entry
+	for entries, err := range log {
+		if err != nil {
+			r.Break(Durable, "no replica serves the log after %d: %v", r.position, err)
+			return false
+		}
+		for _, entry := range entries {
+			if entry.Position != r.position+1 {
+				r.Break(Durable, "position %d follows %d", entry.Position, r.position)
+				return false
+			}
+			if len(request) > 0 && !sameRequest(request[0], entry) {
+				r.run(request)
+				request = request[:0]
+			}
+			if entry.Time < r.time {
+				r.Break(Rules, "time runs backward at %d", entry.Position)
+			}
+			r.position, r.time = entry.Position, entry.Time
+			r.sums = append(r.sums, r.sums[r.position-1]+digest(entry)*r.position)
+			request = append(request, entry)
+		}
+	}
+	if len(request) > 0 {
+		r.run(request)
+	}
+	return true
+}
+
+func nameOf(entry *api.Entry) Name { return Name{entry.ClientId, entry.RequestNumber} }
+
+func sameRequest(a, b *api.Entry) bool {
+	return a.ClientId != "" && nameOf(a) == nameOf(b) && a.Operation != nil && b.Operation != nil
+}
+
+// run takes one request, one expiry or one position that only holds a place.
+func (r *Replay) run(entries []*api.Entry) {
+	first, last := entries[0], entries[len(entries)-1]
+	switch {
+	case first.Operation == nil:
+		r.Count("log: places held by retries", 1)
+	case isExpiry(first) != (first.ClientId == ""):
+		r.Break(Durable, "nobody may have sent %v", first)
+	case isExpiry(first):
+		r.checkExpiry(first)
+		r.apply(entries)
+	default:
+		r.checkRequest(entries)
+		r.apply(entries)
+	}
+	for ; len(r.unread) > 0 && r.unread[0].position <= last.Position; r.unread = r.unread[1:] {
+		if read := r.unread[0]; read.position < last.Position {
+			r.Break(Ordered, "%v answers at %d, inside a request", read.Call, read.position)
+		} else if r.Count("reads compared with the model", 1); !r.isTrue(read) {
+			r.Break(Ordered, "%v is not the ledger as it stood at %d", read.Call, read.position)
+		}
+	}
+}
+
+func (r *Replay) apply(entries []*api.Entry) {
+	for i, outcome := range r.model.Run(entries) {
+		entry := entries[i]
+		if entry.Outcome != outcome {
+			r.Break(Rules, "the outcome should be %v: %v", outcome, entry)
+		}
+		if account := entry.GetAccount(); outcome == accepted && account != nil && r.clients[entry.ClientId] {
+			r.statements[account.Id] = []uint64{}
+		}
+		if t := entry.GetTransfer(); outcome == accepted && t.GetTimeoutSeconds() > 0 {
+			r.deadlines[idOf(t.Id)] = entry.Time + uint64(timeout(entry))
+		}
+		if t := entry.GetTransfer(); outcome == accepted && t != nil && r.statements[t.DebitAccount] != nil {
+			r.statements[t.DebitAccount] = append(r.statements[t.DebitAccount], entry.Position)
+			r.statements[t.CreditAccount] = append(r.statements[t.CreditAccount], entry.Position)
+		}
+	}
+}
+
+func (r *Replay) checkRequest(entries []*api.Entry) {
+	name, position := nameOf(entries[0]), entries[0].Position
+	key, bit := numbers{idOf(name.Client), name.Number / 64}, uint64(1)<<(name.Number%64)
+	if r.ran[key]&bit != 0 {
+		r.Break(Once, "%v runs again at %d", name, position)
+	}
+	r.ran[key] |= bit
+	if !r.clients[name.Client] {
+		return
+	}
+	write := r.writes[name]
+	if write == nil || !slices.Equal(write.first.Request, requestOf(entries)) {
+		r.Break(Durable, "the log has at %d what %v did not send", position, name)
+		return
+	}
+	write.logged = true
+	answer := &api.WriteResponse{ClientId: name.Client, RequestNumber: name.Number, FirstPosition: position}
+	for _, entry := range entries {
+		answer.Outcomes = append(answer.Outcomes, entry.Outcome)
+	}
+	for i, call := range write.answers {
+		promise := Once
+		if i == 0 {
+			promise = Durable
+			r.Count("acknowledged items found in the log", len(entries))
+		} else {
+			r.Count("answers to retries compared", 1)
+		}
+		if !slices.Equal(call.Reply, encode(answer)) {
+			r.Break(promise, "%v: the log has it at %d, but the answer was %v", call, position, decode[api.WriteResponse](call.Reply))
+		}
+	}
+}
+
+// requestOf is the bytes of the request that would have made these entries.
+func requestOf(entries []*api.Entry) []byte {
+	name := nameOf(entries[0])
+	accounts := &api.CreateAccountsRequest{ClientId: name.Client, RequestNumber: name.Number}
+	transfers := &api.CreateTransfersRequest{ClientId: name.Client, RequestNumber: name.Number}
+	for _, entry := range entries {
+		accounts.Accounts = append(accounts.Accounts, entry.GetAccount())
+		transfers.Transfers = append(transfers.Transfers, entry.GetTransfer())
+	}
+	if entries[0].GetAccount() != nil {
+		return encode(accounts)
+	}
+	return encode(transfers)
+}
+
+func (r *Replay) checkNothingIsMissing() {
+	if r.position < r.End() {
+		r.Break(Durable, "the log ends at %d, but clients were shown %d", r.position, r.End())
+	}
+	for name, write := range r.writes {
+		if len(write.answers) > 0 && !write.logged {
+			r.Break(Durable, "%v is not in the log, though %v put it at %d", name, write.answers[0], shown(write.answers[0]))
+		}
+	}
+}
+
+func (r *Replay) isTrue(read Read) bool {
+	switch read.Method {
+	case GetAccounts:
+		want := &api.GetAccountsResponse{Position: read.position}
+		for _, id := range decode[api.GetAccountsRequest](read.Request).Ids {
+			if state := r.model.accounts[id]; state != nil {
+				want.Accounts = append(want.Accounts, state)
+			}
+		}
+		return proto.Equal(want, decode[api.GetAccountsResponse](read.Reply))
+	case GetTransfers:
+		var want []uint64
+		for _, id := range decode[api.GetTransfersRequest](read.Request).Ids {
+			if position := r.model.owners[idOf(strings.ToLower(id))]; position != 0 {
+				want = append(want, position)
+			}
+		}
+		return r.areAt(decode[api.GetTransfersResponse](read.Reply).Entries, want)
+	}
+	request, reply := decode[api.GetStatementRequest](read.Request), decode[api.GetStatementResponse](read.Reply)
+	all := r.statements[request.Account]
+	if request.BeforePosition != 0 {
+		all = all[:sort.Search(len(all), func(i int) bool { return all[i] >= request.BeforePosition })]
+	}
+	want := slices.Clone(all[max(0, len(all)-int(request.Limit)):])
+	slices.Reverse(want)
+	return proto.Equal(reply.Account, r.model.accounts[request.Account]) && r.areAt(reply.Entries, want)
+}
+
+func (r *Replay) areAt(entries []*api.Entry, positions []uint64) bool {
+	return slices.EqualFunc(entries, positions, func(entry *api.Entry, position uint64) bool {
+		return digest(entry)*position == r.sums[position]-r.sums[position-1]
+	})
+}
+
+func (r *Replay) checkExcerpts() {
+	for _, call := range r.calls {
+		if e := call.Excerpt; e.Count > 0 && e.After+e.Count <= r.position {
+			r.Count("streamed entries compared", int(e.Count))
+			if e.Sum != r.sums[e.After+e.Count]-r.sums[e.After] {
+				r.Break(Durable, "%v gave %d entries after %d that are not those of the final log", call, e.Count, e.After)
+			}
+		}
+	}
+}
+
+func timeout(hold *api.Entry) time.Duration {
+	return time.Duration(hold.GetTransfer().TimeoutSeconds) * time.Second
+}
+
+// checkExpiry asks first the cluster's clock, and then the recorder's.
+func (r *Replay) checkExpiry(expiry *api.Entry) {
+	r.Count("log: expiries", 1)
+	id := idOf(expiry.GetTransfer().HoldId)
+	// Like any void, it is refused if a post got there first. It must not be early even so.
+	if deadline, known := r.deadlines[id]; !known || expiry.Time < deadline {
+		r.Break(Expiry, "no hold had timed out for %v", expiry)
+	}
+	hold := r.model.holds[id]
+	if hold == nil {
+		r.Count("log: expiries that found the hold closed", 1)
+		return
+	}
+	write := r.writes[nameOf(hold)]
+	if write == nil {
+		return
+	}
+	if age := time.Duration(r.FirstShown(expiry.Position) - write.first.Sent); age+clockSlack < timeout(hold) {
+		if r.Count("holds that expired early by the recorder's clock", 1); !r.skewedClocks {
+			r.Break(Expiry, "the hold at %d, for %v, had expired %v after it was sent", hold.Position, timeout(hold), age)
+		}
+	}
+}
+
+// checkOpenHolds wants nothing overdue once the faults are over. While they last, an expiry may have to wait.
+func (r *Replay) checkOpenHolds() {
+	var lastWrite int64
+	for _, write := range r.writes {
+		lastWrite = max(lastWrite, write.first.Sent)
+	}
+	for _, hold := range r.model.holds {
+		limit := timeout(hold) + expiryGrace
+		if age := time.Duration(r.time - hold.Time); age > limit {
+			r.Break(Expiry, "the hold at %d, for %v, is open after %v", hold.Position, timeout(hold), age)
+		} else if age := time.Duration(lastWrite - r.FirstShown(hold.Position)); age > limit {
+			if r.Count("holds left overdue by the recorder's clock", 1); !r.skewedClocks {
+				r.Break(Expiry, "the hold at %d, for %v, is open %v after it was seen", hold.Position, timeout(hold), age)
+			}
+		}
+	}
+}

@@ -1,0 +1,68 @@
+#!/usr/bin/env bash
+# replica.sh ACTION [NUMBER]: runs one replica on this machine, or does one thing to it. See README.md.
+#
+# It needs MENDLOG and WITNESS (the programs), NOTES (a directory for this replica's log and the like), and
+# the settings of `mendlog start`: MENDLOG_DATA, _CLUSTER, _REPLICA, _PEERS and _LISTEN.
+set -uo pipefail
+: "${MENDLOG:?}" "${WITNESS:?}" "${NOTES:?}" "${MENDLOG_DATA:?}"
+old_copy=${OLD_COPY:-$NOTES/old-copy}
+filler=$MENDLOG_DATA.filler spare=$MENDLOG_DATA.spare
+
+note() { echo "$(date -u +%T.%3N) $*" >>"$NOTES/events"; }
+
+running() { grep -qsa "^$MENDLOG.start" "/proc/$(cat "$NOTES/pid" 2>/dev/null)/cmdline"; }
+
+signal() { ! running || kill "-$1" "$(cat "$NOTES/pid")"; }
+
+halt() {
+    signal "$1"
+    while running; do sleep 0.02; done
+    # Its last thread may still hold the directory.
+    [ ! -d "$MENDLOG_DATA" ] || flock "$MENDLOG_DATA" true
+}
+
+# By way of a rename, so that a power cut cannot leave half a directory.
+discard() {
+    halt KILL
+    rm -rf "$spare"
+    [ ! -d "$MENDLOG_DATA" ] || mv "$MENDLOG_DATA" "$spare"
+    rm -rf "$spare"
+}
+
+start() {
+    running && return
+    (
+        "$MENDLOG" start --insecure >>"$NOTES/log" 2>&1 &
+        echo $! >"$NOTES/pid"
+        wait $!
+        code=$?
+        [ $code = 0 ] || [ $code = 137 ] || note "DIED with $code"
+    ) </dev/null >/dev/null 2>&1 &
+    for _ in {1..50}; do running && break || sleep 0.02; done
+}
+
+mkdir -p "$NOTES"
+[ "$1" = start ] && running || note "$@"
+case $1 in
+found) "$MENDLOG" format --replicas "$2" >/dev/null && start ;;
+start) start ;;
+kill) halt KILL ;;
+freeze) signal STOP ;;
+thaw) signal CONT ;;
+wipe) discard ;;
+copy)
+    signal STOP
+    rm -rf "$old_copy" "$old_copy.part" && cp -a "$MENDLOG_DATA" "$old_copy.part" && mv "$old_copy.part" "$old_copy"
+    signal CONT
+    ;;
+put-back) discard && cp -a "$old_copy" "$spare" && find "$spare" -exec sync {} + && mv "$spare" "$MENDLOG_DATA" ;;
+damage) "$WITNESS" damage --data "$MENDLOG_DATA" --sectors "$2" >>"$NOTES/damage" ;;
+fill)
+    # This takes the whole file system, so use it only where the replica has one to itself.
+    fallocate -l "$(df -B1 --output=avail "$MENDLOG_DATA" | tail -1)" "$filler" 2>/dev/null
+    cat /dev/zero >>"$filler" 2>/dev/null || true
+    ;;
+make-room) rm -f "$filler" ;;
+finish) running && halt TERM && "$MENDLOG" verify && ! grep DIED "$NOTES/events" ;;
+*) echo "error: no such action: $1" >&2 && exit 2 ;;
+esac

@@ -1,0 +1,189 @@
+// Proof that the checks can fail. Each lie is told in a fresh copy of a sound record and its log, which
+// must be small enough for memory, and must break the promise that it names.
+
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	"witness/api"
+)
+
+// Evidence shares what it points to with the original, until a lie picks it.
+type Evidence struct {
+	calls []*Call
+	log   []*api.Entry
+}
+
+func (e *Evidence) check() *Verdict {
+	return Check(NewHistory(e.calls), func(yield func([]*api.Entry, error) bool) { yield(e.log, nil) }, false)
+}
+
+// call picks the last call that fits, for changing.
+func (e *Evidence) call(method Method, fits func(*Call) bool) *Call {
+	for i, call := range slices.Backward(e.calls) {
+		if call.Method == method && fits(call) {
+			clone := *call
+			e.calls[i] = &clone
+			return &clone
+		}
+	}
+	panic("the record is too short: it has no fitting " + method)
+}
+
+// entry picks the last entry that fits, for changing.
+func (e *Evidence) entry(fits func(*api.Entry) bool) *api.Entry {
+	for i, entry := range slices.Backward(e.log) {
+		if fits(entry) {
+			e.log[i] = proto.CloneOf(entry)
+			return e.log[i]
+		}
+	}
+	panic("the log is too short: it has no fitting entry")
+}
+
+// extend puts a copy of an entry at the end of the log.
+func (e *Evidence) extend(fits func(*api.Entry) bool) *api.Entry {
+	entry, last := proto.CloneOf(e.entry(fits)), e.log[len(e.log)-1]
+	entry.Position, entry.Time = last.Position+1, last.Time
+	e.log = append(e.log, entry)
+	return entry
+}
+
+func rewrite[T any, P interface {
+	*T
+	proto.Message
+}](call *Call, change func(P)) {
+	reply := decode[T, P](call.Reply)
+	change(reply)
+	call.Reply = encode(reply)
+}
+
+func isPayment(entry *api.Entry) bool { return entry.GetTransfer() != nil && !isExpiry(entry) }
+
+func endsHold(entry *api.Entry) bool { return isExpiry(entry) && entry.Outcome == accepted }
+
+func inPurse(call *Call) bool { return call.ok() && call.Purse != 0 }
+
+var lies = []struct {
+	story  string
+	breaks Promise
+	tell   func(*Evidence)
+}{
+	{"the log loses its end", Durable, func(e *Evidence) { e.log = e.log[:len(e.log)-1] }},
+	{"the log has a gap", Durable, func(e *Evidence) { e.log = slices.Delete(e.log, 9, 10) }},
+	{"an acknowledged transfer gives way to a blank", Durable, func(e *Evidence) { e.entry(isPayment).Operation = nil }},
+	{"a reference changes", Durable, func(e *Evidence) { e.entry(isPayment).GetTransfer().Reference = "rot" }},
+	{"an entry appears that nobody sent", Durable, func(e *Evidence) { e.extend(isPayment).RequestNumber += 1e9 }},
+	{"a feed shows another entry", Durable, func(e *Evidence) {
+		e.call(ReadLog, func(c *Call) bool { return c.Excerpt.Count > 0 }).Excerpt.Sum++
+	}},
+	{"a request runs twice", Once, func(e *Evidence) {
+		last := nameOf(e.entry(isPayment))
+		e.extend(func(entry *api.Entry) bool { return isPayment(entry) && nameOf(entry) != last })
+	}},
+	{"a retry gets another answer", Once, func(e *Evidence) {
+		retry := *e.call(CreateTransfers, (*Call).ok)
+		retry.Done++
+		rewrite(&retry, func(r *api.WriteResponse) { r.FirstPosition-- })
+		e.calls = append(e.calls, &retry)
+	}},
+	{"a used number takes other contents", Once, func(e *Evidence) {
+		e.call(CreateTransfers, func(c *Call) bool { return c.Conflict }).Code = codes.OK
+	}},
+	{"a read is stale", Ordered, func(e *Evidence) {
+		call := e.call(GetAccounts, inPurse)
+		call.Sent, call.Done = call.Sent+int64(time.Hour), call.Done+int64(time.Hour)
+	}},
+	{"a write lands before what had been shown", Ordered, func(e *Evidence) {
+		call := e.call(CreateAccounts, (*Call).ok)
+		name := call.Name
+		e.calls = slices.DeleteFunc(e.calls, func(c *Call) bool { return c.Name == name && c != call })
+		call.Sent, call.Done = call.Sent+int64(time.Hour), call.Done+int64(time.Hour)
+	}},
+	{"a balance is a penny out", Ordered, func(e *Evidence) {
+		rewrite(e.call(GetAccounts, (*Call).ok), func(r *api.GetAccountsResponse) { r.Accounts[0].Balance++ })
+	}},
+	{"a look-up misses a transfer", Ordered, func(e *Evidence) {
+		rewrite(e.call(GetTransfers, (*Call).ok), func(r *api.GetTransfersResponse) { r.Entries = r.Entries[1:] })
+	}},
+	{"a statement skips a line", Ordered, func(e *Evidence) {
+		hasLines := func(c *Call) bool { return len(decode[api.GetStatementResponse](c.Reply).Entries) > 0 }
+		rewrite(e.call(GetStatement, hasLines), func(r *api.GetStatementResponse) { r.Entries = r.Entries[1:] })
+	}},
+	{"a purse shows what no order explains", Linearizable, func(e *Evidence) {
+		rewrite(e.call(GetAccounts, inPurse), func(r *api.GetAccountsResponse) { r.Accounts[0].Balance = purseLimit + 1 })
+	}},
+	{"an overdraft is let through", Rules, func(e *Evidence) {
+		e.entry(func(entry *api.Entry) bool { return entry.Outcome == api.Outcome_OUTCOME_INSUFFICIENT_FUNDS }).Outcome = accepted
+	}},
+	{"time runs backward", Rules, func(e *Evidence) { e.entry(isPayment).Time = 1 }},
+	{"a hold expires early", Expiry, func(e *Evidence) { e.entry(endsHold).Time -= uint64(longestHold * time.Second) }},
+	{"a hold never expires", Expiry, func(e *Evidence) { e.entry(endsHold).Operation = nil }},
+	{"one state differs", Convergent, func(e *Evidence) {
+		rewrite(e.call(GetStateHash, (*Call).ok), func(r *api.GetStateHashResponse) { r.Hash += "0" })
+	}},
+	{"damage outlasts a scrub", Convergent, func(e *Evidence) {
+		rewrite(e.call(Scrub, (*Call).ok), func(r *api.ScrubResponse) { r.DamagedBlocks = 1 })
+	}},
+	{"a gap is never filled", Convergent, func(e *Evidence) {
+		rewrite(e.call(GetStatus, (*Call).ok), func(r *api.GetStatusResponse) { r.MissingBlocks = 1 })
+	}},
+	{"an error has a code that is not listed", Answered, func(e *Evidence) { e.call(GetAccounts, inPurse).Code = codes.Internal }},
+	{"a call hangs", Answered, func(e *Evidence) { e.call(GetAccounts, inPurse).Sent -= int64(time.Hour) }},
+	{"a write is never answered", Answered, func(e *Evidence) {
+		e.calls = append(e.calls, &Call{Method: CreateTransfers, Name: Name{newID(), 1}, Code: codes.Unavailable})
+	}},
+}
+
+func tamperCommand(flags *flag.FlagSet) func() error {
+	path, dial := commonFlags(flags)
+	return func() error {
+		cluster, err := dial()
+		if err != nil {
+			return err
+		}
+		var truth Evidence
+		if truth.calls, err = ReadRecord(*path); err != nil {
+			return err
+		}
+		for entries, err := range cluster.Log(NewHistory(truth.calls).End()) {
+			if err != nil {
+				return err
+			}
+			truth.log = append(truth.log, entries...)
+		}
+		if len(truth.check().broken) > 0 {
+			return errors.New("the record is not sound to begin with; run check on it")
+		}
+		return truth.tellLies()
+	}
+}
+
+func (e *Evidence) tellLies() error {
+	var all sync.WaitGroup
+	missed, turns := make([]error, len(lies)), make(chan struct{}, runtime.NumCPU())
+	for i, lie := range lies {
+		turns <- struct{}{}
+		all.Go(func() {
+			evidence := Evidence{slices.Clone(e.calls), slices.Clone(e.log)}
+			if lie.tell(&evidence); evidence.check().broken[lie.breaks] == 0 {
+				missed[i] = fmt.Errorf("%q holds although %s", lie.breaks, lie.story)
+			} else {
+				fmt.Printf("caught by %-12s  %s\n", lie.breaks, lie.story)
+			}
+			<-turns
+		})
+	}
+	all.Wait()
+	return errors.Join(missed...)
+}
