@@ -102,7 +102,8 @@ impl Primary {
         let head = self.head(local);
         // With nothing to commit, a view is still of no use if it could not vouch for a read.
         let confirmed = self.in_touch(seat).filter(|(_, peer)| peer.ack.is_some()).count() + 1;
-        if local.halted || self.established && head == self.commit && confirmed >= seat.quorums.witnesses() {
+        let is_idle = self.established && seat.confirmed && head == self.commit;
+        if local.halted || is_idle && confirmed >= seat.quorums.witnesses() {
             self.progressed_at = seat.now;
         }
         // Before the heartbeat, which could overtake a resignation and make the backups wait on us again.

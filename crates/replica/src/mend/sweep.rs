@@ -57,6 +57,10 @@ impl Piece {
         }
     }
 
+    fn chapter(&self) -> Option<u32> {
+        self.volume().filter(|volume| volume.name.kind == VolumeKind::Chapter).map(|volume| volume.name.first)
+    }
+
     fn volume(&self) -> Option<Volume> {
         match self {
             Self::Volume(volume) | Self::History(Chapter { volume, .. }) => Some(*volume),
@@ -131,8 +135,7 @@ impl Sweep {
     /// The first chapter that it has not finished with, if chapters are all that is left.
     pub fn chapter(&self) -> Option<u32> {
         let open = self.steps.iter().map(|step| &step.piece).chain(self.todo.front().map(|(piece, _)| piece));
-        let number = |piece: &Piece| piece.volume().filter(|volume| volume.name.kind == VolumeKind::Chapter);
-        open.map(|piece| number(piece).map(|volume| volume.name.first)).min()?
+        open.map(Piece::chapter).min()?
     }
 
     /// Keeps up to `width` steps going, as far as the allowance lets it.
@@ -208,7 +211,9 @@ impl Sweep {
             }
             let blocks = step.indexes.end - step.indexes.start;
             if *again {
-                todo.push_front((step.piece.clone(), step.indexes.clone()));
+                // In order, since all before the first are taken to be done.
+                let earlier = todo.iter().take_while(|(piece, _)| piece.chapter() < step.piece.chapter());
+                todo.insert(earlier.count(), (step.piece.clone(), step.indexes.clone()));
             } else {
                 (*passed, report.checked) = (*passed + blocks, report.checked + blocks);
             }

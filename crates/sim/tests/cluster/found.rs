@@ -4,7 +4,7 @@ use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::Operation;
 use mendlog_replica::{Call, Lane, Note, Refusal};
 use mendlog_sim::{
-    Cluster, Ending, Fault, Files, Harm, Messages, Setup, millis, replicas, seconds, transfer,
+    Cluster, Ending, Fault, Files, Harm, Messages, Setup, micros, millis, replicas, seconds, transfer,
 };
 use mendlog_store::{FileName, VolumeKind};
 
@@ -235,4 +235,34 @@ fn a_block_cut_short_in_its_padding_is_mended_even_beside_an_unreadable_one() {
     cluster.settle().damage_with([0], first, Harm::Unreadable);
 
     cluster.tamper([0], |drive| drive.medium.truncate(file, index * 4096 + 2048)).assert_mends();
+}
+
+#[test]
+fn the_gap_on_the_disk_never_leaves_out_a_chapter_that_is_still_to_be_fetched() {
+    for seed in 0..6 {
+        let mut setup = Setup { seed, ..Setup::of(6).tiny() };
+        setup.disk_latency = micros(20);
+        let mut cluster = Cluster::with(setup);
+        for _ in 0..60 {
+            cluster.run_for(millis(5)).commit(transfer(1, 2, 1));
+        }
+        cluster.begin_rebuild(5);
+        while cluster.status(5).missing_blocks > 0 {
+            // Under load the budget makes steps wait their turn.
+            cluster.submit(0, transfer(1, 2, 1));
+            cluster.run_for(micros(100)).assert_verifies(5);
+        }
+    }
+}
+
+#[test]
+fn a_new_primary_whose_disk_hangs_before_it_is_confirmed_gives_way() {
+    let mut cluster = Cluster::of(6);
+    let all = cluster.all();
+    cluster.crash(all.clone()).hold(Messages::of("rechecked")).start(all).run_until_held(Messages::all());
+    let candidate = cluster.world.network.held[0].to.0;
+    cluster.settle().stall([candidate], Lane::Record).heal().release(Messages::all()).settle();
+    assert!(matches!(cluster.notes(candidate).last(), Some(Note::Leading { .. })));
+
+    cluster.assert_served_by(cluster.all_but([candidate]));
 }
