@@ -3,14 +3,14 @@
 
 export MENDLOG := $(abspath $(or $(CARGO_TARGET_DIR),target))/debug/mendlog
 
-.PHONY: build test evaluation planted-bugs patches fmt clippy proto rust python binary
+.PHONY: build test evaluation planted-bugs patches fmt clippy proto rust python alerts console binary
 .NOTPARALLEL:
 
 build:
 	cargo build --release --locked
 
 # The quickest first.
-test: fmt patches proto clippy rust python
+test: fmt patches proto alerts clippy rust python console
 
 # PAR's evaluation in full, and proof that the tests can fail. docs/evaluation.md tells of both.
 evaluation:
@@ -26,16 +26,25 @@ fmt:
 	cargo fmt --all --check
 
 proto:
+	scripts/need.sh npm
 	scripts/lint-proto.sh
 
 clippy:
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
 rust:
+	scripts/need.sh curl openssl
 	cargo test --workspace --locked --no-fail-fast
 
 python: binary
+	python3 -c "import ensurepip" 2>/dev/null || scripts/need.sh python3-venv
 	scripts/test-python.sh
+
+alerts:
+	scripts/test-alerts.sh
+
+console: binary
+	scripts/test-console.sh
 
 # Built as the tests build it, so that no dependency is compiled a second time with other features.
 binary:
