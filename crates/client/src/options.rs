@@ -59,7 +59,7 @@ impl Tls {
 
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
         let mut provider = rustls::crypto::ring::default_provider();
-        // Its first choice, P-384, would be most of a handshake's cost, for the replica as well.
+        // A key is made for the first group alone, and offering one that replicas lack costs a round trip.
         provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
         let mut config = rustls::ClientConfig::builder_with_provider(Arc::new(provider))
             .with_safe_default_protocol_versions()

@@ -88,7 +88,11 @@ fn authority(pem: &[u8]) -> Result<Arc<dyn ClientCertVerifier>, Box<dyn std::err
 
 fn provider() -> Arc<CryptoProvider> {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
-    Arc::new(ring::default_provider())
+    let mut provider = ring::default_provider();
+    // Where both sides have P-384, rustls insists on it, even at the cost of another round trip. It is most
+    // of a handshake's work, and a sixth of the banks dial at once when a replica dies.
+    provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+    Arc::new(provider)
 }
 
 pub struct Trust {
