@@ -35,6 +35,22 @@ first asked for `GetStatus`. It costs a round trip for each move, and makes "nev
 For the same reason, a denial after an attempt that may have run is reported as unknown: a bank can be shut out
 between its payment's commit and its retry.
 
+## Nine hundred handshakes at once
+
+With TLS, the benchmark's 900 clients sometimes could not connect in 10 s. Each gave a handshake up after 200 ms and
+began another. The guess was that this waste was the cause, so b6dea64 let a handshake run on and used it if it
+finished late. That was worse, since it kept more of them going, and it was removed. A profile showed the cause: P-384,
+which is the certificate library's default for keys, and which rustls insists on for key exchange whenever both sides
+have it. Time for the whole program to connect 900 clients from one core and exit, three runs each:
+
+| | Give a late handshake up | Keep it (b6dea64) |
+|---|---|---|
+| P-256 certificates, P-384 key exchange | 8.6 to 9.4 s | failed at 10 s |
+| P-256 certificates, X25519 | 1.9 to 2.0 s | 1.7 to 1.9 s |
+| The same, not held to one core | 0.24 to 0.32 s | 0.52 to 0.60 s |
+
+So `mendlog certs` issues P-256, and replicas offer only X25519 and P-256 for key exchange.
+
 ## Merging
 
 There is no timer to fill a batch, which would tax a quiet bank. A payment leaves at once while fewer than 16 requests

@@ -6,7 +6,7 @@
 //! answered, so with a cluster down a caller learns "nothing ran" instead of "unknown".
 
 use std::error::Error as StdError;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use connectrpc::client::{BoxFuture, ClientBody, ClientConfig, ClientTransport};
@@ -19,7 +19,7 @@ use mendlog_api::{GetStatusRequest, LedgerServiceClient, ReplicaServiceClient};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::OnceCell;
 
 use crate::{Error, Result, Tls};
 
@@ -114,13 +114,10 @@ impl From<ConnectError> for Failure {
     }
 }
 
-type Dialled = Result<Arc<Services>, Failure>;
-
 pub(crate) struct Link {
     pub address: Address,
     tls: Option<Tls>,
-    /// Dialling is a task of its own, so that a caller who stops waiting does not waste it.
-    dialling: OnceLock<watch::Receiver<Option<Dialled>>>,
+    services: OnceCell<Result<Arc<Services>, Failure>>,
 }
 
 pub(crate) struct Services {
@@ -131,58 +128,45 @@ pub(crate) struct Services {
 
 impl Link {
     pub fn new(address: Address, tls: Option<Tls>) -> Self {
-        Self { address, tls, dialling: OnceLock::new() }
+        Self { address, tls, services: OnceCell::new() }
     }
 
     /// Dials, or shares in the dialling that another caller began.
-    pub async fn open(&self) -> Dialled {
-        let mut dialling = self.dialling.get_or_init(|| self.begin_dialling()).clone();
-        let dialled = dialling.wait_for(Option::is_some).await.ok().and_then(|dialled| dialled.clone());
-        dialled.unwrap_or_else(|| Err(Failure::Unreachable("the runtime is shutting down".to_owned())))
+    pub async fn open(&self) -> Result<Arc<Services>, Failure> {
+        self.services.get_or_init(|| Box::pin(self.dial())).await.clone()
     }
 
     /// Whether dialling has succeeded. A link that failed to open is of no more use, whatever the reason.
     pub fn is_open(&self) -> bool {
-        self.dialling.get().is_some_and(|dialling| matches!(*dialling.borrow(), Some(Ok(_))))
+        matches!(self.services.get(), Some(Ok(_)))
     }
 
-    fn begin_dialling(&self) -> watch::Receiver<Option<Dialled>> {
-        let (result, dialling) = watch::channel(None);
-        let (address, tls) = (self.address.clone(), self.tls.clone());
-        tokio::spawn(async move {
-            tokio::select! {
-                dialled = dial(&address, tls) => drop(result.send(Some(dialled))),
-                () = result.closed() => {}
-            }
-        });
-        dialling
+    async fn dial(&self) -> Result<Arc<Services>, Failure> {
+        let transport = self.connect().await.map_err(|error| Failure::transport(&*error))?;
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let uri = format!("{scheme}://{}", self.address.as_str()).parse().expect("the address was checked");
+        let config = ClientConfig::new(uri)
+            .with_protocol(Protocol::Grpc)
+            .with_default_element_memory_limit(DECODED_LIMIT);
+        let services = Services {
+            ledger: LedgerServiceClient::new(transport.clone(), config.clone()),
+            replica: ReplicaServiceClient::new(transport.clone(), config),
+            transport,
+        };
+        services.replica.get_status(GetStatusRequest::default()).await?;
+        Ok(Arc::new(services))
     }
-}
 
-async fn dial(address: &Address, tls: Option<Tls>) -> Dialled {
-    let scheme = if tls.is_some() { "https" } else { "http" };
-    let uri = format!("{scheme}://{}", address.as_str()).parse().expect("the address was checked");
-    let config =
-        ClientConfig::new(uri).with_protocol(Protocol::Grpc).with_default_element_memory_limit(DECODED_LIMIT);
-    let transport = connect(address, tls).await.map_err(|error| Failure::transport(&*error))?;
-    let services = Services {
-        ledger: LedgerServiceClient::new(transport.clone(), config.clone()),
-        replica: ReplicaServiceClient::new(transport.clone(), config),
-        transport,
-    };
-    services.replica.get_status(GetStatusRequest::default()).await?;
-    Ok(Arc::new(services))
-}
-
-async fn connect(address: &Address, tls: Option<Tls>) -> Result<Transport, Box<dyn StdError + Send + Sync>> {
-    let socket = TcpStream::connect(address.as_str()).await?;
-    socket.set_nodelay(true)?;
-    let Some(Tls(config)) = tls else {
-        return Ok(Transport::over(socket).await?);
-    };
-    let host = ServerName::try_from(address.0.host().trim_matches(['[', ']']).to_owned())?;
-    let socket = tokio_rustls::TlsConnector::from(config).connect(host, socket).await?;
-    Ok(Transport::over(socket).await?)
+    async fn connect(&self) -> Result<Transport, Box<dyn StdError + Send + Sync>> {
+        let socket = TcpStream::connect(self.address.as_str()).await?;
+        socket.set_nodelay(true)?;
+        let Some(tls) = &self.tls else {
+            return Ok(Transport::over(socket).await?);
+        };
+        let host = ServerName::try_from(self.address.0.host().trim_matches(['[', ']']).to_owned())?;
+        let socket = tokio_rustls::TlsConnector::from(tls.0.clone()).connect(host, socket).await?;
+        Ok(Transport::over(socket).await?)
+    }
 }
 
 /// An HTTP/2 connection. It closes once it and all its calls are dropped.

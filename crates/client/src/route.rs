@@ -4,7 +4,6 @@
 //! error or a silence, and then takes the next address. Moving needlessly is cheap and safe, since a write
 //! that is sent twice runs once; so patience starts short, and grows while moving does not help.
 
-use std::collections::VecDeque;
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -39,17 +38,9 @@ pub struct Stats {
 pub(crate) struct Route {
     pub options: Options,
     addresses: Vec<Address>,
-    place: Mutex<Place>,
+    current: Mutex<(Arc<Link>, Stats)>,
     /// Of calls with one request and one answer.
     pace: Pace,
-}
-
-struct Place {
-    link: Arc<Link>,
-    /// Links that were left before they opened, and may yet. When every bank dials at once, handshakes are
-    /// slow for want of processors, and throwing them away to begin others would keep it so.
-    left_unopened: VecDeque<Arc<Link>>,
-    stats: Stats,
 }
 
 /// A call that ended without an answer.
@@ -66,37 +57,24 @@ impl Route {
             fastrand::shuffle(&mut addresses);
         }
         let link = Arc::new(Link::new(addresses[0].clone(), options.tls.clone()));
-        let place = Mutex::new(Place { link, left_unopened: VecDeque::new(), stats: Stats::default() });
-        Ok(Self { options, addresses, place, pace: Pace::default() })
+        Ok(Self { options, addresses, current: Mutex::new((link, Stats::default())), pace: Pace::default() })
     }
 
     pub fn link(&self) -> Arc<Link> {
-        let mut place = self.place.lock();
-        if !place.left_unopened.is_empty() && place.link.is_open() {
-            place.left_unopened.clear();
-        }
-        place.link.clone()
+        self.current.lock().0.clone()
     }
 
     pub fn stats(&self) -> Stats {
-        self.place.lock().stats
+        self.current.lock().1
     }
 
     /// Many calls see one link fail, and only the first of them moves the client.
     fn leave(&self, failed: &Arc<Link>) {
-        let Place { link, left_unopened, stats } = &mut *self.place.lock();
-        if !Arc::ptr_eq(link, failed) {
-            return;
-        }
-        stats.moves += 1;
-        let opened_since = left_unopened.iter().position(|left| left.is_open());
-        *link = opened_since.and_then(|index| left_unopened.remove(index)).unwrap_or_else(|| {
+        let (link, stats) = &mut *self.current.lock();
+        if Arc::ptr_eq(link, failed) {
+            stats.moves += 1;
             let next = &self.addresses[stats.moves as usize % self.addresses.len()];
-            Arc::new(Link::new(next.clone(), self.options.tls.clone()))
-        });
-        if !failed.is_open() {
-            left_unopened.push_front(failed.clone());
-            left_unopened.truncate(self.addresses.len());
+            *link = Arc::new(Link::new(next.clone(), self.options.tls.clone()));
         }
     }
 
@@ -227,7 +205,7 @@ impl Retries {
                 return Err(error);
             }
             Failure::Overloaded(_) => {
-                route.place.lock().stats.overloads += 1;
+                route.current.lock().1.overloads += 1;
                 self.overloads += 1;
                 if self.overloads.is_multiple_of(OVERLOADS_BEFORE_MOVING) || !link.is_open() {
                     route.leave(link);

@@ -36,8 +36,6 @@ pub enum Cue {
 #[derive(Default)]
 pub struct Shared {
     pub log: watch::Sender<Vec<Transfer>>,
-    /// How long each call without a cue takes, and so the greeting on a new connection.
-    pub delay: Mutex<Duration>,
     answers: Mutex<HashMap<(String, u64), WriteResponse>>,
     /// Each write that arrived: at which replica, and what it was.
     pub heard: Mutex<Vec<(usize, CreateTransfersRequest)>>,
@@ -164,8 +162,6 @@ macro_rules! empty_answer {
             _: ServiceRequest<'_, $request>,
         ) -> ServiceResult<impl Encodable<$response> + Send + use<'a>> {
             self.unless_frozen().await;
-            let delay = *self.0.shared.delay.lock();
-            tokio::time::sleep(delay).await;
             Response::ok(<$response>::default())
         }
     )*};

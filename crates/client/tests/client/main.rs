@@ -87,15 +87,6 @@ async fn a_slow_read_is_still_heard_after_the_client_has_moved_on() {
 }
 
 #[tokio::test]
-async fn a_connection_that_opens_late_is_used_rather_than_dialled_again() {
-    let fake = Fake::start(&[&[][..]; 6]).await;
-    // Patience would not grow this long within the deadline.
-    *fake.shared.delay.lock() = Duration::from_secs(4);
-
-    assert_eq!(fake.client(Options::default()).pay(of(5)).await.unwrap(), 1);
-}
-
-#[tokio::test]
 async fn overload_is_waited_out_where_the_client_is() {
     let fake = Fake::start(&[&[Cue::Fail(ResourceExhausted); 3], &[]]).await;
     let client = fake.client(patient());
