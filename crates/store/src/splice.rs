@@ -35,6 +35,7 @@ pub(crate) fn intact_through(cluster: ClusterId, index: u64, copies: &[Bytes]) -
 /// Where an entry's own bytes are, or were, in one damaged copy of its block.
 pub fn find_entry(cluster: ClusterId, index: u64, copy: &[u8], position: Position) -> Option<Range<usize>> {
     let body = copy.get(HEADER_SIZE..)?;
+    let padding = body.iter().rposition(|&byte| byte != 0)? + 1;
     let chained_at = |offset: usize| {
         let before = body.get(..offset)?.last_chunk().map(|&checksum| u32::from_le_bytes(checksum));
         Frame::at(body, offset)?.follows(before.unwrap_or(chain_start(cluster, index)))
@@ -45,15 +46,11 @@ pub fn find_entry(cluster: ClusterId, index: u64, copy: &[u8], position: Positio
         let tagged = |offset| Frame::at(body, offset).filter(|frame| frame.is_tagged(position));
         let mut spans =
             (0..body.len()).filter_map(|offset| Some(offset..offset + tagged(offset)?.bytes.len()));
-        let is_last = |span: &Range<usize>| body[span.end..].iter().all(|&byte| byte == 0);
-        spans.find(|span| chained_at(span.start).or(chained_at(span.end)).is_some() || is_last(span))
+        spans.find(|span| chained_at(span.start).or(chained_at(span.end)).is_some() || span.end == padding)
     };
     let between = || match (span_of(Position(position.0.checked_sub(1)?)), span_of(position + 1)) {
         (None, None) => None,
-        (before, after) => {
-            let padding = body.iter().rposition(|&byte| byte != 0)? + 1;
-            Some(before.map_or(0, |span| span.end)..after.map_or(padding, |span| span.start))
-        }
+        (before, after) => Some(before.map_or(0, |span| span.end)..after.map_or(padding, |span| span.start)),
     };
     let span = span_of(position).or_else(between).filter(|span| !span.is_empty())?;
     Some(HEADER_SIZE + span.start..HEADER_SIZE + span.end)

@@ -132,13 +132,10 @@ impl Node {
         }
         let (quorums, seat) = (self.seat.quorums, &mut self.seat);
         match (message, &mut self.role) {
-            (Message::Canvass { asker, sent }, Role::Idle | Role::Voter(_) | Role::Backup(_)) => {
-                if self.watch.would_support(seat) {
-                    seat.send(
-                        from,
-                        Message::Support { asker, sent, view: seat.oath.view, commit: local.commit },
-                    );
-                }
+            (Message::Canvass { asker, sent }, Role::Idle | Role::Voter(_) | Role::Backup(_))
+                if self.watch.would_support(seat) =>
+            {
+                seat.send(from, Message::Support { asker, sent, view: seat.oath.view, commit: local.commit });
             }
             (Message::Support { sent, view, commit, .. }, Role::Idle | Role::Voter(_) | Role::Backup(_)) => {
                 self.watch.on_support(seat, from, Instant(sent), view, commit);
@@ -157,7 +154,8 @@ impl Node {
             (Message::Rechecked { view, report, .. }, Role::Candidate(candidate))
                 if view == candidate.view =>
             {
-                if !candidate.on_rechecked(from, report) {
+                let unchanged = candidate.on_rechecked(from, report);
+                if !unchanged {
                     self.resign("a replica changed its report");
                 }
             }
