@@ -99,6 +99,11 @@ impl Peers {
         cx.broadcast(cx.peers(), Body::Gossip(Box::new(gossip)));
     }
 
+    /// Our own alarms, as we last told them.
+    pub fn told(&self) -> Alarms {
+        self.told
+    }
+
     pub fn in_touch(&self, cx: &Context) -> ReplicaSet {
         self.heard_within(cx, cx.tuning.gossip_period() * 3 + cx.tuning.timeout)
     }

@@ -48,7 +48,8 @@ pub(crate) struct Mender {
     /// When the wants must next be gone through, if nothing happens before.
     review_at: Instant,
     summary: Summary,
-    peer_has_loss: bool,
+    /// A peer has lost an entry, or this disk is full.
+    cannot_recompute: bool,
     /// Blocks found damaged, whose surroundings deserve a look.
     pub hits: Vec<Address>,
     /// Each with the last step of a sweep that had begun by then.
@@ -119,9 +120,9 @@ impl Mender {
         self.wants.get(block).is_some_and(|want| want.lost_at.is_some())
     }
 
-    /// Lost, with no way to make it again. A derived block can be, so long as the log is whole.
+    /// Lost, with no way to make it again. A derived block can be, given the whole log and some room.
     pub fn is_beyond_repair(&self, block: &BlockRef) -> bool {
-        self.is_lost(block) && (self.summary.loss.is_some() || self.peer_has_loss)
+        self.is_lost(block) && (self.summary.loss.is_some() || self.cannot_recompute)
     }
 
     pub fn summary(&self) -> &Summary {
@@ -158,7 +159,7 @@ impl Mender {
         cx.due(self.review_at);
         self.asks.expire(cx, &mut self.wants);
         let in_touch = peers.in_touch(cx);
-        self.peer_has_loss = peers.gossip(cx).any(|(_, gossip)| gossip.alarms.lost);
+        self.cannot_recompute = peers.told().full || peers.gossip(cx).any(|(_, gossip)| gossip.alarms.lost);
         for (&block, want) in &mut self.wants {
             want.advance(cx, block, in_touch);
             if matches!(want.stage, Stage::ToExamine) && self.examining < EXAMINING {

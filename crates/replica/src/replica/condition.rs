@@ -8,7 +8,7 @@ use mendlog_vsr::Office;
 
 use super::Replica;
 use crate::peers::{Alarms, Gossip};
-use crate::shelf::Remedies;
+use crate::shelf::{Remedies, Remedy};
 use crate::{Refusal, Role, Status};
 
 impl Replica {
@@ -121,7 +121,12 @@ impl Replica {
         let remedy = Remedies::for_divergence(cx, &self.peers, shelf)
             .or_else(|| self.remedies.for_loss(cx, &self.peers, &self.keeper, &self.mender, primary));
         let held = self.log.commit().min(self.log.flushed());
-        if let Some(remedy) = remedy.filter(|remedy| remedy.head().blocks <= held.blocks) {
+        // Books that still answer most reads are not put away when there is no room to make new ones.
+        let has_room = !self.alarms.full || self.keeper.applied().is_none();
+        let can_be_done = |remedy: &Remedy| {
+            remedy.head().blocks <= held.blocks && (has_room || !matches!(remedy, Remedy::Recompute(_)))
+        };
+        if let Some(remedy) = remedy.filter(can_be_done) {
             self.start_over(remedy);
         }
 

@@ -104,14 +104,9 @@ fn nobody_waits_for_a_replica_that_has_no_room_to_recompute() {
     let mut cluster = with_history();
     let (all, chapter) = (cluster.all(), volumes(&cluster, VolumeKind::Chapter)[0]);
     let first = (cluster.primary() + 1) % 6;
-    cluster
-        .leave_room([first], 0)
-        .run_for(seconds(1))
-        .tamper(all.clone(), |drive| drive.medium.lose_file(chapter));
-    cluster.call(first, Call::Scrub);
-    cluster.run_until("it recomputes", |cluster| {
-        cluster.notes(first).any(|note| matches!(note, Note::Recomputing(_)))
-    });
+    cluster.tamper(all, |drive| drive.medium.lose_file(chapter)).call(first, Call::Scrub);
+    cluster.run_until_noted(first, "recomputes", |note| matches!(note, Note::Recomputing(_)));
+    cluster.stall([first], Lane::Background).leave_room([first], 0).run_for(seconds(1));
 
     assert!(cluster.scrub((first + 1) % 6).repaired > 0);
 }
@@ -265,4 +260,15 @@ fn a_new_primary_whose_disk_hangs_before_it_is_confirmed_gives_way() {
     assert!(matches!(cluster.notes(candidate).last(), Some(Note::Leading { .. })));
 
     cluster.assert_served_by(cluster.all_but([candidate]));
+}
+
+#[test]
+fn a_full_replica_goes_on_answering_reads_rather_than_begin_to_recompute() {
+    let mut cluster = Cluster::with(Setup::of(1).tiny());
+    let chapter = volumes(cluster.pass_blocks(24).run_for(seconds(1)), VolumeKind::Chapter)[0];
+    cluster.leave_room([0], 0).run_for(seconds(1)).tamper([0], |drive| drive.medium.lose_file(chapter));
+
+    assert_eq!(cluster.scrub(0).repaired, 0);
+    assert_eq!(cluster.run_for(seconds(3)).balance(4), 24);
+    cluster.leave_room([0], 1 << 40).assert_mends();
 }
