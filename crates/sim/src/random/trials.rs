@@ -40,8 +40,15 @@ impl Nemesis {
         }
         cluster.scrub(witness);
         cluster.run_for(seconds(2));
-        if let Some(primary) = cluster.leader().filter(|&primary| primary != witness && self.dice.one_in(2)) {
-            cluster.stop([primary]).start([primary]).run_for(seconds(3));
+        // Neither a new view nor a restart, even of all, may forget it.
+        let restarted = match self.dice.below(4) {
+            0 => cluster.leader().into_iter().collect(),
+            1 => vec![witness],
+            2 => cluster.all(),
+            _ => Vec::new(),
+        };
+        if !restarted.is_empty() {
+            cluster.crash(restarted.clone()).start(restarted).run_for(seconds(3));
         }
         let request = cluster.request(transfer(1, 2, 1));
         let response = cluster.ask(self.dice.of(&cluster.all()), Call::Write(request));
