@@ -113,7 +113,9 @@ impl Cluster {
             tickets.push(self.world.call(replica, call.clone()));
             let succeeded =
                 |cluster: &Self, ticket| matches!(cluster.world.responses.get(&ticket), Some(Ok(_)));
-            self.wait(SILENCE, SILENCE, |cluster| tickets.iter().any(|&ticket| succeeded(cluster, ticket)));
+            // Not at a fixed pace, which could keep step with a flapping link and always find it down.
+            let silence = self.world.dice.about(SILENCE);
+            self.wait(silence, silence, |cluster| tickets.iter().any(|&ticket| succeeded(cluster, ticket)));
             if let Some(reply) = tickets.iter().find_map(|ticket| self.world.responses.remove(ticket)?.ok()) {
                 return reply;
             }

@@ -141,7 +141,8 @@ impl Nemesis {
         let done = |cluster: &Cluster| cluster.clients.as_ref().is_none_or(Clients::are_done);
         let served = cluster.wait(Cluster::RECOVERY * 2, millis(100), done);
         ensure!(served, Promise::Live, "some clients were never served\n{}", cluster.describe());
-        let mended = cluster.world.truth.commit_position();
+        // A scrub cannot check a volume that is half written, and a lie may have struck one just now.
+        let mended = cluster.run_for(millis(500)).world.truth.commit_position();
         cluster.assert_mends();
 
         let now = cluster.world.now();
