@@ -34,8 +34,7 @@ fault() {
 }
 
 primary() {
-    "$MENDLOG" status --addresses "$addresses" --json | grep -i '"role": *"[a-z_]*primary' |
-        grep -o '"replica": *[0-9]' | head -1 | tr -dc 0-9 || true
+    "$MENDLOG" status --addresses "$addresses" --json | awk '/"status":[^[]*ROLE_PRIMARY/ { print NR - 1 }' || true
 }
 
 trap 'on "${all[*]}" kill; echo "FAILED: see $home"' EXIT

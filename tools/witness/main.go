@@ -16,6 +16,7 @@ const usage = `usage: witness COMMAND [FLAGS]
   check    hold a record, and the cluster's log, against each promise
   tamper   falsify a sound record in many ways, and make sure that check notices each
   damage   spoil sectors in a replica's directory
+  unplug   cut the power of a file system in an image
 
 Each takes -h. It exits 0 if all held, 1 if a promise broke, and 2 if it could not tell.`
 
@@ -24,6 +25,7 @@ var errBroken = errors.New("a promise broke")
 func main() {
 	commands := map[string]func(*flag.FlagSet) func() error{
 		"record": recordCommand, "check": checkCommand, "tamper": tamperCommand, "damage": damageCommand,
+		"unplug": unplugCommand,
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)
