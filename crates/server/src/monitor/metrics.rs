@@ -1,5 +1,6 @@
 //! `/metrics`. All but the counts of calls are read from the replica at the moment of the scrape.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::UNIX_EPOCH;
 
 use mendlog_replica::{Role, Status};
@@ -7,7 +8,6 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use std::sync::atomic::Ordering::Relaxed;
 
 use super::vitals::{lag, role_name};
 use super::{Monitor, readiness};

@@ -29,9 +29,13 @@ use board::Board;
 pub use calls::CallKind;
 use calls::Calls;
 pub use http::serve;
-use vitals::{Growth, Vitals};
+use vitals::{Growth, Vitals, lag};
 
 const SECOND: Duration = Duration::from_secs(1);
+
+/// A restarted replica follows the primary at once, but its reads wait until it has replayed its log. This is
+/// more entries than are ever in flight, and a fraction of a second's replay.
+const MAX_LAG: u64 = 250_000;
 
 /// Real vitals are a few thousand bytes at most.
 const MAX_VITALS: usize = 64 << 10;
@@ -54,6 +58,7 @@ pub struct Monitor {
 pub fn readiness(status: &Status) -> Result<(), String> {
     match status.role {
         _ if !status.trouble.is_empty() => Err(status.trouble.clone()),
+        Role::Backup if lag(status) > MAX_LAG => Err(format!("{} entries behind", lag(status))),
         Role::Primary | Role::Backup => Ok(()),
         Role::ChangingView => Err("changing view".into()),
         Role::Recovering => Err("recovering".into()),

@@ -16,6 +16,7 @@ const HORIZON: Duration = Duration::from_secs(3600);
 #[serde(default)]
 pub struct Vitals {
     pub role: String,
+    pub ready: bool,
     pub view: u64,
     pub commit: u64,
     /// Committed entries that it knows of and has not applied.
@@ -39,6 +40,7 @@ impl Vitals {
     pub fn new(status: &Status, disk_seconds_left: Option<f64>, waits: Vec<(u64, u64)>) -> Self {
         Self {
             role: role_name(status.role).into(),
+            ready: super::readiness(status).is_ok(),
             view: status.view.0,
             commit: status.commit.0,
             lag: lag(status),

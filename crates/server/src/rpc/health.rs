@@ -1,6 +1,6 @@
 //! The standard gRPC health service, for load balancers.
 //!
-//! The ledger is serving here while this replica leads or follows, and knows of no reason to refuse writes.
+//! The ledger is serving here whenever `/readyz` would succeed.
 //! `ReplicaService` always is.
 
 use std::sync::Arc;

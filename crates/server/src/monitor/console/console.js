@@ -30,6 +30,7 @@ function span(seconds) {
   return seconds > 90 ? `${whole(seconds / 60)} min` : `${whole(seconds)} s`;
 }
 
+const isBehind = (it) => it.catch_up_progress !== null || it.role === "recovering" || (!it.ready && it.lag > 0);
 const diskTone = (seconds) => (seconds === null || seconds > 3 * DAY ? "" : seconds > DAY ? "note" : "bad");
 
 function put(element, text, tone = "") {
@@ -45,7 +46,7 @@ function verdict(live, replicas) {
   if (live.length < replicas) return [`${live.length} of ${replicas} replicas in touch`, "note"];
   if (live.some((it) => it.trouble)) return ["Needs attention", "note"];
   if (live.some((it) => it.damaged_blocks > 0)) return ["Mending", "note"];
-  if (live.some((it) => it.role === "recovering" || it.catch_up_progress !== null)) return ["Catching up", "note"];
+  if (live.some(isBehind)) return ["Catching up", "note"];
   return ["Healthy", "good"];
 }
 
@@ -90,8 +91,8 @@ function drawReplica(card, replica, number) {
   else field("damage", "none");
 
   const [progress, left] = [it.catch_up_progress, it.catch_up_seconds_left];
-  const behind = progress !== null || it.role === "recovering";
-  const going = progress === null ? "starting" : percent(progress) + (left === null ? "" : `, ${span(left)} left`);
+  const behind = isBehind(it);
+  const going = progress === null ? "under way" : percent(progress) + (left === null ? "" : `, ${span(left)} left`);
   field("catchUp", behind ? going : "up to date", behind ? "note" : "");
   bar("catchUp", behind ? (progress ?? 0) : 1, behind ? "note" : "good");
 
