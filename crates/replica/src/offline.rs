@@ -66,7 +66,9 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
     }
     let base = terms.checkpoint.map_or(Head::GENESIS, |checkpoint| checkpoint.head);
     found.walk(&store, last_block(head), hints.commit.blocks);
-    found.walk(&store, last_block(hints.commit), base.blocks);
+    let unfetched = terms.gap.map_or(0, |gap| gap.tail).clamp(base.blocks, hints.commit.blocks);
+    found.walk(&store, last_block(hints.commit), unfetched);
+    found.missing_blocks += unfetched - base.blocks;
 
     let checkpoint_missing = terms.gap.is_some_and(|gap| gap.checkpoint);
     match terms.checkpoint.map(|checkpoint| Manifest::read(&store, checkpoint)) {

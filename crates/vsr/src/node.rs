@@ -234,6 +234,19 @@ impl Node {
         (self.role, self.watch) = (Role::Idle, Watch::lapsed(&self.seat));
     }
 
+    /// For a candidate: ends the attempt, and leaves the next to others.
+    pub fn give_up(&mut self) {
+        if let Role::Candidate(_) = self.role {
+            self.resign("the view change failed");
+            self.watch.stand_back(&self.seat);
+        }
+    }
+
+    /// How long one step of a view change may take. It grows with each that comes to nothing.
+    pub fn patience(&self) -> std::time::Duration {
+        self.seat.patience()
+    }
+
     /// Resigns, and never stands again.
     pub fn retire(&mut self) {
         self.retired = true;
@@ -263,10 +276,7 @@ impl Node {
             Role::Backup(backup) => backup.poll(seat, local),
             Role::Candidate(candidate) => match candidate.poll(seat, local) {
                 Verdict::Undecided => {}
-                Verdict::Failed => {
-                    self.resign("the view change failed");
-                    self.watch.stand_back(&self.seat);
-                }
+                Verdict::Failed => self.give_up(),
                 Verdict::Elected(election) => {
                     self.role = Role::Primary(Box::new(Primary::take_office(seat, candidate.view, election)));
                     self.poll_role(local);

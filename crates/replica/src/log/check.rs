@@ -10,6 +10,7 @@ use crate::Lane;
 use crate::context::Context;
 use crate::job::{BooksFinished, Edition, Finished};
 use crate::mend::{Cause, Mender};
+use crate::shelf::Shelf;
 
 /// The end of the log is checked even when a checkpoint covers it.
 const LEAST_BLOCKS: u64 = 256;
@@ -60,13 +61,15 @@ impl Check {
         cx: &mut Context,
         walked: &Walked<Hash>,
         tail: &mut Tail,
+        shelf: &Shelf,
         mender: &mut Mender,
     ) {
         tail.learn_walk(walked);
         (self.running, self.next, self.left) = (false, walked.next, self.left - walked.found.len() as u64);
         if let Some(damage) = walked.damage() {
             let ancestors = self.appetite.ancestors(damage.block.address.index(), self.floor);
-            mender.want(cx, damage, Cause::Damage, ancestors);
+            let cause = shelf.cause(damage.block.address, true).unwrap_or(Cause::Damage);
+            mender.want(cx, damage, cause, ancestors);
         }
     }
 }

@@ -3,7 +3,9 @@
 //! It is gathered in memory, back to this replica's commit point. Our own log is not touched until the
 //! view starts, since the choice may yet be set aside.
 
-use mendlog_base::Head;
+use std::time::Duration;
+
+use mendlog_base::{Head, Instant};
 use mendlog_store::{Address, Batch, Block, BlockRef, Damage};
 
 use super::walk::Appetite;
@@ -27,7 +29,8 @@ pub(crate) struct Fetch {
 
 enum Stage {
     Ready,
-    Reading,
+    /// Since when.
+    Reading(Instant),
     Asking,
     Over(Option<Vec<Batch>>),
 }
@@ -63,7 +66,7 @@ impl Fetch {
             return self.conclude((joins && whole).then_some(batches));
         }
         let next = self.next;
-        self.stage = Stage::Reading;
+        self.stage = Stage::Reading(cx.now);
         cx.run(Lane::Read, "fetch", move |store| {
             Finished::Fetched(next, walk_back(store, next, left, |block| block))
         });
@@ -77,7 +80,7 @@ impl Fetch {
         mut walked: Walked<Block>,
         mender: &mut Mender,
     ) {
-        if !matches!(self.stage, Stage::Reading) || from != self.next {
+        if !matches!(self.stage, Stage::Reading(_)) || from != self.next {
             return;
         }
         self.gather(std::mem::take(&mut walked.found));
@@ -87,6 +90,11 @@ impl Fetch {
             self.borrowed.push(damage);
             self.stage = Stage::Asking;
         }
+    }
+
+    /// Whether our own disk has kept it waiting for so long.
+    pub fn is_hung(&self, cx: &Context, limit: Duration) -> bool {
+        matches!(self.stage, Stage::Reading(since) if cx.now - since > limit)
     }
 
     pub fn borrowed(&self) -> &[Damage] {

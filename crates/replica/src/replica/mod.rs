@@ -194,6 +194,9 @@ impl Replica {
 
     /// Lets the protocol act, until it has seen the results of all that it has done.
     fn steer(&mut self) {
+        if self.fetch.as_ref().is_some_and(|fetch| fetch.is_hung(&self.cx, self.node.patience() * 2)) {
+            self.node.give_up();
+        }
         loop {
             if let Some((head, intact)) =
                 self.fetch.as_mut().and_then(|it| it.poll(&mut self.cx, &mut self.mender))

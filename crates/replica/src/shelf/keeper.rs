@@ -171,7 +171,7 @@ impl Keeper {
         let shelf = &mut self.shelf;
         match (finished, &mut self.stage) {
             (BooksFinished::LogChecked(walked), _) => {
-                self.check.on_walked(cx, &walked, log.tail_mut(), mender)
+                self.check.on_walked(cx, &walked, log.tail_mut(), shelf, mender)
             }
             (BooksFinished::Manifests(Ok(manifests)), _) => {
                 shelf.previous = manifests.previous.as_ref().map(|manifest| manifest.checkpoint);
@@ -237,16 +237,29 @@ impl Keeper {
         let (note, previous, gap) = match remedy {
             Remedy::Adopt(_) => {
                 let previous = if old.has_whole_checkpoint() { old.current } else { old.previous };
-                (Note::Adopting(position), previous, Some(Gap { checkpoint: true, from: held, until }))
+                (
+                    Note::Adopting(position),
+                    previous,
+                    Some(Gap { checkpoint: true, from: held, until, tail: 0 }),
+                )
             }
             Remedy::Conform(_) => {
-                (Note::Diverged(position), None, Some(Gap { checkpoint: true, from: 0, until }))
+                (Note::Diverged(position), None, Some(Gap { checkpoint: true, from: 0, until, tail: 0 }))
             }
             Remedy::Recompute(_) => {
-                let gap =
-                    old.gap.map(|gap| Gap { checkpoint: false, from: gap.from, until: gap.until.min(until) });
+                let end = old.current.map_or(0, |current| current.head.blocks);
+                let gap = old.gap.map(|gap| Gap {
+                    checkpoint: false,
+                    from: gap.from.min(until),
+                    until: gap.until.min(until),
+                    tail: if gap.until > until { gap.tail.max(end) } else { gap.tail },
+                });
                 let previous = old.previous.filter(|_| checkpoint == old.current);
-                (Note::Recomputing(position), previous, gap.filter(|gap| gap.from < gap.until))
+                (
+                    Note::Recomputing(position),
+                    previous,
+                    gap.filter(|gap| gap.from < gap.until || gap.tail > 0),
+                )
             }
         };
         cx.note(note);

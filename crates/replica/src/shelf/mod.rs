@@ -34,6 +34,8 @@ pub(crate) struct Gap {
     /// Chapters `from..until`, and their log.
     pub from: u32,
     pub until: u32,
+    /// Log blocks after the checkpoint and before this one, if it has gone back past a gap to recompute.
+    pub tail: u64,
 }
 
 impl Gap {
@@ -127,7 +129,7 @@ impl Shelf {
     /// Tells damage from a gap, for a committed or derived block. `None` if it no longer matters.
     pub fn cause(&self, address: Address, urgent: bool) -> Option<Cause> {
         let in_gap = |gap: Gap| match address {
-            Address::Log(index) => self.chapter_of(index).is_some_and(|chapter| gap.has_chapter(chapter)),
+            Address::Log(index) => self.chapter_of(index).map_or(index < gap.tail, |it| gap.has_chapter(it)),
             Address::Volume(name, _) if name.kind == VolumeKind::Chapter => {
                 (gap.from..gap.until).contains(&name.first)
             }

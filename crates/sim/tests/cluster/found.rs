@@ -272,3 +272,26 @@ fn a_full_replica_goes_on_answering_reads_rather_than_begin_to_recompute() {
     assert_eq!(cluster.run_for(seconds(3)).balance(4), 24);
     cluster.leave_room([0], 1 << 40).assert_mends();
 }
+
+#[test]
+fn a_gap_is_still_a_gap_after_going_back_past_it_to_recompute() {
+    let mut cluster = with_history();
+    let (chapter, others) = (volumes(&cluster, VolumeKind::Chapter)[1], cluster.all_but([5]));
+    cluster.tamper(others, |drive| drive.medium.lose_file(chapter)).begin_rebuild(5);
+    cluster.run_until_noted(5, "recomputes", |note| matches!(note, Note::Recomputing(_)));
+
+    cluster.lose(Messages::of("give")).settle().assert_verifies(5);
+    assert!(!cluster.notes(5).any(|note| matches!(note, Note::Damaged(_))));
+    cluster.heal().assert_mends();
+}
+
+#[test]
+fn a_candidate_whose_own_reads_hang_soon_leaves_the_view_change_to_another() {
+    let mut cluster = Cluster::led_by(0, Setup::of(6));
+    cluster.lose(Messages::of("follow")).submit(0, transfer(1, 2, 1));
+    let all = cluster.settle().all();
+    cluster.crash(all).heal().stall([1], Lane::Read).start(1..6);
+
+    let began = cluster.world.now();
+    assert!(cluster.primary() != 1 && cluster.world.now() - began < seconds(3));
+}
