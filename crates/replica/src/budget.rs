@@ -1,9 +1,12 @@
-//! How fast background work may go. Live traffic comes first, so the rate follows what clients feel:
-//! it creeps up while the primary answers about as quickly as usual, and falls as soon as it does not.
+//! How fast background work may go. Live traffic comes first.
+//!
+//! A catch-up or a scrub should end soon, so its rate follows what clients feel: it creeps up while the
+//! primary answers about as quickly as usual, and falls as soon as it does not. Chores never end, and
+//! gain nothing by hurrying, so they go just fast enough to keep up with the log.
 
 use std::time::Duration;
 
-use mendlog_base::Instant;
+use mendlog_base::{Instant, Position};
 
 use crate::context::Context;
 
@@ -15,6 +18,10 @@ const STEP_UP: f64 = 24.0 * MB;
 const STEP_DOWN: f64 = 0.8;
 /// Latency may rise by half, or by this much if that is more.
 const HEADROOM: Duration = Duration::from_millis(3);
+
+/// What chores read and write for each entry, with some to spare, and the least that they are given.
+const CHORE_BYTES: f64 = 200.0;
+const CHORE_FLOOR: f64 = 24.0 * MB;
 
 /// A rate, spent in lumps. The default is no limit.
 #[derive(Clone, Copy, Default)]
@@ -48,17 +55,32 @@ pub(crate) struct Budget {
     rate: f64,
     /// The latency that goes with the present load.
     usual: Option<Duration>,
+    /// Entries applied in a second, smoothed, and the last sample.
+    entry_rate: f64,
+    applied: (Instant, Position),
 }
 
 impl Budget {
     pub fn new() -> Self {
-        Self { sweeps: Allowance::default(), chores: Allowance::default(), rate: 2.0 * FLOOR, usual: None }
+        Self {
+            sweeps: Allowance::default(),
+            chores: Allowance::default(),
+            rate: 2.0 * FLOOR,
+            usual: None,
+            entry_rate: 0.0,
+            applied: Default::default(),
+        }
     }
 
     /// Takes the worst latency of the last gossip period, which is zero if there was no traffic.
-    pub fn observe(&mut self, cx: &Context, latency: Duration) {
+    pub fn observe(&mut self, cx: &Context, latency: Duration, applied: Position) {
+        let (then, before) = std::mem::replace(&mut self.applied, (cx.now, applied));
+        let sample = (applied - before) as f64 / (cx.now - then).max(cx.tuning.gossip_period()).as_secs_f64();
+        self.entry_rate += (sample - self.entry_rate) / 4.0;
+
         let limit = (cx.tuning.budget && !latency.is_zero()).then(|| self.adjust(latency));
-        (self.sweeps.bytes_per_second, self.chores.bytes_per_second) = (limit, limit);
+        self.sweeps.bytes_per_second = limit;
+        self.chores.bytes_per_second = limit.map(|_| CHORE_FLOOR.max(self.entry_rate * CHORE_BYTES));
     }
 
     fn adjust(&mut self, latency: Duration) -> f64 {

@@ -64,7 +64,7 @@ impl Default for Tuning {
             timeout: Duration::from_millis(170),
             grace: Duration::from_millis(500),
             patience: Duration::from_secs(4),
-            linger: Duration::from_micros(700),
+            linger: Duration::from_micros(1200),
             window_blocks: 4096,
             queue_bytes: 16 << 20,
             stride_blocks: 252,

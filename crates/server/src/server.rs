@@ -15,7 +15,7 @@ use tokio::runtime;
 use crate::driver::{Clock, Driver, Handle};
 use crate::monitor::Monitor;
 use crate::peers::{Peers, Runtimes};
-use crate::threads::{spawn_runtime, spawn_warmers, usual_doors};
+use crate::threads::{Urgency, spawn_runtime, spawn_warmers, usual_doors};
 use crate::{DirectoryError, FileDisk, Security, lobby, monitor, rpc};
 
 /// How long a replica that is told to stop waits for another to take over.
@@ -65,11 +65,14 @@ impl Server {
         let Options { config, data, peers, peer_listen, listen, http, security, client_threads } = options;
         assert_eq!(peers.len(), usize::from(config.cluster.replicas));
         let open_files = raise_open_file_limit();
-        let runtimes = Runtimes { live: spawn_runtime("live".into())?, bulk: spawn_runtime("bulk".into())? };
+        let runtimes = Runtimes {
+            live: spawn_runtime("live".into(), Urgency::Live)?,
+            bulk: spawn_runtime("bulk".into(), Urgency::Background)?,
+        };
         let peer_listener = bind(&runtimes.live, "peers", peer_listen).await?;
         let client_listener = bind(&runtimes.bulk, "clients", listen).await?;
         let address = client_listener.local_addr()?;
-        let watcher = spawn_runtime("monitor".into())?;
+        let watcher = spawn_runtime("monitor".into(), Urgency::Background)?;
         let http_listener = match http {
             Some(http) => Some(bind(&watcher, "operators", http).await?),
             None => None,

@@ -108,7 +108,7 @@ impl Replica {
         self.peers.tell(&mut self.cx, gossip);
         let told =
             self.peers.gossip(&self.cx).map(|(_, gossip)| Duration::from_micros(gossip.latency_micros)).max();
-        self.budget.observe(&self.cx, own_latency.or(told).unwrap_or_default());
+        self.budget.observe(&self.cx, own_latency.or(told).unwrap_or_default(), gossip.applied);
     }
 
     /// The decisions that can wait for the next gossip.

@@ -97,7 +97,7 @@ impl Replica {
         let (state, tuning) = (*recorder.state(), &cx.tuning);
         let (heartbeat, timeout, grace) = (tuning.heartbeat, tuning.timeout, tuning.grace);
         let timing =
-            Timing { heartbeat, timeout, grace, read_gap: tuning.linger, reach: tuning.window_blocks };
+            Timing { heartbeat, timeout, grace, read_gap: tuning.linger * 2, reach: tuning.window_blocks };
         let log = Log::open(&mut cx, &state);
         let (mut mender, mut scrubber) = (Mender::default(), Scrubber::new(&cx, state.hints.scrubbed));
         if let Some(loss) = state.terms.loss {

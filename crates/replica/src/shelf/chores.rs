@@ -1,4 +1,4 @@
-//! The books' background work, at the budget's pace unless it is falling behind.
+//! The books' background work, at the budget's pace, and four times faster for each chapter that it is behind.
 
 use std::collections::BTreeMap;
 
@@ -52,7 +52,8 @@ impl Chores {
             .map(|(&number, _)| number);
         for number in numbers.collect::<Vec<_>>() {
             let Some((kind, stepper)) = self.running.get_mut(&number) else { continue };
-            if stepper.is_ready(cx, mender) && (books.backlog() > 0 || allowance.spend(cx, STEP_BYTES)) {
+            let cost = STEP_BYTES >> (2 * books.backlog()).min(8);
+            if stepper.is_ready(cx, mender) && allowance.spend(cx, cost) {
                 let name = match kind {
                     ChoreKind::Chapter => "write chapter",
                     ChoreKind::Merge => "merge",

@@ -1,24 +1,27 @@
 //! One open file, read and written in aligned blocks.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Seek, SeekFrom};
 use std::num::NonZero;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
-use mendlog_store::BLOCK_SIZE;
+use mendlog_store::{BLOCK_SIZE, FileName};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, Mode, OFlags};
 use rustix::io::Errno;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::directory::Directory;
+use super::runway;
 
 /// How much of a removed file is given back to the file system at a time, and the rest between two steps.
-const SHRINK_STEP: u64 = 16 << 20;
-const SHRINK_REST: Duration = Duration::from_millis(2);
+const SHRINK_STEP: u64 = 1 << 20;
+const LONGEST_SHRINK_REST: Duration = Duration::from_millis(4);
+/// The most of a volume that is written at once, and so can be ahead of a commit in the device's queue.
+const PIECE_BLOCKS: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
@@ -27,8 +30,23 @@ pub enum Access {
     Create,
 }
 
+/// How a kind of file is best written.
+enum Pattern {
+    /// It grows a little at each commit; see [`runway`]. The length is as last seen.
+    Log {
+        length: Mutex<u64>,
+    },
+    /// Two blocks far apart, and then a flush. Through the page cache, the flush sends both at once.
+    /// Reads still go to the medium.
+    Record {
+        cached: File,
+    },
+    Volume,
+}
+
 pub struct OpenFile {
     file: File,
+    pattern: Pattern,
     inode: u64,
     direct: bool,
     /// Whether the directory has been flushed since this was opened. An earlier process may not have.
@@ -37,20 +55,37 @@ pub struct OpenFile {
 }
 
 impl OpenFile {
-    pub fn open(directory: &Directory, name: &str, access: Access) -> io::Result<Option<Self>> {
+    pub fn open(directory: &Directory, name: FileName, access: Access) -> io::Result<Option<Self>> {
         let flags = match access {
             Access::Read => OFlags::RDONLY,
             Access::Write => OFlags::RDWR,
             Access::Create => OFlags::RDWR | OFlags::CREATE,
         };
         let mode = Mode::RUSR | Mode::WUSR | Mode::RGRP;
-        let file = match rustix::fs::openat(directory, name, flags | OFlags::CLOEXEC, mode) {
+        let open =
+            || rustix::fs::openat(directory, name.to_string(), flags | OFlags::CLOEXEC, mode).map(File::from);
+        let file = match open() {
             Err(Errno::NOENT) => return Ok(None),
-            opened => File::from(opened?),
+            opened => opened?,
         };
         let direct = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
         let inode = file.metadata()?.ino();
-        Ok(Some(Self { file, inode, direct, name_is_durable: false.into(), flushing: Mutex::new(()) }))
+        let pattern = match name {
+            FileName::Segment(_) => Pattern::Log { length: Mutex::new(0) },
+            FileName::Record | FileName::SpareRecord => Pattern::Record { cached: open()? },
+            FileName::Volume(_) => Pattern::Volume,
+        };
+        if matches!(&pattern, Pattern::Record { cached } if cached.metadata()?.ino() != inode) {
+            return Err(io::Error::other(format!("{name} was replaced as it was being opened")));
+        }
+        Ok(Some(Self {
+            file,
+            pattern,
+            inode,
+            direct,
+            name_is_durable: false.into(),
+            flushing: Mutex::new(()),
+        }))
     }
 
     pub fn inode(&self) -> u64 {
@@ -78,11 +113,42 @@ impl OpenFile {
     }
 
     pub fn write(&self, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
-        let length: usize = blocks.iter().map(Bytes::len).sum();
+        let start = offset(first_block)?;
+        match &self.pattern {
+            Pattern::Log { length } => self.append(start, blocks, length),
+            Pattern::Record { cached } => cached.write_all_at(&blocks.concat(), start),
+            Pattern::Volume => {
+                let starts = (start..).step_by(PIECE_BLOCKS * BLOCK_SIZE);
+                blocks
+                    .chunks(PIECE_BLOCKS)
+                    .zip(starts)
+                    .try_for_each(|(piece, start)| self.write_padded(start, piece, 0))
+            }
+        }
+    }
+
+    fn append(&self, start: u64, blocks: &[Bytes], length: &Mutex<u64>) -> io::Result<()> {
+        let bytes = (blocks.len() * BLOCK_SIZE) as u64;
+        // Writes past the end take turns, or one's zeros could land on another's blocks.
+        let mut length = length.lock();
+        if start + bytes > *length {
+            *length = (&self.file).seek(SeekFrom::End(0))?;
+        }
+        if start + bytes <= *length {
+            drop(length);
+            return self.write_padded(start, blocks, 0);
+        }
+        // Zeros that do not fit are no reason to fail.
+        self.write_padded(start, blocks, runway::length_after(bytes))
+            .or_else(|_| self.write_padded(start, blocks, 0))
+    }
+
+    fn write_padded(&self, start: u64, blocks: &[Bytes], zeros: usize) -> io::Result<()> {
+        let length = blocks.iter().map(Bytes::len).sum::<usize>() + zeros;
         let mut pages = Pages::zeroed(length.div_ceil(BLOCK_SIZE))?;
         let mut rest = pages.0.as_mut_bytes();
         blocks.iter().for_each(|block| rest.put_slice(block));
-        self.file.write_all_at(pages.as_ref(), offset(first_block)?)
+        self.file.write_all_at(pages.as_ref(), start)
     }
 
     /// The kernel tells only one of two simultaneous flushes about a failure, so they take turns.
@@ -100,15 +166,16 @@ impl OpenFile {
         Ok(())
     }
 
-    /// Frees an unlinked file's space in steps. Freeing gigabytes at once fills the file system's journal,
-    /// and every flush on the machine waits for that.
+    /// Frees an unlinked file's space in steps. The device does nothing else while it discards, and even
+    /// 16 MiB at once held every commit up for 10 ms or more.
     pub fn shrink_away(&self) -> io::Result<()> {
         let metadata = self.file.metadata()?;
         // Somebody's hard link is somebody's backup.
         if metadata.nlink() == 0 {
             for steps in (1..metadata.len().div_ceil(SHRINK_STEP)).rev() {
+                let began = Instant::now();
                 self.file.set_len(steps * SHRINK_STEP)?;
-                std::thread::sleep(SHRINK_REST);
+                std::thread::sleep((began.elapsed() * 4).min(LONGEST_SHRINK_REST));
             }
         }
         Ok(())

@@ -6,6 +6,7 @@
 
 mod directory;
 mod file;
+mod runway;
 mod unflushed;
 
 use std::collections::BTreeMap;
@@ -79,7 +80,7 @@ impl FileDisk {
                 self.forget(name, &file);
                 continue;
             }
-            let Some(file) = OpenFile::open(&self.directory, &text, access)? else { return Ok(None) };
+            let Some(file) = OpenFile::open(&self.directory, name, access)? else { return Ok(None) };
             // Another thread may have opened it too. Going round again makes both use one handle.
             self.remember(name, file);
         }

@@ -1,11 +1,12 @@
 use std::fs;
 
-use mendlog_store::BLOCK_SIZE;
+use mendlog_store::{BLOCK_SIZE, VolumeKind, VolumeName};
 use tempfile::TempDir;
 
 use super::*;
 
 const FILE: FileName = FileName::Segment(0);
+const VOLUME: FileName = FileName::Volume(VolumeName { kind: VolumeKind::Run, first: 0, end: 1 });
 
 fn block(byte: u8) -> Bytes {
     vec![byte; BLOCK_SIZE].into()
@@ -20,16 +21,16 @@ fn disk() -> (TempDir, FileDisk) {
 #[test]
 fn holes_read_as_zeros_and_a_read_is_short_where_the_file_ends() {
     let (directory, disk) = disk();
-    assert!(disk.read(FILE, 0, 1).unwrap().is_empty());
+    assert!(disk.read(VOLUME, 0, 1).unwrap().is_empty());
     assert_eq!(disk.list().unwrap(), []);
 
-    disk.write(FILE, 1, &[block(1), block(2)]).unwrap();
-    assert_eq!(disk.read(FILE, 0, 9).unwrap(), [block(0), block(1), block(2)].concat());
+    disk.write(VOLUME, 1, &[block(1), block(2)]).unwrap();
+    assert_eq!(disk.read(VOLUME, 0, 9).unwrap(), [block(0), block(1), block(2)].concat());
 
-    let file = fs::File::options().write(true).open(directory.path().join(FILE.to_string())).unwrap();
+    let file = fs::File::options().write(true).open(directory.path().join(VOLUME.to_string())).unwrap();
     file.set_len(BLOCK_SIZE as u64 + 7).unwrap();
-    assert_eq!(disk.read(FILE, 1, 2).unwrap(), [1; 7][..]);
-    assert!(disk.read(FILE, u64::MAX, 1).is_err());
+    assert_eq!(disk.read(VOLUME, 1, 2).unwrap(), [1; 7][..]);
+    assert!(disk.read(VOLUME, u64::MAX, 1).is_err());
 }
 
 #[test]
@@ -71,13 +72,31 @@ fn handles_are_bounded_but_one_with_unflushed_writes_is_kept() {
 }
 
 #[test]
+fn zeros_written_ahead_of_the_log_never_land_on_another_writers_blocks() {
+    let (_directory, disk) = disk();
+    let places = |writer: u64| (0..50).map(move |round| (round * 4 + writer) * 40);
+    std::thread::scope(|scope| {
+        for writer in 0..4 {
+            let disk = &disk;
+            scope.spawn(move || places(writer).for_each(|at| disk.write(FILE, at, &[block(1)]).unwrap()));
+        }
+    });
+
+    let file = disk.read(FILE, 0, 10_000).unwrap();
+    let written: Vec<_> =
+        (0..).zip(file.chunks(BLOCK_SIZE)).filter(|(_, it)| it[0] == 1).map(|(at, _)| at).collect();
+    assert_eq!(written, (0..200).map(|nth| nth * 40).collect::<Vec<_>>());
+    assert!(file.len() > (199 * 40 + 1) * BLOCK_SIZE, "the last append took zeros with it");
+}
+
+#[test]
 fn removing_a_large_file_spares_a_hard_link_to_it() {
     let (directory, disk) = disk();
-    disk.write(FILE, 10_000, &[block(1)]).unwrap();
+    disk.write(VOLUME, 10_000, &[block(1)]).unwrap();
     let link = directory.path().join("backup");
-    fs::hard_link(directory.path().join(FILE.to_string()), &link).unwrap();
+    fs::hard_link(directory.path().join(VOLUME.to_string()), &link).unwrap();
 
-    disk.remove(FILE).unwrap();
+    disk.remove(VOLUME).unwrap();
 
     assert_eq!(disk.list().unwrap(), []);
     assert_eq!(link.metadata().unwrap().len(), 10_001 * BLOCK_SIZE as u64);

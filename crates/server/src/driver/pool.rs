@@ -12,6 +12,7 @@ use mendlog_replica::{Job, Lane};
 use parking_lot::Mutex;
 
 use super::{Handle, Input};
+use crate::threads::Urgency;
 
 fn width(lane: Lane) -> usize {
     match lane {
@@ -57,7 +58,7 @@ impl Pools {
         } else if pool.threads < width(lane) {
             let (queue, inbox) = (pool.queue.clone(), self.inbox.clone());
             let name = format!("{lane:?}-{}", pool.threads).to_lowercase();
-            match thread::Builder::new().name(name).spawn(move || work(&queue, &inbox)) {
+            match thread::Builder::new().name(name).spawn(move || work(lane, &queue, &inbox)) {
                 Ok(_) => pool.threads += 1,
                 Err(error) => assert!(pool.threads > 0, "cannot start a thread for {lane:?} jobs: {error}"),
             }
@@ -65,7 +66,8 @@ impl Pools {
     }
 }
 
-fn work(queue: &Mutex<Queue>, inbox: &Handle) {
+fn work(lane: Lane, queue: &Mutex<Queue>, inbox: &Handle) {
+    if lane == Lane::Background { Urgency::Background } else { Urgency::Live }.declare();
     let me = thread::current();
     let mut done = None;
     loop {

@@ -118,7 +118,7 @@ pub fn start(
 ) -> io::Result<Replies> {
     let mut replies = Replies::default();
     let open = |number| {
-        let runtime = threads::spawn_runtime(format!("door-{number}"))?;
+        let runtime = threads::spawn_runtime(format!("door-{number}"), threads::Urgency::Live)?;
         let desk = Desk::open(&house, &runtime, &mut replies);
         Ok(Arc::new(Door { house: house.clone(), runtime, service: service(&house, desk.clone()), desk }))
     };
