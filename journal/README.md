@@ -1,0 +1,21 @@
+# The journal
+
+A file for each decision: the problem, the options that were tried, their numbers, and the wrong guesses. Each tells
+how things stood when it was written; [docs/](../docs/architecture.md) tells how they are. Most figures are from a
+machine that was shared with other work, so compare them within a table only.
+
+| The ledger and the books | |
+|---|---|
+| [accounts-in-memory.md](accounts-in-memory.md) | Finding, growing and saving 40 million accounts without stopping payments |
+| [id-index.md](id-index.md) | Recognizing any transfer ID at any age, in under 2 bytes of memory each |
+| [retries.md](retries.md) | Giving a late retry its first answer, with no sessions |
+| [statements.md](statements.md) | A page of an account's history, for the cost of that page |
+| [checkpoints.md](checkpoints.md) | Identical checkpoints from replicas that work at their own pace |
+| [reading-beside-apply.md](reading-beside-apply.md) | Answers at exactly one position, while payments go on |
+
+| The server and the clients | |
+|---|---|
+| [files.md](files.md) | Appending to real files, and what a flush promises |
+| [threads.md](threads.md) | Which work shares a thread, when waking one costs more than the work |
+| [rpc.md](rpc.md) | The RPC library, and the one call that goes around it |
+| [client.md](client.md) | When to leave a replica, how to merge requests, and what an error may claim |
