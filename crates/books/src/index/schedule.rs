@@ -63,6 +63,12 @@ pub fn is_needed(span: &Span, chapters: u32, width: u8) -> bool {
     parent.is_none_or(|size| u64::from(chapters) < Group { first: first - first % size, size }.due())
 }
 
+/// Whether it is one of [`runs`], without listing them, since the number may be a peer's.
+pub fn is_listed(span: &Span, chapters: u32, width: u8) -> bool {
+    let group = Group { first: span.start.into(), size: span.len() as u64 };
+    is_needed(span, chapters, width) && group.due() <= u64::from(chapters)
+}
+
 /// The chapters in a run of each tier, from the lowest.
 fn sizes(width: u8) -> Vec<u64> {
     let sizes = std::iter::successors(Some(1), |size| Some(size * u64::from(width.max(2))));
@@ -94,6 +100,18 @@ impl Group {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_run_is_known_to_be_listed_without_the_list() {
+        for (width, chapters) in
+            [2, 3, 8].into_iter().flat_map(|it| (0..2600).step_by(7).map(move |n| (it, n)))
+        {
+            let groups = |size: u64| (0..2700).step_by(size as usize).map(move |first| Group { first, size });
+            let all = sizes(width).into_iter().rev().flat_map(groups).map(Group::span);
+            let listed: Vec<Span> = all.filter(|span| is_listed(span, chapters, width)).collect();
+            assert_eq!(listed, runs(chapters, width));
+        }
+    }
 
     #[test]
     fn eight_runs_give_way_to_one_four_chapters_after_the_last() {

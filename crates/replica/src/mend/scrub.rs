@@ -196,7 +196,7 @@ impl Scrubber {
             if covered.replace(window) == Some(window) || self.nearby.blocks_left() > NEARBY_BLOCKS {
                 continue;
             }
-            let around = hit.index().saturating_sub(reach)..hit.index() + reach + 1;
+            let around = hit.index().saturating_sub(reach)..hit.index().saturating_add(reach + 1);
             let Some(piece) = shelf.piece_around(hit, around.clone(), log) else { continue };
             let all = piece.indexes();
             let indexes = if let Piece::Tail(_) = piece {

@@ -78,7 +78,7 @@ fn is_spent(cx: &Context, shelf: &Shelf, name: VolumeName) -> bool {
 fn is_part(cx: &Context, name: VolumeName, chapters: u32) -> bool {
     match name.kind {
         VolumeKind::Run => {
-            schedule::runs(chapters, cx.store.geometry().merge_width).contains(&(name.first..name.end))
+            schedule::is_listed(&(name.first..name.end), chapters, cx.store.geometry().merge_width)
         }
         _ => name.end == chapters,
     }

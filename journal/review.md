@@ -1,0 +1,98 @@
+# A review with fresh eyes, and fuzzing
+
+Someone who had written none of it read `vsr`, `replica` and the record, looking for executions that break
+the contract. The simulator's fixed seeds at six replicas passed before and after, so they had reached none
+of these. Each finding was first written as a test in `crates/sim/tests/cluster/reviewed.rs`, and seen to fail.
+
+## What reading found
+
+**1. An acknowledged entry could be lost: a backup kept quiet when its own view was proposed.** It took the
+proposal for an echo of the view change. But an owner that has been rolled back stands for the very same
+view again. With a second old disk and two replicas that had missed the view, it had four promises, and the
+two backups that held the entry, up and in touch, said nothing. The contract promises to survive that. A
+backup now refuses, as rule 5 always said; a working primary already ignored such a refusal. The fix deleted
+one line of code.
+
+**2. Over slow links no primary was ever elected.** Waits grew after a failed attempt, but support in the
+pre-vote had to arrive within the same wait. With a round trip above the timeout (170 ms) nobody stood, so
+nobody failed, so nothing grew. A running cluster was fine until its primary died. Support that comes too
+late now counts as a setback. Dating support by its arrival would also have let someone stand, but the waits
+would then have grown only by whole failed view changes. That was not built.
+
+**3. A lost record file and any one bad block made a replica empty.** The head was regrown along the chain,
+which stops at the first damage. Six replicas, each without its record file and with a different entry
+damaged, never formed a view again, though every entry had five intact copies. No chain is needed: a block
+with the log view's stamp is part of that view's one log. Regrowing now goes past damage.
+
+**4. Three replicas unsure of their last block stopped the cluster for good,** with all six up and the entry
+intact on another. Rule 14 asks for "the highest head you might have held"; counting as empty was simpler and
+safe, but gave up too much. The record now keeps that ceiling, and the report counts beside any log that
+reaches it.
+
+**5. A loss that was not one.** The primary found a block damaged, could not reach its one holder, and halted
+writes. The backups could reach the holder, but did not know that their own copies were bad, and would not
+until the next scrub, up to a day later. A peer that is asked for blocks by one that has declared a loss now
+checks its own copies. The random runs found the same thing at about the same time.
+
+**6. Reads could wait for ever in a view that had nothing to commit.** A replica that was counted in the view
+change was presumed to be on its way to confirmation. If it was stuck, and two others restarted, they could
+not be confirmed by poll, and only a write would have shown the primary that it was getting nowhere. It now
+also steps down when it could not vouch for a read.
+
+The first five are in 1ec5c43, and the sixth in 5339fbe. A subtraction that a stale job could underflow, in
+`Appetite::ancestors`, was made saturating without a test.
+
+## What was attacked and held
+
+These were reasoned through, not proved; `docs/protocol.md` has the arguments. One record for the head. Round
+two after the fetch. Pulls from backups, including from one that has moved on to a later view. Leaping to a
+checkpoint while confirmed, or before the view is installed. The hole, filled in part by one view and then by
+another, with a crash at each step. Acks that straddle a cut. Reads across a fail-over and a reopening of the books.
+
+## What is left
+
+- **Zeros look like nothing.** Two holders that have each lost their newest record *and* had the entry's block
+  zeroed, in a cold start with two non-holders, lose the entry. This was run, and does. They are two old disks
+  among four, which the contract excludes, but the lost record is a hint that goes unused. Using it would mean
+  distrusting every replica whose record was rebuilt. A file's length cannot settle it, since a file may be cut
+  short, or padded ahead with zeros. A mark after the last block could, at the cost of a larger write for each batch.
+- **Recomputing from the empty log** keeps 16 bytes for each block until checkpoints pass them: 8 GB for 2 TB.
+- **A candidate whose record file was lost** knows only an old commit point, and holds all the log after it in
+  memory while it fetches. That is at most about one checkpoint's worth. Neither this nor the last was measured.
+
+## Fuzzing
+
+Random bytes die at the first checksum, so `crates/fuzz` reads its input as edits to something real, and then
+makes the checksums good or leaves them broken. Overflow checks are on, and an allocation of over 256 MiB fails.
+
+| Target | What is spoiled, and what is then done with it | Guided: seconds, runs, edges | Unguided runs |
+|---|---|---|---|
+| `requests` | Requests, operations and file names, which must encode back to the same bytes | 20, 4,136,029, 471 | 20,000 |
+| `blocks` | Blocks and batches, which are parsed, searched and spliced | 40, 43,900, 803 | 1,000 |
+| `log` | Entries and stamps, which are applied, checkpointed and queried | 40, 78,684, 3,272 | 20,000 |
+| `volumes` | Manifests, snapshots, runs and chapters, which are opened, queried and merged | 120, 162,172, 3,672 | 225,000 |
+| `cluster` | All 22 kinds of message, records and stored blocks, under running replicas in every role | 300, 43,008, 10,738 | 238,000 |
+
+Each guided run had four cores of a shared machine. `cargo test` runs a few seconds of fixed inputs, and checks
+that they reach every kind of message, role and volume. `scripts/fuzz.sh` is the guided run. The peer hello is
+19 bytes, so its test tries every value of every byte instead, and a real replica is sent senseless frames.
+`verify` and `inspect` are not given senseless records: they would take as long as the log claims to be.
+
+| Found | Fix |
+|---|---|
+| A senseless head made a replica allocate a hash for every block that it claimed | The tail keeps pages, of known hashes only |
+| A head near 2^64 overflowed the count of stored bytes | `Head` refuses impossible values where it is decoded |
+| A snapshot that spoke of positions beyond its checkpoint panicked a statement, or the next apply | It is refused when loaded |
+| A record's count of cuts overflowed | It wraps; only equality matters |
+| A record's lost block at index 2^64 - 1 overflowed the search around it | It saturates |
+| A peer that claimed to be fetching billions of chapters kept a replica's loop busy for 19 s | A run's place in a checkpoint is computed, not listed |
+
+The last four are kept in `crates/fuzz/found/`. Those for `cluster` are scripts for a whole cluster, so a change
+of timing can make them miss their mark.
+
+**Guidance found none of them.** That was the wrong guess. All six came from plain random inputs, and the guided
+runs passed over at least three that were still there. Under instrumentation `cluster` runs 30 to 60 times a
+second on a core, against about 135 without, and no edge leads toward an overflow. What did help was the shape
+of the input: numbers next to 2^32, 2^40 and 2^64, written at eight offsets in a row. Guided coverage of `cluster`
+was still rising at five minutes, and random inputs were finding a bug in every few tens of thousands until the
+last 95,000, which found none. There are probably more.
