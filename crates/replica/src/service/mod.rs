@@ -35,7 +35,9 @@ pub(crate) struct Origin {
 
 /// Answers on their way back, gathered so that each door gets one message.
 #[derive(Default)]
-struct Answers(Vec<(ReplicaId, BootId, Vec<(CallId, Result<Receipt, Refusal>)>)>);
+struct Answers(Vec<(ReplicaId, BootId, Vec<Answered>)>);
+
+type Answered = (CallId, Result<Receipt, Refusal>);
 
 impl Answers {
     fn add(&mut self, origin: Origin, answer: Result<Receipt, Refusal>) {
