@@ -32,6 +32,7 @@ use crate::{Dice, Fault, Mark, Setup, Tally, micros, millis, seconds};
 /// What a client gets back. A refused or broken connection is [`Refusal::Unavailable`].
 pub type Response = Result<Reply, Refusal>;
 
+#[allow(clippy::large_enum_variant, reason = "the large one is the common one")]
 enum Event {
     Input(Input),
     Wake,
