@@ -37,9 +37,13 @@ impl Check {
         Self { next, floor, left, running: false, appetite: Appetite::default() }
     }
 
+    pub fn is_done(&self) -> bool {
+        self.left == 0
+    }
+
     /// Finished, or gone as far as it can until a lost block is found.
     pub fn is_settled(&self, mender: &Mender) -> bool {
-        self.left == 0 || mender.is_lost(&self.next)
+        self.is_done() || mender.is_lost(&self.next)
     }
 
     pub fn poll(&mut self, cx: &mut Context, mender: &Mender, edition: Edition) {

@@ -57,7 +57,7 @@ impl Filler {
         let Some(sweep) = &mut self.sweep else { return };
         sweep.poll(cx, mender, shelf, (WIDTH, allowance));
         // The check of the log fetches the tail.
-        if !sweep.is_done() || gap.tail > 0 && !shelf.log_checked {
+        if !sweep.is_done() || gap.tail > 0 {
             gap.from = sweep.chapter().filter(|_| !gap.checkpoint).unwrap_or(gap.from);
             shelf.gap = Some(gap);
             return;

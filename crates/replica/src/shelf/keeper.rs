@@ -105,6 +105,9 @@ impl Keeper {
     pub fn poll_check(&mut self, cx: &mut Context, mender: &Mender) {
         self.check.poll(cx, mender, self.edition);
         self.shelf.log_checked = self.check.is_settled(mender);
+        if let Some(gap) = self.shelf.gap.as_mut().filter(|_| self.check.is_done()) {
+            gap.tail = 0;
+        }
     }
 
     /// What a client may be waiting for.

@@ -42,7 +42,7 @@ enum Event {
 enum Input {
     Message(ReplicaId, Message),
     Call(Ticket, Call),
-    Done { boot: u64, lane: Lane, done: Done },
+    Done { boot: u64, lane: Lane, done: Box<Done> },
     Disconnected(ReplicaId),
     Retire,
 }
@@ -209,7 +209,7 @@ impl World {
             Input::Done { boot, lane, done } if boot == machine.boots => {
                 let nth = process.busy.iter().position(|&busy| busy == lane).expect("it was handed out");
                 process.busy.swap_remove(nth);
-                replica.finish(now, done);
+                replica.finish(now, *done);
             }
             Input::Disconnected(peer) => replica.disconnected(now, peer),
             Input::Retire => replica.retire(now),
@@ -321,7 +321,7 @@ impl World {
             process.jobs.get(&number).is_some_and(|job| !machine.stalled_lanes.contains(&job.lane()));
         let Some(job) = may_start.then(|| process.jobs.remove(&number)).flatten() else { return };
         let (name, lane, boot) = (job.name(), job.lane(), machine.boots);
-        let done = job.run();
+        let done = Box::new(job.run());
 
         let mut drive = machine.disk.drive();
         let (calls, blocks) = drive.take_work();

@@ -1,0 +1,84 @@
+# Bugs that the simulator found
+
+## In random runs
+
+None of these gave a wrong answer or lost an acknowledged entry. Most stopped a cluster that the contract
+says must serve. Each has a test in `crates/sim/tests/cluster/found.rs`, named below, that fails without its fix.
+Where a rate is given, it is of six-replica seeds at the time.
+
+**Entries that survived could not be spliced** (70 in 1,500). A block's header holds its parent's hash.
+With the header gone from every copy, that was guessed from the replica's own copy of the block before, and
+if that needed splicing too, a log whose every entry was intact somewhere was called lost. Peers now give the
+remains of earlier blocks as well, further back each time, and the row is spliced forward (`store/src/lineage.rs`).
+The limit is a row of 500 blocks with no header on any replica. The first fix kept sixteen guesses in the
+order they came, and an abandoned view's blocks beside the row doubled the wrong ones at each step; a parent
+of the same view now goes first.
+`entries_survive_with_no_header_left_on_their_block_or_the_blocks_before`, and two tests of the store.
+
+**A new primary could not give out its own starting log.** It had spliced a damaged, uncommitted block in
+memory, and then found that its log "already had" it. Backups pulled it from the damaged disk for ever, as
+only committed blocks are mended. It now writes again whatever it had to borrow.
+`a_new_primary_rewrites_the_uncommitted_blocks_that_it_had_to_splice`
+
+**A catch-up trusted blocks that were never flushed.** Killed between a write and its flush, a replica found
+the blocks in place at its next start, closed its gap, and lost them, part of its checkpoint among them, at
+the next power cut. A catch-up now flushes what it finds. This showed only by luck, so every run now ends with a
+power cut and a `verify`.
+`a_catch_up_flushes_what_a_killed_process_had_fetched`
+
+**The recorded gap could skip a chapter.** Steps that had to be made again went back on the queue out of
+order, and the gap was taken to start at the first in the queue. A crash just then turned a gap into damage.
+`the_gap_on_the_disk_never_leaves_out_a_chapter_that_is_still_to_be_fetched`
+
+**Recomputing turned a gap into damage** too, when it went back to a checkpoint from before the gap.
+`a_gap_is_still_a_gap_after_going_back_past_it_to_recompute`
+
+**A late replica was outrun for ever.** Peers dropped each checkpoint before it had been fetched. They now
+keep one that they have just offered, or that a peer says it is fetching.
+`a_checkpoint_is_kept_for_a_peer_that_is_slow_to_fetch_it`
+
+**Remedies went round in a circle.** A replica went back a checkpoint to recompute a lost block, met another
+loss there, took its peers' newer checkpoint to be rid of that, and met the first again. One that is
+recomputing now only goes further back.
+`a_replica_that_is_recomputing_goes_further_back_rather_than_adopt_what_is_lost`
+
+**Everyone waited for a replica that was recomputing on a full disk**, and a full replica put away books that
+could still answer reads, to begin what it could not finish.
+`nobody_waits_for_a_replica_that_has_no_room_to_recompute`,
+`a_full_replica_goes_on_answering_reads_rather_than_begin_to_recompute`
+
+**A scrub answered with damage still unread.** It passed over a volume whose tree was lost everywhere. The
+tree was recomputed a moment later, and the leaves beneath it were never looked at. It now waits for what can
+be recomputed. (It then counted that block as not repaired, which a test of another bug noticed.)
+`a_scrub_waits_for_a_lost_tree_to_be_recomputed_and_then_checks_its_leaves`
+
+**A block cut short in its padding passed one scrub**, if an unreadable neighbour made it be read alone,
+because that path padded short reads with zeros.
+`a_block_cut_short_in_its_padding_is_mended_even_beside_an_unreadable_one`
+
+**One replica's bad link halted the cluster.** It could not reach the last copy of an entry, and said that
+the entry was lost. The others could reach it, but had no reason to look. Now they look.
+`a_peer_fetches_a_lost_entry_for_a_replica_that_cannot_reach_its_last_copy`
+
+**A primary that heard too few disks with room stayed for ever**, since full disks are not a lack of
+progress, while four others with room were in touch.
+`a_primary_that_hears_too_few_disks_with_room_gives_way_to_one_that_hears_enough`
+
+**A primary that could not get confirmed stayed for ever.** Its disk hung as it took office. It ordered
+nothing, so nothing was waiting to commit, and it judged itself idle.
+`a_new_primary_whose_disk_hangs_before_it_is_confirmed_gives_way`
+
+**View changes that never ended, or took 25 s.** Round two gave a distant replica less time than round one
+had. A candidate that kept failing stood again at once, and each time deposed one that it could not hear and
+that would have succeeded. A candidate whose own reads hung kept the voters for sixteen timeouts.
+`round_two_waits_for_a_distant_replica_as_long_as_round_one_did`,
+`a_candidate_that_keeps_failing_stands_back_for_one_that_it_cannot_hear`,
+`a_candidate_whose_own_reads_hang_soon_leaves_the_view_change_to_another`
+
+**The wrong reason for a refusal.** With every disk full, each replica let the others stand first, and writes
+meanwhile got UNAVAILABLE. With an entry lost, a door full of waiting writes said that it was overloaded.
+`when_every_disk_fills_writes_are_told_why_and_a_fail_over_is_no_slower`,
+`a_door_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload`
+
+**One failed flush stopped a start**, if the record was being rebuilt from the log.
+`a_failed_flush_while_a_record_is_rebuilt_does_not_stop_the_start`

@@ -1,0 +1,77 @@
+# The simulator: what makes a random run worth running
+
+`docs/simulator.md` says what it does. This says why, and what it did badly at first.
+
+## Knowing the truth
+
+A liveness checker is only as good as its idea of when service is owed. There were two ways to get one.
+
+- **A budget**: track every copy, and refuse any fault that would take an entry's last. But a lie that is
+  armed now strikes later, a repair may be undone by a power cut, and a replica may be about to truncate the
+  copy that the budget is counting on. Each of those is a special case, and each mistake a false alarm.
+- **Look, at the moment of asking.** The disk keeps every block twice, as an honest disk would hold it and as
+  this one does. Damage is then unlimited. When a calm begins, the simulator works out from the bytes which
+  entries its chosen four lack, and puts back exactly those entries' bytes, each on one random holder.
+
+We took the second. It needs a budget only for forgetting, which is what the contract limits. It also lands
+on the very edge of the contract without trying, since it puts back no header, no padding and no second
+copy. That alone failed 70 of the first 1,500 seeds (the first bug in `simulator-bugs.md`).
+
+Linearizability needs no search here, because every answer names a position. The checker is a sort and one
+pass of a plain model, and takes under 2% of a run.
+
+## The first version passed, and proved little
+
+Once its first finds were fixed, the first version passed all but a few seeds in 5,000. Then a reading of
+the code and a scripted test both found a way to lose an acknowledged entry that it had not: a rolled-back
+primary could lead one view twice. The table of marks had been saying so. In 200 seeds there were 23,290
+checkpoints, and 8 truncated tails.
+
+So we broke the protocol in fifteen ways, one at a time, and counted the failures in the same 600 seeds
+(stopping after the fourth). The wrong guess had been that enough scattered faults would line up. A rule is
+needed only when a bare quorum holds a write, one of them forgets, and the wrong others form the next view.
+Two things changed (8a03e47): sieges, which stage exactly that and leave only the details to chance; and
+checks on each view's start and each confirmation, which need no later fault to show a mistake to a client.
+They were made together, so the figures do not say how much is due to each.
+
+| What was broken | Failed seeds, before | After |
+|---|---|---|
+| A backup ignores a second proposal of its view (the real bug) | 0 in 600 | 4 in 100 |
+| A suspect acks | 1 in 600 | 11 in 19 |
+| No round two | 0 in 600 | **0 in 600** |
+| A read with no confirmation | 0 in 600 | 4 in 33 |
+| A view may be promised twice | 0 in 600 | 4 in 272 |
+| The log view is raised before the log is copied | 0 in 600 | 4 in 482 |
+| Three suspects are trusted | 0 in 600 | 4 in 240 |
+| Replies need not echo the boot | 1 in 600 | 2 in 600 |
+| One peer's answer to a poll is enough | 0 in 600 | 4 in 441 |
+| Any StartView confirms, listed or not | 0 in 600 | 12 in 15 |
+| An empty disk counts as a suspect | 0 in 600 | 4 in 92 |
+| A damaged tail is truncated | 4 in 99 | 4 in 267 |
+| The longest log is chosen, whatever its log view | 0 in 600 | 5 in 49 |
+| A view's log is truncated twice | 0 in 600 | 5 in 189 |
+| No grace period | 0 in 600 | 4 in 96 |
+
+Round two needs two replicas to promise, be rolled back and rejoin, one after the other, within one
+candidate's patience. Only its scripted test reaches that.
+
+## Speed
+
+The profile is flat. Hashing is 18%, copying 8% and allocation about 12%; the rest is the replica being
+polled, and its books. Only a share of messages are encoded and decoded, all of them in one seed of four,
+since decoding hashes each block again. A seed of six replicas covers about 19 simulated seconds and 2,300 entries.
+
+Panics unwind in release builds, so that one failed seed does not end a run of 100,000. Every other command
+aborts from a panic hook, as the profile used to have it do.
+
+## Where the simulator was wrong
+
+Each of these failed a seed whose cluster had done nothing wrong.
+
+- The calls that a replica makes as it opens were charged to its first job. On a disk a hundred times slow
+  that job took a minute, long after the slowness had ended (0ba9c4a).
+- It asked for reads on full disks even with a reserve of 64 KiB, which one rush of writes uses up between
+  two looks at the free space. Such seeds must now only resume (0ba9c4a). What they showed is true, though:
+  **if most disks run out altogether while writes are under way, reads stop too** until there is room.
+- Its patient client retried every 600 ms, and kept step with a link that flapped every 150 (26042cb).
+- It began the last scrub while a volume that a lie had just struck was still being written (26042cb).
