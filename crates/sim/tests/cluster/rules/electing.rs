@@ -241,7 +241,12 @@ fn rule_9_a_mismatch_is_cut_even_while_it_is_still_being_written() {
     let x = cluster.crash([A]).regroup([B]).pause([B]).commit(transfer(1, 2, 100));
 
     cluster.heal().resume([B]).run_for(millis(100)).unstall([B], Lane::Log);
-    cluster.pass_blocks(3).assert_converges().assert_verifies(B).assert_holds(x);
+    cluster.assert_converges().assert_verifies(B).assert_holds(x);
+    assert_eq!(
+        cluster.world.find_entry(ReplicaId(B), x.position + 2),
+        None,
+        "what was cut was never written"
+    );
 }
 
 #[test]

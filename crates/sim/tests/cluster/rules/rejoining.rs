@@ -1,5 +1,6 @@
 //! Rules 1, 10 and 11, and rule 4 again: how a replica that has restarted comes to count.
 
+use mendlog_replica::Lane;
 use mendlog_sim::{Cluster, Messages, Paid, millis, seconds, transfer};
 
 use super::commit_and_forget;
@@ -20,6 +21,31 @@ fn rule_1_two_promisers_that_forget_do_not_help_the_old_primary_commit() {
 
     cluster.regroup([E, F]).start([C, D]).resume([A, B]);
     assert_the_old_primary_is_powerless(&mut cluster, x);
+}
+
+#[test]
+fn rule_1_what_a_replica_finds_on_its_disk_counts_for_nothing_until_it_is_flushed_again() {
+    let mut cluster = six();
+
+    cluster
+        .run_for(millis(100))
+        .stop([F])
+        .stall([F], Lane::Record)
+        .start([F])
+        .assert_stay_suspect([F], millis(500));
+    cluster.unstall([F], Lane::Record).assert_converges();
+}
+
+#[test]
+fn rule_1_a_replica_takes_nothing_into_its_log_until_it_has_seen_what_is_there() {
+    let mut cluster = six();
+    cluster.strand(A, [], transfer(1, 2, 7));
+    let x = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
+
+    // It would otherwise take its own dead entry for the one that it is sent.
+    cluster.reboot([B, C, D, E, F]).assert_converges().stall([A], Lane::Log).start([A]).run_for(millis(500));
+    cluster.unstall([A], Lane::Log).assert_converges().assert_verifies(A).assert_holds(x);
+    assert_eq!(cluster.status(A).counters.found_damaged_blocks, 0);
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod checkpoints;
 mod clients;
 mod disks;
 mod network;
+mod pacing;
 mod reckoning;
 mod upkeep;
 

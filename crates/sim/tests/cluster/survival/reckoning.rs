@@ -34,8 +34,8 @@ fn damage_is_counted_when_it_is_found_and_again_when_it_is_mended() {
 #[test]
 fn damage_beyond_the_commit_point_is_counted_too() {
     let mut cluster = six();
-    let x = cluster.commit_and_crash(A, transfer(1, 2, 100));
-    cluster.settle().crash(ALL).damage([F], x.position).start([F]);
+    let [_, y] = [7, 8].map(|amount| cluster.strand(A, [B, F], transfer(1, 2, amount)));
+    cluster.crash(ALL).heal().damage([F], y.position).start([F]);
     assert_eq!(damage(cluster.settle(), F), [1, 1, 0]);
 
     cluster.nominate(B).start(ALL).assert_converges().assert_verifies(F);
@@ -50,6 +50,19 @@ fn a_block_that_a_read_and_the_look_around_it_both_find_is_mended_once() {
         assert!(cluster.response(read).is_ok());
         assert_eq!(damage(cluster.settle(), F), [0, times, times]);
     }
+}
+
+#[test]
+fn splicing_fetches_no_more_damaged_copies_than_it_needs() {
+    let mut cluster = six();
+    let first = cluster.commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); 2]).first;
+    cluster.assert_converges().damage([F], first).damage([A, B, C, D, E], first + 1);
+
+    let (report, counters) = (cluster.scrub(F), cluster.status(F).counters);
+    assert_eq!(
+        (report.repaired, counters.repair_bytes, counters.scrubbed_blocks),
+        (1, BLOCK, report.checked)
+    );
 }
 
 #[test]
