@@ -21,8 +21,12 @@ fn case_9_damage_to_all_that_a_checkpoint_is_being_made_from_is_mended() {
     });
 
     let damaged_at = cluster.status(F).commit;
-    cluster.unstall([F], Lane::Background).pass_blocks(8).assert_mends().assert_holds(x);
-    assert!(cluster.status(F).checkpoint > damaged_at);
+    cluster.unstall([F], Lane::Background).pass_blocks(8);
+
+    // Before any scrub, so it is the checkpoint's own work that has met the damage and had it mended.
+    let status = cluster.run_for(millis(500)).status(F);
+    assert!(status.checkpoint > damaged_at && status.counters.repaired_blocks > 0, "{status:?}");
+    cluster.assert_mends().assert_holds(x);
 }
 
 #[test]
