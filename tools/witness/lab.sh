@@ -93,16 +93,17 @@ clean_up() {
     each "$all" act kill
     umount "$home"/disk-? "$home"/net-?
     rm -rf "$home"/image-? "$home"/notes-?/old-copy "$home/record"
-    [ "$1" = 0 ] && rm -rf "$home" && echo "all held" || echo "FAILED: see $home"
+    [ -n "${held:-}" ] && rm -rf "$home" && echo "all held" || echo "FAILED: see $home"
 }
 
-trap 'clean_up $?' EXIT
+trap clean_up EXIT
 echo "seed $seed" && RANDOM=$seed
 ip link set lo up && echo 1 >/proc/sys/net/ipv4/ip_forward
 for replica in $all; do build "$replica" || exit 2; done
 each "$all" act found 6 && sync -f "$home"/disk-? || exit 2
 
-"$WITNESS" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" &
+"$WITNESS" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \
+    --patience "${PATIENCE:-120}s" &
 [ "$singles" = 0 ] || "$MENDLOG" bench --addresses "$addresses" --rate "$singles" --clients 900 --holds 0.3 \
     --duration $((seconds - 3))s --deadline 40s >"$home/bench" 2>&1 &
 end=$((SECONDS + seconds - 10))
@@ -115,4 +116,4 @@ while ((SECONDS < end)); do
 done
 wait
 [ "$singles" = 0 ] || cat "$home/bench"
-"$WITNESS" check --addresses "$addresses" --record "$home/record" && each "$all" act finish
+"$WITNESS" check --addresses "$addresses" --record "$home/record" && each "$all" act finish && held=1

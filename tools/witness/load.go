@@ -124,7 +124,9 @@ func (l *Load) settle() {
 	l.onEach(func(replica int) {
 		for range 20 {
 			request := &api.ReadLogRequest{AfterPosition: rand.Uint64N(l.newest.Load()), Limit: 2_000}
-			l.Excerpt(closing(ReadLog, replica), callLimit, request)
+			if l.Excerpt(closing(ReadLog, replica), callLimit, request).Count == 0 {
+				break
+			}
 		}
 		request := &api.GetAccountsRequest{}
 		for i := range min(l.Accounts, 10_000) {
