@@ -70,6 +70,7 @@ fault() {
     local kind=$1 who=$2 time=$3 others
     case $kind in wipe) who=$((seed % 6)) ;; old) who=$(((seed + 3) % 6)) ;; damage) who=$all ;; esac
     others=$(tr -d "$who" <<<012345 | sed 's/./& /g')
+    others=${others:-$all}
     echo "$(date -u +%T.%3N) fault: $kind of $who, $time s"
     case $kind in
     power) each "$who" cut_power && sleep $((time / 3)) && each "$who" act start ;;
