@@ -75,10 +75,14 @@ that would have succeeded. A candidate whose own reads hung kept the voters for 
 `a_candidate_that_keeps_failing_stands_back_for_one_that_it_cannot_hear`,
 `a_candidate_whose_own_reads_hang_soon_leaves_the_view_change_to_another`
 
+**A deaf donor was asked again and again.** Its gossip arrived, so it looked lively, and every few repairs
+cost a timeout. A donor that lets a request run out now goes last for a while.
+`a_donor_that_is_heard_but_deaf_costs_one_timeout_and_not_one_in_every_few_repairs`
+
 **The wrong reason for a refusal.** With every disk full, each replica let the others stand first, and writes
-meanwhile got UNAVAILABLE. With an entry lost, a door full of waiting writes said that it was overloaded.
+meanwhile got UNAVAILABLE. With an entry lost, a queue full of waiting writes said that it was overloaded.
 `when_every_disk_fills_writes_are_told_why_and_a_fail_over_is_no_slower`,
-`a_door_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload`
+`a_queue_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload`
 
 **One failed flush stopped a start**, if the record was being rebuilt from the log.
 `a_failed_flush_while_a_record_is_rebuilt_does_not_stop_the_start`

@@ -15,11 +15,14 @@ use crate::peers::Peers;
 const OUTSTANDING: usize = 2;
 const URGENT_BLOCKS: usize = 16;
 const BULK_BLOCKS: usize = 256;
+const SHUNNED_TIMEOUTS: u32 = 32;
 
 #[derive(Default)]
 pub(super) struct Asks {
     outstanding: BTreeMap<u64, Outstanding>,
     numbered: u64,
+    /// A donor that has let a request run out is asked last until this time. It may be heard, yet deaf.
+    shunned_until: [Instant; ReplicaId::LIMIT as usize],
 }
 
 struct Outstanding {
@@ -88,7 +91,8 @@ impl Asks {
     }
 
     pub fn expire(&mut self, cx: &Context, wants: &mut BTreeMap<BlockRef, Want>) {
-        while let Some((&number, _)) = self.outstanding.iter().find(|(_, ask)| cx.now >= ask.until) {
+        while let Some((&number, ask)) = self.outstanding.iter().find(|(_, ask)| cx.now >= ask.until) {
+            self.shunned_until[ask.donor.index()] = cx.now + cx.tuning.timeout * SHUNNED_TIMEOUTS;
             self.close(number, ReplicaSet::NONE, wants);
         }
     }
@@ -114,7 +118,11 @@ impl Asks {
         primary: Option<ReplicaId>,
     ) -> Option<ReplicaId> {
         let (untried, lively) = (peers.in_touch(cx).minus(kind.tried), peers.lively(cx));
-        let rank = |peer: ReplicaId| (!lively.contains(peer), Some(peer) == primary);
+        let is_shunned = |peer: ReplicaId| cx.now < self.shunned_until[peer.index()];
+        let rank = |peer: ReplicaId| {
+            let is_primary = Some(peer) == primary;
+            (!lively.contains(peer), is_primary && !kind.urgent, is_shunned(peer), is_primary)
+        };
         let best = untried.iter().map(rank).min()?;
         let load = |peer| {
             self.outstanding.values().filter(|ask| (ask.donor, ask.urgent) == (peer, kind.urgent)).count()

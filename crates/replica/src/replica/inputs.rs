@@ -125,7 +125,7 @@ impl Replica {
                 // Otherwise the door will learn of the real primary, and send them there.
                 if let Some(desk) = &mut self.desk {
                     let books = self.keeper.shelf.books().filter(|_| self.node.is_confirmed());
-                    let recalls = desk.admit(cx, (from, door), requests, books);
+                    let recalls = desk.admit(cx, (from, door), requests, books, self.halt);
                     recalls.into_iter().for_each(|recall| self.reader.send_on(cx, &mut self.door, recall));
                 }
             }

@@ -100,6 +100,7 @@ impl Desk {
         from: (ReplicaId, BootId),
         requests: Vec<(CallId, Request)>,
         books: Option<&Books>,
+        halt: Option<Refusal>,
     ) -> Vec<Errand> {
         let (mut answers, mut recalls) = (Answers::default(), Vec::new());
         for (call, request) in requests {
@@ -114,7 +115,7 @@ impl Desk {
             let sluggish =
                 queue.waiting.front().is_some_and(|&(_, _, since)| cx.now - since > cx.tuning.timeout * 2);
             if sluggish || queue.weight > cx.tuning.queue_bytes {
-                answers.add(origin, Err(Refusal::Overloaded));
+                answers.add(origin, Err(halt.unwrap_or(Refusal::Overloaded)));
             } else {
                 queue.weight += weight(&request);
                 queue.waiting.push_back((origin, request, cx.now));

@@ -166,7 +166,7 @@ fn when_every_disk_fills_writes_are_told_why_and_a_fail_over_is_no_slower() {
 }
 
 #[test]
-fn a_door_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload() {
+fn a_queue_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload() {
     let mut setup = Setup::of(6);
     setup.tuning.queue_bytes = 1;
     let mut cluster = Cluster::with(setup);
@@ -177,6 +177,15 @@ fn a_door_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload() 
 
     let ticket = cluster.submit(door, transfer(1, 2, 1));
     assert_eq!(cluster.response(ticket), Err(Refusal::DataLoss));
+
+    // The primary's queue fills too, if several doors' writes reach it between two polls.
+    cluster.heal().run_for(seconds(5));
+    for _ in 0..200 {
+        let tickets = cluster.all().into_iter().map(|door| cluster.submit(door, transfer(1, 2, 1)));
+        for ticket in tickets.collect::<Vec<_>>() {
+            assert_eq!(cluster.response(ticket), Err(Refusal::DataLoss));
+        }
+    }
 }
 
 #[test]
@@ -270,6 +279,7 @@ fn a_full_replica_goes_on_answering_reads_rather_than_begin_to_recompute() {
 
     assert_eq!(cluster.scrub(0).repaired, 0);
     assert_eq!(cluster.run_for(seconds(3)).balance(4), 24);
+    assert!(!cluster.noted(|note| matches!(note, Note::Recomputing(_))));
     cluster.leave_room([0], 1 << 40).assert_mends();
 }
 
@@ -294,4 +304,18 @@ fn a_candidate_whose_own_reads_hang_soon_leaves_the_view_change_to_another() {
 
     let began = cluster.world.now();
     assert!(cluster.primary() != 1 && cluster.world.now() - began < seconds(3));
+}
+
+#[test]
+fn a_donor_that_is_heard_but_deaf_costs_one_timeout_and_not_one_in_every_few_repairs() {
+    let mut cluster = Cluster::led_by(0, Setup::of(6));
+    let paid: Vec<_> = (0..80).map(|_| cluster.commit(transfer(1, 2, 1))).collect();
+    cluster.assert_converges().run_for(seconds(1)).crash([5]).cut([5], [1]);
+    paid.iter().step_by(2).for_each(|paid| _ = cluster.damage([5], paid.position));
+
+    let began = cluster.world.now();
+    cluster
+        .start([5])
+        .run_until("it has mended them", |cluster| cluster.status(5).counters.repaired_blocks == 40);
+    assert!(cluster.world.now() - began < cluster.world.setup.tuning.timeout * 4);
 }
