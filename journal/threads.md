@@ -29,26 +29,26 @@ and leave the small ones.
 
 Catch-up and repair keep a thread and a connection of their own.
 
-## Two doors, each with a runtime of its own
+## Two client threads, each with a runtime of its own
 
 Connections are dealt out among single-threaded runtimes, and calls and replies cross to the driver in lists. A
-runtime that steals work was not tried. With one replica at 40,000 a second, the doors took:
+runtime that steals work was not tried. With one replica at 40,000 a second, the client threads took:
 
 | | Share of a core, two runs | Wake-ups a second |
 |---|---|---|
-| Four doors | 34%, 76% | 4,100; 14,100 |
+| Four client threads | 34%, 76% | 4,100; 14,100 |
 | Two | 25%, 59% | 2,300; 8,000 |
 | Two, resting so that turns are 250 µs apart (`0db3a29`) | 27%, 54% | 1,800; 5,800 |
 
 The medians were within 3% in the calmer run, and the tails had no steady order. Two is the default, and
 `--client-threads` changes it. I expected resting to halve the cost, as coalescing does for interrupts. It did
-next to nothing: a busy door already finds several sockets ready, and a rest is itself a sleep. Removed in `ccfa0c6`.
+next to nothing: a busy client thread already finds several sockets ready, and a rest is itself a sleep. Removed in `ccfa0c6`.
 
 ## Smaller things
 
 - **Pools** are as wide as their lanes, but make threads only when needed and wake the most recently used. An idle
   replica of six had 15 threads and 16 MiB, and used 0.6 to 1.2% of a core.
 - **mimalloc** was tried on full batches and not kept. The runs were too noisy to rank, it held 12 to 15% more memory
-  at lower rates, and `malloc` and `free` were only about 4% of the doors' profile.
+  at lower rates, and `malloc` and `free` were only about 4% of the client threads' profile.
 - **The table of open files** is grown once at the start, since the kernel stalls every thread that opens a file while
   it doubles that table. This is a precaution: it was my guess at a tail that turned out to be `rpc.md`'s.

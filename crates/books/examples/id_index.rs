@@ -62,7 +62,8 @@ impl Cost {
         let start = Instant::now();
         let result = work();
         let taken = start.elapsed();
-        (self.total, self.slowest) = (self.total + taken, self.slowest.max(taken));
+        self.total += taken;
+        self.slowest = self.slowest.max(taken);
         result
     }
 

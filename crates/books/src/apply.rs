@@ -10,11 +10,11 @@ use mendlog_base::{Head, Position};
 use mendlog_ledger::{Caller, Ledger, Noted, Operation, Outcome, Posting};
 use mendlog_store::Damage;
 
+use crate::catalog::Catalog;
 use crate::draft::Draft;
 use crate::index::Key;
 use crate::outcome::OutcomeRecord;
 use crate::resolve::{Decoded, Findings, Group};
-use crate::shelf::Shelf;
 use crate::snapshot::{Mark, Scan};
 use crate::{Books, Resolved};
 
@@ -50,9 +50,9 @@ struct Results {
 impl Books {
     /// Runs the next committed batch, and gives a verdict for each of its requests. One call at a time.
     pub fn apply(&self, batch: &Resolved) -> Result<Vec<Verdict>, Damage> {
-        let (shelf, mut findings) =
-            self.with_shelf(|shelf| Ok((shelf.clone(), self.catch_up(shelf, batch)?)))?;
-        let (open, decoded, head) = (shelf.open(), &batch.decoded, batch.batch().head());
+        let (catalog, mut findings) =
+            self.with_catalog(|catalog| Ok((catalog.clone(), self.refresh(catalog, batch)?)))?;
+        let (open, decoded, head) = (catalog.open(), &batch.decoded, batch.batch().head());
         assert!(decoded.batch.follows(open.end()), "{:?} does not follow {:?}", decoded.batch, open.end());
         open.claim(&findings.claims, |lost| findings.taken[decoded.offset(lost)] = true);
 
@@ -76,10 +76,15 @@ impl Books {
     }
 
     /// Brings a batch's findings up to date, but for the transfer IDs in the open chapter.
-    fn catch_up(&self, shelf: &Shelf, Resolved { decoded, findings }: &Resolved) -> Result<Findings, Damage> {
-        let usable = findings.books.as_ptr() == Arc::as_ptr(&self.0) && findings.chapters >= shelf.written();
-        let mut findings = if usable { findings.clone() } else { self.search(shelf, decoded)? };
-        let unsearched = &shelf.drafts[(findings.chapters - shelf.written()) as usize..];
+    fn refresh(
+        &self,
+        catalog: &Catalog,
+        Resolved { decoded, findings }: &Resolved,
+    ) -> Result<Findings, Damage> {
+        let usable =
+            findings.books.as_ptr() == Arc::as_ptr(&self.0) && findings.chapters >= catalog.written();
+        let mut findings = if usable { findings.clone() } else { self.search(catalog, decoded)? };
+        let unsearched = &catalog.drafts[(findings.chapters - catalog.written()) as usize..];
         let look_up = |drafts: &[Arc<Draft>], keys: &[Key]| {
             let mut found = vec![None; keys.len()];
             drafts.iter().for_each(|draft| draft.look_up(keys, &mut found));
@@ -151,9 +156,9 @@ impl Books {
         }
         drop(state);
 
-        let scan = (due && self.0.desk.lock().admit_checkpoint()).then(|| Scan::begin(&self.0));
+        let scan = (due && self.0.agenda.lock().admit_checkpoint()).then(|| Scan::begin(&self.0));
         let next = Draft::new(chapters, head, self.0.seed);
-        self.0.desk.lock().open_chapter(next, scan);
+        self.0.agenda.lock().open_chapter(next, scan);
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! One thread applies, many read, and the replica's loop must wait for none of them. So there are three
 //! main locks, taken in this order and never held across I/O: the *state*, which `apply` holds for a batch; the
-//! *clients*, which the loop only ever tries; and the *desk*, which nobody holds for more than a moment.
+//! *clients*, which the loop only ever tries; and the *agenda*, which nobody holds for more than a moment.
 
 use std::sync::Arc;
 
@@ -12,11 +12,11 @@ use mendlog_store::{Damage, Store};
 use parking_lot::{Mutex, RwLock};
 
 use crate::balances::Watches;
-use crate::chores::Desk;
+use crate::catalog::Catalog;
+use crate::chores::Agenda;
 use crate::draft::Draft;
 use crate::index::Run;
-use crate::reader::Reader;
-use crate::shelf::Shelf;
+use crate::reader::LogReader;
 use crate::snapshot::{self, Mark, Scan};
 use crate::work::{self, BoxedWork};
 use crate::{Chapter, MAX_EXPIRIES, Manifest};
@@ -32,7 +32,7 @@ pub(crate) struct Shared {
     pub state: Arc<RwLock<State>>,
     pub clients: RwLock<Clients>,
     pub watches: Watches,
-    pub desk: Mutex<Desk>,
+    pub agenda: Mutex<Agenda>,
     pub next_deadline: Mutex<Option<Timestamp>>,
 }
 
@@ -84,7 +84,7 @@ impl Books {
         let last_due = Mark::new(head, &ledger, &clients);
         let drafts = vec![Arc::new(Draft::new(chapters.len() as u32, head, seed))];
         Self(Arc::new(Shared {
-            desk: Mutex::new(Desk::new(store.geometry(), Shelf { chapters, runs, drafts })),
+            agenda: Mutex::new(Agenda::new(store.geometry(), Catalog { chapters, runs, drafts })),
             next_deadline: Mutex::new(ledger.next_deadline(None)),
             state: Arc::new(RwLock::new(State { ledger, position: head.position, last_due })),
             clients: RwLock::new(clients),
@@ -130,24 +130,27 @@ impl Books {
     pub(crate) fn read<T>(
         &self,
         position: Position,
-        read: impl Fn(&Reader) -> Result<T, Damage>,
+        read: impl Fn(&LogReader) -> Result<T, Damage>,
     ) -> Result<T, Damage> {
-        self.with_shelf(|shelf| read(&Reader { store: &self.0.store, shelf, position }))
+        self.with_catalog(|catalog| read(&LogReader { store: &self.0.store, catalog, position }))
     }
 
-    /// Reads from the current shelf. A run may be merged away and removed under a slow reader, and that
+    /// Reads from the current catalog. A run may be merged away and removed under a slow reader, and that
     /// is not damage, so it then starts again.
-    pub(crate) fn with_shelf<T>(&self, read: impl Fn(&Arc<Shelf>) -> Result<T, Damage>) -> Result<T, Damage> {
+    pub(crate) fn with_catalog<T>(
+        &self,
+        read: impl Fn(&Arc<Catalog>) -> Result<T, Damage>,
+    ) -> Result<T, Damage> {
         loop {
-            let shelf = self.shelf();
-            let result = read(&shelf);
-            if result.is_ok() || Arc::ptr_eq(&shelf, &self.shelf()) {
+            let catalog = self.catalog();
+            let result = read(&catalog);
+            if result.is_ok() || Arc::ptr_eq(&catalog, &self.catalog()) {
                 return result;
             }
         }
     }
 
-    pub(crate) fn shelf(&self) -> Arc<Shelf> {
-        self.0.desk.lock().shelf.clone()
+    pub(crate) fn catalog(&self) -> Arc<Catalog> {
+        self.0.agenda.lock().catalog.clone()
     }
 }

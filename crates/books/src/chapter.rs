@@ -89,7 +89,8 @@ impl Chapter {
             if reached < rows.len() {
                 break;
             }
-            (leaves.start, positions.start) = (leaf + 1, row.first);
+            leaves.start = leaf + 1;
+            positions.start = row.first;
         }
         best.ok_or_else(|| nonsense(self.volume))
     }

@@ -1,4 +1,4 @@
-//! The background work that keeps memory bounded and restarts short, and the desk that keeps track of it.
+//! The background work that keeps memory bounded and restarts short, and the agenda that keeps track of it.
 //!
 //! *What* is written depends on the log alone, and *when* is up to the replica: chores may run at any pace
 //! and end in any order. None waits for another. One that needs another's result is not handed out until
@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use mendlog_store::{Geometry, Volume, VolumeKind, VolumeName};
 
+use crate::catalog::Catalog;
 use crate::draft::Draft;
 use crate::index::Run;
 use crate::index::schedule::{self, Span};
 use crate::manifest::Listing;
-use crate::shelf::Shelf;
 use crate::snapshot::Scan;
 use crate::work::{self, BoxedWork};
 use crate::{Books, Chapter, Manifest};
@@ -32,8 +32,8 @@ pub struct Chore {
     pub work: BoxedWork<Option<Manifest>>,
 }
 
-pub(crate) struct Desk {
-    pub shelf: Arc<Shelf>,
+pub(crate) struct Agenda {
+    pub catalog: Arc<Catalog>,
     merge_width: u8,
     /// Runs that have been merged, but that a checkpoint yet to be made may list.
     retired: Vec<Volume>,
@@ -65,80 +65,83 @@ enum Stage {
 impl Books {
     /// Quick. Each chore is handed out once; call until `None` after each batch and each finished chore.
     pub fn next_chore(&self) -> Option<Chore> {
-        let desk = &mut *self.0.desk.lock();
-        self.chapter_chore(desk).or_else(|| self.checkpoint_chore(desk)).or_else(|| self.merge_chore(desk))
+        let agenda = &mut *self.0.agenda.lock();
+        self.chapter_chore(agenda)
+            .or_else(|| self.checkpoint_chore(agenda))
+            .or_else(|| self.merge_chore(agenda))
     }
 
     /// Quick. How far behind the chores are, in chapters: 0 while they keep up. From 1 the replica stops
     /// pacing them, and from 3 it stops applying, which bounds memory. So chores never wait for `apply`.
     pub fn backlog(&self) -> usize {
-        let desk = self.0.desk.lock();
+        let agenda = self.0.agenda.lock();
         // Late merges and checkpoints are worth hurrying, but hold too little memory to stop payments for.
-        let late = desk.merged_through < desk.shelf.written()
-            || desk.checkpoint.as_ref().is_some_and(|making| making.late);
-        desk.shelf.finished().len().saturating_sub(1).max(usize::from(late))
+        let late = agenda.merged_through < agenda.catalog.written()
+            || agenda.checkpoint.as_ref().is_some_and(|making| making.late);
+        agenda.catalog.finished().len().saturating_sub(1).max(usize::from(late))
     }
 
     /// Quick. The chapters and runs that are whole on disk and in use, for the scrubber.
     pub fn volumes(&self) -> (Vec<Chapter>, Vec<Volume>) {
-        let desk = self.0.desk.lock();
-        let (chapters, runs) = (desk.shelf.chapters.clone(), desk.runs().collect());
-        drop(desk);
+        let agenda = self.0.agenda.lock();
+        let (chapters, runs) = (agenda.catalog.chapters.clone(), agenda.runs().collect());
+        drop(agenda);
         (chapters.to_vec(), runs)
     }
 
     /// Quick. Whether a file is in use, or being written, or yet to be. The replica removes those that are
     /// not and are in none of its checkpoints. Once false for a name, it stays false.
     pub fn needs(&self, name: VolumeName) -> bool {
-        let desk = self.0.desk.lock();
+        let agenda = self.0.agenda.lock();
         match name.kind {
             VolumeKind::Chapter => true,
-            VolumeKind::Run => desk.needs_run(name),
-            VolumeKind::Snapshot | VolumeKind::Manifest => name.end >= desk.checkpointed,
+            VolumeKind::Run => agenda.needs_run(name),
+            VolumeKind::Snapshot | VolumeKind::Manifest => name.end >= agenda.checkpointed,
         }
     }
 
-    /// One at a time, so that they reach the shelf in order.
-    fn chapter_chore(&self, desk: &mut Desk) -> Option<Chore> {
-        let draft = desk.shelf.finished().first().filter(|_| !desk.writing_chapter)?.clone();
-        desk.writing_chapter = true;
+    /// One at a time, so that they reach the catalog in order.
+    fn chapter_chore(&self, agenda: &mut Agenda) -> Option<Chore> {
+        let draft = agenda.catalog.finished().first().filter(|_| !agenda.writing_chapter)?.clone();
+        agenda.writing_chapter = true;
         let writing = self.lazily(|books| draft.write(&books.0.store));
         Some(self.chore(ChoreKind::Chapter, writing, |books, (chapter, run)| {
-            let chapters = books.shelf().chapters.iter().copied().chain([chapter]).collect();
-            let mut desk = books.0.desk.lock();
-            desk.writing_chapter = false;
-            let _old = desk.reshelve(|shelf| {
-                shelf.chapters = chapters;
-                shelf.runs.push(run);
-                shelf.drafts.remove(0);
+            let chapters = books.catalog().chapters.iter().copied().chain([chapter]).collect();
+            let mut agenda = books.0.agenda.lock();
+            agenda.writing_chapter = false;
+            let _old = agenda.revise_catalog(|catalog| {
+                catalog.chapters = chapters;
+                catalog.runs.push(run);
+                catalog.drafts.remove(0);
             });
-            drop(desk);
+            drop(agenda);
             None
         }))
     }
 
-    fn merge_chore(&self, desk: &mut Desk) -> Option<Chore> {
-        let (output, inputs) = desk.next_merge()?;
-        desk.merging.push(output);
+    fn merge_chore(&self, agenda: &mut Agenda) -> Option<Chore> {
+        let (output, inputs) = agenda.next_merge()?;
+        agenda.merging.push(output);
         let merging = self.lazily(|books| Run::merge(&books.0.store, inputs));
         Some(self.chore(ChoreKind::Merge, merging, |books, merged| {
-            let (mut desk, span) = (books.0.desk.lock(), merged.chapters());
-            desk.merging.retain(|other| *other != span);
-            let place = |chapter| desk.shelf.runs.partition_point(|run| run.chapters().start < chapter);
+            let (mut agenda, span) = (books.0.agenda.lock(), merged.chapters());
+            agenda.merging.retain(|other| *other != span);
+            let place = |chapter| agenda.catalog.runs.partition_point(|run| run.chapters().start < chapter);
             let inputs = place(span.start)..place(span.end);
-            let retiring: Vec<Volume> = desk.shelf.runs[inputs.clone()].iter().map(Run::volume).collect();
-            desk.retired.extend(retiring);
-            let _old = desk.reshelve(|shelf| drop(shelf.runs.splice(inputs, [merged])));
-            drop(desk);
+            let retiring: Vec<Volume> = agenda.catalog.runs[inputs.clone()].iter().map(Run::volume).collect();
+            agenda.retired.extend(retiring);
+            let _old = agenda.revise_catalog(|catalog| drop(catalog.runs.splice(inputs, [merged])));
+            drop(agenda);
             None
         }))
     }
 
-    fn checkpoint_chore(&self, desk: &mut Desk) -> Option<Chore> {
-        let chapters = desk.checkpoint.as_ref().filter(|it| !matches!(it.stage, Stage::HandedOut))?.chapters;
-        let listed = schedule::runs(chapters, desk.merge_width);
-        let runs: Option<Vec<Volume>> = listed.iter().map(|span| desk.run(span)).collect();
-        let stage = &mut desk.checkpoint.as_mut()?.stage;
+    fn checkpoint_chore(&self, agenda: &mut Agenda) -> Option<Chore> {
+        let chapters =
+            agenda.checkpoint.as_ref().filter(|it| !matches!(it.stage, Stage::HandedOut))?.chapters;
+        let listed = schedule::runs(chapters, agenda.merge_width);
+        let runs: Option<Vec<Volume>> = listed.iter().map(|span| agenda.run(span)).collect();
+        let stage = &mut agenda.checkpoint.as_mut()?.stage;
         match (std::mem::replace(stage, Stage::HandedOut), runs) {
             (Stage::Begun(scan), _) => Some(self.snapshot_chore(chapters, scan)),
             (Stage::Scanned(snapshot), Some(runs)) => Some(self.manifest_chore(chapters, runs, snapshot)),
@@ -151,7 +154,7 @@ impl Books {
 
     fn snapshot_chore(&self, chapters: u32, scan: Scan) -> Chore {
         self.chore(ChoreKind::Checkpoint, scan.write(&self.0.store, chapters), |books, snapshot| {
-            books.0.desk.lock().checkpoint.as_mut()?.stage = Stage::Scanned(snapshot);
+            books.0.agenda.lock().checkpoint.as_mut()?.stage = Stage::Scanned(snapshot);
             None
         })
     }
@@ -159,13 +162,15 @@ impl Books {
     fn manifest_chore(&self, count: u32, runs: Vec<Volume>, snapshot: Volume) -> Chore {
         let writing = self.lazily(move |books| {
             let chapters =
-                books.shelf().chapters[..count as usize].iter().map(|it| (it.end, it.volume)).collect();
+                books.catalog().chapters[..count as usize].iter().map(|it| (it.end, it.volume)).collect();
             Listing { chapters, runs, snapshot }.write(&books.0.store)
         });
         self.chore(ChoreKind::Checkpoint, writing, move |books, manifest| {
-            let mut desk = books.0.desk.lock();
-            (desk.checkpoint, desk.checkpointed) = (None, count);
-            desk.retired = desk.retired.iter().copied().filter(|run| desk.needs_run(run.name)).collect();
+            let mut agenda = books.0.agenda.lock();
+            agenda.checkpoint = None;
+            agenda.checkpointed = count;
+            agenda.retired =
+                agenda.retired.iter().copied().filter(|run| agenda.needs_run(run.name)).collect();
             Some(manifest)
         })
     }
@@ -192,13 +197,13 @@ impl Books {
     }
 }
 
-impl Desk {
+impl Agenda {
     /// For books that stand at a checkpoint, or at the start of the log.
-    pub fn new(geometry: Geometry, shelf: Shelf) -> Self {
+    pub fn new(geometry: Geometry, catalog: Catalog) -> Self {
         Self {
-            checkpointed: shelf.written(),
-            merged_through: shelf.written(),
-            shelf: Arc::new(shelf),
+            checkpointed: catalog.written(),
+            merged_through: catalog.written(),
+            catalog: Arc::new(catalog),
             merge_width: geometry.merge_width,
             retired: Vec::new(),
             writing_chapter: false,
@@ -217,14 +222,14 @@ impl Desk {
         if let Some(scan) = scan {
             self.checkpoint = Some(Making { chapters: next.number, stage: Stage::Begun(scan), late: false });
         }
-        self.reshelve(|shelf| shelf.drafts.push(Arc::new(next)));
+        self.revise_catalog(|catalog| catalog.drafts.push(Arc::new(next)));
     }
 
-    /// Gives the old shelf back, to be dropped once the desk is unlocked: freeing a draft takes a while.
-    fn reshelve(&mut self, change: impl FnOnce(&mut Shelf)) -> Arc<Shelf> {
-        let mut shelf = Shelf::clone(&self.shelf);
-        change(&mut shelf);
-        let old = std::mem::replace(&mut self.shelf, Arc::new(shelf));
+    /// Gives the old catalog back, to be dropped once the agenda is unlocked: freeing a draft takes a while.
+    fn revise_catalog(&mut self, change: impl FnOnce(&mut Catalog)) -> Arc<Catalog> {
+        let mut catalog = Catalog::clone(&self.catalog);
+        change(&mut catalog);
+        let old = std::mem::replace(&mut self.catalog, Arc::new(catalog));
         while self.has_runs_for(self.merged_through + 1) {
             self.merged_through += 1;
         }
@@ -234,8 +239,8 @@ impl Desk {
     /// One of each size at a time, so that a long merge does not hold up the short ones.
     fn next_merge(&self) -> Option<(Span, Vec<Run>)> {
         // Merges that are overdue are no longer on the schedule for today, so look back as far as they can be.
-        let live = |span: &Span| self.shelf.runs.iter().find(|run| run.chapters() == *span).cloned();
-        (self.merged_through..=self.shelf.written())
+        let live = |span: &Span| self.catalog.runs.iter().find(|run| run.chapters() == *span).cloned();
+        (self.merged_through..=self.catalog.written())
             .flat_map(|chapters| schedule::merges(chapters, self.merge_width))
             .filter(|merge| self.merging.iter().all(|other| other.len() != merge.output.len()))
             .find_map(|merge| Some((merge.output, merge.inputs.iter().map(live).collect::<Option<_>>()?)))
@@ -247,7 +252,7 @@ impl Desk {
     }
 
     fn runs(&self) -> impl Iterator<Item = Volume> {
-        self.shelf.runs.iter().map(Run::volume).chain(self.retired.iter().copied())
+        self.catalog.runs.iter().map(Run::volume).chain(self.retired.iter().copied())
     }
 
     fn run(&self, span: &Span) -> Option<Volume> {

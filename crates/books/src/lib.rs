@@ -11,6 +11,7 @@
 mod apply;
 mod balances;
 mod books;
+mod catalog;
 mod chapter;
 mod chores;
 mod draft;
@@ -22,7 +23,6 @@ mod query;
 mod reader;
 mod recall;
 mod resolve;
-mod shelf;
 mod snapshot;
 mod statement;
 mod work;

@@ -9,7 +9,7 @@ use mendlog_store::{Batch, BatchWriter, ClusterId, LogBlock};
 
 /// The next item of the same request as the entry before.
 const FOLLOWING: u8 = 0;
-/// An item whose [`Context`] is spelled out.
+/// An item whose [`Label`] is spelled out.
 const NAMED: u8 = 1;
 /// Written by the cluster itself.
 const OWN: u8 = 2;
@@ -39,7 +39,7 @@ pub fn seal(
         for (item, index) in request.items().zip(0..) {
             if index == 0 || writer.would_start_block(1 + item.len()) {
                 bytes.clear();
-                Context { request: request.id(), index, count: request.count() as u16 }.encode(&mut bytes);
+                Label { request: request.id(), index, count: request.count() as u16 }.encode(&mut bytes);
                 writer.push(&[&[NAMED], &bytes, item]);
             } else {
                 writer.push(&[&[FOLLOWING], item]);
@@ -56,13 +56,13 @@ pub fn seal(
 
 /// Which item of which request an entry is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Context {
+pub(crate) struct Label {
     pub request: RequestId,
     pub index: u16,
     pub count: u16,
 }
 
-impl Context {
+impl Label {
     fn encode(&self, out: &mut Vec<u8>) {
         varint::put(
             out,
@@ -99,23 +99,23 @@ pub(crate) struct Payload<'a> {
     pub position: Position,
     pub time: Timestamp,
     /// `None` for what the cluster wrote itself.
-    pub context: Option<Context>,
+    pub label: Option<Label>,
     /// Empty if the payload makes no sense, and no operation is empty.
     pub operation: &'a [u8],
 }
 
 pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
-    let (time, mut before) = (block.stamp().time, None::<Context>);
+    let (time, mut before) = (block.stamp().time, None::<Label>);
     block.entries().map(move |entry| {
         let mut rest = entry.payload;
         let mark = rest.split_off_first().copied();
-        let context = match mark {
-            Some(FOLLOWING) => before.and_then(Context::next),
-            Some(NAMED) => Context::take(&mut rest),
+        let label = match mark {
+            Some(FOLLOWING) => before.and_then(Label::next),
+            Some(NAMED) => Label::take(&mut rest),
             _ => None,
         };
-        before = context;
-        let operation = if context.is_some() || mark == Some(OWN) { rest } else { &[] };
-        Payload { position: entry.position, time, context, operation }
+        before = label;
+        let operation = if label.is_some() || mark == Some(OWN) { rest } else { &[] };
+        Payload { position: entry.position, time, label, operation }
     })
 }

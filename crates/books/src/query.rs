@@ -9,7 +9,7 @@ use mendlog_store::Damage;
 
 use crate::balances::ITEMS_PER_TURN;
 use crate::index::Key;
-use crate::reader::Reader;
+use crate::reader::LogReader;
 use crate::{Books, Entry, statement};
 
 /// The most positions in a page of the log.
@@ -112,7 +112,7 @@ fn may_see(caller: Caller, state: &AccountState) -> bool {
     caller == Caller::Operator || caller == Caller::Bank(state.account.bank)
 }
 
-fn transfers(reader: &Reader, ids: &[TransferId]) -> Result<Vec<Entry>, Damage> {
+fn transfers(reader: &LogReader, ids: &[TransferId]) -> Result<Vec<Entry>, Damage> {
     let keys: Vec<Key> = ids.iter().map(|&id| Key::transfer(id)).collect();
     let asked: Vec<Position> = reader.look_up(&keys)?.into_iter().flatten().collect();
     let mut rising = asked.clone();
@@ -124,7 +124,7 @@ fn transfers(reader: &Reader, ids: &[TransferId]) -> Result<Vec<Entry>, Damage> 
     Ok(places.map(|place| entries[place].clone()).collect())
 }
 
-fn log_page(reader: &Reader, after: Position, limit: usize) -> Result<Vec<Entry>, Damage> {
+fn log_page(reader: &LogReader, after: Position, limit: usize) -> Result<Vec<Entry>, Damage> {
     if after >= reader.position || limit == 0 {
         return Ok(Vec::new());
     }

@@ -7,11 +7,11 @@ use mendlog_ledger::{Operation, Outcome, RequestId};
 use mendlog_store::{BlockRef, Damage, Flaw, LogBlock, Store};
 
 use crate::Chapter;
+use crate::catalog::Catalog;
 use crate::draft::Draft;
 use crate::index::Key;
 use crate::outcome::OutcomeRecord;
 use crate::payload::{Payload, payloads};
-use crate::shelf::Shelf;
 use crate::work::STEP_BLOCKS;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,16 +29,16 @@ impl Entry {
         Self {
             position: payload.position,
             time: payload.time,
-            request: payload.context.map(|context| context.request),
+            request: payload.label.map(|label| label.request),
             result: outcome.and_then(|outcome| Some((Operation::decode(payload.operation)?, outcome))),
         }
     }
 }
 
 /// Every position that it is asked about must be from 1 to its own.
-pub(crate) struct Reader<'a> {
+pub(crate) struct LogReader<'a> {
     pub store: &'a Store,
-    pub shelf: &'a Shelf,
+    pub catalog: &'a Catalog,
     pub position: Position,
 }
 
@@ -47,11 +47,11 @@ enum Source<'a> {
     Memory(&'a Draft),
 }
 
-impl Reader<'_> {
+impl LogReader<'_> {
     /// Where each key leads, leaving out those that came later.
     pub fn look_up(&self, keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
-        let mut found = self.shelf.look_up_finished(self.store, keys)?;
-        self.shelf.open().look_up(keys, &mut found);
+        let mut found = self.catalog.look_up_finished(self.store, keys)?;
+        self.catalog.open().look_up(keys, &mut found);
         let within = Position(1)..=self.position;
         Ok(found.into_iter().map(|found| found.filter(|position| within.contains(position))).collect())
     }
@@ -132,7 +132,7 @@ impl Reader<'_> {
     }
 
     fn source(&self, position: Position) -> Source<'_> {
-        let Shelf { chapters, drafts, .. } = self.shelf;
+        let Catalog { chapters, drafts, .. } = self.catalog;
         match drafts.iter().rfind(|draft| draft.start.position < position) {
             Some(draft) => Source::Memory(draft),
             None => {

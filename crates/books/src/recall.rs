@@ -9,8 +9,8 @@ use mendlog_ledger::{Request, Seen};
 use mendlog_store::Damage;
 
 use crate::index::Key;
-use crate::payload::Context;
-use crate::reader::Reader;
+use crate::payload::Label;
+use crate::reader::LogReader;
 use crate::resolve::claim_of;
 use crate::{Books, Receipt};
 
@@ -34,7 +34,7 @@ impl Books {
     }
 }
 
-fn find(reader: &Reader, request: &Request) -> Result<Option<Recall>, Damage> {
+fn find(reader: &LogReader, request: &Request) -> Result<Option<Recall>, Damage> {
     let first_id = request.operations().next().as_ref().and_then(claim_of);
     for key in first_id.into_iter().chain([Key::request(request.id())]) {
         if let Some(first) = reader.look_up(&[key])?[0]
@@ -47,14 +47,14 @@ fn find(reader: &Reader, request: &Request) -> Result<Option<Recall>, Damage> {
 }
 
 /// `None` if the entry at `first` belongs to a request of another name.
-fn compare(reader: &Reader, first: Position, request: &Request) -> Result<Option<Recall>, Damage> {
+fn compare(reader: &LogReader, first: Position, request: &Request) -> Result<Option<Recall>, Damage> {
     let stretch = reader.stretch(first, request.count() as u64);
-    let mut expected = Some(Context { request: request.id(), index: 0, count: request.count() as u16 });
+    let mut expected = Some(Label { request: request.id(), index: 0, count: request.count() as u16 });
     let (mut items, mut named, mut same) = (request.items(), false, true);
     reader.visit_stretch(stretch.clone(), |payload| {
-        named |= payload.position == first && payload.context.is_some_and(|it| it.request == request.id());
-        same &= payload.context == expected && Some(payload.operation) == items.next();
-        expected = expected.and_then(Context::next);
+        named |= payload.position == first && payload.label.is_some_and(|it| it.request == request.id());
+        same &= payload.label == expected && Some(payload.operation) == items.next();
+        expected = expected.and_then(Label::next);
     })?;
     if !same || expected.is_some() {
         return Ok(named.then_some(Recall::OtherContents));

@@ -14,9 +14,9 @@ use mendlog_store::{Batch, Damage};
 
 use crate::Books;
 use crate::books::Shared;
+use crate::catalog::Catalog;
 use crate::index::Key;
-use crate::payload::{Context, payloads};
-use crate::shelf::Shelf;
+use crate::payload::{Label, payloads};
 
 /// A batch, decoded, with all that must be looked up on disk already looked up.
 pub struct Resolved {
@@ -65,13 +65,13 @@ impl Books {
     /// once, well ahead of `apply`, even for one that is never committed.
     pub fn resolve(&self, batch: Batch) -> Result<Resolved, Damage> {
         let decoded = Decoded::new(batch);
-        let findings = self.with_shelf(|shelf| self.search(shelf, &decoded))?;
+        let findings = self.with_catalog(|catalog| self.search(catalog, &decoded))?;
         Ok(Resolved { decoded, findings })
     }
 
-    /// Searches every finished chapter on the shelf.
-    pub(crate) fn search(&self, shelf: &Shelf, decoded: &Decoded) -> Result<Findings, Damage> {
-        let look_up = |keys: &[Key]| shelf.look_up_finished(&self.0.store, keys);
+    /// Searches every finished chapter in the catalog.
+    pub(crate) fn search(&self, catalog: &Catalog, decoded: &Decoded) -> Result<Findings, Damage> {
+        let look_up = |keys: &[Key]| catalog.look_up_finished(&self.0.store, keys);
         let (mut names, groups) = (BTreeSet::new(), &decoded.groups);
         let mut repeated: Vec<bool> =
             groups.iter().map(|it| it.request.is_some_and(|id| !names.insert(id))).collect();
@@ -84,7 +84,7 @@ impl Books {
             claims.extend(operations.filter_map(|(it, nth)| Some((claim_of(it)?, group.first + nth))));
         }
         let taken = vec![false; decoded.entries()];
-        let (books, chapters) = (Arc::downgrade(&self.0), shelf.open().number);
+        let (books, chapters) = (Arc::downgrade(&self.0), catalog.open().number);
         let mut findings = Findings { books, chapters, repeated, claims, taken };
         findings.strike_owned(decoded, look_up)?;
         Ok(findings)
@@ -144,18 +144,18 @@ impl Decoded {
         let entries = (batch.head().position - batch.stamp().first + 1) as usize;
         let (mut groups, mut operations) = (Vec::<Group>::new(), Vec::with_capacity(entries));
         // The request that is under way, if its entries have all made sense so far, and what must come next.
-        let (mut group, mut expected) = (None::<Group>, None::<Context>);
+        let (mut group, mut expected) = (None::<Group>, None::<Label>);
         for payload in batch.blocks().iter().flat_map(payloads) {
-            let context = payload.context;
-            if context.is_none_or(|context| context.index == 0) {
-                let (request, start) = (context.map(|context| context.request), operations.len());
+            let label = payload.label;
+            if label.is_none_or(|label| label.index == 0) {
+                let (request, start) = (label.map(|label| label.request), operations.len());
                 group = Some(Group { request, first: payload.position, operations: start..start });
-            } else if context != expected {
+            } else if label != expected {
                 group = None;
             }
-            expected = context.and_then(Context::next);
+            expected = label.and_then(Label::next);
             match (&mut group, Operation::decode(payload.operation)) {
-                (Some(group), Some(operation)) if is_expiry(&operation) == context.is_none() => {
+                (Some(group), Some(operation)) if is_expiry(&operation) == label.is_none() => {
                     operations.push(operation);
                     group.operations.end += 1;
                 }

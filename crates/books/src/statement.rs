@@ -10,11 +10,11 @@ use mendlog_store::Damage;
 
 use crate::Entry;
 use crate::index::Key;
-use crate::reader::Reader;
+use crate::reader::LogReader;
 
 /// The account's newest `limit` transfers below `before`, newest first.
 pub(crate) fn page(
-    reader: &Reader,
+    reader: &LogReader,
     standing: Standing,
     before: Option<Position>,
     limit: usize,
@@ -43,7 +43,7 @@ pub(crate) fn page(
 
 /// The account's oldest milestone that is not below `bound`.
 fn first_milestone_from(
-    reader: &Reader,
+    reader: &LogReader,
     standing: Standing,
     bound: Position,
 ) -> Result<Option<Link>, Damage> {
@@ -52,7 +52,10 @@ fn first_milestone_from(
     while !candidates.is_empty() {
         let middle = candidates.start.midpoint(candidates.end);
         match reader.look_up(&[Key::milestone(account, middle * gap)])?[0] {
-            Some(position) if position >= bound => (candidates.end, best) = (middle, Some(position)),
+            Some(position) if position >= bound => {
+                candidates.end = middle;
+                best = Some(position);
+            }
             _ => candidates.start = middle + 1,
         }
     }

@@ -33,7 +33,7 @@ pub struct TuningFlags {
     #[arg(long, value_name = "SIZE", env = "MENDLOG_CACHE")]
     #[arg(default_value_t = ByteSize((Tuning::default().cache_blocks * BLOCK_SIZE) as u64))]
     cache: ByteSize,
-    /// Threads that serve clients. Raise it if those named door-N are nearly always busy [default: 1 or 2]
+    /// Threads that serve clients. Raise it if those named clients-N are nearly always busy [default: 1 or 2]
     #[arg(long, value_name = "N", env = "MENDLOG_CLIENT_THREADS")]
     pub client_threads: Option<NonZero<u8>>,
 }

@@ -228,7 +228,8 @@ impl Retries {
             return Err(error);
         }
         if told || !self.cause_was_told {
-            (self.cause, self.cause_was_told) = (Some(error), told);
+            self.cause = Some(error);
+            self.cause_was_told = told;
         }
         Ok(Instant::now() + pause(pauses))
     }

@@ -103,7 +103,8 @@ impl Rig {
 
     fn commit(&mut self, batch: Batch) -> Result<(), Fault> {
         self.store.write(&batch.blocks().iter().map(|block| block.block().clone()).collect::<Vec<_>>())?;
-        (self.head, self.requests) = (batch.head(), self.requests + 1);
+        self.head = batch.head();
+        self.requests += 1;
         self.books.apply(&self.books.resolve(batch)?)?;
         while let Some(mut chore) = self.books.next_chore() {
             self.manifest = chore.work.finish()?.or(self.manifest.take());

@@ -1,6 +1,6 @@
 //! The rules of form: what makes an operation well-formed, whatever the ledger holds.
 //!
-//! The door and the decoder both ask here, so whatever was let in can be read back, and the rules of money
+//! A new request and the decoder both ask here, so whatever was let in can be read back, and the rules of money
 //! never meet an amount of 0 or a transfer from an account to itself.
 
 use crate::{Account, Operation, Reference, Transfer, TransferId, TransferKind};

@@ -75,7 +75,8 @@ impl Ledger {
             }
             done = end;
         }
-        (self.applied, self.time) = (Position(first.0 - 1) + done as u64, time);
+        self.applied = Position(first.0 - 1) + done as u64;
+        self.time = time;
     }
 
     /// Brings what these operations will need into the cache. `apply` does so within a request; call this on the

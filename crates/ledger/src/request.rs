@@ -1,4 +1,4 @@
-//! A client's write, checked once at the door and from then on carried as the bytes that will be logged.
+//! A client's write, checked once as it arrives and from then on carried as the bytes that will be logged.
 
 use std::io;
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!                                   the live thread
-//! banks ◀─▶ door threads ──calls──▶ ┌────────┐ ◀─▶ live links ◀──────────────▶ peers
+//! banks ◀─▶ client threads ─calls─▶ ┌────────┐ ◀─▶ live links ◀──────────────▶ peers
 //!              (rpc)     ◀─replies─ │ driver │ ◀─▶ bulk links, on their own thread
 //!                                   └─┬────▲─┘
 //!                                jobs ▼    │ done

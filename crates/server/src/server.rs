@@ -14,8 +14,8 @@ use tokio::runtime;
 
 use crate::driver::{Clock, Driver, Handle};
 use crate::monitor::Monitor;
-use crate::peers::{Peers, Runtimes};
-use crate::threads::{Urgency, spawn_runtime, spawn_warmers, usual_doors};
+use crate::peers::{Links, Runtimes};
+use crate::threads::{Urgency, spawn_runtime, spawn_warmers, usual_client_threads};
 use crate::{DirectoryError, FileDisk, Security, lobby, monitor, rpc};
 
 /// How long a replica that is told to stop waits for another to take over.
@@ -87,17 +87,17 @@ impl Server {
         let monitor = Monitor::new(config.clone(), handle.clone(), security.clone(), guests.clone());
         let house =
             rpc::House::new(config.clone(), handle.clone(), security.clone(), monitor.clone(), guests);
-        let doors = client_threads.map_or_else(usual_doors, |threads| threads.get().into());
-        let replies = rpc::start(house, doors, client_listener, &runtimes.bulk)?;
+        let client_threads = client_threads.map_or_else(usual_client_threads, |threads| threads.get().into());
+        let replies = rpc::start(house, client_threads, client_listener, &runtimes.bulk)?;
         let live = runtimes.live.clone();
-        let peers =
-            Peers::start(&config, &peers, security, peer_listener, runtimes, handle.clone(), monitor.clone());
-        watcher.spawn(monitor.clone().keep_watch(peers.herald()));
+        let links =
+            Links::start(&config, &peers, security, peer_listener, runtimes, handle.clone(), monitor.clone());
+        watcher.spawn(monitor.clone().keep_watch(links.herald()));
         if let Some(listener) = http_listener {
             watcher.spawn(monitor::serve(monitor, listener));
         }
         spawn_warmers()?;
-        Driver::new(replica, clock, handle.clone(), peers, replies).spawn(&live)?;
+        Driver::new(replica, clock, handle.clone(), links, replies).spawn(&live)?;
         Ok(Self { handle, address })
     }
 

@@ -48,7 +48,7 @@ pub fn spawn_runtime(name: String, urgency: Urgency) -> io::Result<Handle> {
 
 /// How many threads serve clients, unless told. Two carry a replica's share of the peak; with more, each
 /// is woken for less, and waking is most of the cost.
-pub fn usual_doors() -> usize {
+pub fn usual_client_threads() -> usize {
     thread::available_parallelism().map_or(1, usize::from).div_ceil(2).min(2)
 }
 

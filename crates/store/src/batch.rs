@@ -152,10 +152,12 @@ impl BatchWriter {
 
     fn seal_block(&mut self) {
         let block = Block::seal(self.cluster, Address::Log(self.index), self.parent, &self.body);
-        (self.index, self.parent) = (self.index + 1, block.hash());
+        self.index += 1;
+        self.parent = block.hash();
         self.sealed.push(LogBlock::written(block, self.stamp, self.count, self.left == 0));
         self.stamp.first = self.stamp.first + u64::from(self.count);
-        (self.count, self.chain) = (0, chain_start(self.cluster, self.index));
+        self.count = 0;
+        self.chain = chain_start(self.cluster, self.index);
         self.body.clear();
     }
 }

@@ -124,8 +124,9 @@ impl LogBlock {
             if ends_batch || !frame.is_tagged(stamp.first + u64::from(count)) {
                 return None;
             }
-            (offset, count, ends_batch) =
-                (offset + frame.bytes.len(), count + 1, frame.tag & ENDS_BATCH != 0);
+            offset += frame.bytes.len();
+            count += 1;
+            ends_batch = frame.tag & ENDS_BATCH != 0;
         }
         Some(Self { block, stamp, count, ends_batch })
     }

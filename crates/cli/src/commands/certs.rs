@@ -158,7 +158,8 @@ impl Args {
 
     fn params(&self, name: &str, hosts: Vec<String>, life: Duration) -> Result<CertificateParams> {
         let (mut params, now) = (CertificateParams::new(hosts)?, SystemTime::now());
-        (params.not_before, params.not_after) = ((now - BACKDATE).into(), (now + life).into());
+        params.not_before = (now - BACKDATE).into();
+        params.not_after = (now + life).into();
         params.distinguished_name = DistinguishedName::new();
         params.distinguished_name.push(DnType::OrganizationName, self.cluster.as_str());
         params.distinguished_name.push(DnType::CommonName, name);

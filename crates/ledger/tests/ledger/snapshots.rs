@@ -119,7 +119,8 @@ fn with_any_byte_changed_a_snapshot_is_refused_or_is_exactly_another_ledger() {
         bytes[offset] = byte;
         let Ok(ledger) = restore(&bytes, 50, 1) else { continue };
         let mut world = World::new(1);
-        (world.ledger, world.next.0) = (ledger, 1 << 40);
+        world.ledger = ledger;
+        world.next.0 = 1 << 40;
         assert_eq!(world.snapshot(), bytes);
         let due = world.ledger.due(None, mendlog_base::Timestamp(u64::MAX), 9);
         assert_eq!(world.request(due.into_iter().map(|(_, expiry)| expiry)), [Outcome::Accepted; 3]);

@@ -18,7 +18,7 @@ use mendlog_replica::{Effect, Now, Replica, Ticket};
 use tokio::runtime;
 use tokio::sync::oneshot;
 
-use crate::peers::Peers;
+use crate::peers::Links;
 use crate::rpc::{Replies, Waiter};
 use alarm::Alarm;
 pub use inbox::Handle;
@@ -48,7 +48,7 @@ pub struct Driver {
     replica: Replica,
     clock: Clock,
     inbox: Handle,
-    peers: Peers,
+    links: Links,
     replies: Replies,
     pools: Pools,
     notes: Notes,
@@ -58,13 +58,13 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(replica: Replica, clock: Clock, inbox: Handle, peers: Peers, replies: Replies) -> Self {
+    pub fn new(replica: Replica, clock: Clock, inbox: Handle, links: Links, replies: Replies) -> Self {
         Self {
             replica,
             clock,
             pools: Pools::new(&inbox),
             inbox,
-            peers,
+            links,
             replies,
             notes: Notes::default(),
             next_ticket: 0,
@@ -123,8 +123,8 @@ impl Driver {
     fn carry_out(&mut self, effects: &mut Vec<Effect>) {
         for effect in effects.drain(..) {
             match effect {
-                Effect::Send(peer, message) => self.peers.push(ReplicaSet::NONE.with(peer), message),
-                Effect::Broadcast(peers, message) => self.peers.push(peers, message),
+                Effect::Send(peer, message) => self.links.push(ReplicaSet::NONE.with(peer), message),
+                Effect::Broadcast(peers, message) => self.links.push(peers, message),
                 Effect::Reply(ticket, reply) => {
                     let waiter = self.waiters.remove(&ticket).expect("a call gets exactly one reply");
                     self.replies.push(waiter, reply);
@@ -133,7 +133,7 @@ impl Driver {
                 Effect::Note(note) => self.notes.log(&note),
             }
         }
-        self.peers.flush();
+        self.links.flush();
         self.replies.flush();
     }
 }

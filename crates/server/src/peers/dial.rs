@@ -55,7 +55,8 @@ pub async fn keep_up(mesh: Arc<Mesh>, peer: ReplicaId, class: Class) {
                     ended = send(wire, &link.outbox) => ended.err(),
                 };
                 tracing::debug!(%peer, ?class, ?error, "a link closed");
-                (rest, down_since) = (FIRST_REST, Instant::now());
+                rest = FIRST_REST;
+                down_since = Instant::now();
             }
             Err(error) => {
                 link.outbox.clear();

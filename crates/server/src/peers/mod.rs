@@ -76,12 +76,12 @@ impl Runtimes {
 type Turn = Vec<(ReplicaSet, Message)>;
 
 /// The driver's end of the links. For each class, it gathers a turn's messages and hands them over at once.
-pub struct Peers {
+pub struct Links {
     mesh: Arc<Mesh>,
     turns: [(Turn, mpsc::Sender<Turn>); 2],
 }
 
-impl Peers {
+impl Links {
     /// `listener` must belong to the live runtime.
     pub fn start(
         config: &Config,

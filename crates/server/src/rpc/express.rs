@@ -1,7 +1,7 @@
 //! `StreamTransfers` over plain gRPC, framed here rather than by the RPC library.
 //!
 //! The library hands a stream's messages from one task to another one at a time, so each waits for every
-//! other connection of its door to have a turn. That caps the busiest bank, and only when the door is busy,
+//! other connection of its thread to have a turn. That caps the busiest bank, and only when the thread is busy,
 //! which is where the tail of latency is made (`journal/rpc.md`). Here all that has arrived is taken at
 //! once. Streams in any other protocol or encoding go through the library, to the same [`Pipeline`].
 
@@ -22,9 +22,9 @@ use mendlog_ledger::Request;
 use mendlog_replica::Refusal;
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 
-use super::budget::Charge;
-use super::desk::Desk;
+use super::dispatch::Dispatcher;
 use super::pipeline::Pipeline;
+use super::ration::Charge;
 use super::upload::FREE_BYTES;
 use super::{MAX_MESSAGE, Visitor, decode, encode};
 
@@ -47,8 +47,12 @@ pub fn takes(request: &hyper::Request<Incoming>) -> bool {
         && matches!(header("grpc-encoding"), None | Some(b"identity"))
 }
 
-pub(super) fn serve(desk: Arc<Desk>, visitor: Visitor, body: Incoming) -> hyper::Response<Answers> {
-    let pipeline = Pipeline::new(desk, visitor.clone(), Requests::new(body, visitor));
+pub(super) fn serve(
+    dispatcher: Arc<Dispatcher>,
+    visitor: Visitor,
+    body: Incoming,
+) -> hyper::Response<Answers> {
+    let pipeline = Pipeline::new(dispatcher, visitor.clone(), Requests::new(body, visitor));
     let mut response = hyper::Response::new(Answers { pipeline, buffer: BytesMut::new(), end: End::NotYet });
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
     response
@@ -80,7 +84,7 @@ impl<B> Requests<B> {
         let Some(size) = size_of_message(&self.gathered)? else { return Ok(None) };
         if size > FREE_BYTES && self.charge.is_none() {
             let overloaded = || encode::refusal(Refusal::Overloaded);
-            self.charge = Some(self.visitor.budget.charge(size).ok_or_else(overloaded)?);
+            self.charge = Some(self.visitor.ration.charge(size).ok_or_else(overloaded)?);
         }
         self.gather(size);
         if self.gathered.len() < size {
@@ -210,7 +214,7 @@ mod tests {
     use mendlog_ledger::Caller;
 
     use super::*;
-    use crate::rpc::budget::Budget;
+    use crate::rpc::ration::Ration;
 
     fn message(request_number: u64, transfers: u128) -> Vec<u8> {
         let transfer = |id| {
@@ -223,9 +227,9 @@ mod tests {
     }
 
     /// The numbers and sizes of the requests in these bytes, when they come in frames of one size.
-    fn read(bytes: &[u8], frame: usize, budget: &Arc<Budget>) -> Result<Vec<(u64, usize)>, ErrorCode> {
+    fn read(bytes: &[u8], frame: usize, ration: &Arc<Ration>) -> Result<Vec<(u64, usize)>, ErrorCode> {
         let frames = bytes.chunks(frame).map(|chunk| Ok::<_, Infallible>(Frame::data(chunk.to_vec().into())));
-        let visitor = Visitor { caller: Caller::Operator, budget: budget.clone() };
+        let visitor = Visitor { caller: Caller::Operator, ration: ration.clone() };
         block_on_stream(Requests::new(StreamBody::new(futures::stream::iter(frames)), visitor))
             .map(|request| request.map(|request| (request.id().number, request.count())).map_err(|e| e.code))
             .collect()
@@ -236,7 +240,7 @@ mod tests {
         let bytes = [message(1, 1), message(2, 1), message(3, 500), message(4, 2)].concat();
         for frame in (1..300).chain([bytes.len()]) {
             assert_eq!(
-                read(&bytes, frame, &Budget::for_replica()).unwrap(),
+                read(&bytes, frame, &Ration::for_replica()).unwrap(),
                 [(1, 1), (2, 1), (3, 500), (4, 2)]
             );
         }
@@ -244,20 +248,20 @@ mod tests {
 
     #[test]
     fn bad_framing_is_an_error_and_not_an_end() {
-        let (good, budget) = (message(1, 1), Budget::for_replica());
+        let (good, ration) = (message(1, 1), Ration::for_replica());
         for cut in 1..good.len() {
-            assert_eq!(read(&good[..cut], 7, &budget), Err(ErrorCode::InvalidArgument));
+            assert_eq!(read(&good[..cut], 7, &ration), Err(ErrorCode::InvalidArgument));
         }
-        assert_eq!(read(&[&[1], &good[1..]].concat(), 7, &budget), Err(ErrorCode::InvalidArgument));
-        assert_eq!(read(&[0, 0, 0, 0, 1, 0xff], 7, &budget), Err(ErrorCode::InvalidArgument));
-        assert_eq!(read(&[0, 0xff, 0xff, 0xff, 0xff], 7, &budget), Err(ErrorCode::ResourceExhausted));
+        assert_eq!(read(&[&[1], &good[1..]].concat(), 7, &ration), Err(ErrorCode::InvalidArgument));
+        assert_eq!(read(&[0, 0, 0, 0, 1, 0xff], 7, &ration), Err(ErrorCode::InvalidArgument));
+        assert_eq!(read(&[0, 0xff, 0xff, 0xff, 0xff], 7, &ration), Err(ErrorCode::ResourceExhausted));
     }
 
     #[test]
-    fn a_large_message_is_not_gathered_unless_the_budget_has_room() {
-        let budget = Budget::for_replica();
-        let _all: Vec<_> = std::iter::from_fn(|| budget.charge(FREE_BYTES)).collect();
+    fn a_large_message_is_not_gathered_unless_the_ration_has_room() {
+        let ration = Ration::for_replica();
+        let _all: Vec<_> = std::iter::from_fn(|| ration.charge(FREE_BYTES)).collect();
 
-        assert_eq!(read(&message(1, 500), 1000, &budget), Err(ErrorCode::ResourceExhausted));
+        assert_eq!(read(&message(1, 500), 1000, &ration), Err(ErrorCode::ResourceExhausted));
     }
 }

@@ -1,7 +1,7 @@
 //! `ReadLog`: the log as a stream of pages.
 //!
 //! A page is read only when HTTP/2 has room for it, and nothing is kept between pages but a position. So
-//! a slow consumer holds one page of memory, which is charged to its budget, and slows nobody else.
+//! a slow consumer holds one page of memory, which is charged to its ration, and slows nobody else.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,8 +14,8 @@ use mendlog_books::{Entry, Found, Query};
 use mendlog_ledger::Caller;
 use mendlog_replica::{Call, Refusal};
 
-use super::budget::Charge;
-use super::desk::Desk;
+use super::dispatch::Dispatcher;
+use super::ration::Charge;
 use super::{Visitor, encode, ledger};
 
 /// In positions. An entry is under 500 bytes even as JSON, so a page is well under 4 MiB.
@@ -28,7 +28,7 @@ const SMALL_PAGE: usize = 1024;
 const GATHER: Duration = Duration::from_millis(5);
 
 pub struct Feed {
-    desk: Arc<Desk>,
+    dispatcher: Arc<Dispatcher>,
     visitor: Visitor,
     after: Position,
     /// How many more entries may be sent.
@@ -42,11 +42,15 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub(super) fn new(desk: Arc<Desk>, visitor: Visitor, request: &api::ReadLogRequestView) -> Self {
+    pub(super) fn new(
+        dispatcher: Arc<Dispatcher>,
+        visitor: Visitor,
+        request: &api::ReadLogRequestView,
+    ) -> Self {
         let wanted = usize::try_from(request.limit).ok().filter(|&limit| limit > 0).unwrap_or(usize::MAX);
         let after = Position(request.after_position);
         Self {
-            desk,
+            dispatcher,
             visitor,
             after,
             wanted,
@@ -74,21 +78,22 @@ impl Feed {
         let mut limit = LARGE_PAGE;
         if self.caught_up {
             tokio::time::sleep(GATHER).await;
-            self.desk.call(&self.visitor, Call::Await(self.after)).await.map_err(encode::refusal)?;
+            self.dispatcher.call(&self.visitor, Call::Await(self.after)).await.map_err(encode::refusal)?;
             limit = SMALL_PAGE;
         }
         // A bank is shown only some positions, so its limit says nothing of how far to look.
         if self.visitor.caller == Caller::Operator {
             limit = limit.min(self.wanted);
         }
-        let answer = ledger::read(&self.desk, &self.visitor, Query::Log { after: self.after, limit }).await?;
+        let answer =
+            ledger::read(&self.dispatcher, &self.visitor, Query::Log { after: self.after, limit }).await?;
         let Found::Log { mut entries, through } = answer.found else { return Err(encode::mismatch()) };
         if !self.follow {
             let end = *self.end.get_or_insert(answer.position);
             entries.retain(|entry| entry.position <= end);
         }
         entries.truncate(self.wanted);
-        let charge = self.visitor.budget.charge(size_of_val(&entries[..]));
+        let charge = self.visitor.ration.charge(size_of_val(&entries[..]));
         self.charge = Some(charge.ok_or_else(|| encode::refusal(Refusal::Overloaded))?);
         self.wanted -= entries.len();
         self.after = self.after.max(through);

@@ -2,7 +2,7 @@
 //!
 //! There is room for only so many. When it runs out, the caller with the most connections loses its oldest,
 //! so one that opens thousands and leaves them idle crowds out only itself. Likewise a bank has one
-//! [`Budget`] of memory, however many connections it spreads its calls over.
+//! [`Ration`] of memory, however many connections it spreads its calls over.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -11,13 +11,13 @@ use mendlog_ledger::Caller;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::budget::Budget;
+use super::ration::Ration;
 
 const MAX_CONNECTIONS: u64 = 16_384;
 
 pub struct Guests {
     capacity: usize,
-    budget: Arc<Budget>,
+    ration: Arc<Ration>,
     register: Mutex<Register>,
 }
 
@@ -30,7 +30,7 @@ struct Register {
 
 /// One caller's connections.
 struct Party {
-    budget: Arc<Budget>,
+    ration: Arc<Ration>,
     /// By arrival. Dropping one throws its connection out.
     places: BTreeMap<u64, oneshot::Sender<()>>,
 }
@@ -41,7 +41,7 @@ pub struct Place<'a> {
     caller: Caller,
     arrival: u64,
     needed: oneshot::Receiver<()>,
-    pub budget: Arc<Budget>,
+    pub ration: Arc<Ration>,
 }
 
 impl Guests {
@@ -51,7 +51,7 @@ impl Guests {
     }
 
     fn new(capacity: usize) -> Self {
-        Self { capacity, budget: Budget::for_replica(), register: Mutex::default() }
+        Self { capacity, ration: Ration::for_replica(), register: Mutex::default() }
     }
 
     pub fn count(&self) -> usize {
@@ -63,17 +63,18 @@ impl Guests {
         if register.count >= self.capacity {
             register.make_room();
         }
-        (register.count, register.arrivals) = (register.count + 1, register.arrivals + 1);
+        register.count += 1;
+        register.arrivals += 1;
         let (arrival, (held, needed)) = (register.arrivals, oneshot::channel());
-        let new_party = || Party { budget: self.budget.for_connection(), places: BTreeMap::new() };
+        let new_party = || Party { ration: self.ration.for_connection(), places: BTreeMap::new() };
         let party = register.parties.entry(caller).or_insert_with(new_party);
         party.places.insert(arrival, held);
-        let budget = match caller {
-            Caller::Bank(_) => party.budget.clone(),
+        let ration = match caller {
+            Caller::Bank(_) => party.ration.clone(),
             // Without TLS, this is everyone.
-            Caller::Operator => self.budget.for_connection(),
+            Caller::Operator => self.ration.for_connection(),
         };
-        Place { guests: self, caller, arrival, needed, budget }
+        Place { guests: self, caller, arrival, needed, ration }
     }
 }
 
@@ -86,7 +87,7 @@ impl Register {
         }
     }
 
-    /// A party outlives its connections, so that reconnecting does not get a bank a fresh budget.
+    /// A party outlives its connections, so that reconnecting does not get a bank a fresh ration.
     fn remove(&mut self, caller: Caller, arrival: u64) {
         if self.parties.get_mut(&caller).and_then(|party| party.places.remove(&arrival)).is_some() {
             self.count -= 1;
@@ -136,10 +137,10 @@ mod tests {
     #[test]
     fn more_connections_do_not_give_a_bank_more_memory() {
         let guests = Guests::new(10);
-        let first = guests.seat(GREEDY).budget.clone();
+        let first = guests.seat(GREEDY).ration.clone();
         let _all: Vec<_> = std::iter::from_fn(|| first.charge(4096)).collect();
 
-        assert!(guests.seat(GREEDY).budget.charge(4096).is_none());
-        assert!(guests.seat(MODEST).budget.charge(4096).is_some());
+        assert!(guests.seat(GREEDY).ration.charge(4096).is_none());
+        assert!(guests.seat(MODEST).ration.charge(4096).is_some());
     }
 }

@@ -13,25 +13,29 @@ use mendlog_books::{Answer, Found, Query};
 use mendlog_ledger::Request;
 use mendlog_replica::{Call, Refusal, Reply};
 
-use super::desk::Desk;
+use super::dispatch::Dispatcher;
 use super::feed::Feed;
 use super::pipeline::Pipeline;
 use super::upload::Meter;
 use super::{Visitor, decode, encode};
 
 pub struct Ledger {
-    pub desk: Arc<Desk>,
+    pub dispatcher: Arc<Dispatcher>,
 }
 
 impl Ledger {
     async fn write(&self, visitor: &Visitor, request: Request) -> ServiceResult<api::WriteResponse> {
         let id = request.id();
-        Response::ok(encode::written(id, self.desk.call(visitor, Call::Write(request)).await)?)
+        Response::ok(encode::written(id, self.dispatcher.call(visitor, Call::Write(request)).await)?)
     }
 }
 
-pub(super) async fn read(desk: &Desk, visitor: &Visitor, query: Query) -> Result<Answer, ConnectError> {
-    match desk.call(visitor, Call::Read(visitor.caller, query)).await.map_err(encode::refusal)? {
+pub(super) async fn read(
+    dispatcher: &Dispatcher,
+    visitor: &Visitor,
+    query: Query,
+) -> Result<Answer, ConnectError> {
+    match dispatcher.call(visitor, Call::Read(visitor.caller, query)).await.map_err(encode::refusal)? {
         Reply::Read(answer) => Ok(answer),
         _ => Err(encode::mismatch()),
     }
@@ -71,7 +75,7 @@ impl api::LedgerService for Ledger {
             meter.reset();
             decode::transfers(caller, message?.view())
         });
-        Response::stream_ok(Pipeline::new(self.desk.clone(), visitor, requests))
+        Response::stream_ok(Pipeline::new(self.dispatcher.clone(), visitor, requests))
     }
 
     async fn get_accounts(
@@ -79,7 +83,8 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetAccountsRequest>,
     ) -> ServiceResult<api::GetAccountsResponse> {
-        let answer = read(&self.desk, Visitor::of(&context)?, decode::account_ids(request.view())?).await?;
+        let answer =
+            read(&self.dispatcher, Visitor::of(&context)?, decode::account_ids(request.view())?).await?;
         let Found::Accounts(states) = answer.found else { return Err(encode::mismatch()) };
         let accounts = states.into_iter().map(encode::account_state).collect();
         Response::ok(api::GetAccountsResponse { position: answer.position.0, accounts, ..Default::default() })
@@ -90,7 +95,8 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetTransfersRequest>,
     ) -> ServiceResult<api::GetTransfersResponse> {
-        let answer = read(&self.desk, Visitor::of(&context)?, decode::transfer_ids(request.view())?).await?;
+        let answer =
+            read(&self.dispatcher, Visitor::of(&context)?, decode::transfer_ids(request.view())?).await?;
         let Found::Transfers(entries) = answer.found else { return Err(encode::mismatch()) };
         let entries = encode::entries(entries);
         Response::ok(api::GetTransfersResponse { position: answer.position.0, entries, ..Default::default() })
@@ -101,7 +107,8 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetStatementRequest>,
     ) -> ServiceResult<api::GetStatementResponse> {
-        let answer = read(&self.desk, Visitor::of(&context)?, decode::statement(request.view())?).await?;
+        let answer =
+            read(&self.dispatcher, Visitor::of(&context)?, decode::statement(request.view())?).await?;
         match answer.found {
             Found::Statement(state, entries) => Response::ok(api::GetStatementResponse {
                 position: answer.position.0,
@@ -121,7 +128,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::ReadLogRequest>,
     ) -> ServiceResult<ServiceStream<api::ReadLogResponse>> {
-        let feed = Feed::new(self.desk.clone(), Visitor::of(&context)?.clone(), request.view());
+        let feed = Feed::new(self.dispatcher.clone(), Visitor::of(&context)?.clone(), request.view());
         Response::stream_ok(feed.into_stream())
     }
 }

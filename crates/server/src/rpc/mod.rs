@@ -1,11 +1,10 @@
 //! The API: gRPC, and JSON for `curl`, on one port.
 //!
-//! Connections are dealt out among a few *doors*. A door is a thread that does all the work of its
-//! connections, from HTTP to checking each transfer, and reaches the driver through its [`desk`].
+//! Connections are dealt out among a few client threads. Each does all the work of its
+//! connections, from HTTP to checking each transfer, and reaches the driver through its [`Dispatcher`].
 
-mod budget;
 mod decode;
-mod desk;
+mod dispatch;
 mod encode;
 mod express;
 mod feed;
@@ -13,6 +12,7 @@ mod guests;
 mod health;
 mod ledger;
 mod pipeline;
+mod ration;
 mod replica;
 mod upload;
 
@@ -41,10 +41,10 @@ use crate::lobby::{Lobby, Seat};
 use crate::monitor::Monitor;
 use crate::security::Wire;
 use crate::{Security, threads};
-use budget::Budget;
-use desk::Desk;
-pub use desk::{Replies, Waiter};
+use dispatch::Dispatcher;
+pub use dispatch::{Replies, Waiter};
 pub use guests::Guests;
+use ration::Ration;
 use upload::Meter;
 
 /// The largest request is 10,000 transfers: 1.6 MB, or about twice that as JSON.
@@ -61,7 +61,7 @@ const SILENCE: Duration = Duration::from_secs(20);
 
 const LOBBY_SEATS: usize = 2048;
 
-/// What all the doors share.
+/// What all the client threads share.
 pub struct House {
     config: Config,
     replica: Handle,
@@ -86,7 +86,7 @@ impl House {
 #[derive(Clone)]
 struct Visitor {
     caller: Caller,
-    budget: Arc<Budget>,
+    ration: Arc<Ration>,
 }
 
 impl Visitor {
@@ -102,43 +102,48 @@ impl Visitor {
     }
 }
 
-struct Door {
+struct ClientThread {
     house: Arc<House>,
     runtime: runtime::Handle,
     service: ConnectRpcService,
-    desk: Arc<Desk>,
+    dispatcher: Arc<Dispatcher>,
 }
 
-/// Opens the doors, and accepts connections for them on the runtime that `listener` belongs to.
+/// Starts the client threads, and accepts connections for them on the runtime that `listener` belongs to.
 pub fn start(
     house: Arc<House>,
-    doors: usize,
+    count: usize,
     listener: TcpListener,
     acceptor: &runtime::Handle,
 ) -> io::Result<Replies> {
     let mut replies = Replies::default();
     let open = |number| {
-        let runtime = threads::spawn_runtime(format!("door-{number}"), threads::Urgency::Live)?;
-        let desk = Desk::open(&house, &runtime, &mut replies);
-        Ok(Arc::new(Door { house: house.clone(), runtime, service: service(&house, desk.clone()), desk }))
+        let runtime = threads::spawn_runtime(format!("clients-{number}"), threads::Urgency::Live)?;
+        let dispatcher = Dispatcher::open(&house, &runtime, &mut replies);
+        Ok(Arc::new(ClientThread {
+            house: house.clone(),
+            runtime,
+            service: service(&house, dispatcher.clone()),
+            dispatcher,
+        }))
     };
-    let doors = (0..doors).map(open).collect::<io::Result<Vec<_>>>()?;
+    let client_threads = (0..count).map(open).collect::<io::Result<Vec<_>>>()?;
     acceptor.spawn(async move {
         let mut lobby = Lobby::new(listener, LOBBY_SEATS);
-        for door in doors.iter().cycle() {
+        for thread in client_threads.iter().cycle() {
             let (socket, address, seat) = lobby.accept().await;
             if let Ok(socket) = socket.into_std() {
-                door.runtime.spawn(door.clone().admit(socket, address, seat));
+                thread.runtime.spawn(thread.clone().admit(socket, address, seat));
             }
         }
     });
     Ok(replies)
 }
 
-fn service(house: &Arc<House>, desk: Arc<Desk>) -> ConnectRpcService {
+fn service(house: &Arc<House>, dispatcher: Arc<Dispatcher>) -> ConnectRpcService {
     let router = Router::new()
-        .add_service(Arc::new(ledger::Ledger { desk: desk.clone() }))
-        .add_service(Arc::new(replica::Replica { house: house.clone(), desk }));
+        .add_service(Arc::new(ledger::Ledger { dispatcher: dispatcher.clone() }))
+        .add_service(Arc::new(replica::Replica { house: house.clone(), dispatcher }));
     let reflector = Reflector::from_descriptor_set_bytes(mendlog_api::FILE_DESCRIPTOR_SET)
         .expect("the descriptors were made by the build");
     let router = connectrpc_reflection::install(health::install(router, house.replica.clone()), reflector);
@@ -146,7 +151,7 @@ fn service(house: &Arc<House>, desk: Arc<Desk>) -> ConnectRpcService {
     ConnectRpcService::new(router).with_limits(limits)
 }
 
-impl Door {
+impl ClientThread {
     async fn admit(self: Arc<Self>, socket: std::net::TcpStream, address: SocketAddr, seat: Seat) {
         let greet = async { self.house.security.accept_client(TcpStream::from_std(socket)?).await };
         let (wire, caller, pass) = match seat.greet(greet).await {
@@ -155,7 +160,7 @@ impl Door {
             None => return,
         };
         let mut place = self.house.guests.seat(caller);
-        let visitor = Visitor { caller, budget: place.budget.clone() };
+        let visitor = Visitor { caller, ration: place.ration.clone() };
         tokio::select! {
             biased;
             () = pass.withdrawn() => {}
@@ -187,10 +192,12 @@ impl Door {
         request: hyper::Request<Incoming>,
     ) -> Result<hyper::Response<Either<express::Answers, ConnectRpcBody>>, Infallible> {
         if express::takes(&request) {
-            return Ok(express::serve(self.desk.clone(), visitor, request.into_body()).map(Either::Left));
+            return Ok(
+                express::serve(self.dispatcher.clone(), visitor, request.into_body()).map(Either::Left)
+            );
         }
         let (meter, content_type) = (Meter::default(), request.headers().get(CONTENT_TYPE).cloned());
-        let mut request = request.map(|body| meter.watch(body, visitor.budget.clone()));
+        let mut request = request.map(|body| meter.watch(body, visitor.ration.clone()));
         request.extensions_mut().insert(visitor);
         request.extensions_mut().insert(meter.clone());
         let mut response = self.service.clone().call(request).await?;

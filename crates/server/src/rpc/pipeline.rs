@@ -16,19 +16,19 @@ use mendlog_replica::Call;
 use tokio::sync::mpsc;
 use tokio::time::Sleep;
 
-use super::desk::{Answered, Desk, ReplyTo};
+use super::dispatch::{Answered, Dispatcher, ReplyTo};
 use super::{Visitor, encode};
 
-/// In the budget's bytes: about 15,000 single transfers, or 16 full requests.
+/// In the ration's bytes: about 15,000 single transfers, or 16 full requests.
 const MAX_UNDER_WAY: usize = 8 << 20;
 
-/// After taking this much, a stream lets the other connections of its door have a turn.
+/// After taking this much, a stream lets the other connections of its thread have a turn.
 const TURN: usize = 128 << 10;
 
 const GRACE: Duration = Duration::from_millis(100);
 
 pub struct Pipeline<Requests> {
-    desk: Arc<Desk>,
+    dispatcher: Arc<Dispatcher>,
     visitor: Visitor,
     /// `None` once no more will be read.
     requests: Option<Requests>,
@@ -40,9 +40,9 @@ pub struct Pipeline<Requests> {
 }
 
 impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Requests> {
-    pub(super) fn new(desk: Arc<Desk>, visitor: Visitor, requests: Requests) -> Self {
+    pub(super) fn new(dispatcher: Arc<Dispatcher>, visitor: Visitor, requests: Requests) -> Self {
         let (sender, answers) = mpsc::unbounded_channel();
-        Self { desk, visitor, requests: Some(requests), under_way: 0, sender, answers, failure: None }
+        Self { dispatcher, visitor, requests: Some(requests), under_way: 0, sender, answers, failure: None }
     }
 
     fn take_requests(&mut self, context: &mut Context) {
@@ -64,7 +64,7 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Re
 
     fn submit(&self, request: Request) -> Result<usize, ConnectError> {
         let to = ReplyTo::Stream(request.id(), self.sender.clone());
-        self.desk.submit(&self.visitor, Call::Write(request), to).map_err(encode::refusal)
+        self.dispatcher.submit(&self.visitor, Call::Write(request), to).map_err(encode::refusal)
     }
 
     fn fail(&mut self, error: ConnectError) {

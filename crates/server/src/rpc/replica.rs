@@ -8,18 +8,18 @@ use connectrpc::{ConnectError, RequestContext, Response, ServiceRequest, Service
 use mendlog_api as api;
 use mendlog_replica::{Call, CatchUp, Config, PeerStatus, Reply, Role, Status};
 
-use super::desk::Desk;
+use super::dispatch::Dispatcher;
 use super::{House, Visitor, encode};
 
 pub struct Replica {
     pub house: Arc<House>,
-    pub desk: Arc<Desk>,
+    pub dispatcher: Arc<Dispatcher>,
 }
 
 impl Replica {
     async fn call(&self, context: &RequestContext, call: Call) -> Result<Reply, ConnectError> {
         let visitor = Visitor::operator(context, "scrub a replica or read its state hash")?;
-        self.desk.call(visitor, call).await.map_err(encode::refusal)
+        self.dispatcher.call(visitor, call).await.map_err(encode::refusal)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Charges a call's body to the budget as it arrives.
+//! Charges a call's body to the ration as it arrives.
 //!
 //! The RPC library gathers a whole request before any of our code sees it. Unmetered, one connection could
 //! begin a thousand of the largest, finish none, and hold gigabytes.
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
 
-use super::budget::{Budget, Charge};
+use super::ration::{Charge, Ration};
 
 /// This much of a request is not worth counting.
 pub const FREE_BYTES: usize = 4 << 10;
@@ -31,13 +31,13 @@ struct Reading {
 
 pub struct Upload<B> {
     body: B,
-    budget: Arc<Budget>,
+    ration: Arc<Ration>,
     meter: Meter,
 }
 
 impl Meter {
-    pub fn watch<B>(&self, body: B, budget: Arc<Budget>) -> Upload<B> {
-        Upload { body, budget, meter: self.clone() }
+    pub fn watch<B>(&self, body: B, ration: Arc<Ration>) -> Upload<B> {
+        Upload { body, ration, meter: self.clone() }
     }
 
     /// Whether the body was cut short for want of room.
@@ -50,13 +50,13 @@ impl Meter {
         *self.0.lock() = Reading::default();
     }
 
-    fn count(&self, bytes: usize, budget: &Arc<Budget>) -> io::Result<()> {
+    fn count(&self, bytes: usize, ration: &Arc<Ration>) -> io::Result<()> {
         let mut reading = self.0.lock();
         reading.arrived += bytes;
         if reading.arrived > FREE_BYTES.max(reading.paid) {
             // At least doubling, so that a large body is never paid for out of the small calls' share.
             let more = (reading.arrived - reading.paid).max(reading.paid);
-            let Some(charge) = budget.charge(more) else {
+            let Some(charge) = ration.charge(more) else {
                 reading.overdrawn = true;
                 return Err(io::ErrorKind::OutOfMemory.into());
             };
@@ -78,7 +78,7 @@ where
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
         Poll::Ready(frame.map(|frame| {
             let frame = frame.map_err(io::Error::other)?;
-            self.meter.count(frame.data_ref().map_or(0, Bytes::len), &self.budget)?;
+            self.meter.count(frame.data_ref().map_or(0, Bytes::len), &self.ration)?;
             Ok(frame)
         }))
     }
@@ -100,11 +100,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn bodies_that_are_held_use_up_the_budget_until_they_are_let_go() {
-        let (budget, large) = (Budget::for_replica().for_connection(), Bytes::from(vec![0; 4 << 20]));
+    fn bodies_that_are_held_use_up_the_ration_until_they_are_let_go() {
+        let (ration, large) = (Ration::for_replica().for_connection(), Bytes::from(vec![0; 4 << 20]));
         let upload = |body: Bytes| {
             let meter = Meter::default();
-            let arrived = block_on(meter.watch(Full::new(body), budget.clone()).collect()).is_ok();
+            let arrived = block_on(meter.watch(Full::new(body), ration.clone()).collect()).is_ok();
             assert_eq!(meter.is_overdrawn(), !arrived);
             arrived.then_some(meter)
         };

@@ -115,7 +115,8 @@ impl Trust {
                 .with_client_cert_verifier(judge(port))
                 .with_cert_resolver(mine.clone());
             config.alpn_protocols = protocols.iter().map(|name| name.as_bytes().to_vec()).collect();
-            (config.session_storage, config.send_tls13_tickets) = (Arc::new(NoServerSessionStorage {}), 0);
+            config.session_storage = Arc::new(NoServerSessionStorage {});
+            config.send_tls13_tickets = 0;
             Arc::new(config)
         };
         let mut dialling = ClientConfig::builder_with_provider(provider())
@@ -124,7 +125,8 @@ impl Trust {
             .dangerous()
             .with_custom_certificate_verifier(judge(Port::Peers))
             .with_client_cert_resolver(mine.clone());
-        (dialling.resumption, dialling.enable_sni) = (Resumption::disabled(), false);
+        dialling.resumption = Resumption::disabled();
+        dialling.enable_sni = false;
         Self {
             for_clients: listening(Port::Clients, &["h2", "http/1.1"]),
             for_peers: listening(Port::Peers, &[]),

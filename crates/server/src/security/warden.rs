@@ -116,7 +116,8 @@ impl Warden {
         if shut_out != *trust.shut_out {
             let (lines, trust) = (shut_out.len(), Trust::new(trust.keys.clone(), Arc::new(shut_out)));
             let mut current = self.current.lock();
-            (current.0, current.1.shut_out) = (Arc::new(trust), lines);
+            current.0 = Arc::new(trust);
+            current.1.shut_out = lines;
             tracing::info!(event = "ShutOutChanged", lines, "the shut-out list has changed");
         }
         result
@@ -128,7 +129,9 @@ impl Warden {
             let (keys, mine) = reader.keys(&pems)?;
             let trust = Trust::new(keys, self.trust().shut_out.clone());
             let mut current = self.current.lock();
-            (current.0, current.1.expires, *in_use) = (Arc::new(trust), mine.expires, pems);
+            current.0 = Arc::new(trust);
+            current.1.expires = mine.expires;
+            *in_use = pems;
             tracing::info!(
                 event = "CertificatesChanged",
                 "now using new certificates; mine has {}",

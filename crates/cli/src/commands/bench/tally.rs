@@ -132,7 +132,8 @@ impl Tally {
             began = began.min(since.max(last_answer));
             longest = longest.max((now.saturating_sub(began), began.min(now)));
             if moment.answered {
-                (last_answer, began) = (now, u32::MAX);
+                last_answer = now;
+                began = u32::MAX;
             }
         }
         (Duration::from_millis(longest.0.into()), Duration::from_millis(longest.1.into()))

@@ -6,22 +6,22 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 const REPLICA_BYTES: usize = 256 << 20;
 const CONNECTION_BYTES: usize = 64 << 20;
 
-/// Calls up to this size may use the last quarter of a budget, so that huge ones cannot shut them out.
+/// Calls up to this size may use the last quarter of a ration, so that huge ones cannot shut them out.
 const SMALL: usize = 16 << 10;
 
-pub struct Budget {
+pub struct Ration {
     limit: usize,
     used: AtomicUsize,
-    within: Option<Arc<Budget>>,
+    within: Option<Arc<Ration>>,
 }
 
-/// Bytes taken from a budget, and given back when this is dropped.
+/// Bytes taken from a ration, and given back when this is dropped.
 pub struct Charge {
-    budget: Arc<Budget>,
+    ration: Arc<Ration>,
     bytes: usize,
 }
 
-impl Budget {
+impl Ration {
     pub fn for_replica() -> Arc<Self> {
         Arc::new(Self { limit: REPLICA_BYTES, used: 0.into(), within: None })
     }
@@ -32,16 +32,16 @@ impl Budget {
 
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
         let mut fits = true;
-        for budget in self.and_above() {
-            let limit = if bytes <= SMALL { budget.limit } else { budget.limit / 4 * 3 };
-            fits &= budget.used.fetch_add(bytes, Relaxed) + bytes <= limit;
+        for ration in self.and_above() {
+            let limit = if bytes <= SMALL { ration.limit } else { ration.limit / 4 * 3 };
+            fits &= ration.used.fetch_add(bytes, Relaxed) + bytes <= limit;
         }
         // One that does not fit is dropped here, which gives its bytes back.
-        Some(Charge { budget: self.clone(), bytes }).filter(|_| fits)
+        Some(Charge { ration: self.clone(), bytes }).filter(|_| fits)
     }
 
     fn and_above(&self) -> impl Iterator<Item = &Self> {
-        std::iter::successors(Some(self), |budget| budget.within.as_deref())
+        std::iter::successors(Some(self), |ration| ration.within.as_deref())
     }
 }
 
@@ -53,8 +53,8 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        for budget in self.budget.and_above() {
-            budget.used.fetch_sub(self.bytes, Relaxed);
+        for ration in self.ration.and_above() {
+            ration.used.fetch_sub(self.bytes, Relaxed);
         }
     }
 }
@@ -65,13 +65,13 @@ mod tests {
 
     const HUGE: usize = 1 << 20;
 
-    fn exhaust(budget: &Arc<Budget>) -> Vec<Charge> {
-        std::iter::from_fn(|| budget.charge(HUGE)).collect()
+    fn exhaust(ration: &Arc<Ration>) -> Vec<Charge> {
+        std::iter::from_fn(|| ration.charge(HUGE)).collect()
     }
 
     #[test]
     fn huge_calls_exhaust_their_own_connection_first_and_never_shut_out_small_ones() {
-        let replica = Budget::for_replica();
+        let replica = Ration::for_replica();
         let mut charges = exhaust(&replica.for_connection());
         assert!(replica.for_connection().charge(HUGE).is_some());
 

@@ -1,7 +1,7 @@
-//! Where a door's calls leave for the driver, and its replies come back.
+//! Where a client thread's calls leave for the driver, and its replies come back.
 //!
 //! Waking another thread costs a system call on one side and a trip through the scheduler on the other.
-//! So calls gather until the door has run out of ready connections, and a turn's replies come back as one
+//! So calls gather until the thread has run out of ready connections, and a turn's replies come back as one
 //! list. Every call passes here once each way, which makes it the place to charge and to time them.
 
 use std::mem::take;
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use super::budget::Charge;
+use super::ration::Charge;
 use super::{House, Visitor};
 use crate::driver::Input;
 use crate::monitor::CallKind;
@@ -36,7 +36,7 @@ pub enum ReplyTo {
 
 /// What the driver keeps of a call until the replica has replied.
 pub struct Waiter {
-    door: usize,
+    thread: usize,
     to: ReplyTo,
     kind: CallKind,
     since: Instant,
@@ -45,38 +45,38 @@ pub struct Waiter {
 
 type Turn = Vec<(Waiter, Result<Reply, Refusal>)>;
 
-/// The driver's end of the desks. For each door, it gathers a turn's replies and hands them over at once.
+/// The driver's end of the dispatchers. For each thread, it gathers a turn's replies and hands them over at once.
 #[derive(Default)]
 pub struct Replies(Vec<(Turn, mpsc::UnboundedSender<Turn>)>);
 
 impl Replies {
     pub fn push(&mut self, waiter: Waiter, reply: Result<Reply, Refusal>) {
-        self.0[waiter.door].0.push((waiter, reply));
+        self.0[waiter.thread].0.push((waiter, reply));
     }
 
     pub fn flush(&mut self) {
-        for (turn, door) in self.0.iter_mut().filter(|(turn, _)| !turn.is_empty()) {
-            door.send(take(turn)).ok();
+        for (turn, thread) in self.0.iter_mut().filter(|(turn, _)| !turn.is_empty()) {
+            thread.send(take(turn)).ok();
         }
     }
 }
 
-pub struct Desk {
-    door: usize,
+pub struct Dispatcher {
+    thread: usize,
     house: Arc<House>,
     calls: Mutex<Vec<(Call, Waiter)>>,
     called: Notify,
 }
 
-impl Desk {
+impl Dispatcher {
     pub fn open(house: &Arc<House>, runtime: &runtime::Handle, replies: &mut Replies) -> Arc<Self> {
-        let (door, house) = (replies.0.len(), house.clone());
-        let desk = Arc::new(Self { door, house, calls: Mutex::default(), called: Notify::new() });
+        let (thread, house) = (replies.0.len(), house.clone());
+        let dispatcher = Arc::new(Self { thread, house, calls: Mutex::default(), called: Notify::new() });
         let (sender, turns) = mpsc::unbounded_channel();
         replies.0.push((Turn::new(), sender));
-        runtime.spawn(desk.clone().send_calls());
-        runtime.spawn(desk.clone().deliver_replies(turns));
-        desk
+        runtime.spawn(dispatcher.clone().send_calls());
+        runtime.spawn(dispatcher.clone().deliver_replies(turns));
+        dispatcher
     }
 
     pub(super) async fn call(&self, visitor: &Visitor, call: Call) -> Result<Reply, Refusal> {
@@ -88,11 +88,13 @@ impl Desk {
     /// Gives the bytes that the call was charged.
     pub(super) fn submit(&self, visitor: &Visitor, call: Call, to: ReplyTo) -> Result<usize, Refusal> {
         let (kind, bytes) = size_up(&call);
-        let Some(charge) = visitor.budget.charge(OVERHEAD + bytes) else {
+        let Some(charge) = visitor.ration.charge(OVERHEAD + bytes) else {
             self.house.monitor.calls.answered(kind, Duration::ZERO, &Err(Refusal::Overloaded));
             return Err(Refusal::Overloaded);
         };
-        self.calls.lock().push((call, Waiter { door: self.door, to, kind, since: Instant::now(), charge }));
+        self.calls
+            .lock()
+            .push((call, Waiter { thread: self.thread, to, kind, since: Instant::now(), charge }));
         self.called.notify_one();
         Ok(OVERHEAD + bytes)
     }

@@ -1,6 +1,6 @@
 //! Where each chapter and each key can be found at one moment.
 //!
-//! A shelf is never changed, only replaced. Whoever holds one can go on reading from it, with no lock
+//! A catalog is never changed, only replaced. Whoever holds one can go on reading from it, with no lock
 //! held across I/O, while chapters are written and runs are merged.
 
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use crate::draft::Draft;
 use crate::index::{self, Key, Run};
 
 #[derive(Clone)]
-pub(crate) struct Shelf {
+pub(crate) struct Catalog {
     /// Those that are on disk, from the first.
     pub chapters: Arc<[Chapter]>,
     /// Between them they index exactly those chapters, oldest first.
@@ -22,7 +22,7 @@ pub(crate) struct Shelf {
     pub drafts: Vec<Arc<Draft>>,
 }
 
-impl Shelf {
+impl Catalog {
     pub fn written(&self) -> u32 {
         self.chapters.len() as u32
     }
