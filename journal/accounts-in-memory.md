@@ -93,7 +93,8 @@ part of closing a hold at random among millions, at over a microsecond, which is
 a core if all 150,000 a second were that. A table of holds stays as large as it has ever been, until a restart.
 
 Two traps were found by thinking it through, and each has a test. A hold that takes longer to commit than its
-timeout lands behind the primary's cursor and would never expire, so the cursor goes back for it. And a scan
+timeout lands behind the primary's cursor and would never expire, so the cursor went back for it. (The primary
+came to seek each lot afresh, once the last was applied, and the cursor is gone.) And a scan
 that passed over a fixed number of newer holds in each slice could be outrun for ever.
 
 ## How far the tests can be trusted

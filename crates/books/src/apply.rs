@@ -64,7 +64,7 @@ impl Books {
         open.append(&decoded.batch, &results.records);
         self.0.watches.tell(&decoded.operations);
         state.position = head.position;
-        let next_deadline = state.ledger.next_deadline(None);
+        let next_deadline = state.ledger.next_deadline();
         drop(state);
 
         *self.0.next_deadline.lock() = next_deadline;

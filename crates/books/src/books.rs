@@ -43,10 +43,6 @@ pub(crate) struct State {
     pub last_due: Mark,
 }
 
-/// Remembers which expiries a primary has already put in the log. Start afresh whenever some may have been lost.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ExpiryCursor(Option<mendlog_ledger::ExpiryCursor>);
-
 impl Books {
     /// Loads a checkpoint, or with `None` starts from an empty log. `seed` keys the tables in memory
     /// against hostile IDs, and has no effect on any result.
@@ -85,7 +81,7 @@ impl Books {
         let drafts = vec![Arc::new(Draft::new(chapters.len() as u32, head, seed))];
         Self(Arc::new(Shared {
             agenda: Mutex::new(Agenda::new(store.geometry(), Catalog { chapters, runs, drafts })),
-            next_deadline: Mutex::new(ledger.next_deadline(None)),
+            next_deadline: Mutex::new(ledger.next_deadline()),
             state: Arc::new(RwLock::new(State { ledger, position: head.position, last_due })),
             clients: RwLock::new(clients),
             watches: Watches::default(),
@@ -104,11 +100,9 @@ impl Books {
         *self.0.next_deadline.lock()
     }
 
-    /// At most `MAX_EXPIRIES` expiries that are due and past the cursor, which it moves. Seal them at `now` or later.
-    pub fn expiries(&self, cursor: &mut ExpiryCursor, now: Timestamp) -> Vec<Transfer> {
-        let (_, due) = self.with_ledger(|ledger| ledger.due(cursor.0, now, MAX_EXPIRIES));
-        cursor.0 = due.last().map(|&(last, _)| last).or(cursor.0);
-        due.into_iter().map(|(_, expiry)| expiry).collect()
+    /// Expiries for the `MAX_EXPIRIES` holds that are longest overdue, or fewer. Seal them at `now` or later.
+    pub fn expiries(&self, now: Timestamp) -> Vec<Transfer> {
+        self.with_ledger(|ledger| ledger.due(now, MAX_EXPIRIES)).1
     }
 
     /// Hashes the accounts, holds and clients as they stand when its first step is made.

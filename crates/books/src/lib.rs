@@ -28,7 +28,7 @@ mod statement;
 mod work;
 
 pub use apply::{Receipt, Verdict};
-pub use books::{Books, ExpiryCursor};
+pub use books::Books;
 pub use chapter::Chapter;
 pub use chores::{Chore, ChoreKind};
 pub use manifest::{Checkpoint, Manifest};

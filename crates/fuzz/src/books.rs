@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Head, Timestamp, View};
-use mendlog_books::{Books, Checkpoint, ExpiryCursor, Manifest, seal};
+use mendlog_books::{Books, Checkpoint, Manifest, seal};
 use mendlog_ledger::{BankId, Caller};
 use mendlog_sim::Setup;
 use mendlog_store::{BODY_SIZE, Batch, Block, Fault, MemoryDisk, Store, Volume, VolumeWriter};
@@ -97,7 +97,7 @@ impl Rig {
 
     fn seal(&self) -> Batch {
         let now: Timestamp = self.head.time + Duration::from_millis(400);
-        let expiries = self.books.expiries(&mut ExpiryCursor::default(), now);
+        let expiries = self.books.expiries(now);
         seal(CLUSTER, self.head, View(1), now, &[sample::request(self.requests)], &expiries)
     }
 

@@ -124,7 +124,7 @@ impl Bench {
         opening.report("open holds");
         println!("  {:.1} bytes a hold", (resident() - before) / count as f64);
 
-        for (_, expiry) in self.ledger.due(None, Timestamp(u64::MAX), usize::MAX).into_iter().step_by(2) {
+        for expiry in self.ledger.due(Timestamp(u64::MAX), usize::MAX).into_iter().step_by(2) {
             let (id, hold) = (TransferId(self.rng.u128(1..)), expiry.kind.closes().unwrap());
             posts.push(Operation::Transfer(Transfer { id, kind: TransferKind::Post { hold }, ..expiry }));
         }
@@ -134,8 +134,8 @@ impl Bench {
 
         while self.ledger.hold_count() > 0 {
             expiring.time(BATCH, || {
-                let due = self.ledger.due(None, Timestamp(u64::MAX), BATCH);
-                self.apply(&Vec::from_iter(due.into_iter().map(|(_, expiry)| Operation::Transfer(expiry))));
+                let due = self.ledger.due(Timestamp(u64::MAX), BATCH);
+                self.apply(&Vec::from_iter(due.into_iter().map(Operation::Transfer)));
             });
         }
         expiring.report("find and expire the rest");

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::time::Duration;
 
 use mendlog_base::{Position, Timestamp};
 
@@ -27,15 +26,6 @@ pub(crate) struct Hold {
     pub credit: Slot,
     pub amount: u64,
     pub turn: Turn,
-}
-
-/// How far expiries have been proposed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ExpiryCursor {
-    pub(crate) last: Turn,
-    /// The last entry that the ledger had applied then, and its time.
-    pub(crate) applied: Position,
-    pub(crate) time: Timestamp,
 }
 
 pub(crate) struct Holds {
@@ -90,20 +80,6 @@ impl Holds {
     /// The holds in order of expiry, starting at `start`.
     pub fn in_turn(&self, start: Bound<Turn>) -> impl Iterator<Item = &Hold> {
         self.queue.range((start, Bound::Unbounded)).map(|(_, &slot)| &self.records[slot])
-    }
-
-    /// The holds whose expiry has yet to be proposed, in order.
-    ///
-    /// A hold that took longer to commit than its timeout can join the queue behind the cursor. Then we go back
-    /// for it: an expiry proposed twice is refused the second time, but one never proposed locks money for good.
-    pub fn unproposed(&self, after: Option<ExpiryCursor>) -> impl Iterator<Item = &Hold> {
-        self.in_turn(after.map_or(Bound::Unbounded, |cursor| {
-            let soonest = Turn { deadline: cursor.time + Duration::from_secs(1), position: Position(0) };
-            let mut passed = self.queue.range(soonest.min(cursor.last)..cursor.last).map(|(&turn, _)| turn);
-            passed
-                .find(|turn| turn.position > cursor.applied)
-                .map_or(Bound::Excluded(cursor.last), Bound::Included)
-        }))
     }
 
     pub fn prefetch_index(&self, id: TransferId, burst: &mut Burst) {

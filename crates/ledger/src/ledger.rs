@@ -1,5 +1,7 @@
 //! The ledger as others see it: entries go in, postings come out.
 
+use std::ops::Bound::Unbounded;
+
 use mendlog_base::{Position, Timestamp};
 
 use crate::accounts::Accounts;
@@ -8,8 +10,7 @@ use crate::rules::Occasion;
 use crate::snapshot::Scans;
 use crate::table::Burst;
 use crate::{
-    AccountId, BankId, Caller, ExpiryCursor, Operation, Posting, Reference, Standing, Transfer, TransferId,
-    TransferKind,
+    AccountId, BankId, Caller, Operation, Posting, Reference, Standing, Transfer, TransferId, TransferKind,
 };
 
 /// How many operations are prefetched at a time: enough to overlap their misses, and few enough to stay in cache.
@@ -20,9 +21,8 @@ pub struct Ledger {
     pub(crate) accounts: Accounts,
     pub(crate) holds: Holds,
     pub(crate) scans: Scans,
-    /// No entry after this position has changed anything, and none to come is earlier than this time.
+    /// No entry after this position has changed anything.
     pub(crate) applied: Position,
-    time: Timestamp,
 }
 
 impl Ledger {
@@ -33,7 +33,6 @@ impl Ledger {
             holds: Holds::new(seed),
             scans: Scans::default(),
             applied: Position(0),
-            time: Timestamp(0),
         }
     }
 
@@ -76,7 +75,6 @@ impl Ledger {
             done = end;
         }
         self.applied = Position(first.0 - 1) + done as u64;
-        self.time = time;
     }
 
     /// Brings what these operations will need into the cache. `apply` does so within a request; call this on the
@@ -138,34 +136,23 @@ impl Ledger {
     }
 
     /// Expiries for up to `limit` holds whose time is up, longest overdue first. Log them at `now` or later.
-    ///
-    /// Pass the cursor of the last one proposed to go on from there, and `None` whenever proposals may have been
-    /// lost, as in a new view.
-    pub fn due(
-        &self,
-        after: Option<ExpiryCursor>,
-        now: Timestamp,
-        limit: usize,
-    ) -> Vec<(ExpiryCursor, Transfer)> {
-        let overdue = self.holds.unproposed(after).take_while(|hold| hold.turn.deadline <= now).take(limit);
-        let expiries = overdue.map(|hold| {
-            let expiry = Transfer {
-                id: TransferId::NIL,
-                kind: TransferKind::Expire { hold: hold.id },
-                debit: self.accounts.records[hold.debit].account.id,
-                credit: self.accounts.records[hold.credit].account.id,
-                amount: hold.amount,
-                linked: false,
-                reference: Reference::EMPTY,
-            };
-            (ExpiryCursor { last: hold.turn, applied: self.applied, time: self.time }, expiry)
+    pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Transfer> {
+        let overdue = self.holds.in_turn(Unbounded).take_while(|hold| hold.turn.deadline <= now).take(limit);
+        let expiries = overdue.map(|hold| Transfer {
+            id: TransferId::NIL,
+            kind: TransferKind::Expire { hold: hold.id },
+            debit: self.accounts.records[hold.debit].account.id,
+            credit: self.accounts.records[hold.credit].account.id,
+            amount: hold.amount,
+            linked: false,
+            reference: Reference::EMPTY,
         });
         expiries.collect()
     }
 
     /// When `due` will next have something to give.
-    pub fn next_deadline(&self, after: Option<ExpiryCursor>) -> Option<Timestamp> {
-        self.holds.unproposed(after).next().map(|hold| hold.turn.deadline)
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        self.holds.in_turn(Unbounded).next().map(|hold| hold.turn.deadline)
     }
 }
 

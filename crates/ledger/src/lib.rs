@@ -21,7 +21,6 @@ mod table;
 
 pub use clients::{ClientLimits, Clients, ClientsRestore, ClientsScan, Noted, Seen};
 pub use form::{MAX_AMOUNT, MAX_TIMEOUT_SECONDS};
-pub use holds::ExpiryCursor;
 pub use ledger::Ledger;
 pub use operation::{
     Account, AccountId, AccountState, BankId, Caller, Currency, Operation, Outcome, Reference, Transfer,

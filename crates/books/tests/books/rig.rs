@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use mendlog_base::{Hash, Head, Position, View};
-use mendlog_books::{
-    Books, Checkpoint, Chore, ExpiryCursor, Found, Manifest, Query, Resolved, Verdict, seal,
-};
+use mendlog_books::{Books, Checkpoint, Chore, Found, Manifest, Query, Resolved, Verdict, seal};
 use mendlog_ledger::{Caller, Request};
 use mendlog_store::{Batch, ClusterId, Damage, Disk, Fault, FileName, Geometry, MemoryDisk, Store};
 
@@ -34,7 +32,6 @@ pub struct Rig {
     pub log: Vec<(Batch, Vec<Verdict>)>,
     pub checkpoints: BTreeMap<u32, Checkpoint>,
     pub chores: Vec<Chore>,
-    cursor: ExpiryCursor,
 }
 
 impl Rig {
@@ -42,8 +39,8 @@ impl Rig {
         let disk = Arc::new(MemoryDisk::default());
         let store = Store::new(disk.clone(), ClusterId(7), geometry, 0);
         let books = Books::open(&store, None, 1).finish().unwrap();
-        let (log, checkpoints, chores, cursor) = Default::default();
-        Self { disk, store, books, model: Model::new(), log, checkpoints, chores, cursor }
+        let (log, checkpoints, chores) = Default::default();
+        Self { disk, store, books, model: Model::new(), log, checkpoints, chores }
     }
 
     /// A rig that has committed so many batches of traffic, and kept up with its chores.
@@ -63,7 +60,7 @@ impl Rig {
     /// Logs a batch a fifth of a second after the last, with any expiries that are due.
     pub fn seal(&mut self, requests: &[Request]) -> Batch {
         let now = self.head().time + Duration::from_millis(200);
-        let expiries = self.books.expiries(&mut self.cursor, now);
+        let expiries = self.books.expiries(now);
         let batch = seal(self.store.cluster(), self.head(), View(1), now, requests, &expiries);
         let verdicts = self.model.apply(now, requests, &expiries);
         self.append(batch.clone(), verdicts);

@@ -121,8 +121,7 @@ impl Run {
         let (now, holds) = (self.busy.time, self.model.holds());
         let overdue = holds.iter().filter(|&&(deadline, _)| deadline <= now).take(limit);
         let expected = Vec::from_iter(overdue.map(|&(_, hold)| expire(hold)));
-        let due =
-            Vec::from_iter(self.busy.ledger.due(None, now, limit).into_iter().map(|(_, expiry)| expiry));
+        let due = self.busy.ledger.due(now, limit);
         assert_eq!(due, expected, "seed {}", self.seed);
         self.send(Caller::Operator, &due);
     }

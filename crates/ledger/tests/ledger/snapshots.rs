@@ -122,7 +122,7 @@ fn with_any_byte_changed_a_snapshot_is_refused_or_is_exactly_another_ledger() {
         world.ledger = ledger;
         world.next.0 = 1 << 40;
         assert_eq!(world.snapshot(), bytes);
-        let due = world.ledger.due(None, mendlog_base::Timestamp(u64::MAX), 9);
-        assert_eq!(world.request(due.into_iter().map(|(_, expiry)| expiry)), [Outcome::Accepted; 3]);
+        let due = world.ledger.due(mendlog_base::Timestamp(u64::MAX), 9);
+        assert_eq!(world.request(due), [Outcome::Accepted; 3]);
     }
 }

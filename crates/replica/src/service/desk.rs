@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
-use mendlog_books::{Books, ExpiryCursor, MAX_BATCH_WEIGHT, Verdict, seal, weight};
+use mendlog_books::{Books, MAX_BATCH_WEIGHT, Verdict, seal, weight};
 use mendlog_ledger::{Request, Transfer};
 use mendlog_store::Batch;
 use mendlog_vsr::BootId;
@@ -214,9 +214,7 @@ impl Desk {
         {
             let (books, view, time) = (lead.books.clone(), self.view, self.time);
             self.expiries = Expiries::Seeking;
-            cx.run(Lane::Read, "seek expiries", move |_| {
-                Finished::Expiries(view, books.expiries(&mut ExpiryCursor::default(), time))
-            });
+            cx.run(Lane::Read, "seek expiries", move |_| Finished::Expiries(view, books.expiries(time)));
         }
     }
 }
