@@ -45,7 +45,7 @@ impl Member {
         }
         if usize::from(self.replica) >= replicas {
             return Err(Error::new(format!(
-                "--replica is {}, but {flag} gives only {replicas}",
+                "--replica is {}, but {flag} makes a cluster of {replicas}",
                 self.replica
             ))
             .help(format!("replicas are numbered from 0 to {}", replicas - 1))
@@ -102,9 +102,15 @@ pub fn unusable(data: &Path, error: DirectoryError) -> Error {
 pub fn unreadable(data: &Path, error: OpenError) -> Error {
     let failure = Error::new(format!("cannot use {}: {error}", data.display()));
     failure.help(match error {
-        OpenError::NotEmpty => "a replica is formatted only once; to run this one, use `mendlog start`",
+        OpenError::NotEmpty => {
+            "a replica is formatted only once; to run this one, use `mendlog start`. Only if its cluster has \
+             never taken a write may you empty the directory, and format it again"
+        }
         OpenError::Version(_) => "run the version of mendlog that wrote it, or a newer one",
-        OpenError::NoRecord => "if --data is right, start the replica, and it will rebuild from its peers",
+        OpenError::NoRecord => {
+            "check that --data is one replica's own directory; if it is, start the replica, and it will rebuild \
+             from its peers"
+        },
         OpenError::Mismatch { .. } | OpenError::ForeignLog => "check --data and --cluster",
         OpenError::Io(_) => "check the disk; if it has failed, start the replica on an empty directory",
     })

@@ -18,18 +18,22 @@ pub struct Movement {
     #[arg(long, value_name = "ACCOUNT")]
     pub to: AccountId,
     /// In minor units, such as pence
-    #[arg(long, value_parser = parse_amount)]
+    #[arg(long, value_parser = parse_amount, allow_negative_numbers = true)]
     pub amount: u64,
 }
 
 pub fn parse_amount(text: &str) -> Result<u64, &'static str> {
-    text.parse().map_err(|_| "an amount is a whole number of minor units, such as 1250 for 12.50")
+    text.parse().map_err(|_| "an amount is a positive whole number of minor units, such as 1250 for 12.50")
+}
+
+pub fn parse_id(text: &str) -> Result<Uuid, &'static str> {
+    text.parse().map_err(|_| "a transfer's ID is a UUID, such as 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90")
 }
 
 #[derive(clap::Args)]
 pub struct Sending {
     /// This transfer's ID; with one, the command can be run again and never pays twice [default: random]
-    #[arg(long, value_name = "UUID")]
+    #[arg(long, value_name = "UUID", value_parser = parse_id)]
     id: Option<Uuid>,
     /// A text for statements, of at most 35 bytes
     #[arg(long, value_name = "TEXT")]

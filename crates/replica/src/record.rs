@@ -77,7 +77,7 @@ pub enum OpenError {
     Version(u8),
     #[error("it holds no readable record")]
     NoRecord,
-    #[error("it is not empty")]
+    #[error("it already holds a replica's files")]
     NotEmpty,
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -138,7 +138,7 @@ impl BatchWriter {
         }
         self.left = self.left.checked_sub(1).expect("more entries than were announced");
         let position = self.stamp.first + u64::from(self.count);
-        self.chain = Frame::write(&mut self.body, self.stamp, (position, parts), self.left == 0, self.chain);
+        self.chain = Frame::write(&mut self.body, self.stamp, position, parts, self.left == 0, self.chain);
         self.count += 1;
         position
     }

@@ -60,11 +60,12 @@ impl<'a> Frame<'a> {
     pub(crate) fn write(
         body: &mut Vec<u8>,
         stamp: Stamp,
-        entry: (Position, &[&[u8]]),
+        position: Position,
+        parts: &[&[u8]],
         last: bool,
         chain: u32,
     ) -> u32 {
-        let (start, (position, parts)) = (body.len(), entry);
+        let start = body.len();
         body.push(
             u8::try_from(parts.iter().map(|part| part.len()).sum::<usize>()).expect("entries are short"),
         );

@@ -101,15 +101,8 @@ impl Store {
             found.extend((0..stride).map(|nth| {
                 let address = address.at(address.index().saturating_add(nth as u64));
                 let block = bytes.as_ref().map_err(|_| Flaw::Unreadable).and_then(|bytes| {
-                    let whole = (nth + 1) * BLOCK_SIZE <= bytes.len();
-                    self.verify(
-                        address,
-                        if whole {
-                            bytes.slice(nth * BLOCK_SIZE..(nth + 1) * BLOCK_SIZE)
-                        } else {
-                            Bytes::new()
-                        },
-                    )
+                    let span = nth * BLOCK_SIZE..(nth + 1) * BLOCK_SIZE;
+                    self.verify(address, bytes.slice_ref(bytes.get(span).ok_or(Flaw::Absent)?))
                 });
                 match block {
                     Ok(_) | Err(Flaw::Absent) => block,

@@ -5,6 +5,7 @@ use mendlog_client::{Entry, Outcome, TransferKind, Uuid};
 use crate::connect::Cluster;
 use crate::error::{Error, Result};
 use crate::output::{self, Format};
+use crate::payment::parse_id;
 
 /// Show transfers by their IDs, whether they were accepted or refused
 #[derive(clap::Args)]
@@ -13,7 +14,7 @@ Examples:
   mendlog lookup 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90
   mendlog lookup 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --json | jq -r .outcome")]
 pub struct Args {
-    #[arg(required = true, value_name = "UUID")]
+    #[arg(required = true, value_name = "UUID", value_parser = parse_id)]
     ids: Vec<Uuid>,
     #[command(flatten)]
     format: Format,

@@ -3,7 +3,7 @@
 use mendlog_client::Uuid;
 
 use crate::error::Result;
-use crate::payment::{Sending, find_hold, parse_amount};
+use crate::payment::{Sending, find_hold, parse_amount, parse_id};
 
 /// Settle a hold: move all or part of its money, and release the rest
 #[derive(clap::Args)]
@@ -13,9 +13,10 @@ Examples:
   mendlog post 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --amount 2000")]
 pub struct Args {
     /// The hold's ID
+    #[arg(value_parser = parse_id)]
     hold: Uuid,
     /// How much to move, in minor units [default: all that is held]
-    #[arg(long, value_parser = parse_amount)]
+    #[arg(long, value_parser = parse_amount, allow_negative_numbers = true)]
     amount: Option<u64>,
     #[command(flatten)]
     sending: Sending,

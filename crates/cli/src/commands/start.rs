@@ -72,7 +72,7 @@ pub async fn run(args: Args) -> Result {
     let cluster = options.config.cluster.clone();
     let stop = signals::stop()?;
 
-    let server = Server::start(options).await.map_err(|error| explain(&args.member, &cluster, error))?;
+    let server = Server::start(options).await.map_err(|error| explain(&args, &cluster, error))?;
     let (version, listen) = (env!("CARGO_PKG_VERSION"), server.address());
     let (replica, http, tls) = (args.member.replica, args.http, !args.security.insecure);
     tracing::info!(cluster = cluster.name, replica, %listen, http, tls, version, "started");
@@ -128,14 +128,16 @@ fn address(text: &str) -> Result<String, &'static str> {
     }
 }
 
-fn explain(member: &Member, cluster: &Cluster, error: StartError) -> Error {
+fn explain(args: &Args, cluster: &Cluster, error: StartError) -> Error {
+    let member = &args.member;
     match error {
         StartError::Directory(error) => data::unusable(&member.data, error),
         StartError::Open(error) => member.explain(cluster, error),
         StartError::Listen { whom, ref source, .. } => {
             let flag = match whom {
                 "clients" => "--listen",
-                "peers" => "--peer-listen",
+                "peers" if args.peer_listen.is_some() => "--peer-listen",
+                "peers" => "this replica's item of --peers, or --peer-listen,",
                 _ => "--http",
             };
             let help = match source.kind() {

@@ -3,7 +3,7 @@
 use mendlog_client::Uuid;
 
 use crate::error::Result;
-use crate::payment::{Sending, find_hold};
+use crate::payment::{Sending, find_hold, parse_id};
 
 /// Release a hold, and move nothing
 #[derive(clap::Args)]
@@ -12,6 +12,7 @@ Example:
   mendlog void 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --reference 'Payee declined'")]
 pub struct Args {
     /// The hold's ID
+    #[arg(value_parser = parse_id)]
     hold: Uuid,
     #[command(flatten)]
     sending: Sending,

@@ -54,6 +54,19 @@ fn a_directory_of_other_things_is_not_taken_for_an_empty_disk() {
     assert!(!cluster.root().join("absent").exists());
 }
 
+#[test]
+fn a_mistyped_payment_is_explained_before_any_replica_is_asked() {
+    let cluster = Cluster::formatted(1);
+    cluster.run("pay --from 1 --to 2 --amount -5").assert_fails(2, "a positive whole number");
+    for command in ["pay --from 1 --to 2 --amount 5 --id 12", "post 12", "void 12", "lookup 12"] {
+        cluster.run(command).assert_fails(2, "ID is a UUID, such as");
+    }
+    for (header, hint) in [("from;to;amount", "commas"), ("From,To", "lower case"), ("to,to", "twice")] {
+        fs::write(cluster.root().join("payments.csv"), header).unwrap();
+        cluster.run("import payments.csv").assert_fails(2, hint);
+    }
+}
+
 #[tokio::test]
 async fn a_directory_or_a_port_in_use_is_refused() {
     let mut cluster = Cluster::of(1).await;

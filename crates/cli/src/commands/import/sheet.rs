@@ -70,8 +70,15 @@ impl Columns {
     fn check(&self, header: &StringRecord) -> Result {
         let count = |name: &str| header.iter().filter(|&column| column == name).count();
         let known = |column: &&str| self.needed.contains(column) || self.optional.contains(column);
-        let fault = if let Some(column) = header.iter().find(|column| !known(column) || count(column) > 1) {
-            format!("line 1: the column {column:?} is unknown, or is there twice")
+        let fault = if let Some(column) = header.iter().find(|column| !known(column)) {
+            let hint = match column {
+                _ if column.contains([';', '\t']) => "; columns must be separated by commas",
+                _ if known(&column.to_lowercase().as_str()) => "; columns are named in lower case",
+                _ => "",
+            };
+            format!("line 1: the column {column:?} is unknown{hint}")
+        } else if let Some(column) = header.iter().find(|column| count(column) > 1) {
+            format!("line 1: the column {column:?} is there twice")
         } else if let Some(column) = self.needed.iter().find(|column| count(column) == 0) {
             format!("line 1: there is no column {column:?}")
         } else {
