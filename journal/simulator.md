@@ -74,4 +74,5 @@ Each of these failed a seed whose cluster had done nothing wrong.
   two looks at the free space. Such seeds must now only resume (0ba9c4a). What they showed is true, though:
   **if most disks run out altogether while writes are under way, reads stop too** until there is room.
 - Its patient client retried every 600 ms, and kept step with a link that flapped every 150 (26042cb).
+- A trial asked a bare quorum to serve without first seeing to it that they held every entry.
 - It began the last scrub while a volume that a lie had just struck was still being written (26042cb).

@@ -74,7 +74,8 @@ impl Nemesis {
     fn go_on_without_some(&mut self, cluster: &mut Cluster) -> ReplicaSet {
         let (everyone, quorum) = (cluster.world.setup.everyone(), cluster.world.setup.quorum());
         let size = self.dice.of(&[quorum, quorum, quorum + 1, everyone.len()]);
-        let holders: ReplicaSet = self.dice.several(size, everyone.iter()).into_iter().collect();
+        let holders = self.dice.several(size, everyone.iter()).into_iter().collect();
+        let holders = self.restore(cluster, holders);
         if let Some(primary) = cluster.leader().filter(|_| self.dice.one_in(2)) {
             cluster.stop([primary]).start([primary]);
         }
