@@ -50,7 +50,8 @@ impl Straggler {
 impl Health {
     pub fn poll(&mut self, cx: &mut Context, commit: Head, durable: Head, applied: Head) {
         if !self.measured || self.measure_at.is_some_and(|at| cx.due(at)) {
-            (self.measured, self.measure_at) = (true, None);
+            self.measured = true;
+            self.measure_at = None;
             cx.run(Lane::Read, "measure free space", |store| Finished::FreeSpace(store.disk().free_bytes()));
         }
         self.books.observe(cx.now, applied.blocks, commit.blocks);
@@ -67,8 +68,8 @@ impl Health {
 
     pub fn on_measured(&mut self, cx: &mut Context, free_bytes: io::Result<u64>) {
         let was_full = self.is_full(cx);
-        (self.free_bytes, self.measure_at) =
-            (free_bytes.ok().or(self.free_bytes), Some(cx.now + cx.tuning.gossip_period() * 2));
+        self.free_bytes = free_bytes.ok().or(self.free_bytes);
+        self.measure_at = Some(cx.now + cx.tuning.gossip_period() * 2);
         match (was_full, self.is_full(cx)) {
             (false, true) => cx.note(Note::DiskFull),
             (true, false) => cx.note(Note::DiskHasRoom),

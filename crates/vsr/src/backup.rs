@@ -42,7 +42,9 @@ impl Backup {
     }
 
     pub fn on_lead(&mut self, seat: &mut Seat, head: Head, commit: Head, round: u64) {
-        (self.goal, self.round, self.said) = (self.goal.max(head), self.round.max(round), None);
+        self.goal = self.goal.max(head);
+        self.round = self.round.max(round);
+        self.said = None;
         seat.effects.push(Effect::Commit(commit));
         if commit.blocks >= self.start.blocks {
             seat.setbacks = 0;

@@ -179,6 +179,7 @@ impl Candidate {
     }
 
     fn enter(&mut self, seat: &Seat, stage: Stage) {
-        (self.stage, self.since) = (stage, seat.now);
+        self.stage = stage;
+        self.since = seat.now;
     }
 }

@@ -231,7 +231,8 @@ impl Node {
         }
         self.seat.setbacks = self.seat.setbacks.saturating_add(1);
         self.seat.broadcast(self.seat.peers(), Message::Resign { view });
-        (self.role, self.watch) = (Role::Idle, Watch::lapsed(&self.seat));
+        self.role = Role::Idle;
+        self.watch = Watch::lapsed(&self.seat);
     }
 
     /// For a candidate: ends the attempt, and leaves the next to others.

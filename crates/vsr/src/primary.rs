@@ -77,11 +77,16 @@ impl Primary {
         if received > peer.received && peer.received < self.commit.blocks {
             self.progressed_at = seat.now;
         }
-        (peer.heard_at, peer.received) = (seat.now, received);
+        peer.heard_at = seat.now;
+        peer.received = received;
         match progress {
-            Progress::Suspect(boot) => (peer.counts, peer.ack) = (self.counted.contains(&boot), None),
+            Progress::Suspect(boot) => {
+                peer.counts = self.counted.contains(&boot);
+                peer.ack = None;
+            }
             Progress::Confirmed { round, ack } => {
-                (peer.counts, peer.vouched) = (true, peer.vouched.max(round));
+                peer.counts = true;
+                peer.vouched = peer.vouched.max(round);
                 peer.ack = peer.ack.into_iter().chain(ack).reduce(Head::max);
             }
         }
@@ -109,7 +114,8 @@ impl Primary {
         // Before the heartbeat, which could overtake a resignation and make the backups wait on us again.
         self.judge(seat)?;
         if self.round == 0 || seat.now >= self.deadline(seat) {
-            (self.round, self.round_began) = (self.round + 1, seat.now);
+            self.round += 1;
+            self.round_began = seat.now;
             let Self { view, start, commit, round, .. } = *self;
             let counted = self.counted.clone();
             seat.broadcast(seat.peers(), Message::Lead { view, start, counted, head, commit, round });
@@ -141,8 +147,10 @@ impl Primary {
         };
         let Some(head) = acks.clone().filter(agreed).reduce(Head::max) else { return };
         if head.blocks >= self.start.blocks && (!self.established || head.blocks > self.commit.blocks) {
-            (self.established, self.commit) = (true, self.commit.max(head));
-            (self.progressed_at, seat.setbacks) = (seat.now, 0);
+            self.established = true;
+            self.commit = self.commit.max(head);
+            self.progressed_at = seat.now;
+            seat.setbacks = 0;
             seat.effects.push(Effect::Commit(head));
         }
     }

@@ -30,7 +30,9 @@ impl Reads {
     pub fn question(&mut self, seat: &Seat, view: View) -> Option<ReadId> {
         let due = self.deadline(seat).is_some_and(|deadline| seat.now >= deadline || view != self.asked_in);
         due.then(|| {
-            (self.asked, self.asked_in, self.asked_at) = (self.wanted, view, seat.now);
+            self.asked = self.wanted;
+            self.asked_in = view;
+            self.asked_at = seat.now;
             self.asked
         })
     }
@@ -42,7 +44,8 @@ impl Reads {
 
     pub fn on_grant(&mut self, read: ReadId, commit: Head) {
         if read > self.granted && read <= self.asked {
-            (self.granted, self.commit) = (read, commit);
+            self.granted = read;
+            self.commit = commit;
         }
     }
 

@@ -127,7 +127,8 @@ impl Seat {
         {
             return;
         }
-        (self.oath.empty, self.oath.ceiling) = (false, None);
+        self.oath.empty = false;
+        self.oath.ceiling = None;
         if !local.durable.oath.empty {
             self.confirmed = true;
             self.effects.push(Effect::Confirmed(view));

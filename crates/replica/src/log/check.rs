@@ -69,7 +69,9 @@ impl Check {
         mender: &mut Mender,
     ) {
         tail.learn_walk(walked);
-        (self.running, self.next, self.left) = (false, walked.next, self.left - walked.found.len() as u64);
+        self.running = false;
+        self.next = walked.next;
+        self.left -= walked.found.len() as u64;
         if let Some(damage) = walked.damage() {
             let ancestors = self.appetite.ancestors(damage.block.address.index(), self.floor);
             let cause = shelf.cause(damage.block.address, true).unwrap_or(Cause::Damage);

@@ -73,8 +73,8 @@ impl Asks {
                 let Some(donor) = self.choose(cx, kind, peers, primary) else { break };
                 self.numbered += 1;
                 for (_, _, want) in group.iter_mut() {
-                    (want.stage, want.tried) =
-                        (Stage::Asked(kind.pass, self.numbered), want.tried.with(donor));
+                    want.stage = Stage::Asked(kind.pass, self.numbered);
+                    want.tried = want.tried.with(donor);
                 }
                 let wait =
                     cx.tuning.timeout * if kind.urgent { 1 } else { 4 } * (1 << group[0].2.rounds.min(3));
@@ -103,8 +103,8 @@ impl Asks {
                 && let Stage::Asked(pass, asked) = want.stage
                 && asked == number
             {
-                (want.stage, want.denied) =
-                    (Stage::ToAsk(pass), want.denied.iter().chain(denied.iter()).collect());
+                want.stage = Stage::ToAsk(pass);
+                want.denied = want.denied.iter().chain(denied.iter()).collect();
             }
         }
     }

@@ -90,7 +90,8 @@ impl Mender {
             self.summary.damaged += 1;
         }
         self.wants.insert(damage.block, Want::new(cause, ancestors));
-        (self.review_at, cx.wake) = (cx.now, cx.now);
+        self.review_at = cx.now;
+        cx.wake = cx.now;
     }
 
     /// A block that was lost before a restart is lost until it has been found.
@@ -163,7 +164,8 @@ impl Mender {
         for (&block, want) in &mut self.wants {
             want.advance(cx, block, in_touch);
             if matches!(want.stage, Stage::ToExamine) && self.examining < EXAMINING {
-                (want.stage, self.examining) = (Stage::Examining, self.examining + 1);
+                want.stage = Stage::Examining;
+                self.examining += 1;
                 let reach = want.reach;
                 cx.run(Lane::Read, "examine", move |store| {
                     Finished::Examined(Examined::look(store, block, reach))
@@ -204,7 +206,8 @@ impl Mender {
     }
 
     pub fn on_examined(&mut self, cx: &mut Context, examined: Examined) {
-        (self.examining, self.review_at) = (self.examining - 1, cx.now);
+        self.examining -= 1;
+        self.review_at = cx.now;
         if let Some(want) =
             self.wants.get_mut(&examined.block).filter(|want| matches!(want.stage, Stage::Examining))
         {

@@ -65,7 +65,8 @@ impl Scrubber {
 
     /// The books have been put away, and what was listed may be gone.
     pub fn restart(&mut self, cx: &Context) {
-        (self.round, self.nearby) = (Round::NotBefore(cx.now), Sweep::default());
+        self.round = Round::NotBefore(cx.now);
+        self.nearby = Sweep::default();
         if let Some(pass) = &mut self.pass {
             // Whatever is not mended by the new books, the next sweep will find and count again.
             let report = pass.sweep.take().map(|sweep| sweep.report).unwrap_or_default();
@@ -87,11 +88,12 @@ impl Scrubber {
     pub fn poll_requests(
         &mut self,
         cx: &mut Context,
-        with: (&Mender, &Shelf, &Log),
+        mender: &Mender,
+        shelf: &Shelf,
+        log: &Log,
         recorder: &mut Recorder,
         budget: &mut Budget,
     ) {
-        let (mender, shelf, log) = with;
         if self.pass.is_none() && !self.waiting.is_empty() {
             recorder.check_soon();
             let tickets = std::mem::take(&mut self.waiting);
@@ -108,7 +110,7 @@ impl Scrubber {
                 Some(Sweep::over(shelf.chapter_pieces(0).into_iter().chain(shelf.other_pieces(log))));
         }
         let Some(sweep) = &mut pass.sweep else { return };
-        sweep.poll(cx, mender, shelf, (WIDTH, &mut budget.sweeps));
+        sweep.poll(cx, mender, shelf, WIDTH, &mut budget.sweeps);
         if !sweep.is_done() || recorder.is_checking() {
             return;
         }
@@ -118,7 +120,8 @@ impl Scrubber {
         cx.counters.scrubbed_blocks += report.checked;
         let tickets = pass.tickets.iter().flatten();
         cx.effects.extend(tickets.map(|&ticket| Effect::Reply(ticket, Ok(Reply::Scrubbed(report)))));
-        (self.pass, cx.wake) = (None, cx.now);
+        self.pass = None;
+        cx.wake = cx.now;
     }
 
     pub fn poll_background(
@@ -136,7 +139,7 @@ impl Scrubber {
         if self.pass.is_none() {
             self.look_around(cx, &hits, shelf, log);
         }
-        self.nearby.poll(cx, mender, shelf, (1, &mut budget.sweeps));
+        self.nearby.poll(cx, mender, shelf, 1, &mut budget.sweeps);
 
         let (sweep, began) = match &mut self.round {
             Round::NotBefore(at) if cx.due(*at) => {
@@ -147,17 +150,18 @@ impl Scrubber {
             Round::Chapters(sweep, began) | Round::Rest(sweep, began) => (sweep, *began),
         };
         let before = sweep.report.checked;
-        sweep.poll(cx, mender, shelf, (1, &mut self.pace));
+        sweep.poll(cx, mender, shelf, 1, &mut self.pace);
         cx.counters.scrubbed_blocks += sweep.report.checked - before;
         match &self.round {
             Round::Chapters(sweep, _) if sweep.is_done() => {
-                (self.round, self.reached) =
-                    (Round::Rest(Sweep::over(shelf.other_pieces(log)), began), shelf.chapters());
+                self.round = Round::Rest(Sweep::over(shelf.other_pieces(log)), began);
+                self.reached = shelf.chapters();
             }
             Round::Chapters(sweep, _) => self.reached = sweep.chapter().unwrap_or(self.reached),
             // The pace spaces the rounds out. The wait only keeps a nearly empty replica from spinning.
             Round::Rest(sweep, _) if sweep.is_done() => {
-                (self.round, self.reached) = (Round::NotBefore(began + cx.tuning.scrub_period / 16), 0);
+                self.round = Round::NotBefore(began + cx.tuning.scrub_period / 16);
+                self.reached = 0;
             }
             _ => {}
         }

@@ -102,6 +102,13 @@ enum State {
     },
 }
 
+impl Step {
+    fn is_stuck(&self, mender: &Mender) -> bool {
+        let State::Waiting { wants, .. } = &self.state else { return false };
+        wants.last().is_some_and(|(block, _)| mender.is_lost(block))
+    }
+}
+
 impl Sweep {
     pub fn over(pieces: impl IntoIterator<Item = Piece>) -> Self {
         let mut sweep = Self::default();
@@ -139,12 +146,17 @@ impl Sweep {
     }
 
     /// Keeps up to `width` steps going, as far as the allowance lets it.
-    pub fn poll(&mut self, cx: &mut Context, mender: &Mender, shelf: &Shelf, pace: (usize, &mut Allowance)) {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        mender: &Mender,
+        shelf: &Shelf,
+        width: usize,
+        allowance: &mut Allowance,
+    ) {
         self.reap(mender);
-        let (width, allowance) = pace;
-        let stuck = |step: &Step| matches!(&step.state, State::Waiting { wants, .. } if wants.last().is_some_and(|(block, _)| mender.is_lost(block)));
         // Steps that wait for lost blocks must not stop the rest, nor be allowed to pile up.
-        while self.steps.iter().filter(|step| !stuck(step)).count() < width
+        while self.steps.iter().filter(|step| !step.is_stuck(mender)).count() < width
             && self.steps.len() < width * 4
             && let Some((piece, indexes)) = self.todo.front_mut()
         {
@@ -215,7 +227,8 @@ impl Sweep {
                 let earlier = todo.iter().take_while(|(piece, _)| piece.chapter() < step.piece.chapter());
                 todo.insert(earlier.count(), (step.piece.clone(), step.indexes.clone()));
             } else {
-                (*passed, report.checked) = (*passed + blocks, report.checked + blocks);
+                *passed += blocks;
+                report.checked += blocks;
             }
             false
         });

@@ -106,14 +106,18 @@ impl Want {
     /// Moves on from a pass in which nobody is left to ask, or from a rest that is over.
     pub fn advance(&mut self, cx: &mut Context, block: BlockRef, in_touch: ReplicaSet) {
         if matches!(self.stage, Stage::Resting(until) if cx.now >= until) {
-            (self.stage, self.tried, self.denied) =
-                (Stage::ToAsk(Pass::Intact), ReplicaSet::NONE, ReplicaSet::NONE);
+            self.stage = Stage::ToAsk(Pass::Intact);
+            self.tried = ReplicaSet::NONE;
+            self.denied = ReplicaSet::NONE;
         }
         match self.stage {
             Stage::ToAsk(_) if !in_touch.minus(self.tried).is_empty() => {}
             Stage::ToAsk(Pass::Intact) => self.stage = Stage::ToExamine,
             Stage::ToAsk(Pass::Remains) => match self.further_reach() {
-                Some(reach) => (self.stage, self.reach) = (Stage::ToExamine, reach),
+                Some(reach) => {
+                    self.stage = Stage::ToExamine;
+                    self.reach = reach;
+                }
                 None => self.end_round(cx, block, in_touch),
             },
             _ => {}
@@ -125,12 +129,14 @@ impl Want {
         if let Some(block) = examined.intact {
             return self.take(vec![block]);
         }
-        (self.stage, self.first_lost) = (Stage::ToAsk(Pass::Remains), examined.first);
+        self.stage = Stage::ToAsk(Pass::Remains);
+        self.first_lost = examined.first;
         let Address::Log(_) = examined.block.address else {
             self.tried = cx.peers(); // Only entries can be spliced.
             return Vec::new();
         };
-        (self.tried, self.denied) = (ReplicaSet::NONE, ReplicaSet::NONE);
+        self.tried = ReplicaSet::NONE;
+        self.denied = ReplicaSet::NONE;
         self.lineage = Some(Lineage::of(cx.store.cluster(), examined.block));
         self.add_remains(examined.remains)
     }
@@ -154,7 +160,8 @@ impl Want {
 
     /// Has the block, and perhaps its ancestors, newest first. Gives them back if they are to be written.
     pub fn take(&mut self, mut blocks: Vec<Block>) -> Vec<Block> {
-        (self.reach, self.lineage) = (0, None);
+        self.reach = 0;
+        self.lineage = None;
         if self.cause == Cause::Candidacy {
             self.stage = Stage::Had(blocks);
             return Vec::new();
@@ -175,7 +182,8 @@ impl Want {
 
     fn end_round(&mut self, cx: &mut Context, block: BlockRef, in_touch: ReplicaSet) {
         let reached = self.lineage.take().and_then(|lineage| lineage.intact_through());
-        (self.first_lost, self.reach) = (reached.map(|last| last + 1).or(self.first_lost), 0);
+        self.first_lost = reached.map(|last| last + 1).or(self.first_lost);
+        self.reach = 0;
         let heard_enough = self.denied.len() + 1 >= cx.quorums.majority();
         self.rounds += u32::from(heard_enough || !in_touch.minus(self.denied).is_empty());
         let heard_all = in_touch.minus(self.denied).is_empty() || self.rounds >= PATIENT_ROUNDS;

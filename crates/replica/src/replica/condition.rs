@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Head, Position, ReplicaSet};
-use mendlog_store::{Address, BLOCK_SIZE, BlockRef};
+use mendlog_base::{Head, Position};
+use mendlog_store::{Address, BLOCK_SIZE};
 use mendlog_vsr::Office;
 
 use super::Replica;
@@ -161,65 +161,5 @@ impl Replica {
 
     fn missing_blocks(&self) -> u64 {
         self.keeper.missing_blocks() + self.log.heard_commit().blocks.saturating_sub(self.log.head().blocks)
-    }
-
-    fn trouble(&self) -> Option<String> {
-        let (cx, summary) = (&self.cx, self.mender.summary());
-        let alarmed = |alarm: fn(&Alarms) -> bool| -> ReplicaSet {
-            let peers =
-                self.peers.gossip(cx).filter(|(_, gossip)| alarm(&gossip.alarms)).map(|(peer, _)| peer);
-            peers.chain(alarm(&self.alarms).then_some(cx.me)).collect()
-        };
-        let bring_back = "start a replica that has it, or put the bytes back from a backup";
-        if let Some((loss, position)) = summary.loss {
-            let what = self.describe(loss.block, position);
-            return Some(format!(
-                "writes are refused: no replica in reach has an intact copy of {what}; {bring_back}"
-            ));
-        }
-        match self.halt {
-            Some(Refusal::DataLoss) => {
-                let tellers = alarmed(|alarms| alarms.lost);
-                return Some(format!(
-                    "writes are refused: replicas {tellers:?} can get no intact copy of a committed entry; their status says which"
-                ));
-            }
-            Some(_) => {
-                let (full, needed) = (alarmed(|alarms| alarms.full), cx.quorums.majority());
-                return Some(format!(
-                    "writes are refused: the disks of replicas {full:?} are full; they resume when {needed} replicas have room"
-                ));
-            }
-            None if self.health.must_not_grow(cx) => {
-                return Some("this replica's disk is full, and the others go on without it; it catches up when there is room".into());
-            }
-            None => {}
-        }
-        if self.working.0.is_some() || cx.now - self.working.1 < cx.tuning.grace + cx.tuning.timeout * 2 {
-            return None;
-        }
-        let (in_touch, needed) = (self.peers.in_touch(cx).with(cx.me), cx.quorums.majority());
-        Some(match summary.unobtainable {
-            _ if in_touch.len() < needed => {
-                format!(
-                    "writes are refused: only replicas {in_touch:?} are in touch, and it takes {needed}; start or reconnect the others"
-                )
-            }
-            Some((block, position)) => format!(
-                "writes are refused: {} may have been acknowledged, and no replica in reach has an intact copy; {bring_back}",
-                self.describe(block, position)
-            ),
-            None => format!(
-                "writes are refused: replicas {in_touch:?} have not been able to form a view; it takes {needed} whose disks \
-                 are not empty, and hold between them all that may have been acknowledged; start the others"
-            ),
-        })
-    }
-
-    fn describe(&self, block: BlockRef, position: Option<Position>) -> String {
-        let (file, offset) = self.cx.store.geometry().place(block.address);
-        let place =
-            format!("{}, at byte {} of {file}", block.address, offset.saturating_mul(BLOCK_SIZE as u64));
-        position.map_or(place.clone(), |position| format!("the entry at position {position} ({place})"))
     }
 }

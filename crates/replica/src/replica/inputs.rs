@@ -39,7 +39,7 @@ impl Replica {
         match done.0 {
             Finished::Nothing => {}
             Finished::FreeSpace(free) => self.health.on_measured(cx, free),
-            Finished::RecordWritten(result) => self.recorder.written(cx, result),
+            Finished::RecordWritten(result) => self.recorder.on_written(cx, result),
             Finished::RecordChecked(reading) => self.recorder.on_checked(cx, &reading),
             Finished::Appended(result) => self.log.on_appended(cx, result),
             Finished::TailChecked(walked) => self.log.on_checked(cx, &walked),

@@ -2,6 +2,7 @@
 
 mod condition;
 mod inputs;
+mod trouble;
 
 use std::sync::Arc;
 
@@ -326,7 +327,9 @@ impl Replica {
         self.scrubber.poll_background(cx, &mut self.mender, &keeper.shelf, &self.log, &mut self.budget);
         self.scrubber.poll_requests(
             cx,
-            (&self.mender, &keeper.shelf, &self.log),
+            &self.mender,
+            &keeper.shelf,
+            &self.log,
             &mut self.recorder,
             &mut self.budget,
         );

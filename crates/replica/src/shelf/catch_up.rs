@@ -31,7 +31,9 @@ impl Filler {
         if !has_gap {
             *self = Self::default();
         }
-        (self.sweep, self.volumes, self.unswept) = (None, Vec::new(), 0);
+        self.sweep = None;
+        self.volumes = Vec::new();
+        self.unswept = 0;
     }
 
     pub fn missing_blocks(&self, shelf: &Shelf) -> u64 {
@@ -55,7 +57,7 @@ impl Filler {
             self.plan(gap, manifest);
         }
         let Some(sweep) = &mut self.sweep else { return };
-        sweep.poll(cx, mender, shelf, (WIDTH, allowance));
+        sweep.poll(cx, mender, shelf, WIDTH, allowance);
         // The check of the log fetches the tail.
         if !sweep.is_done() || gap.tail > 0 {
             gap.from = sweep.chapter().filter(|_| !gap.checkpoint).unwrap_or(gap.from);
@@ -63,13 +65,15 @@ impl Filler {
             return;
         }
         self.fetched += sweep.blocks_passed();
-        (self.sweep, cx.wake) = (None, cx.now);
+        self.sweep = None;
+        cx.wake = cx.now;
         if gap.checkpoint {
             self.whole.extend(self.volumes.pop());
             shelf.gap = Some(Gap { checkpoint: !self.volumes.is_empty(), ..gap });
         } else {
             cx.note(Note::CaughtUp(cx.now - began));
-            (shelf.gap, *self) = (None, Self::default());
+            shelf.gap = None;
+            *self = Self::default();
         }
     }
 
@@ -96,7 +100,8 @@ impl Filler {
             .flat_map(Piece::of_chapter);
         let history = Sweep::over(history).insisting();
         if !gap.checkpoint {
-            (self.sweep, self.unswept) = (Some(history), 0);
+            self.sweep = Some(history);
+            self.unswept = 0;
             return;
         }
         if self.volumes.is_empty() {

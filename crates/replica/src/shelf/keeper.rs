@@ -12,7 +12,7 @@ use super::chores::Chores;
 use super::pipeline::Pipeline;
 use super::stepper::Stepper;
 use super::tidy::Tidy;
-use super::{Applied, Gap, Manifests, Remedy, Shelf, chapters_in};
+use super::{Applied, Manifests, Remedy, Shelf};
 use crate::budget::Budget;
 use crate::context::Context;
 use crate::job::{BooksFinished, Edition, Finished};
@@ -58,7 +58,7 @@ impl Keeper {
     pub fn new(terms: &Terms, log: &Log, seed: u64) -> Self {
         let (current, previous, gap) = (terms.checkpoint, terms.previous, terms.gap);
         Self {
-            shelf: Shelf { current, previous, gap, manifests: None, books: None, log_checked: false },
+            shelf: Shelf::unread(current, previous, gap),
             edition: Edition::default(),
             seed,
             stage: Stage::Unread(None),
@@ -178,7 +178,8 @@ impl Keeper {
             }
             (BooksFinished::Manifests(Ok(manifests)), _) => {
                 shelf.previous = manifests.previous.as_ref().map(|manifest| manifest.checkpoint);
-                (shelf.manifests, self.stage) = (Some(manifests), Stage::Read);
+                shelf.manifests = Some(manifests);
+                self.stage = Stage::Read;
             }
             (BooksFinished::Manifests(Err(damage)), _) => {
                 shelf.report(cx, mender, damage);
@@ -235,40 +236,9 @@ impl Keeper {
 
     /// Puts the books away, and begins again from a checkpoint that the log has reached.
     pub fn start_over(&mut self, cx: &mut Context, remedy: Remedy, log: &mut Log, mender: &mut Mender) {
-        let (old, checkpoint, position) = (&self.shelf, remedy.checkpoint(), remedy.head().position);
-        let (held, until) = (old.gap.map_or(old.chapters(), |gap| gap.from), chapters_in(checkpoint));
-        let (note, previous, gap) = match remedy {
-            Remedy::Adopt(_) => {
-                let previous = if old.has_whole_checkpoint() { old.current } else { old.previous };
-                (
-                    Note::Adopting(position),
-                    previous,
-                    Some(Gap { checkpoint: true, from: held, until, tail: 0 }),
-                )
-            }
-            Remedy::Conform(_) => {
-                (Note::Diverged(position), None, Some(Gap { checkpoint: true, from: 0, until, tail: 0 }))
-            }
-            Remedy::Recompute(_) => {
-                let end = old.current.map_or(0, |current| current.head.blocks);
-                let gap = old.gap.map(|gap| Gap {
-                    checkpoint: false,
-                    from: gap.from.min(until),
-                    until: gap.until.min(until),
-                    tail: if gap.until > until { gap.tail.max(end) } else { gap.tail },
-                });
-                let previous = old.previous.filter(|_| checkpoint == old.current);
-                (
-                    Note::Recomputing(position),
-                    previous,
-                    gap.filter(|gap| gap.from < gap.until || gap.tail > 0),
-                )
-            }
-        };
-        cx.note(note);
+        cx.note(remedy.note());
         self.replay_through = matches!(remedy, Remedy::Recompute(_)).then_some(log.commit().blocks);
-        let shelf =
-            Shelf { current: checkpoint, previous, gap, manifests: None, books: None, log_checked: false };
+        let shelf = remedy.applied_to(&self.shelf);
         let put_away = (
             std::mem::replace(&mut self.shelf, shelf),
             std::mem::replace(&mut self.stage, Stage::Unread(None)),
@@ -278,9 +248,10 @@ impl Keeper {
             Finished::Nothing
         });
         log.tail_mut().rebase(remedy.head().blocks);
-        (self.edition.0, self.check) = (self.edition.0 + 1, Check::new(log.commit(), log.tail(), true));
+        self.edition.0 += 1;
+        self.check = Check::new(log.commit(), log.tail(), true);
         self.hash_calls.append(&mut self.hashing_for);
-        self.filler.restart(gap.is_some());
+        self.filler.restart(self.shelf.gap.is_some());
         mender.retain(|block, cause| {
             matches!((block.address, cause), (Address::Log(_), Cause::Damage | Cause::Candidacy))
         });

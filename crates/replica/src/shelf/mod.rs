@@ -93,6 +93,10 @@ pub(crate) struct Shelf {
 }
 
 impl Shelf {
+    fn unread(current: Option<Checkpoint>, previous: Option<Checkpoint>, gap: Option<Gap>) -> Self {
+        Self { current, previous, gap, manifests: None, books: None, log_checked: false }
+    }
+
     pub fn books(&self) -> Option<&Books> {
         self.books.as_ref()
     }

@@ -179,7 +179,8 @@ impl Pipeline {
             while blocks < RESOLVE_BLOCKS
                 && let Some(slot) = waiting.next()
             {
-                (slot.state, blocks) = (State::Resolving, blocks + slot.batch.blocks().len());
+                slot.state = State::Resolving;
+                blocks += slot.batch.blocks().len();
                 batches.push(slot.batch.clone());
             }
             if batches.is_empty() {

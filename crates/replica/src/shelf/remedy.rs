@@ -14,7 +14,8 @@ use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_books::Checkpoint;
 use mendlog_store::{Address, BlockRef, VolumeKind, VolumeName};
 
-use super::{Keeper, Shelf, chapters_in, lists};
+use super::{Gap, Keeper, Shelf, chapters_in, lists};
+use crate::Note;
 use crate::context::Context;
 use crate::log::Log;
 use crate::mend::Mender;
@@ -37,6 +38,39 @@ impl Remedy {
 
     pub fn head(self) -> Head {
         self.checkpoint().map_or(Head::GENESIS, |checkpoint| checkpoint.head)
+    }
+
+    pub(super) fn note(self) -> Note {
+        let position = self.head().position;
+        match self {
+            Self::Adopt(_) => Note::Adopting(position),
+            Self::Conform(_) => Note::Diverged(position),
+            Self::Recompute(_) => Note::Recomputing(position),
+        }
+    }
+
+    /// The shelf to start again from: what it keeps of the old one, and what it has yet to fetch.
+    pub(super) fn applied_to(self, old: &Shelf) -> Shelf {
+        let (checkpoint, until) = (self.checkpoint(), chapters_in(self.checkpoint()));
+        let lacking = |from| Some(Gap { checkpoint: true, from, until, tail: 0 });
+        match self {
+            Self::Adopt(_) => {
+                let previous = if old.has_whole_checkpoint() { old.current } else { old.previous };
+                Shelf::unread(checkpoint, previous, lacking(old.gap.map_or(old.chapters(), |gap| gap.from)))
+            }
+            Self::Conform(_) => Shelf::unread(checkpoint, None, lacking(0)),
+            Self::Recompute(_) => {
+                let end = old.current.map_or(0, |current| current.head.blocks);
+                let gap = old.gap.map(|gap| Gap {
+                    checkpoint: false,
+                    from: gap.from.min(until),
+                    until: gap.until.min(until),
+                    tail: if gap.until > until { gap.tail.max(end) } else { gap.tail },
+                });
+                let previous = old.previous.filter(|_| checkpoint == old.current);
+                Shelf::unread(checkpoint, previous, gap.filter(|gap| gap.from < gap.until || gap.tail > 0))
+            }
+        }
     }
 }
 

@@ -47,7 +47,8 @@ impl Tidy {
         files.retain(
             |&file| matches!(file, FileName::Volume(name) if is_spent(cx, shelf, name) && !is_fetched(name)),
         );
-        (self.after, self.removing) = (shelf.chapters(), true);
+        self.after = shelf.chapters();
+        self.removing = true;
         cx.run(Lane::Background, "remove files", move |store| {
             files.into_iter().for_each(|file| _ = store.disk().remove(file));
             Finished::Removed

@@ -114,7 +114,8 @@ impl Truth {
                 blocks - 1
             );
             let block = &self.blocks[&hash].0;
-            (blocks, hash) = (blocks - 1, block.block().parent());
+            blocks -= 1;
+            hash = block.block().parent();
             newly.push(block.clone());
         }
         let agreed = blocks.checked_sub(1).map_or(Hash::ZERO, |last| self.committed[last].block().hash());

@@ -151,9 +151,11 @@ impl Nemesis {
         for replica in core.iter() {
             LANES.into_iter().for_each(|lane| world.stall(replica, lane, false));
             let machine = world.machine(replica);
-            (machine.slowness, machine.stalled_until) = (1, Duration::ZERO);
+            machine.slowness = 1;
+            machine.stalled_until = Duration::ZERO;
             let mut drive = world.drive(replica);
-            (drive.fuse, drive.capacity) = (None, SimulatedDisk::ROOMY);
+            drive.fuse = None;
+            drive.capacity = SimulatedDisk::ROOMY;
             drive.lies.clear();
         }
         for replica in core.iter() {

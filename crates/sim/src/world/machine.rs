@@ -215,7 +215,8 @@ impl World {
         }
         {
             let drive = &mut *self.drive(me);
-            (drive.fuse, drive.dead) = (None, false);
+            drive.fuse = None;
+            drive.dead = false;
             if ending == Ending::PowerCut {
                 drive.medium.lose_power(&mut drive.dice);
             }

@@ -97,9 +97,11 @@ impl Medium {
         file.earlier.entry(index).or_default().push(slot.clone());
         slot.intended = bytes.clone();
         if lands {
-            (slot.actual, slot.unreadable) = (bytes.clone(), false);
+            slot.actual = bytes.clone();
+            slot.unreadable = false;
         }
-        (file.length, file.missing) = (file.length.max((index + 1) * BLOCK), false);
+        file.length = file.length.max((index + 1) * BLOCK);
+        file.missing = false;
         self.tampered |= !lands;
     }
 
@@ -244,8 +246,10 @@ impl Medium {
         let Some(slot) = file.slots.get_mut(&index) else { return };
         let mut bytes = slot.actual.to_vec();
         bytes[span.clone()].copy_from_slice(&slot.intended[span]);
-        (slot.actual, slot.unreadable) = (bytes.into(), false);
-        (file.length, file.missing) = (file.length.max((index + 1) * BLOCK), false);
+        slot.actual = bytes.into();
+        slot.unreadable = false;
+        file.length = file.length.max((index + 1) * BLOCK);
+        file.missing = false;
         file.durable_length = file.durable_length.max((index + 1) * BLOCK);
     }
 

@@ -106,7 +106,8 @@ impl Rig {
     }
 
     fn hold(&mut self, view: View, head: Head) {
-        (self.local.matched, self.local.durable.head) = (Some(Matched { view, head, flushed: head }), head);
+        self.local.matched = Some(Matched { view, head, flushed: head });
+        self.local.durable.head = head;
     }
 
     fn hear(&mut self, from: u8, message: Message) -> &mut Self {

@@ -118,7 +118,8 @@ fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
         let mut writer = VolumeWriter::new(&store, name);
         // So small a volume is one leaf, or a few and a root.
         blocks[..(count - 1).max(1)].iter().for_each(|leaf| writer.push(&replace(leaf.body(), &old, &new)));
-        (old, new) = (blocks[count - 1].hash().0.to_vec(), writer.finish().unwrap().root.0.to_vec());
+        old = blocks[count - 1].hash().0.to_vec();
+        new = writer.finish().unwrap().root.0.to_vec();
     }
     let newest = record::read(store.disk()).newest.unwrap();
     record::write(store.disk(), newest.sequence + 1, &replace(&newest.contents, &old, &new), Change::Other)

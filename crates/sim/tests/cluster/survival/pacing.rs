@@ -9,7 +9,8 @@ use crate::cast::*;
 /// No checkpoints, and a window of so many blocks.
 fn six_with_window(blocks: u64) -> Cluster {
     let mut setup = Setup::of(6);
-    (setup.tuning.window_blocks, setup.geometry.chapter_blocks) = (blocks, 1 << 20);
+    setup.tuning.window_blocks = blocks;
+    setup.geometry.chapter_blocks = 1 << 20;
     Cluster::led_by(A, setup)
 }
 

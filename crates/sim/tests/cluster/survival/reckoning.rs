@@ -81,7 +81,8 @@ fn a_long_run_of_damage_is_mended_in_a_few_round_trips() {
 #[test]
 fn a_rebuild_asks_for_many_blocks_at_a_time_and_shows_its_progress() {
     let mut setup = Setup::of(6);
-    (setup.geometry.chapter_blocks, setup.tuning.window_blocks) = (200, 200);
+    setup.geometry.chapter_blocks = 200;
+    setup.tuning.window_blocks = 200;
     let mut cluster = Cluster::led_by(A, setup);
     (0..5).for_each(|_| _ = cluster.commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); 10_000]));
     cluster.run_for(millis(200)).tap(Messages::of("ask")).begin_rebuild(F).run_until_confirmed(F);

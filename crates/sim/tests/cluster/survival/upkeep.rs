@@ -68,7 +68,8 @@ fn the_background_scrub_resumes_where_it_was_after_a_restart() {
 #[test]
 fn the_background_scrub_reaches_the_end_of_the_log_and_its_progress_only_grows_until_then() {
     let mut setup = Setup::of(6);
-    (setup.tuning.scrub_period, setup.tuning.stride_blocks) = (seconds(4), 2);
+    setup.tuning.scrub_period = seconds(4);
+    setup.tuning.stride_blocks = 2;
     let mut cluster = Cluster::led_by(A, setup);
     let x = cluster.pass_blocks(20).commit(transfer(1, 2, 100));
     cluster.assert_converges().damage([F], x.position);

@@ -1,26 +1,25 @@
-//! The persist record: what it says, how it is recovered at a start, and keeping it up to date.
+//! The persist record: what it says, and how it is recovered at a start.
 //!
 //! Rule 13: blocks are flushed, then the record that speaks of them, and only then is anything
 //! acknowledged. So a bad block beyond the record's head was never acknowledged and is simply absent,
 //! while a bad block within it is damage, and is still reported.
 
+mod recorder;
+
 use std::io;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Head, Instant, ReplicaId};
+use mendlog_base::{Head, ReplicaId};
 use mendlog_books::Checkpoint;
 use mendlog_store::record::{self, Change, Doubt, Reading};
 use mendlog_store::{Address, BlockRef, Disk, FORMAT_VERSION, Flaw, LogBlock, MAX_BATCH_BLOCKS, Store};
-use mendlog_vsr::{Durable, Oath};
+use mendlog_vsr::Oath;
 
-use crate::context::Context;
-use crate::job::Finished;
+pub(crate) use recorder::Recorder;
+
+use crate::Cluster;
 use crate::shelf::Gap;
-use crate::{Cluster, Lane, Note, ScrubReport};
 
-/// How often the record is read back. No peer can mend it, so rot must not be left to gather.
-const CHECK_PERIOD: Duration = Duration::from_secs(5);
 /// A start gives up on a disk whose flushes fail this many times in a row.
 const FLUSH_ATTEMPTS: u32 = 5;
 
@@ -129,7 +128,8 @@ impl State {
         // An empty replica acknowledges nothing, so what it was unsure of before is still all.
         let oath = &mut self.terms.oath;
         if ceiling.is_none() || !oath.empty && ceiling != Some(self.head.blocks) {
-            (oath.empty, oath.ceiling) = (true, ceiling);
+            oath.empty = true;
+            oath.ceiling = ceiling;
         }
     }
 
@@ -172,141 +172,6 @@ impl State {
                 return (ceiling < end).then_some(ceiling.max(self.head.blocks));
             }
             from = self.head.blocks;
-        }
-    }
-}
-
-/// Keeps the record on the disk up with the one that the replica would like to have.
-pub(crate) struct Recorder {
-    durable: Record,
-    sequence: u64,
-    /// Being written, or to be tried again.
-    attempt: Option<(State, Change)>,
-    busy: bool,
-    not_before: Instant,
-    hints_at: Instant,
-    /// Writes that are owed whatever changes. Two of them renew every copy.
-    renewals: u8,
-    /// What was read at the start may not have been flushed, so it counts for nothing until written again.
-    booted: bool,
-    check_at: Instant,
-    checking: bool,
-    /// The sum of all checks whose damage has been mended.
-    pub checked: ScrubReport,
-    found_damaged: Option<u64>,
-}
-
-impl Recorder {
-    pub fn new(found: Record, sequence: u64, now: Instant) -> Self {
-        Self {
-            durable: found,
-            sequence,
-            attempt: None,
-            busy: false,
-            not_before: now,
-            hints_at: now,
-            renewals: 2,
-            booted: false,
-            check_at: now + CHECK_PERIOD,
-            checking: false,
-            checked: ScrubReport::default(),
-            found_damaged: None,
-        }
-    }
-
-    pub fn has_booted(&self) -> bool {
-        self.booted
-    }
-
-    pub fn state(&self) -> &State {
-        &self.durable.state
-    }
-
-    pub fn terms(&self) -> Option<&Terms> {
-        self.booted.then_some(&self.state().terms)
-    }
-
-    pub fn is_checking(&self) -> bool {
-        self.check_at == Instant(0) || self.checking || self.found_damaged.is_some()
-    }
-
-    pub fn durable(&self) -> Durable {
-        Durable { oath: self.state().terms.oath, head: self.state().head }
-    }
-
-    pub fn check_soon(&mut self) {
-        self.check_at = Instant(0);
-    }
-
-    pub fn poll(&mut self, cx: &mut Context, wanted: State) {
-        if self.busy || !cx.due(self.not_before) {
-            return;
-        }
-        if self.attempt.is_none() && self.renewals == 0 && cx.due(self.check_at) {
-            (self.busy, self.checking, self.check_at) = (true, true, cx.now + CHECK_PERIOD);
-            return cx.run(Lane::Record, "check record", |store| {
-                Finished::RecordChecked(record::read(store.disk()))
-            });
-        }
-        let Some((state, change)) = self.attempt.or_else(|| Some((wanted, self.change(cx, &wanted)?))) else {
-            return;
-        };
-        (self.attempt, self.busy) = (Some((state, change)), true);
-        let (record, sequence) = (Record { state, ..self.durable.clone() }, self.sequence + 1);
-        cx.run(Lane::Record, "write record", move |store| {
-            Finished::RecordWritten(record.write(store.disk(), sequence, change))
-        });
-    }
-
-    fn change(&self, cx: &mut Context, wanted: &State) -> Option<Change> {
-        let have = self.state();
-        if wanted.terms != have.terms || self.renewals == 2 {
-            Some(Change::Other)
-        } else if wanted.head != have.head
-            || self.renewals > 0
-            || wanted.hints != have.hints && cx.due(self.hints_at)
-        {
-            Some(Change::Growth)
-        } else {
-            None
-        }
-    }
-
-    pub fn written(&mut self, cx: &mut Context, result: io::Result<()>) {
-        self.busy = false;
-        if let Err(error) = result {
-            self.not_before = cx.write_failed(&error);
-            return;
-        }
-        self.durable.state = self.attempt.take().expect("a record was being written").0;
-        (self.sequence, self.booted, self.hints_at) =
-            (self.sequence + 1, true, cx.now + cx.tuning.heartbeat * 2);
-        self.renewals = self.renewals.saturating_sub(1);
-        self.conclude_check(cx);
-    }
-
-    pub fn on_checked(&mut self, cx: &mut Context, reading: &Reading) {
-        (self.busy, self.checking) = (false, false);
-        self.note_damage(cx, reading);
-        let stale = reading.newest.as_ref().is_none_or(|copy| copy.sequence != self.sequence);
-        self.renewals = if stale || !reading.damaged.is_empty() { 2 } else { 0 };
-        self.conclude_check(cx);
-    }
-
-    pub fn note_damage(&mut self, cx: &mut Context, reading: &Reading) {
-        reading.damaged.iter().for_each(|&(file, block)| cx.note(Note::RecordDamaged(file, block)));
-        cx.counters.found_damaged_blocks += reading.damaged.len() as u64;
-        self.found_damaged = Some(reading.damaged.len() as u64);
-    }
-
-    pub fn damaged_blocks(&self) -> u64 {
-        self.found_damaged.unwrap_or(0)
-    }
-
-    fn conclude_check(&mut self, cx: &mut Context) {
-        if let Some(damaged) = self.found_damaged.take_if(|_| self.renewals == 0) {
-            cx.counters.repaired_blocks += damaged;
-            self.checked += ScrubReport { checked: Reading::BLOCKS, damaged, repaired: damaged };
         }
     }
 }

@@ -1,0 +1,80 @@
+//! Why writes are refused, in words that tell an operator what to do. `docs/operations.md` quotes them.
+
+use mendlog_base::{Position, ReplicaSet};
+use mendlog_store::{BLOCK_SIZE, BlockRef};
+
+use super::Replica;
+use crate::Refusal;
+use crate::peers::Alarms;
+
+const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
+const OWN_DISK_FULL: &str =
+    "this replica's disk is full, and the others go on without it; it catches up when there is room";
+
+impl Replica {
+    pub(super) fn trouble(&self) -> Option<String> {
+        let why = match self.why_halted() {
+            Some(why) => why,
+            None if self.health.must_not_grow(&self.cx) => return Some(OWN_DISK_FULL.into()),
+            None => self.why_no_view()?,
+        };
+        Some(format!("writes are refused: {why}"))
+    }
+
+    fn why_halted(&self) -> Option<String> {
+        if let Some((loss, position)) = self.mender.summary().loss {
+            let what = self.describe(loss.block, position);
+            return Some(format!("no replica in reach has an intact copy of {what}; {BRING_BACK}"));
+        }
+        Some(if self.halt? == Refusal::DataLoss {
+            let tellers = self.alarmed(|alarms| alarms.lost);
+            format!(
+                "replicas {tellers:?} can get no intact copy of a committed entry; their status says which"
+            )
+        } else {
+            let (full, needed) = (self.alarmed(|alarms| alarms.full), self.cx.quorums.majority());
+            format!("the disks of replicas {full:?} are full; they resume when {needed} replicas have room")
+        })
+    }
+
+    /// `None` too while an ordinary view change or cold start could still be under way.
+    fn why_no_view(&self) -> Option<String> {
+        let (cx, (view, since)) = (&self.cx, self.working);
+        if view.is_some() || cx.now - since < cx.tuning.grace + cx.tuning.timeout * 2 {
+            return None;
+        }
+        let (in_touch, needed) = (self.peers.in_touch(cx).with(cx.me), cx.quorums.majority());
+        Some(if in_touch.len() < needed {
+            format!(
+                "only replicas {in_touch:?} are in touch, and it takes {needed}; start or reconnect the others"
+            )
+        } else if let Some((block, position)) = self.mender.summary().unobtainable {
+            let what = self.describe(block, position);
+            format!(
+                "{what} may have been acknowledged, and no replica in reach has an intact copy; {BRING_BACK}"
+            )
+        } else {
+            let advice = if in_touch != cx.quorums.everyone() {
+                "start the others"
+            } else {
+                "if this is a new cluster, were they all formatted first?"
+            };
+            format!(
+                "replicas {in_touch:?} have not been able to form a view; it takes {needed} whose disks are not \
+                 empty, and hold between them all that may have been acknowledged; {advice}"
+            )
+        })
+    }
+
+    fn alarmed(&self, alarm: fn(&Alarms) -> bool) -> ReplicaSet {
+        let peers = self.peers.gossip(&self.cx).filter(|(_, gossip)| alarm(&gossip.alarms));
+        peers.map(|(peer, _)| peer).chain(alarm(&self.alarms).then_some(self.cx.me)).collect()
+    }
+
+    fn describe(&self, block: BlockRef, position: Option<Position>) -> String {
+        let (file, offset) = self.cx.store.geometry().place(block.address);
+        let place =
+            format!("{}, at byte {} of {file}", block.address, offset.saturating_mul(BLOCK_SIZE as u64));
+        position.map_or(place.clone(), |position| format!("the entry at position {position} ({place})"))
+    }
+}
