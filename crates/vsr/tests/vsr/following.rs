@@ -27,6 +27,19 @@ fn a_promise_is_repeated_and_rechecked_only_for_the_very_request_that_got_it() {
 }
 
 #[test]
+fn a_promise_waits_both_for_its_flush_and_for_the_log_to_come_to_rest() {
+    let mut rig = Rig::new();
+    rig.node.receive(ReplicaId(2), Message::Propose { asker: CANDIDATE, view: THEIRS }, &rig.local);
+    rig.node.poll(&rig.local);
+    rig.effects = rig.node.take_effects();
+    rig.local.quiet = false;
+    assert!(rig.wait(1).sent("promise").is_empty());
+
+    rig.local.quiet = true;
+    assert_eq!(rig.wait(1).sent("promise").len(), 1);
+}
+
+#[test]
 fn a_backup_heeds_only_its_own_view_and_moves_on_only_to_a_later_one() {
     let mut rig = Rig::backup();
     assert!(

@@ -61,7 +61,7 @@ fn it_goes_when_too_few_are_confirmed_to_confirm_the_rest() {
 #[test]
 fn it_goes_when_nothing_commits_unless_writes_are_halted_or_backups_are_catching_up() {
     assert_eq!(tenure(Rig::primary(), |_| (5, acking(5))), Some(6 * TIMEOUT + 1));
-    assert_eq!(tenure(Rig::primary(), |elapsed| (5 + elapsed, acking(5))), Some(6 * TIMEOUT + 1));
+    assert_eq!(tenure(Rig::primary(), |elapsed| (5 + elapsed / TIMEOUT, acking(5))), Some(6 * TIMEOUT + 1));
 
     let mut halted = Rig::primary();
     halted.local.halted = true;

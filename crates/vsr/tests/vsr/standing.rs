@@ -101,11 +101,14 @@ fn a_refusal_of_its_own_view_ends_the_attempt_and_the_next_is_higher_than_any_se
 }
 
 #[test]
-fn it_grows_more_patient_as_attempts_fail() {
+fn it_grows_more_patient_as_attempts_fail_until_some_view_works() {
     let mut rig = Rig::new();
     let lengths =
         [0; 5].map(|_| rig.wait(10 * TIMEOUT).supported_by([2, 3, 4], head(0)).time_until(gives_up));
     assert_eq!(lengths, [1, 1, 2, 2, 4].map(|times| times * TIMEOUT));
+
+    rig.hear(2, lead(View(62))).wait(10 * TIMEOUT);
+    assert_eq!(rig.supported_by([2, 3, 4], head(0)).time_until(gives_up), TIMEOUT);
 }
 
 #[test]

@@ -192,10 +192,22 @@ fn an_entry_is_not_called_lost_while_too_few_peers_have_said_so_or_one_is_slow_t
     cluster.damage([B, C, D, E, F], x.position).partition([D, E, F]).run_for(seconds(1)).call(F, Call::Scrub);
     assert!(!cluster.run_for(seconds(5)).noted(is_lost));
 
-    cluster.heal().lose(Messages::of("give").from([A])).run_for(seconds(1));
+    cluster.heal().lose(Messages::of("give").from([A])).run_for(seconds(3));
     assert!(!cluster.noted(is_lost));
     // But a peer that never answers must not keep the loss a secret for ever.
     cluster.run_until_noted(F, "calls it lost", is_lost).heal().assert_mends();
+}
+
+#[test]
+fn an_entry_is_called_lost_at_once_if_all_say_so_and_after_a_second_round_if_only_a_majority_is_there() {
+    for (away, at_once) in [(vec![], true), (vec![B, C], false)] {
+        let (mut cluster, x) = six_with_history();
+        let is_lost = |note: &Note| matches!(note, Note::Lost(_));
+        cluster.damage(ALL, x.position).stop(away).run_for(millis(100)).look_up(F, x.transfer.id);
+
+        assert_eq!(cluster.run_for(millis(50)).noted(is_lost), at_once);
+        assert!(cluster.run_for(millis(150)).noted(is_lost));
+    }
 }
 
 #[test]
