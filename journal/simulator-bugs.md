@@ -86,3 +86,32 @@ meanwhile got UNAVAILABLE. With an entry lost, a queue full of waiting writes sa
 
 **One failed flush stopped a start**, if the record was being rebuilt from the log.
 `a_failed_flush_while_a_record_is_rebuilt_does_not_stop_the_start`
+
+## In scripted stories
+
+These came from writing down, for each rule, what would go wrong without it. The tests are in
+`crates/sim/tests/cluster/rules/` and `survival/`.
+
+**A rolled-back primary led the same view twice, and an acknowledged entry was lost.** To show that promises
+must be strict, a story needs a primary to ask again for a view that it has led. The pre-vote makes that
+hard: it takes a second old disk, and the two replicas that missed the view answering first. The two that
+were still following the view should then have refused. They took the proposal for an echo and kept silent,
+so the grace ran out and the view started again, empty. A backup now refuses. Reading the code found the same
+hole within the same minutes (`review.md`).
+`rule_5_a_rolled_back_primary_is_refused_the_view_that_it_has_led`
+
+**A resignation was undone by the last heartbeat.** A deaf primary sent its heartbeat, and in the same poll
+found that it should go. Where the heartbeat arrived second, the backup began a new timeout, and the fail-over
+took 320 ms rather than about 170. One TCP connection would keep them in order, but nothing else relies on
+that. The primary now judges first.
+`case_12_a_primary_that_can_send_but_not_receive_is_replaced`
+
+**One bad block was found twice and mended twice.** A read that meets damage sets off a look at the blocks
+around it, which reads the bad one again. If the repair ended before that look reported, it began anew, and an
+operator would have seen two bad blocks. The mender now remembers what it has just mended.
+`a_block_that_a_read_and_the_look_around_it_both_find_is_mended_once`
+
+**`inspect` gave a ruined entry its neighbour's bytes too**, if that neighbour was the last of the block, and
+so had nothing to be chained to on either side. `cargo-mutants` showed that the function had no test. The first
+fix took any entry followed by zeros for the last, and so believed a damaged length; another story caught that.
+`an_entrys_place_is_found_in_a_damaged_copy_even_if_it_or_a_neighbour_is_what_is_ruined`, in the store.
