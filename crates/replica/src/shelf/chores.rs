@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use mendlog_books::{Books, ChoreKind, Manifest};
+use mendlog_store::BLOCK_SIZE;
 
 use super::stepper::Stepper;
 use super::{Shelf, Stepped};
@@ -11,8 +12,8 @@ use crate::context::Context;
 use crate::job::{BooksFinished, Edition};
 use crate::mend::Mender;
 
-/// About what one step reads or writes.
-const STEP_BYTES: u64 = 1 << 20;
+/// About what one step reads or writes, unless whole chapters are smaller.
+const STEP_BLOCKS: u64 = 256;
 
 #[derive(Default)]
 pub(super) struct Chores {
@@ -45,6 +46,7 @@ impl Chores {
         if self.running.is_empty() {
             return;
         }
+        let step_bytes = STEP_BLOCKS.min(cx.store.geometry().chapter_blocks.into()) * BLOCK_SIZE as u64;
         let numbers = self
             .running
             .range(self.last + 1..)
@@ -52,7 +54,7 @@ impl Chores {
             .map(|(&number, _)| number);
         for number in numbers.collect::<Vec<_>>() {
             let Some((kind, stepper)) = self.running.get_mut(&number) else { continue };
-            let cost = STEP_BYTES >> (2 * books.backlog()).min(8);
+            let cost = step_bytes >> (2 * books.backlog()).min(8);
             if stepper.is_ready(cx, mender) && allowance.spend(cx, cost) {
                 let name = match kind {
                     ChoreKind::Chapter => "write chapter",
