@@ -4,7 +4,6 @@
 //! the search of finished chapters depends on no balance, and many batches can make it at once. What is
 //! left for [`apply`](Books::apply), which takes one batch at a time, is the chapter that was open.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
@@ -17,6 +16,9 @@ use crate::books::Shared;
 use crate::catalog::Catalog;
 use crate::index::Key;
 use crate::payload::{Label, payloads};
+
+/// A retry of so few items costs less to search for than every request would to recognize.
+const FEW: usize = 16;
 
 /// A batch, decoded, with all that must be looked up on disk already looked up.
 pub struct Resolved {
@@ -72,10 +74,11 @@ impl Books {
     /// Searches every finished chapter in the catalog.
     pub(crate) fn search(&self, catalog: &Catalog, decoded: &Decoded) -> Result<Findings, Damage> {
         let look_up = |keys: &[Key]| catalog.look_up_finished(&self.0.store, keys);
-        let (mut names, groups) = (BTreeSet::new(), &decoded.groups);
-        let mut repeated: Vec<bool> =
-            groups.iter().map(|it| it.request.is_some_and(|id| !names.insert(id))).collect();
-        self.mark_repeats(groups, &mut repeated, look_up)?;
+        let (groups, mut repeated) = (&decoded.groups, decoded.repeats());
+        // `apply` asks again. Asking now is only for what is on disk, and for what follows.
+        if groups.iter().any(|it| it.operations.len() > FEW) || self.0.clients.read().has_spilled() {
+            self.mark_repeats(groups, &mut repeated, look_up)?;
+        }
 
         // A late retry of 10,000 transfers would cost 10,000 reads, were it not left out here.
         let mut claims = Vec::with_capacity(decoded.operations.len());
@@ -166,6 +169,16 @@ impl Decoded {
             }
         }
         Self { batch, groups, operations }
+    }
+
+    /// For each group, whether an earlier one in this batch has its name.
+    fn repeats(&self) -> Vec<bool> {
+        let named = self.groups.iter().enumerate().filter_map(|(nth, group)| Some((group.request?, nth)));
+        let mut names: Vec<_> = named.collect();
+        names.sort_unstable_by_key(|&(id, nth)| (id.number, id, nth));
+        let mut repeats = vec![false; self.groups.len()];
+        names.array_windows().for_each(|[(before, _), (id, nth)]| repeats[*nth] = id == before);
+        repeats
     }
 
     pub fn entries(&self) -> usize {

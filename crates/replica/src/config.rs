@@ -61,10 +61,10 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             heartbeat: Duration::from_millis(25),
-            timeout: Duration::from_millis(170),
+            timeout: Duration::from_millis(130),
             grace: Duration::from_millis(500),
             patience: Duration::from_secs(4),
-            linger: Duration::from_micros(1200),
+            linger: Duration::from_micros(1500),
             window_blocks: 4096,
             queue_bytes: 16 << 20,
             stride_blocks: 252,

@@ -280,7 +280,10 @@ impl Replica {
     }
 
     fn poll_service(&mut self) {
-        self.door.expire(&mut self.cx, self.halt);
+        // Only if those that it cannot hear are enough to serve. One just started has had no time to hear.
+        let adrift = self.node.is_confirmed() && self.node.working_view().is_none();
+        let cut_off = adrift && self.peers.lively(&self.cx).len() + 1 < self.cx.quorums.witnesses();
+        self.door.expire(&mut self.cx, self.halt, cut_off);
         if let Some(view) = self.node.working_view() {
             self.door.forward(&mut self.cx, view);
         }

@@ -95,9 +95,10 @@ impl Door {
     }
 
     /// Refuses the calls that are out of time, with the reason that writes are halted if it is to blame.
-    pub fn expire(&mut self, cx: &mut Context, halt: Option<Refusal>) {
+    /// A door that is `cut_off` refuses them all at once, so that their callers can try another.
+    pub fn expire(&mut self, cx: &mut Context, halt: Option<Refusal>, cut_off: bool) {
         while let Some(Some(open)) = self.calls.front()
-            && cx.due(open.deadline)
+            && (cut_off || cx.due(open.deadline))
         {
             let reason = halt.filter(|&reason| open.write.is_some() || reason == Refusal::DataLoss);
             self.answer(cx, CallId(self.first), Err(reason.unwrap_or(Refusal::Unavailable)));
