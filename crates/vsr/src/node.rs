@@ -98,7 +98,7 @@ impl Node {
         }
     }
 
-    /// For a primary, the backups in touch that have at least this many blocks.
+    /// For a primary, the backups that last had at least this many blocks.
     pub fn audience(&self, blocks: u64) -> ReplicaSet {
         match &self.role {
             Role::Primary(primary) => primary.audience(&self.seat, blocks),

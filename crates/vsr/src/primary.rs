@@ -133,9 +133,10 @@ impl Primary {
         local.matched_in(self.view).map_or(self.start, |matched| matched.head.max(self.start))
     }
 
-    /// The backups in touch that have at least this many blocks, and so could use the next batch.
+    /// The backups that last had at least this many blocks, and so could use the next batch. One that
+    /// is silent for a moment is not left out, or it would come back needing to pull.
     pub fn audience(&self, seat: &Seat, blocks: u64) -> ReplicaSet {
-        self.in_touch(seat).filter(|(_, peer)| peer.received >= blocks).map(|(id, _)| id).collect()
+        seat.peers().iter().filter(|peer| self.peers[peer.index()].received >= blocks).collect()
     }
 
     /// Rule 12: a majority of acks, all from confirmed replicas that have installed this view.
