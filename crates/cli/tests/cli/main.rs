@@ -14,4 +14,5 @@ mod operating;
 mod payments;
 mod permissions;
 mod readme;
+mod simulate;
 mod tls;
