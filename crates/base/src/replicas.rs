@@ -24,7 +24,7 @@ impl fmt::Display for ReplicaId {
 }
 
 /// Some of a cluster's replicas.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplicaSet(u16);
 
 impl ReplicaSet {

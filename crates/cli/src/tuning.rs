@@ -18,6 +18,10 @@ pub struct TuningFlags {
     #[arg(long, value_name = "TIME", env = "MENDLOG_LINGER", value_parser = humantime::parse_duration)]
     #[arg(default_value = spell(Tuning::default().linger))]
     linger: Duration,
+    /// A batch of this size or more is sent to one backup, which passes it on. It spares the primary's link
+    #[arg(long, value_name = "SIZE", env = "MENDLOG_RELAY_FROM")]
+    #[arg(default_value_t = ByteSize(Tuning::default().relay_blocks * BLOCK_SIZE as u64))]
+    relay_from: ByteSize,
     /// How often the background scrubber reads back everything
     #[arg(long, value_name = "TIME", env = "MENDLOG_SCRUB_PERIOD", value_parser = some_time)]
     #[arg(default_value = spell(Tuning::default().scrub_period))]
@@ -46,6 +50,7 @@ impl TuningFlags {
             // A short timeout must still span several heartbeats.
             heartbeat: usual.heartbeat.min(self.timeout / 4),
             linger: self.linger,
+            relay_blocks: self.relay_from.0.div_ceil(BLOCK_SIZE as u64),
             scrub_period: self.scrub_period,
             budget: !self.no_budget,
             reserve_bytes: self.reserve.0,

@@ -42,6 +42,8 @@ pub struct Tuning {
     pub patience: Duration,
     /// The least time between two batches, unless the first is large. Longer waits waste less on padding.
     pub linger: Duration,
+    /// A batch of at least this many blocks is sent to one backup, which passes it on to the others.
+    pub relay_blocks: u64,
     /// The most log blocks that may be uncommitted, unwritten or unapplied at once.
     pub window_blocks: u64,
     /// The most bytes of requests that may wait in one queue.
@@ -65,6 +67,7 @@ impl Default for Tuning {
             grace: Duration::from_millis(500),
             patience: Duration::from_secs(4),
             linger: Duration::from_micros(1500),
+            relay_blocks: 16,
             window_blocks: 4096,
             queue_bytes: 16 << 20,
             stride_blocks: 252,

@@ -4,7 +4,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use mendlog_base::{Head, View};
+use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
 use mendlog_books::Receipt;
 use mendlog_ledger::Request;
 use mendlog_store::{Batch, Block, BlockRef, ClusterId};
@@ -37,6 +37,21 @@ pub(crate) enum Body {
     Prepare {
         view: View,
         commit: Head,
+        batch: Batch,
+        /// The backups that it is to be passed on to.
+        onward: ReplicaSet,
+    },
+    /// From the primary to those backups, in the batch's stead.
+    Expect {
+        view: View,
+        commit: Head,
+        relay: ReplicaId,
+        start: u64,
+        head: Head,
+    },
+    /// From the relay to them.
+    Passed {
+        view: View,
         batch: Batch,
     },
     /// For the part of a view's log that a backup has missed, from block `from` on.
@@ -115,6 +130,8 @@ impl Message {
             Body::Forward { .. } => "forward",
             Body::Answer { .. } => "answer",
             Body::Prepare { .. } => "prepare",
+            Body::Expect { .. } => "expect",
+            Body::Passed { .. } => "passed",
             Body::Pull { .. } => "pull",
             Body::Pulled { .. } => "pulled",
             Body::Ask(_) => "ask",

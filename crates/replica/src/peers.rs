@@ -19,6 +19,8 @@ pub(crate) struct Gossip {
     pub view: View,
     pub role: Role,
     pub alarms: Alarms,
+    /// The peers that it is in touch with.
+    pub hears: ReplicaSet,
     /// In blocks.
     pub commit: u64,
     pub applied: Position,

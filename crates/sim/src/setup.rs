@@ -69,6 +69,8 @@ impl Setup {
             grace: heartbeat * dice.of(&[10, 20]),
             patience: seconds(dice.of(&[1, 2, 4])),
             linger: micros(dice.of(&[0, 700, 5_000])),
+            // Not drawn from the dice, so that seeds which once found a bug keep their other choices.
+            relay_blocks: [1, 2, 16][(seed % 3) as usize],
             window_blocks: dice.of(&[4, 16, 4096]),
             queue_bytes: dice.of(&[2 << 10, 64 << 10, 16 << 20]),
             stride_blocks: dice.of(&[2, 9, 252]),

@@ -7,6 +7,7 @@ use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_store::{BLOCK_SIZE, Batch};
 
 use super::Log;
+use super::relay::Expected;
 use crate::context::Context;
 use crate::message::Body;
 use crate::peers::Peers;
@@ -17,6 +18,7 @@ pub(crate) struct Follower {
     /// Batches that came before their turn, by their first block.
     early: BTreeMap<u64, Batch>,
     early_blocks: u64,
+    pub expected: Expected,
     pull: Option<Pull>,
     pulls: usize,
     /// Pulls in a row that brought nothing.
@@ -80,6 +82,9 @@ impl Follower {
     }
 
     fn pull(&mut self, cx: &mut Context, peers: &Peers, view: View, from: u64, goal: Head) {
+        if self.expected.is_coming(cx, peers, from) {
+            return (self.pull, self.failures) = (None, 0);
+        }
         match &self.pull {
             _ if goal.blocks <= from => return (self.pull, self.failures) = (None, 0),
             Some(pull) if pull.from != from => self.failures = 0,

@@ -13,6 +13,7 @@
 mod check;
 mod fetch;
 mod follower;
+mod relay;
 mod serve;
 mod tail;
 mod walk;
@@ -28,6 +29,7 @@ use mendlog_vsr::Matched;
 pub(crate) use check::Check;
 pub(crate) use fetch::Fetch;
 pub(crate) use follower::Follower;
+pub(crate) use relay::{Audience, Router, pass_on};
 pub(crate) use serve::{Donor, Served};
 pub(crate) use tail::Tail;
 pub(crate) use walk::{Walked, last_block, walk_back};

@@ -96,6 +96,7 @@ impl Replica {
             view: self.node.oath().view,
             role: self.role(),
             alarms: self.alarms,
+            hears: self.peers.in_touch(&self.cx),
             commit: self.log.commit().blocks,
             applied: self.applied().position,
             checkpoints: whole.map_or([None; 2], |_| [shelf.current, shelf.previous]),

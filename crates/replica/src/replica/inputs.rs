@@ -5,6 +5,7 @@ use mendlog_vsr::Office;
 
 use super::Replica;
 use crate::job::Finished;
+use crate::log::pass_on;
 use crate::message::Body;
 use crate::{Call, Done, Message, Now, Reply, Ticket};
 
@@ -115,6 +116,7 @@ impl Replica {
 
     fn deliver(&mut self, from: ReplicaId, body: Body) {
         let cx = &mut self.cx;
+        let followed = if let Office::Backup { view, .. } = self.node.office() { Some(view) } else { None };
         match body {
             Body::Protocol(message) => {
                 self.node.receive(from, message, &self.local());
@@ -134,11 +136,22 @@ impl Replica {
                     .into_iter()
                     .for_each(|(call, answer)| self.door.answer(cx, call, answer.map(Reply::Written)));
             }
-            Body::Prepare { view, commit, batch } if from == cx.quorums.owner(view) => {
+            Body::Prepare { view, commit, batch, onward } if from == cx.quorums.owner(view) => {
                 if self.node.hear_prepare(view, batch.head(), commit) {
+                    pass_on(cx, view, &batch, onward);
                     self.follower.offer(cx, batch);
                     self.carry_out();
                 }
+            }
+            Body::Expect { view, commit, relay, start, head } if from == cx.quorums.owner(view) => {
+                if cx.peers().contains(relay) && self.node.hear_prepare(view, head, commit) {
+                    self.follower.expected.add(cx, start, relay);
+                    self.carry_out();
+                }
+            }
+            Body::Passed { view, batch } if followed == Some(view) => {
+                self.follower.expected.on_passed(from);
+                self.follower.offer(cx, batch);
             }
             Body::Pull { view, from: start } => {
                 self.donor.on_pull(
@@ -149,10 +162,8 @@ impl Replica {
                     self.keeper.shelf.manifest(),
                 );
             }
-            Body::Pulled { view, from: start, batches } => {
-                if matches!(self.node.office(), Office::Backup { view: followed, .. } if followed == view) {
-                    self.follower.on_pulled(cx, from, start, batches, &mut self.log);
-                }
+            Body::Pulled { view, from: start, batches } if followed == Some(view) => {
+                self.follower.on_pulled(cx, from, start, batches, &mut self.log);
             }
             Body::Ask(ask) => {
                 if self.peers.gossip(cx).any(|(peer, gossip)| peer == from && gossip.alarms.lost) {
@@ -161,7 +172,13 @@ impl Replica {
                 self.donor.on_ask(from, ask);
             }
             Body::Give(give) if give.asker == cx.boot => self.mender.on_give(cx, from, give),
-            Body::Answer { .. } | Body::Prepare { .. } | Body::Give(_) => {}
+            // From a stranger to the view, or for an earlier boot.
+            Body::Answer { .. }
+            | Body::Prepare { .. }
+            | Body::Expect { .. }
+            | Body::Passed { .. }
+            | Body::Pulled { .. }
+            | Body::Give(_) => {}
         }
     }
 }

@@ -14,7 +14,7 @@ use mendlog_vsr::{self as vsr, BootId, Local, Node, Office, Quorums, Timing};
 use crate::budget::Budget;
 use crate::context::Context;
 use crate::health::Health;
-use crate::log::{Donor, Fetch, Follower, Log};
+use crate::log::{Audience, Donor, Fetch, Follower, Log, Router};
 use crate::mend::{Cause, Mender, Scrubber};
 use crate::message::Body;
 use crate::peers::{Alarms, Peers};
@@ -29,6 +29,7 @@ pub struct Replica {
     node: Node,
     recorder: Recorder,
     log: Log,
+    router: Router,
     follower: Follower,
     fetch: Option<Fetch>,
     donor: Donor,
@@ -113,6 +114,7 @@ impl Replica {
             recorder,
             keeper: Keeper::new(&state.terms, &log, cx.boot.0.rotate_left(29)),
             log,
+            router: Router::default(),
             follower: Follower::default(),
             fetch: None,
             donor: Donor::default(),
@@ -315,8 +317,12 @@ impl Replica {
             && let Some(batch) = desk.seal(cx, &Lead { books, start, head: self.log.head(), applied, time })
         {
             // To the backups first, as their flushes begin a hop later than ours.
-            let audience = self.node.audience(batch.start().saturating_sub(window * 2));
-            cx.broadcast(audience, Body::Prepare { view, commit: self.log.commit(), batch: batch.clone() });
+            let commit = self.log.commit();
+            let audience = Audience {
+                all: self.node.audience(batch.start().saturating_sub(window * 2)),
+                abreast: self.node.audience(commit.blocks),
+            };
+            self.router.send(cx, &self.peers, audience, (view, commit), &batch);
             assert!(self.log.accept(cx, &batch), "a primary's own batch follows its log");
         }
     }

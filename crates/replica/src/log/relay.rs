@@ -1,0 +1,127 @@
+//! Getting a large batch to five backups without sending it five times.
+//!
+//! The primary's link would otherwise be the cluster's ceiling. So it sends one copy, to each backup in
+//! turn, and that *relay* passes it on. The others are only told to expect it, so that they do not take
+//! it for lost when later batches overtake it. Small batches go straight to all, which saves them a hop.
+//!
+//! No promise rests on a relay. Its word is taken as a donor's is, and acks go to the primary as ever.
+//! A backup that waits too long pulls the batch instead; the log then commits past a relay that is dead
+//! or slow, and only a backup that has all that is committed is chosen.
+
+use std::collections::BTreeMap;
+
+use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
+use mendlog_store::{BLOCK_SIZE, Batch};
+
+use crate::context::Context;
+use crate::message::Body;
+use crate::peers::Peers;
+
+/// A primary's part: choosing each batch's way.
+#[derive(Default)]
+pub(crate) struct Router {
+    last: Option<ReplicaId>,
+}
+
+/// The backups that a batch is for.
+pub(crate) struct Audience {
+    pub all: ReplicaSet,
+    /// Those that have all that is committed.
+    pub abreast: ReplicaSet,
+}
+
+impl Router {
+    pub fn send(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        audience: Audience,
+        (view, commit): (View, Head),
+        batch: &Batch,
+    ) {
+        let mut direct = audience.all;
+        if let Some((relay, onward)) = self.choose(cx, peers, &audience, batch) {
+            direct = direct.without(relay).minus(onward);
+            let to_relay = ReplicaSet::NONE.with(relay);
+            push(cx, to_relay, batch, |batch| Body::Prepare { view, commit, batch, onward });
+            let (start, head) = (batch.start(), batch.head());
+            cx.broadcast(onward, Body::Expect { view, commit, relay, start, head });
+        }
+        push(cx, direct, batch, |batch| Body::Prepare { view, commit, batch, onward: ReplicaSet::NONE });
+    }
+
+    /// A relay, and the backups that can hear it.
+    fn choose(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        audience: &Audience,
+        batch: &Batch,
+    ) -> Option<(ReplicaId, ReplicaSet)> {
+        if (batch.blocks().len() as u64) < cx.tuning.relay_blocks {
+            return None;
+        }
+        let (lively, last) = (peers.lively(cx), self.last.unwrap_or(cx.me));
+        let fit =
+            audience.abreast.iter().filter(|&peer| lively.contains(peer) && audience.all.contains(peer));
+        let relay = fit.min_by_key(|&peer| cx.quorums.turn(last, peer))?;
+        self.last = Some(relay);
+        let hearers = peers.gossip(cx).filter(|(_, gossip)| gossip.hears.contains(relay));
+        let onward =
+            hearers.map(|(peer, _)| peer).filter(|&peer| peer != relay && audience.all.contains(peer));
+        Some((relay, onward.collect()))
+    }
+}
+
+/// A relay's part.
+pub(crate) fn pass_on(cx: &mut Context, view: View, batch: &Batch, onward: ReplicaSet) {
+    let onward = cx.peers().iter().filter(|&peer| onward.contains(peer)).collect();
+    push(cx, onward, batch, |batch| Body::Passed { view, batch });
+}
+
+fn push(cx: &mut Context, to: ReplicaSet, batch: &Batch, wrap: impl FnOnce(Batch) -> Body) {
+    if !to.is_empty() {
+        cx.counters.pushed_bytes += (to.len() * batch.blocks().len() * BLOCK_SIZE) as u64;
+        cx.broadcast(to, wrap(batch.clone()));
+    }
+}
+
+/// The other backups' part: knowing which batches are on their way, and how long to wait for them.
+#[derive(Default)]
+pub(crate) struct Expected {
+    /// The relay of each, by its first block.
+    relays: BTreeMap<u64, ReplicaId>,
+    /// The block that the log is waiting for, and until when.
+    waiting: Option<(u64, Instant)>,
+    /// Relays that were waited for in vain, and have passed nothing on since.
+    failed: ReplicaSet,
+}
+
+impl Expected {
+    pub fn add(&mut self, cx: &Context, start: u64, relay: ReplicaId) {
+        self.relays.insert(start, relay);
+        if self.relays.len() as u64 > cx.tuning.window_blocks * 2 {
+            self.relays.pop_first();
+        }
+    }
+
+    pub fn on_passed(&mut self, relay: ReplicaId) {
+        self.failed = self.failed.without(relay);
+    }
+
+    /// Whether the batch that starts at this block, the next in the log, is still worth waiting for.
+    pub fn is_coming(&mut self, cx: &mut Context, peers: &Peers, next: u64) -> bool {
+        while self.relays.first_key_value().is_some_and(|(&start, _)| start < next) {
+            self.relays.pop_first();
+        }
+        let Some(&relay) = self.relays.get(&next) else { return false };
+        let waiting = self.waiting.filter(|&(block, _)| block == next);
+        let (_, until) = *self.waiting.insert(waiting.unwrap_or((next, cx.now + cx.tuning.heartbeat * 2)));
+        if self.failed.contains(relay) || !peers.in_touch(cx).contains(relay) || cx.due(until) {
+            self.failed.insert(relay);
+            self.relays.remove(&next);
+            return false;
+        }
+        true
+    }
+}

@@ -1,0 +1,95 @@
+//! Batches that go by way of a relay. Here every batch counts as large.
+
+use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
+
+use crate::cast::*;
+
+fn six_relaying() -> Cluster {
+    let mut setup = Setup::of(6);
+    setup.tuning.relay_blocks = 1;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.run_for(seconds(1));
+    cluster
+}
+
+/// The copies of one-block batches that each replica sends while ten payments are made.
+fn copies_for_ten(cluster: &mut Cluster) -> [u64; 6] {
+    let pushed = |cluster: &Cluster| ALL.map(|replica| cluster.status(replica).counters.pushed_bytes / 4096);
+    let before = pushed(cluster);
+    for _ in 0..10 {
+        cluster.commit(transfer(1, 2, 1));
+        cluster.settle();
+    }
+    let after = pushed(cluster);
+    std::array::from_fn(|replica| after[replica] - before[replica])
+}
+
+/// Makes a payment for each backup to relay, and gives how many of them took longer than a heartbeat.
+fn slow_payments(cluster: &mut Cluster) -> usize {
+    let is_slow = |_: &u32| {
+        let ticket = cluster.submit(A, transfer(1, 2, 1));
+        let slow = !cluster.run_for(millis(25)).is_answered(ticket);
+        assert!(cluster.run_for(millis(40)).is_answered(ticket), "it waited for more than one relay");
+        slow
+    };
+    (0..15).filter(is_slow).count()
+}
+
+#[test]
+fn the_primary_sends_one_copy_and_the_backups_share_the_rest() {
+    let mut cluster = six_relaying();
+    cluster.hold(Messages::of("pull"));
+
+    assert_eq!(copies_for_ten(&mut cluster), [10, 8, 8, 8, 8, 8]);
+    assert_eq!(cluster.held(&Messages::of("pull")), 0);
+    cluster.assert_converges();
+}
+
+#[test]
+fn a_small_batch_goes_straight_to_all() {
+    assert_eq!(copies_for_ten(&mut six()), [50, 0, 0, 0, 0, 0]);
+}
+
+#[test]
+fn a_frozen_relay_delays_one_batch() {
+    let mut cluster = six_relaying();
+    assert_eq!(slow_payments(cluster.pause([B])), 1);
+}
+
+#[test]
+fn a_relay_that_is_known_to_be_dead_delays_nothing() {
+    let mut cluster = six_relaying();
+    assert_eq!(slow_payments(cluster.stop([B]).settle()), 0);
+}
+
+#[test]
+fn a_relay_that_acks_but_passes_nothing_on_is_waited_for_once() {
+    let mut cluster = six_relaying();
+    assert_eq!(slow_payments(cluster.lose(Messages::of("passed").from([B]))), 1);
+    cluster.assert_converges();
+}
+
+#[test]
+fn backups_that_cannot_hear_one_another_get_their_own_copies() {
+    let mut cluster = six_relaying();
+    cluster.cut([B, C, D, E, F], [B, C, D, E, F]).run_for(seconds(1));
+
+    assert_eq!(copies_for_ten(&mut cluster), [50, 0, 0, 0, 0, 0]);
+}
+
+#[test]
+fn a_batch_passed_on_in_an_old_view_is_not_taken_into_a_new_one() {
+    let mut cluster = six_relaying();
+    cluster.hold(Messages::of("passed")).submit(A, transfer(1, 2, 7));
+    let late = cluster.run_until_held(Messages::of("passed")).settle().take_held(Messages::of("passed"));
+    let relay = late[0].from.0;
+    cluster.crash([A, relay]).heal();
+    let primary = cluster.run_for(seconds(2)).primary();
+    let end = cluster.status(primary).durable;
+
+    cluster.deliver(late).run_for(millis(100));
+    for replica in cluster.all_but([A, relay]) {
+        assert_eq!(cluster.status(replica).durable, end);
+    }
+    cluster.start([A, relay]).assert_serves().assert_converges();
+}
