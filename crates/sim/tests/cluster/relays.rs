@@ -51,15 +51,15 @@ fn a_small_batch_goes_straight_to_all() {
 }
 
 #[test]
-fn a_frozen_relay_delays_one_batch() {
-    let mut cluster = six_relaying();
-    assert_eq!(slow_payments(cluster.pause([B])), 1);
+fn a_frozen_backup_delays_one_batch_and_only_if_its_turn_is_next() {
+    let mut slow = [B, C, D, E, F].map(|frozen| slow_payments(six_relaying().pause([frozen])));
+    slow.sort_unstable();
+    assert_eq!(slow, [0, 0, 0, 0, 1]);
 }
 
 #[test]
 fn a_relay_that_is_known_to_be_dead_delays_nothing() {
-    let mut cluster = six_relaying();
-    assert_eq!(slow_payments(cluster.stop([B]).settle()), 0);
+    assert_eq!([B, C, D, E, F].map(|dead| slow_payments(six_relaying().stop([dead]).settle())), [0; 5]);
 }
 
 #[test]
