@@ -28,10 +28,10 @@ const CHECKSUM_SIZE: usize = 8;
 const CLUSTER_OFFSET: usize = 32;
 
 #[rustfmt::skip]
-pub const MESSAGE_KINDS: [&str; 22] = [
+pub const MESSAGE_KINDS: [&str; 24] = [
     "canvass", "support", "propose", "promise", "recheck", "rechecked", "refuse", "lead", "follow", "resign",
     "poll", "polled", "ask-read", "grant-read", "gossip", "forward", "answer", "prepare", "pull", "pulled",
-    "ask", "give",
+    "expect", "passed", "ask", "give",
 ];
 
 pub fn run(input: &mut Input) {
@@ -71,6 +71,7 @@ impl World {
     fn new(replicas: u8) -> Self {
         let mut setup = Setup::of(replicas).tiny();
         setup.tuning.grace = millis(50);
+        setup.tuning.relay_blocks = 1;
         let machine = |me| {
             let disk = Arc::new(SimulatedDisk::new(Medium::default(), Dice::new(0)));
             mendlog_replica::format(&*disk, &setup.cluster(), me).expect("the disk is blank");
