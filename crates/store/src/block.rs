@@ -146,16 +146,21 @@ impl fmt::Debug for Block {
     }
 }
 
+/// Between replicas a block goes without its trailing zeros: a small batch is mostly padding.
 impl BorshSerialize for Block {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(&self.bytes)
+        let words = self.bytes.as_chunks::<16>().0;
+        let length = words.iter().rposition(|word| *word != [0; 16]).map_or(0, |last| (last + 1) * 16);
+        (length as u16).serialize(writer)?;
+        writer.write_all(&self.bytes[..length])
     }
 }
 
 impl BorshDeserialize for Block {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut bytes = vec![0; BLOCK_SIZE];
-        reader.read_exact(&mut bytes)?;
+        let sent = bytes.get_mut(..usize::from(u16::deserialize_reader(reader)?));
+        reader.read_exact(sent.ok_or_else(|| io::Error::other("it is longer than a block"))?)?;
         Self::verify(bytes.into()).map_err(io::Error::other)
     }
 }

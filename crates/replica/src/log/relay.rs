@@ -9,6 +9,7 @@
 //! or slow, and only a backup that has all that is committed is chosen.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 use mendlog_store::{BLOCK_SIZE, Batch};
@@ -89,39 +90,36 @@ fn push(cx: &mut Context, to: ReplicaSet, batch: &Batch, wrap: impl FnOnce(Batch
 /// The other backups' part: knowing which batches are on their way, and how long to wait for them.
 #[derive(Default)]
 pub(crate) struct Expected {
-    /// The relay of each, by its first block.
-    relays: BTreeMap<u64, ReplicaId>,
-    /// The block that the log is waiting for, and until when.
-    waiting: Option<(u64, Instant)>,
+    /// By first block: each one's relay, and when we were told of it.
+    batches: BTreeMap<u64, (ReplicaId, Instant)>,
+    /// About the longest that a batch has lately taken to come.
+    usual: Duration,
     /// Relays that were waited for in vain, and have passed nothing on since.
     failed: ReplicaSet,
 }
 
 impl Expected {
     pub fn add(&mut self, cx: &Context, start: u64, relay: ReplicaId) {
-        self.relays.insert(start, relay);
-        if self.relays.len() as u64 > cx.tuning.window_blocks * 2 {
-            self.relays.pop_first();
-        }
+        self.batches.insert(start, (relay, cx.now));
+        // Those that were given up on are kept a while, to learn from if they come after all.
+        self.batches = self.batches.split_off(&start.saturating_sub(cx.tuning.window_blocks * 2));
     }
 
-    pub fn on_passed(&mut self, relay: ReplicaId) {
+    pub fn on_passed(&mut self, cx: &Context, start: u64, relay: ReplicaId) {
         self.failed = self.failed.without(relay);
+        if let Some((_, told_at)) = self.batches.remove(&start) {
+            self.usual = (self.usual * 7 / 8).max(cx.now - told_at).min(cx.tuning.timeout);
+        }
     }
 
-    /// Whether the batch that starts at this block, the next in the log, is still worth waiting for.
-    pub fn is_coming(&mut self, cx: &mut Context, peers: &Peers, next: u64) -> bool {
-        while self.relays.first_key_value().is_some_and(|(&start, _)| start < next) {
-            self.relays.pop_first();
-        }
-        let Some(&relay) = self.relays.get(&next) else { return false };
-        let waiting = self.waiting.filter(|&(block, _)| block == next);
-        let (_, until) = *self.waiting.insert(waiting.unwrap_or((next, cx.now + cx.tuning.heartbeat * 2)));
-        if self.failed.contains(relay) || !peers.in_touch(cx).contains(relay) || cx.due(until) {
+    /// Whether the batch that starts at this block is still worth waiting for. On links that are merely
+    /// full, a pull would only fill them more.
+    pub fn is_coming(&mut self, cx: &mut Context, peers: &Peers, start: u64) -> bool {
+        let Some(&(relay, told_at)) = self.batches.get(&start) else { return false };
+        let wait = (self.usual * 2).max(cx.tuning.heartbeat * 2).min(cx.tuning.timeout * 2);
+        if !peers.in_touch(cx).contains(relay) || cx.due(told_at + wait) {
             self.failed.insert(relay);
-            self.relays.remove(&next);
-            return false;
         }
-        true
+        !self.failed.contains(relay)
     }
 }

@@ -150,7 +150,7 @@ impl Replica {
                 }
             }
             Body::Passed { view, batch } if followed == Some(view) => {
-                self.follower.expected.on_passed(from);
+                self.follower.expected.on_passed(cx, batch.start(), from);
                 self.follower.offer(cx, batch);
             }
             Body::Pull { view, from: start } => {

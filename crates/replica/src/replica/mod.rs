@@ -312,12 +312,13 @@ impl Replica {
             return;
         };
         let (window, time) = (cx.tuning.window_blocks, self.peers.cluster_time(cx, self.wall));
+        let commit = self.log.commit();
         while self.log.head().blocks - applied.blocks < window
             && self.log.unwritten_blocks() < window * 2
-            && let Some(batch) = desk.seal(cx, &Lead { books, start, head: self.log.head(), applied, time })
+            && let Some(batch) =
+                desk.seal(cx, &Lead { books, start, head: self.log.head(), commit, applied, time })
         {
             // To the backups first, as their flushes begin a hop later than ours.
-            let commit = self.log.commit();
             let audience = Audience {
                 all: self.node.audience(batch.start().saturating_sub(window * 2)),
                 abreast: self.node.audience(commit.blocks),

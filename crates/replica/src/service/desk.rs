@@ -12,6 +12,7 @@ use mendlog_ledger::{Request, Transfer};
 use mendlog_store::Batch;
 use mendlog_vsr::BootId;
 
+use super::pace::Pace;
 use super::{Answers, CallId, Door, Errand, Origin, Reader};
 use crate::context::Context;
 use crate::job::Finished;
@@ -31,6 +32,7 @@ pub(crate) struct Desk {
     large: Queue,
     small_seen_at: Option<Instant>,
     flights: VecDeque<Flight>,
+    pace: Pace,
     seal_at: Instant,
     expiries: Expiries,
     /// Never goes back, so that no expiry is stamped earlier than it was found due.
@@ -43,6 +45,7 @@ pub(crate) struct Lead<'a> {
     pub books: &'a Books,
     pub start: Head,
     pub head: Head,
+    pub commit: Head,
     pub applied: Head,
     pub time: Timestamp,
 }
@@ -77,6 +80,7 @@ impl Desk {
             large: Queue::default(),
             small_seen_at: None,
             flights: VecDeque::new(),
+            pace: Pace::default(),
             seal_at: Instant(0),
             expiries: Expiries::NotBefore(Instant(0), 0),
             time: Timestamp(0),
@@ -146,7 +150,7 @@ impl Desk {
         let large = if has_small && (self.small.weight >= FULL_WEIGHT || cx.due(self.seal_at)) {
             self.seal_at = cx.now + cx.tuning.linger;
             false
-        } else if !self.large.waiting.is_empty() && self.has_room_for_large(cx) {
+        } else if !self.large.waiting.is_empty() && self.has_room_for_large(cx, lead) {
             true
         } else {
             return None;
@@ -203,9 +207,10 @@ impl Desk {
     }
 
     /// While small requests are about, each of them waits behind one large batch at most.
-    fn has_room_for_large(&self, cx: &Context) -> bool {
+    fn has_room_for_large(&mut self, cx: &Context, lead: &Lead) -> bool {
         let shared = self.small_seen_at.is_some_and(|at| cx.now - at < cx.tuning.gossip_period());
-        !shared || !self.flights.iter().any(|flight| flight.large)
+        (!shared || !self.flights.iter().any(|flight| flight.large))
+            && self.pace.has_room(cx, lead.head.blocks, lead.commit.blocks)
     }
 
     fn seek_expiries(&mut self, cx: &mut Context, lead: &Lead) {

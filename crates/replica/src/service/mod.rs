@@ -6,6 +6,7 @@
 
 mod desk;
 mod door;
+mod pace;
 mod reader;
 
 use borsh::{BorshDeserialize, BorshSerialize};
