@@ -53,7 +53,7 @@ pub struct Counters {
     /// Fetched to fill a gap.
     pub catch_up_bytes: u64,
     /// Of new batches, sent as the primary or passed on as a relay. Every copy counts.
-    pub pushed_bytes: u64,
+    pub pushed_blocks: u64,
     pub scrubbed_blocks: u64,
     pub views: u64,
     pub batches: u64,

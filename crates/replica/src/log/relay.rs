@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
-use mendlog_store::{BLOCK_SIZE, Batch};
+use mendlog_store::Batch;
 
 use crate::context::Context;
 use crate::message::Body;
@@ -82,7 +82,7 @@ pub(crate) fn pass_on(cx: &mut Context, view: View, batch: &Batch, onward: Repli
 
 fn push(cx: &mut Context, to: ReplicaSet, batch: &Batch, wrap: impl FnOnce(Batch) -> Body) {
     if !to.is_empty() {
-        cx.counters.pushed_bytes += (to.len() * batch.blocks().len() * BLOCK_SIZE) as u64;
+        cx.counters.pushed_blocks += (to.len() * batch.blocks().len()) as u64;
         cx.broadcast(to, wrap(batch.clone()));
     }
 }

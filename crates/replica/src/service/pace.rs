@@ -9,8 +9,8 @@ use mendlog_base::Instant;
 
 use crate::context::Context;
 
-/// With less than this uncommitted there is always room, so that the allowance can grow from nothing.
-const LEAST_BLOCKS: u64 = 128;
+/// So many parts make a window, and one may always be uncommitted, so that the allowance can grow.
+const PARTS: u64 = 32;
 
 #[derive(Default)]
 pub(super) struct Pace {
@@ -29,6 +29,6 @@ impl Pace {
             self.before = ((committed - *then) as f64 / periods) as u64;
             (*began, *then) = (cx.now, committed);
         }
-        sealed - committed < self.before.max(committed - *then).max(LEAST_BLOCKS)
+        sealed - committed < self.before.max(committed - *then).max(cx.tuning.window_blocks.div_ceil(PARTS))
     }
 }

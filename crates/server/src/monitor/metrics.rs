@@ -75,11 +75,7 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
     page.level("lag_entries", "Committed entries that are not applied here", lag(status));
     page.counter("view_changes", "Views that this replica has joined", status.counters.views);
     page.counter("batches", "Batches sealed as the primary", status.counters.batches);
-    page.counter(
-        "pushed_bytes",
-        "Bytes of new batches sent or passed on to peers",
-        status.counters.pushed_bytes,
-    );
+    page.counter("pushed_blocks", "Copies of new blocks sent or passed on", status.counters.pushed_blocks);
     page.counter("checkpoints", "Checkpoints made", status.counters.checkpoints);
 }
 

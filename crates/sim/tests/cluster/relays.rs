@@ -1,9 +1,12 @@
-//! Batches that go by way of a relay. Here every batch counts as large.
+//! Large batches on their way to the backups: passed on by relays, and paced by what commits.
 
+use mendlog_ledger::Operation;
+use mendlog_replica::Call;
 use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
 
 use crate::cast::*;
 
+/// Six for whom every batch is large enough for a relay.
 fn six_relaying() -> Cluster {
     let mut setup = Setup::of(6);
     setup.tuning.relay_blocks = 1;
@@ -14,7 +17,7 @@ fn six_relaying() -> Cluster {
 
 /// The copies of one-block batches that each replica sends while ten payments are made.
 fn copies_for_ten(cluster: &mut Cluster) -> [u64; 6] {
-    let pushed = |cluster: &Cluster| ALL.map(|replica| cluster.status(replica).counters.pushed_bytes / 4096);
+    let pushed = |cluster: &Cluster| ALL.map(|replica| cluster.status(replica).counters.pushed_blocks);
     let before = pushed(cluster);
     for _ in 0..10 {
         cluster.commit(transfer(1, 2, 1));
@@ -92,4 +95,21 @@ fn a_batch_passed_on_in_an_old_view_is_not_taken_into_a_new_one() {
         assert_eq!(cluster.status(replica).durable, end);
     }
     cluster.start([A, relay]).assert_serves().assert_converges();
+}
+
+#[test]
+fn large_requests_wait_at_the_desk_while_the_links_are_full_and_small_ones_do_not() {
+    let mut cluster = six();
+    let before = cluster.hold(Messages::of("follow")).status(A).counters.batches;
+    let large = [(); 6].map(|()| {
+        let request = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); 10_000]);
+        cluster.call(A, Call::Write(request))
+    });
+    let sealed = cluster.run_for(millis(50)).status(A).counters.batches - before;
+    assert!((1..=2).contains(&sealed), "{sealed} were sealed");
+
+    cluster.submit(A, transfer(1, 2, 1));
+    assert_eq!(cluster.run_for(millis(5)).status(A).counters.batches - before, sealed + 1);
+    cluster.heal().release(Messages::all());
+    assert!(large.into_iter().all(|ticket| cluster.response(ticket).is_ok()));
 }
