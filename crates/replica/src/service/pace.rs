@@ -10,7 +10,7 @@ use mendlog_base::Instant;
 use crate::context::Context;
 
 /// So many parts make a window, and one may always be uncommitted, so that the allowance can grow.
-const PARTS: u64 = 32;
+const PARTS: u64 = 8;
 
 #[derive(Default)]
 pub(super) struct Pace {
