@@ -100,6 +100,8 @@ fn a_batch_passed_on_in_an_old_view_is_not_taken_into_a_new_one() {
 #[test]
 fn large_requests_wait_at_the_desk_while_the_links_are_full_and_small_ones_do_not() {
     let mut cluster = six();
+    // Until small requests have been forgotten, large ones go one at a time for their sake.
+    cluster.run_for(seconds(1));
     let before = cluster.hold(Messages::of("follow")).status(A).counters.batches;
     let large = [(); 12].map(|()| {
         let request = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); 10_000]);
