@@ -7,10 +7,14 @@ set -uo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 MENDLOG=$(realpath "${1:-$here/../../target/release/mendlog}")
 seconds=${DURATION:-120} rate=${RATE:-10000} singles=${SINGLES:-0} seed=${SEED:-$RANDOM}
-read -ra faults <<<"${FAULTS:-power power kill freeze isolate deafen mute link choke stall fill wipe old damage}"
+machine_faults=${MACHINE-power power power kill freeze stall crawl fill skew wipe old damage}
+network_faults=${NETWORK-isolate deafen mute link choke blur}
 home=$(mktemp -d -t witness.XXXXXX)
 export MENDLOG WITNESS=${WITNESS:-$here/witness} MENDLOG_CLUSTER=witness MENDLOG_PEERS
 [ -x "$WITNESS" ] || { echo "error: run \`go build\` in $here first" >&2 && exit 2; }
+if [[ $machine_faults = *skew* ]]; then
+    faketime=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) || { echo "error: skewed clocks need libfaketime" >&2 && exit 2; }
+fi
 
 all="0 1 2 3 4 5"
 addresses=$(seq -s, -f 10.0.%g.2:7400 0 5) MENDLOG_PEERS=$(seq -s, -f 10.0.%g.2:7500 0 5)
@@ -28,15 +32,17 @@ each() {
 
 act() {
     NOTES=$home/notes-$1 MENDLOG_DATA=$home/disk-$1/data MENDLOG_REPLICA=$1 MENDLOG_LISTEN=10.0.$1.2:7400 \
-        nsenter --net="$home/net-$1" "$here/replica.sh" "${@:2}"
+        PRELOAD=${faketime:-} FAKETIME_TIMESTAMP_FILE=$home/clock-$1 FAKETIME_CACHE_DURATION=1 DONT_FAKE_MONOTONIC=1 \
+        FAKETIME_DISABLE_SHM=1 nsenter --net="$home/net-$1" "$here/replica.sh" "${@:2}"
 }
 
 # This namespace is the router, and the clients' home.
 build() {
     touch "$home/net-$1" && unshare --net="$home/net-$1" true
-    ip link add name "to-$1" type veth peer name wire netns "$home/net-$1"
+    ip link add name "to-$1" mtu 9000 type veth peer name wire mtu 9000 netns "$home/net-$1"
     ip address add "10.0.$1.1/24" dev "to-$1" && ip link set "to-$1" up
     nsenter --net="$home/net-$1" sh -c "ip address add 10.0.$1.2/24 dev wire; ip link set wire up; ip route add default via 10.0.$1.1"
+    skew "$1" 0
     truncate -s "${DISK:-4G}" "$home/image-$1" && mkfs.ext4 -q -m 0 "$home/image-$1" && mkdir "$home/disk-$1" && plug "$1"
 }
 
@@ -51,14 +57,24 @@ cut_power() {
     plug "$1"
 }
 
-# drop "0 1" "2 3": loses all that the first send to the second.
-drop() {
-    for from in $1; do for to in $2; do ip rule add from "10.0.$from.2" to "10.0.$to.2" blackhole priority 9; done; done
+# route "0 1" "2 3" ACTION...: what becomes of all that the first send to the second.
+route() {
+    for from in $1; do for to in $2; do
+        echo "rule add from 10.0.$from.2 to 10.0.$to.2 iif to-$from priority 9 ${*:3}"
+    done; done | ip -batch -
 }
+
+both_ways() { route "$@" && { [ "$1" = "$2" ] || route "$2" "$1" "${@:3}"; }; }
 
 choke() { tc qdisc add dev "to-$1" root tbf rate 8mbit burst 64k latency 100ms; }
 unchoke() { tc qdisc del dev "to-$1" root; }
-stall() { fsfreeze "$2" "$home/disk-$1"; }
+stall() { fsfreeze --freeze "$home/disk-$1" && sleep "$2" && fsfreeze --unfreeze "$home/disk-$1"; }
+crawl() { for _ in $(seq $(($2 * 8))); do stall "$1" 0.1; done; }
+
+# Sets a clock ahead or behind by up to so many seconds, where it stays until it is set again.
+skew() {
+    printf '%+d\n' "$(($(shuf -n 1 -i 0-$((2 * $2))) - $2))" >"$home/clock-$1.new" && mv "$home/clock-$1"{.new,}
+}
 
 primary() {
     "$MENDLOG" status --addresses "$addresses" --deadline 300ms --json 2>/dev/null |
@@ -76,21 +92,53 @@ fault() {
     power) each "$who" cut_power && sleep $((time / 3)) && each "$who" act start ;;
     kill) each "$who" act kill && sleep $((time / 2)) && each "$who" act start ;;
     freeze) each "$who" act freeze && sleep "$time" && each "$who" act thaw ;;
-    isolate) drop "$who" "$others" && drop "$others" "$who" && sleep "$time" ;;
-    deafen) drop "$others" "$who" && sleep "$time" ;;
-    mute) drop "$who" "$others" && sleep "$time" ;;
-    link) drop "$who" "${others:0:3}" && sleep "$time" ;;
+    isolate) both_ways "$who" "$others" blackhole && sleep "$time" ;;
+    deafen) route "$others" "$who" blackhole && sleep "$time" ;;
+    mute) route "$who" "$others" blackhole && sleep "$time" ;;
+    link) route "$who" "${others:0:3}" blackhole && sleep "$time" ;;
+    blur) both_ways "$who" "$others" table 9 && sleep "$time" ;;
     choke) each "$who" choke && sleep "$time" && each "$who" unchoke ;;
-    stall) each "$who" stall --freeze && sleep "$time" && each "$who" stall --unfreeze ;;
+    stall | crawl) each "$who" "$kind" "$time" ;;
+    skew) each "$who" skew $((time * 5)) ;;
     fill) each "$who" act fill && sleep "$time" && each "$who" act make-room ;;
     wipe) act "$who" wipe && act "$who" start ;;
     old) act "$who" copy && sleep "$time" && act "$who" put-back && act "$who" start ;;
     damage) each "$who" act damage 20 ;;
-    esac
-    while ip rule del priority 9 2>/dev/null; do :; done
+    *) false ;;
+    esac || echo "error: that fault could not be made" | tee -a "$home/errors"
+    case $kind in isolate | deafen | mute | link | blur) ip rule flush priority 9 ;; esac
+}
+
+# target KIND ONE: the primary (0 and 1), one replica (2), a site (3), three replicas (4) or all (5).
+target() {
+    local leader=$(primary)
+    local targets=("${leader:-$2}" "${leader:-$2}" "$2" "$(($2 / 2 * 2)) $(($2 / 2 * 2 + 1))" "$2 $((($2 + 2) % 6)) $((($2 + 3) % 6))" "$all")
+    echo "${targets[$1]}"
+}
+
+# at_random SEED FAULT...
+at_random() {
+    local kinds=("${@:2}") reach one
+    RANDOM=$1
+    while (($# > 1 && SECONDS < end)); do
+        reach=$((RANDOM % 6)) one=$((RANDOM % 6))
+        fault "${kinds[RANDOM % ${#kinds[@]}]}" "$(target $reach $one)" $((1 + RANDOM % 6))
+        sleep "$((RANDOM % 5)).$((RANDOM % 10))"
+    done
+}
+
+# Each fault strikes the primary, a site and all six.
+in_turn() {
+    for kind in "$@"; do for reach in 0 3 5; do
+        ((SECONDS < end)) || { echo "error: DURATION is too short for them all" | tee -a "$home/errors" && return; }
+        fault "$kind" "$(target $reach $((RANDOM % 6)))" $((reach == 5 ? 6 : 3))
+        sleep 2
+    done; done
 }
 
 clean_up() {
+    kill $(jobs -p) 2>/dev/null
+    for disk in "$home"/disk-?; do fsfreeze --unfreeze "$disk" 2>/dev/null; done
     each "$all" act kill
     umount "$home"/disk-? "$home"/net-?
     rm -rf "$home"/image-? "$home"/notes-?/old-copy "$home/record"
@@ -100,21 +148,28 @@ clean_up() {
 trap clean_up EXIT
 echo "seed $seed" && RANDOM=$seed
 ip link set lo up && echo 1 >/proc/sys/net/ipv4/ip_forward
+echo 0 | tee /proc/sys/net/ipv4/conf/{all,default}/rp_filter >/dev/null
+ip tuntap add name fog mode tun && ip link set fog mtu 9000 txqueuelen 10000 up && ip route add default dev fog table 9 || exit 2
+"$WITNESS" blur --device fog &
 for replica in $all; do build "$replica" || exit 2; done
 each "$all" act found 6 && sync -f "$home"/disk-? || exit 2
 
 "$WITNESS" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \
     --patience "${PATIENCE:-120}s" &
-[ "$singles" = 0 ] || "$MENDLOG" bench --addresses "$addresses" --rate "$singles" --clients 900 --holds 0.3 \
-    --duration $((seconds - 3))s --deadline 40s >"$home/bench" 2>&1 &
-end=$((SECONDS + seconds - 10))
+work=($!) end=$((SECONDS + seconds - 10))
+if [ "$singles" != 0 ]; then
+    timeout $((seconds + 90)) "$MENDLOG" bench --addresses "$addresses" --rate "$singles" --clients 900 --holds 0.3 \
+        --duration $((seconds - 3))s --deadline 40s || echo "error: bench ended with $?" | tee -a "$home/errors" &
+    work+=($!)
+fi
 sleep 3
-while ((SECONDS < end)); do
-    one=$((RANDOM % 6)) leader=$(primary)
-    targets=("${leader:-$one}" "${leader:-$one}" "$one" "$((one / 2 * 2)) $((one / 2 * 2 + 1))" "$one $(((one + 2) % 6)) $(((one + 3) % 6))" "$all")
-    fault "${faults[RANDOM % ${#faults[@]}]}" "${targets[RANDOM % 6]}" $((1 + RANDOM % 6))
-    sleep "$((RANDOM % 3)).$((RANDOM % 10))"
-done
-wait
-[ "$singles" = 0 ] || cat "$home/bench"
-"$WITNESS" check --addresses "$addresses" --record "$home/record" && each "$all" act finish && held=1
+if [ -n "${IN_TURN:-}" ]; then
+    in_turn $machine_faults $network_faults
+else
+    at_random $((seed + 1)) $network_faults &
+    work+=($!)
+    at_random "$seed" $machine_faults
+fi
+wait "${work[@]}"
+"$WITNESS" check --addresses "$addresses" --record "$home/record" ${faketime:+--skewed-clocks} &&
+    each "$all" act finish && [ ! -e "$home/errors" ] && held=1

@@ -17,6 +17,7 @@ const usage = `usage: witness COMMAND [FLAGS]
   tamper   falsify a sound record in many ways, and make sure that check notices each
   damage   spoil sectors in a replica's directory
   unplug   cut the power of a file system in an image
+  blur     delay, reorder, repeat and lose the packets of a TUN device
 
 Each takes -h. It exits 0 if all held, 1 if a promise broke, and 2 if it could not tell.`
 
@@ -25,7 +26,7 @@ var errBroken = errors.New("a promise broke")
 func main() {
 	commands := map[string]func(*flag.FlagSet) func() error{
 		"record": recordCommand, "check": checkCommand, "tamper": tamperCommand, "damage": damageCommand,
-		"unplug": unplugCommand,
+		"unplug": unplugCommand, "blur": blurCommand,
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)

@@ -2,7 +2,7 @@
 # replica.sh ACTION [NUMBER]: runs one replica on this machine, or does one thing to it. See README.md.
 #
 # It needs MENDLOG and WITNESS (the programs), NOTES (a directory for this replica's log and the like), and
-# the settings of `mendlog start`: MENDLOG_DATA, _CLUSTER, _REPLICA, _PEERS and _LISTEN.
+# the settings of `mendlog start`: MENDLOG_DATA, _CLUSTER, _REPLICA, _PEERS and _LISTEN. PRELOAD may name a library for it.
 set -uo pipefail
 : "${MENDLOG:?}" "${WITNESS:?}" "${NOTES:?}" "${MENDLOG_DATA:?}"
 old_copy=${OLD_COPY:-$NOTES/old-copy}
@@ -32,7 +32,7 @@ discard() {
 start() {
     running && return
     (
-        "$MENDLOG" start --insecure >>"$NOTES/log" 2>&1 &
+        LD_PRELOAD=${PRELOAD:-} "$MENDLOG" start --insecure >>"$NOTES/log" 2>&1 &
         echo $! >"$NOTES/pid"
         wait $!
         code=$?
