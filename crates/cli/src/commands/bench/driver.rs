@@ -70,7 +70,9 @@ pub fn run(args: &Args, books: &Books) -> Result<Tally> {
     let tally = thread::scope(|scope| {
         let spawn = |(index, runtime): (_, tokio::runtime::Runtime)| {
             // Tokio would otherwise make a driver yield after 128 answers, and then poll the rest in vain.
-            scope.spawn(move || runtime.block_on(tokio::task::unconstrained(Driver::run(shared, index))))
+            let drive = move || runtime.block_on(tokio::task::unconstrained(Driver::run(shared, index)));
+            let thread = thread::Builder::new().name(format!("load-{index}"));
+            thread.spawn_scoped(scope, drive).expect("a few threads can be started")
         };
         let drivers: Vec<_> = runtimes.into_iter().enumerate().map(spawn).collect();
         let start = shared.begin();

@@ -1,0 +1,200 @@
+#!/usr/bin/env python3
+"""What a replica costs in memory, disk and time, at size. docs/capacity.md has the figures."""
+
+import shutil
+import subprocess
+import time
+import uuid
+
+import wire
+from cluster import MIB, Cluster, latency, main, tell, timed, until
+
+
+def tell_memory(what, cluster):
+    """A load's holds are closed at once, so the limit makes no allowance for them."""
+    entries = cluster.entries()
+    limit = 512 + (128 * cluster.accounts + 2 * entries) // MIB
+    peaks = [replica.memory_mib() for replica in cluster.replicas]
+    now = [replica.memory_mib("VmRSS") for replica in cluster.replicas]
+    tell(what, accounts=cluster.accounts, entries=entries, peak_mib=peaks, now_mib=now, limit_mib=limit)
+
+
+def idle(seconds=20):
+    """A new directory, and a small ledger at rest."""
+    with Cluster(accounts=10_000) as cluster:
+        tell("new directory", kib=sum(cluster.primary().disk_bytes().values()) // 1024)
+        cluster.load(rate=5000, duration="4s").report()
+        time.sleep(2)
+        before = [replica.cpu_seconds() for replica in cluster.replicas]
+        time.sleep(seconds)
+        used = [replica.cpu_seconds() - then for replica, then in zip(cluster.replicas, before)]
+        tell(
+            "idle",
+            percent_of_a_core=[round(100 * it / seconds, 2) for it in used],
+            mib=[replica.memory_mib("VmRSS") for replica in cluster.replicas],
+            disk_kib=sum(cluster.primary().disk_bytes().values()) // 1024,
+        )
+
+
+def costs(accounts=1_000_000, batch=1, rate=60_000, seconds=60, holds=0.0, replicas=6):
+    """Memory against its limit, and disk for each transfer. Accounts are used evenly, which is the worst case."""
+    with Cluster(replicas, accounts) as cluster:
+        cluster.open_accounts()
+        tell_memory("memory with accounts alone", cluster)
+        replica = cluster.backup()
+        before = replica.disk_bytes()
+        clients = 900 if batch == 1 else 8
+        flags = {"batch": batch, "rate": rate, "clients": clients, "holds": holds, "account_skew": 0}
+        report = cluster.load(duration=f"{seconds}s", **flags).report()
+        tell_memory("memory after load", cluster)
+        after = replica.disk_bytes()
+        each = {kind: round((after[kind] - before.get(kind, 0)) / report["answered"], 1) for kind in after}
+        lasting = sum(each.get(kind, 0) for kind in ("log", "chapter", "run"))
+        tell("disk", batch=batch, rate=report["rate"], wait_ms=report["wait_ms"], bytes_each=lasting, by_kind=each)
+
+
+def restart(accounts=40_000_000, rate=150_000, batch=100, rounds=3, replicas=6):
+    """From SIGKILL to serving, under load. Each kill comes just as a snapshot is finished, before it counts."""
+    with Cluster(replicas, accounts) as cluster:
+        cluster.open_accounts()
+        cluster.load(rate=rate, batch=batch, duration="1h", account_skew=0)
+        for _ in range(rounds):
+            replica = cluster.backup()
+            await_end_of_snapshot(replica)
+            status = replica.status()
+            replica.kill()
+            began = time.monotonic()
+            replica.start()
+            loaded = timed(lambda: replica.status()["appliedPosition"])
+            until(replica.is_serving)
+            to_replay = status["commitPosition"] - status["checkpointPosition"]
+            tell("restart", to_replay=to_replay, loaded_s=loaded, serving_s=time.monotonic() - began)
+        tell_memory("memory after restarts", cluster)
+
+
+def await_end_of_snapshot(replica):
+    def snapshots():
+        files = replica.data.glob("snapshot-*")
+        return sorted((int(file.name.split("-")[-1]), file.stat().st_size) for file in files)
+
+    checkpoint = replica.status()["checkpointPosition"]
+    until(lambda: replica.status()["checkpointPosition"] > checkpoint)
+    time.sleep(2)
+    last, size = snapshots()[-1]
+    until(lambda: (newest := snapshots()[-1])[0] > last and newest[1] > 0.97 * size)
+
+
+def rebuild(accounts=1_000_000, entries=30_000_000, rate=60_000, seconds=60, fill_rate=700_000):
+    """A backup is wiped, and rebuilds while single transfers arrive."""
+    with Cluster(6, accounts) as cluster:
+        cluster.open_accounts()
+        cluster.bulk(entries, fill_rate)
+        time.sleep(5)
+        replica = cluster.backup()
+        replica.kill()
+        shutil.rmtree(replica.data)
+        others = ",".join(it.address for it in cluster.replicas if it is not replica)
+        load = cluster.load(rate=rate, clients=900, duration=f"{seconds}s", addresses=others)
+        load.sleep_until(15)
+        replica.start()
+        serving = timed(replica.is_serving)
+        until(replica.is_whole)
+        end, fetched = load.elapsed(), replica.status()["catchUpBytes"] / 1e6
+        assert end < seconds, "the load ended first: give it more --seconds"
+        report = load.report()
+        waits = {"before": latency(report, 3, 15), "meanwhile": latency(report, 15, end)}
+        tell("rebuild", mb=fetched, serving_s=serving, whole_s=end - 15, mb_a_second=fetched / (end - 15), **waits)
+        tell_memory("memory after rebuilding", cluster)
+
+
+def history(entries=400_000_000, accounts=1_000_000):
+    """One replica takes random IDs as fast as it can. Then it is restarted, and asked about the oldest."""
+    with Cluster(1, accounts) as cluster:
+        (replica,) = cluster.replicas
+        cluster.open_accounts()
+        ids = wire.new_ids(2)
+        oldest = wire.transfers(ids)
+        first_answer = wire.call(replica.address, "LedgerService/CreateTransfers", oldest)
+        load, rates = cluster.load(batch=8000, clients=8, in_flight=2, duration="1day"), []
+        for tenth in range(1, 11):
+            start, cpu = cluster.entries(), replica.cpu_seconds()
+            seconds = timed(lambda: cluster.entries() >= accounts + entries * tenth // 10)
+            added = cluster.entries() - start
+            rates.append(added / seconds)
+            cpu_ns = round((replica.cpu_seconds() - cpu) / added * 1e9)
+            tell(f"tenth {tenth}", rate=round(rates[-1]), cpu_ns_each=cpu_ns, peak_mib=replica.memory_mib())
+        load.process.kill()
+        tell("last tenth against first", kept=rates[-1] / rates[0], disk_bytes=replica.disk_bytes())
+        tell_memory("memory", cluster)
+
+        replica.kill()
+        replica.start()
+        tell("restart", serving_s=timed(replica.is_serving), mib=replica.memory_mib())
+        retried = wire.call(replica.address, "LedgerService/CreateTransfers", oldest)
+        again = {"id": ids[0], "debitAccount": 1, "creditAccount": 2, "amount": 1}
+        request = {"clientId": str(uuid.uuid4()), "requestNumber": 1, "transfers": [again]}
+        outcomes = wire.ask(replica.address, "LedgerService/CreateTransfers", request)["outcomes"]
+        assert first_answer[0] == 200 and retried == first_answer and outcomes == ["OUTCOME_DUPLICATE_ID"]
+        tell("the oldest retry and the oldest duplicate were both found")
+
+
+class SmallDisks(Cluster):
+    """Each replica has an ext4 file system of its own, on a loop device."""
+
+    def __enter__(self):
+        for replica in self.replicas:
+            mount, image = replica.data.parent, self.root / f"{replica.number}.img"
+            mount.mkdir()
+            subprocess.run(["mkfs.ext4", "-q", "-m0", image, "2G"], check=True, stdout=subprocess.DEVNULL)
+            subprocess.run(["mount", "-o", "loop", image, mount], check=True)
+        return super().__enter__()
+
+    def remove(self):
+        subprocess.run(["umount", *(replica.data.parent for replica in self.replicas)])
+        super().remove()
+
+
+def leave_free(replica, mib):
+    """Takes up the rest of the disk, to the last block if `mib` is 0. None gives it all back."""
+    ballast = replica.data.parent / "ballast"
+    ballast.unlink(missing_ok=True)
+    if mib is not None:
+        size = shutil.disk_usage(ballast.parent).free - mib * MIB if mib else 1 << 40
+        subprocess.run(["fallocate", "-l", str(size), ballast], stderr=subprocess.DEVNULL)
+
+
+def full_disk(rate=20_000):
+    """Disks fill up, slowly and then all at once: the primary's, and then all. It must run as root, to mount."""
+    with SmallDisks(accounts=10_000) as cluster:
+        cluster.open_accounts()
+        for how, mib in (("by its own writes", 522), ("by another program, to the last block", 0)):
+            for victims in ([cluster.primary()], cluster.replicas):
+                # Accounts 1 and 2 are for the probes.
+                load = cluster.load(rate=rate, duration="25s", deadline="60s", first_account=3)
+                load.sleep_until(2)
+                for replica in victims:
+                    leave_free(replica, mib)
+                load.sleep_until(10)
+                seen = probe(cluster, victims[0])
+                for replica in victims:
+                    leave_free(replica, None)
+                resumed = timed(lambda: write(cluster.replicas[0]) == "ok")
+                whole = timed(lambda: all(it.is_serving() and it.is_whole() for it in cluster.replicas))
+                report = load.report()
+                found = {name: report[name] for name in ("longest_pause_ms", "checked", "wrong")}
+                tell(f"{len(victims)} filled {how}", **seen, resumed_s=resumed, whole_s=whole, **found)
+        scrubs = [wire.ask(replica.address, "ReplicaService/Scrub", {}) for replica in cluster.replicas]
+        tell("scrubbed", damaged_blocks=[int(scrub.get("damagedBlocks", 0)) for scrub in scrubs])
+
+
+def write(replica):
+    return wire.attempt(replica.address, "CreateTransfers", wire.transfers(wire.new_ids(2)))
+
+
+def probe(cluster, victim):
+    reads = [wire.attempt(it.address, "GetAccounts", wire.account_ids([1])) for it in cluster.replicas]
+    return {"reads": reads, "write": write(victim), "trouble": victim.status()["trouble"]}
+
+
+if __name__ == "__main__":
+    main(__doc__, idle, costs, restart, rebuild, history, full_disk)

@@ -1,0 +1,153 @@
+#!/usr/bin/env python3
+"""What too much work, a greedy neighbour or a slow replica costs everyone else. See journal/overload.md."""
+
+import collections
+import http.client
+import itertools
+import multiprocessing
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import wire
+from cluster import Cluster, latency, main, tell, timed
+
+# Loads that run at once cannot share accounts, since each checks its own balances.
+SMALL_BANK = {"rate": 2000, "clients": 6, "threads": 1, "accounts": 1000, "first_account": 10**9}
+
+
+def twice(batch=8000, clients=12, in_flight=2, threads=4, seconds=8):
+    """Finds the best rate, then offers twice that, while a small bank looks on."""
+    with Cluster() as cluster:
+        flags = {"batch": batch, "clients": clients, "threads": threads, "duration": f"{seconds}s"}
+        best = cluster.load(in_flight=in_flight, **flags).report()["rate"]
+        peak_before = max(replica.memory_mib() for replica in cluster.replicas)
+        view = cluster.primary().status()["view"]
+        small = cluster.load(duration=f"{seconds + 20}s", interval="250ms", **SMALL_BANK)
+        small.sleep_until(5)
+        load = cluster.load(rate=int(2 * best), client_skew=0, **flags)
+        start = small.elapsed()
+        report, bystander = load.report(), small.report()
+        kept = sum(step["rate"] for step in report["timeline"]) / seconds
+        usual, end = latency(bystander, 1, 5), start + seconds
+        slow = [it["from_s"] + 0.25 for it in bystander["timeline"] if it["wait_ms"]["p99"] > 2 * usual["worst_p99_ms"]]
+        tell(
+            "offered twice the best rate",
+            best=best,
+            kept=kept / best,
+            refusals=report["overloads"],
+            never_sent=report["shed"],
+            drained_s=report["seconds"] - seconds,
+            normal_after_s=max([it - end for it in slow if it < end + 8] + [0.0]),
+            small_bank={"usual": usual, "meanwhile": latency(bystander, start, end)},
+            peak_mib=[peak_before, max(replica.memory_mib() for replica in cluster.replicas)],
+            view_changes=cluster.primary().status()["view"] - view,
+        )
+
+
+def floods(seconds=6, connections=48, processes=4, only=""):
+    """A small bank's p99 beside a neighbour that asks again as soon as it is answered, or refused."""
+    with Cluster() as cluster:
+        cluster.open_accounts()
+        old_ids = [wire.new_ids(10_000) for _ in range(8)]
+        huge = [wire.transfers(ids) for ids in old_ids]
+        tiny = [wire.transfers(wire.new_ids(2)) for _ in range(500)]
+        for request in huge + tiny:
+            assert wire.attempt(cluster.replicas[0].address, "CreateTransfers", request) == "ok"
+        cluster.bulk(3_000_000, 500_000)
+        kinds = {
+            "look-ups of one ID": ("GetTransfers", [wire.transfer_ids([id]) for id in old_ids[0]]),
+            "look-ups of 10,000 IDs": ("GetTransfers", [wire.transfer_ids(ids) for ids in old_ids]),
+            "look-ups of 10,000 accounts": ("GetAccounts", [wire.account_ids(range(1, 1_000_000, 100))]),
+            "retries of 2 transfers": ("CreateTransfers", tiny),
+            "retries of 10,000 transfers": ("CreateTransfers", huge),
+            "batches of 10,000": None,
+        }
+        for kind, calls in kinds.items():
+            if only not in kind:
+                continue
+            small = cluster.load(duration=f"{2 * seconds + 1}s", **SMALL_BANK)
+            small.sleep_until(seconds + 1)
+            if calls:
+                answers = flood(cluster, *calls, seconds, connections, processes)
+            else:
+                load = cluster.load(batch=10_000, clients=12, in_flight=4, duration=f"{seconds}s", accounts=10_000)
+                answers = {"transfers_a_second": load.report()["rate"]}
+            report = small.report()
+            usual, meanwhile = latency(report, 1, seconds + 1), latency(report, seconds + 1, 2 * seconds + 1)
+            ratio = meanwhile["median_p99_ms"] / usual["median_p99_ms"]
+            peak = max(replica.memory_mib() for replica in cluster.replicas)
+            tell(kind, ratio=ratio, usual=usual, meanwhile=meanwhile, flood=answers, peak_mib=peak)
+
+
+def flood(cluster, method, bodies, seconds, connections, processes):
+    addresses = list(itertools.islice(itertools.cycle(it.address for it in cluster.replicas), connections))
+    shares = [(addresses[nth::processes], method, bodies, time.monotonic() + seconds) for nth in range(processes)]
+    with multiprocessing.Pool(processes) as pool:
+        verdicts = sum(pool.starmap(pester, shares), collections.Counter())
+    return {f"{verdict}_a_second": count // seconds for verdict, count in verdicts.items()}
+
+
+def pester(addresses, method, bodies, deadline):
+    verdicts = []
+
+    def keep_calling(address):
+        connection = http.client.HTTPConnection(address)
+        for body in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.cycle(bodies)):
+            try:
+                verdicts.append(wire.verdict(*wire.post(connection, f"LedgerService/{method}", body)))
+            except OSError:
+                verdicts.append("cut_off")
+                connection.close()
+
+    threads = [threading.Thread(target=keep_calling, args=[address]) for address in addresses]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    return collections.Counter(verdicts)
+
+
+def slow_disk(replica, delay_ms):
+    """Delays each flush of the log and the record, until the process that this gives is ended."""
+    threads = Path(f"/proc/{replica.process.pid}/task").iterdir()
+    flushers = [it.name for it in threads if (it / "comm").read_text().startswith(("log-", "record-"))]
+    calls = "fdatasync,pwrite64,pwritev2"
+    flags = ["-qq", "-o", "/dev/null", f"--trace={calls}", f"--inject={calls}:delay_exit={delay_ms * 500}"]
+    return subprocess.Popen(["strace", *flags, "-p", ",".join(flushers)])
+
+
+def slow(rate=60_000, delay_ms=50, seconds=10):
+    """A frozen backup, a backup with a slow disk, and a primary with one. It needs strace."""
+    with Cluster() as cluster:
+        cluster.open_accounts()
+        for what in ("a frozen backup", "a backup with a slow disk", "a primary with a slow disk"):
+            primary = cluster.primary()
+            victim = primary if "primary" in what else cluster.backup()
+            # A frozen replica's own clients must wait until they give up on it, so it has none.
+            doors = [it.address for it in cluster.replicas if it is not victim or "frozen" not in what]
+            load = cluster.load(rate=rate, clients=900, duration=f"{3 * seconds}s", addresses=",".join(doors))
+            load.sleep_until(seconds)
+            replaced = None
+            if "frozen" in what:
+                victim.process.send_signal(signal.SIGSTOP)
+                load.sleep_until(2 * seconds)
+                victim.process.send_signal(signal.SIGCONT)
+            else:
+                tracer = slow_disk(victim, delay_ms)
+                if victim is primary:
+                    replaced = timed(lambda: cluster.primary() is not victim or load.elapsed() > 2 * seconds)
+                load.sleep_until(2 * seconds)
+                tracer.terminate()
+                tracer.wait()
+            report = load.report()
+            spans = {"before": (2, seconds), "meanwhile": (seconds, 2 * seconds), "after": (2 * seconds, 3 * seconds)}
+            waits = {name: latency(report, *span) for name, span in spans.items()}
+            peak = max(replica.memory_mib() for replica in cluster.replicas)
+            tell(what, **waits, new_primary=cluster.primary() is not primary, replaced_s=replaced, peak_mib=peak)
+
+
+if __name__ == "__main__":
+    main(__doc__, twice, floods, slow)

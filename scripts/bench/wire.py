@@ -1,0 +1,77 @@
+"""Bare calls to one replica, with none of a client's retries or manners."""
+
+import http.client
+import json
+import uuid
+from collections import defaultdict
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def message(*fields):
+    """Protocol buffers, from pairs of a field's number and a number, text or bytes."""
+
+    def encode(field, value):
+        if isinstance(value, int):
+            return varint(field << 3) + varint(value)
+        value = value.encode() if isinstance(value, str) else value
+        return varint(field << 3 | 2) + varint(len(value)) + value
+
+    return b"".join(encode(field, value) for field, value in fields)
+
+
+def new_ids(count):
+    return [str(uuid.uuid4()) for _ in range(count)]
+
+
+def account_ids(ids):
+    return message(*((1, id) for id in ids))
+
+
+transfer_ids = account_ids
+
+
+def transfers(ids):
+    """The first request of a new client. It moves money back and forth, and an even count leaves none moved."""
+    items = (message((1, id), (3, 1 + nth % 2), (4, 2 - nth % 2), (5, 1)) for nth, id in enumerate(ids))
+    return message((1, *new_ids(1)), (2, 1), *((3, item) for item in items))
+
+
+def post(connection, path, body, encoding="proto"):
+    connection.request("POST", f"/mendlog.v1.{path}", body, {"Content-Type": f"application/{encoding}"})
+    response = connection.getresponse()
+    return response.status, response.read()
+
+
+def call(address, path, body, encoding="proto", timeout=10):
+    connection = http.client.HTTPConnection(address, timeout=timeout)
+    try:
+        return post(connection, path, body, encoding)
+    finally:
+        connection.close()
+
+
+def verdict(status, body):
+    return "ok" if status == 200 else json.loads(body)["code"]
+
+
+def attempt(address, method, body, timeout=10):
+    """Gives "ok", the error's code, or "silent"."""
+    try:
+        return verdict(*call(address, f"LedgerService/{method}", body, timeout=timeout))
+    except OSError:
+        return "silent"
+
+
+def ask(address, path, request):
+    return json.loads(call(address, path, json.dumps(request), "json")[1])
+
+
+def status(address):
+    try:
+        fields = json.loads(call(address, "ReplicaService/GetStatus", "{}", "json", timeout=1)[1])
+    except OSError:
+        fields = {}
+    return defaultdict(int, {name: int(it) if str(it).isdigit() else it for name, it in fields.items()})
