@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """What a replica costs in memory, disk and time, at size. docs/capacity.md has the figures."""
 
+import os
 import shutil
 import subprocess
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import wire
 from cluster import MIB, Cluster, latency, main, tell, timed, until
@@ -165,16 +167,17 @@ def leave_free(replica, mib):
 
 def full_disk(rate=20_000):
     """Disks fill up, slowly and then all at once: the primary's, and then all. It must run as root, to mount."""
+    os.environ["MENDLOG_RESERVE"] = "48MiB"
     with SmallDisks(accounts=10_000) as cluster:
         cluster.open_accounts()
-        for how, mib in (("by its own writes", 522), ("by another program, to the last block", 0)):
+        for how, mib in (("by its own writes", 50), ("by another program, to the last block", 0)):
             for victims in ([cluster.primary()], cluster.replicas):
                 # Accounts 1 and 2 are for the probes.
-                load = cluster.load(rate=rate, duration="25s", deadline="60s", first_account=3)
+                load = cluster.load(rate=rate, duration="22s", deadline="60s", first_account=3)
                 load.sleep_until(2)
                 for replica in victims:
                     leave_free(replica, mib)
-                load.sleep_until(10)
+                load.sleep_until(14)
                 seen = probe(cluster, victims[0])
                 for replica in victims:
                     leave_free(replica, None)
@@ -192,7 +195,8 @@ def write(replica):
 
 
 def probe(cluster, victim):
-    reads = [wire.attempt(it.address, "GetAccounts", wire.account_ids([1])) for it in cluster.replicas]
+    with ThreadPoolExecutor(6) as pool:
+        reads = list(pool.map(lambda it: wire.attempt(it.address, "GetAccounts", wire.account_ids([1])), cluster.replicas))
     return {"reads": reads, "write": write(victim), "trouble": victim.status()["trouble"]}
 
 

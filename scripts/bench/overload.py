@@ -25,13 +25,14 @@ def twice(batch=8000, clients=12, in_flight=2, threads=4, seconds=8):
         best = cluster.load(in_flight=in_flight, **flags).report()["rate"]
         peak_before = max(replica.memory_mib() for replica in cluster.replicas)
         view = cluster.primary().status()["view"]
-        small = cluster.load(duration=f"{seconds + 20}s", interval="250ms", **SMALL_BANK)
+        small = cluster.load(duration=f"{2 * seconds + 14}s", interval="250ms", **SMALL_BANK)
         small.sleep_until(5)
         load = cluster.load(rate=int(2 * best), client_skew=0, **flags)
         start = small.elapsed()
         report, bystander = load.report(), small.report()
         kept = sum(step["rate"] for step in report["timeline"]) / seconds
-        usual, end = latency(bystander, 1, 5), start + seconds
+        # The load's clients go on sending what was refused, so the overload ends when they have finished.
+        usual, end = latency(bystander, 1, 5), start + report["seconds"]
         slow = [it["from_s"] + 0.25 for it in bystander["timeline"] if it["wait_ms"]["p99"] > 2 * usual["worst_p99_ms"]]
         tell(
             "offered twice the best rate",
@@ -40,7 +41,7 @@ def twice(batch=8000, clients=12, in_flight=2, threads=4, seconds=8):
             refusals=report["overloads"],
             never_sent=report["shed"],
             drained_s=report["seconds"] - seconds,
-            normal_after_s=max([it - end for it in slow if it < end + 8] + [0.0]),
+            normal_after_s=max([it - end for it in slow if it < end + 5] + [0.0]),
             small_bank={"usual": usual, "meanwhile": latency(bystander, start, end)},
             peak_mib=[peak_before, max(replica.memory_mib() for replica in cluster.replicas)],
             view_changes=cluster.primary().status()["view"] - view,

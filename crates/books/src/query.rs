@@ -32,6 +32,17 @@ pub enum Query {
     },
 }
 
+impl Query {
+    /// The most that its answer can hold.
+    pub fn items(&self) -> usize {
+        match self {
+            Self::Accounts(ids) => ids.len(),
+            Self::Transfers(ids) => ids.len(),
+            Self::Statement { limit, .. } | Self::Log { limit, .. } => *limit,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer {
     /// The ledger stood here, between two requests.

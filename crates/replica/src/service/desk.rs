@@ -13,14 +13,12 @@ use mendlog_store::Batch;
 use mendlog_vsr::BootId;
 
 use super::pace::Pace;
-use super::{Answers, CallId, Door, Errand, Origin, Reader};
+use super::{Answers, CallId, Door, Errand, Origin, Reader, is_small};
 use crate::context::Context;
 use crate::job::Finished;
 use crate::shelf::Applied;
 use crate::{Lane, Refusal};
 
-/// A request of more items than this is large.
-const SMALL_ITEMS: usize = 256;
 /// A batch of this weight wastes little on padding, so it does not wait to grow.
 const FULL_WEIGHT: usize = 128 << 10;
 /// Holds that expire close together share a batch.
@@ -114,7 +112,7 @@ impl Desk {
                 recalls.push(Errand::Recall(origin, request));
                 continue;
             }
-            let is_small = request.count() <= SMALL_ITEMS;
+            let is_small = is_small(&request);
             self.small_seen_at = is_small.then_some(cx.now).or(self.small_seen_at);
             let queue = if is_small { &mut self.small } else { &mut self.large };
             let sluggish =

@@ -9,7 +9,7 @@ use mendlog_books::{Books, Query, weight};
 use mendlog_ledger::{Caller, Request};
 use mendlog_vsr::{Node, ReadId};
 
-use super::{CallId, Errand, Origin, Reader};
+use super::{CallId, Errand, Origin, Reader, is_small};
 use crate::context::Context;
 use crate::message::Body;
 use crate::{Effect, Refusal, Reply, Ticket};
@@ -25,8 +25,8 @@ pub(crate) struct Door {
     /// From number `first` on, so also in order of their deadlines. `None` once answered.
     calls: VecDeque<Option<Open>>,
     first: u64,
-    /// Of the writes among them.
-    weight: usize,
+    /// Of the writes among them: the large, and the small.
+    weights: [usize; 2],
     /// Writes from this number on have not been sent to the present primary.
     unsent: u64,
     sent_in: Option<View>,
@@ -62,10 +62,10 @@ impl Door {
         if books.is_some_and(|books| books.has_run(request.id())) {
             let call = self.open(cx, ticket, None);
             reader.send_on(cx, self, Errand::Recall(Origin { replica: cx.me, door: cx.boot, call }, request));
-        } else if self.weight > cx.tuning.queue_bytes {
+        } else if *self.weight_beside(&request) > cx.tuning.queue_bytes {
             cx.effects.push(Effect::Reply(ticket, Err(halt.unwrap_or(Refusal::Overloaded))));
         } else {
-            self.weight += weight(&request);
+            *self.weight_beside(&request) += weight(&request);
             self.open(cx, ticket, Some(request));
         }
     }
@@ -87,7 +87,9 @@ impl Door {
         let slot =
             call.0.checked_sub(self.first).and_then(|nth| self.calls.get_mut(usize::try_from(nth).ok()?));
         let Some(open) = slot.and_then(Option::take) else { return };
-        self.weight -= open.write.map_or(0, |(request, _)| weight(&request));
+        if let Some((request, _)) = &open.write {
+            *self.weight_beside(request) -= weight(request);
+        }
         cx.effects.push(Effect::Reply(open.ticket, reply));
         while self.calls.pop_front_if(|open| open.is_none()).is_some() {
             self.first += 1;
@@ -145,6 +147,10 @@ impl Door {
             cx.effects.extend(over.then_some(Effect::Reply(ticket, Ok(Reply::Awaited))));
             !over
         });
+    }
+
+    fn weight_beside(&mut self, request: &Request) -> &mut usize {
+        &mut self.weights[usize::from(is_small(request))]
     }
 
     fn open(&mut self, cx: &Context, ticket: Ticket, write: Option<Request>) -> CallId {

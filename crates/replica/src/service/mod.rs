@@ -12,6 +12,7 @@ mod reader;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::ReplicaId;
 use mendlog_books::Receipt;
+use mendlog_ledger::Request;
 use mendlog_vsr::BootId;
 
 pub(crate) use desk::{Desk, Lead};
@@ -21,6 +22,11 @@ pub(crate) use reader::{Errand, Looked, Reader};
 use crate::Refusal;
 use crate::context::Context;
 use crate::message::Body;
+
+/// Small writes and large ones wait apart all the way, so that the large can never take the others' room.
+fn is_small(request: &Request) -> bool {
+    request.count() <= 256
+}
 
 /// A call's number at its door.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

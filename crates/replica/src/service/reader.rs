@@ -61,9 +61,7 @@ struct Queue {
 impl Errand {
     fn items(&self) -> usize {
         match self {
-            Self::Query(_, _, Query::Accounts(ids)) => ids.len(),
-            Self::Query(_, _, Query::Transfers(ids)) => ids.len(),
-            Self::Query(_, _, Query::Statement { limit, .. } | Query::Log { limit, .. }) => *limit,
+            Self::Query(_, _, query) => query.items(),
             Self::Recall(_, request) => request.count(),
         }
     }

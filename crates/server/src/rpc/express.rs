@@ -13,15 +13,17 @@ use std::task::{Context, Poll, ready};
 use buffa::{Message, MessageView};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use connectrpc::ConnectError;
+use futures::future::RemoteHandle;
 use futures::{Stream, StreamExt};
 use hyper::body::{Body, Frame, Incoming};
 use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use hyper::{Method, Version};
 use mendlog_api as api;
-use mendlog_ledger::Request;
+use mendlog_ledger::{Caller, Request};
 use mendlog_replica::Refusal;
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 
+use super::back_room::{BULKY_BYTES, BackRoom};
 use super::dispatch::Dispatcher;
 use super::pipeline::Pipeline;
 use super::ration::Charge;
@@ -49,10 +51,11 @@ pub fn takes(request: &hyper::Request<Incoming>) -> bool {
 
 pub(super) fn serve(
     dispatcher: Arc<Dispatcher>,
+    back_room: BackRoom,
     visitor: Visitor,
     body: Incoming,
 ) -> hyper::Response<Answers> {
-    let pipeline = Pipeline::new(dispatcher, visitor.clone(), Requests::new(body, visitor));
+    let pipeline = Pipeline::new(dispatcher, visitor.clone(), Requests::new(body, visitor, back_room));
     let mut response = hyper::Response::new(Answers { pipeline, buffer: BytesMut::new(), end: End::NotYet });
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
     response
@@ -66,11 +69,22 @@ struct Requests<B> {
     /// The start of a message that spans frames.
     gathered: Vec<u8>,
     charge: Option<Charge>,
+    back_room: BackRoom,
+    /// A bulky message, which those behind it wait for.
+    decoding: Option<RemoteHandle<Result<Request, ConnectError>>>,
 }
 
 impl<B> Requests<B> {
-    fn new(body: B, visitor: Visitor) -> Self {
-        Self { body, visitor, frame: Bytes::new(), gathered: Vec::new(), charge: None }
+    fn new(body: B, visitor: Visitor, back_room: BackRoom) -> Self {
+        Self {
+            body,
+            visitor,
+            frame: Bytes::new(),
+            gathered: Vec::new(),
+            charge: None,
+            back_room,
+            decoding: None,
+        }
     }
 
     /// The next message with its prefix, or `None` if the frame is used up before its end.
@@ -90,7 +104,6 @@ impl<B> Requests<B> {
         if self.gathered.len() < size {
             return Ok(None);
         }
-        self.charge = None;
         Ok(Some(std::mem::take(&mut self.gathered).into()))
     }
 
@@ -99,13 +112,12 @@ impl<B> Requests<B> {
         self.gathered.reserve_exact(wanted);
         self.gathered.put((&mut self.frame).take(wanted));
     }
+}
 
-    fn decode(&self, message: &[u8]) -> Result<Request, ConnectError> {
-        let view = api::CreateTransfersRequestView::decode_view(&message[PREFIX..]).map_err(|error| {
-            ConnectError::invalid_argument(format!("not a CreateTransfersRequest: {error}"))
-        })?;
-        decode::transfers(self.visitor.caller, &view)
-    }
+fn decode_message(caller: Caller, message: &[u8]) -> Result<Request, ConnectError> {
+    let view = api::CreateTransfersRequestView::decode_view(&message[PREFIX..])
+        .map_err(|error| ConnectError::invalid_argument(format!("not a CreateTransfersRequest: {error}")))?;
+    decode::transfers(caller, &view)
 }
 
 /// With its prefix. `None` if the prefix is not all there.
@@ -125,8 +137,19 @@ impl<B: Body<Data = Bytes> + Unpin> Stream for Requests<B> {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         loop {
-            if let Some(message) = self.take_message().transpose() {
-                return Poll::Ready(Some(message.and_then(|message| self.decode(&message))));
+            if let Some(decoding) = &mut self.decoding {
+                let request = ready!(Pin::new(decoding).poll(context));
+                (self.decoding, self.charge) = (None, None);
+                return Poll::Ready(Some(request));
+            }
+            if let Some(message) = self.take_message()? {
+                let caller = self.visitor.caller;
+                if message.len() <= BULKY_BYTES {
+                    self.charge = None;
+                    return Poll::Ready(Some(decode_message(caller, &message)));
+                }
+                self.decoding = Some(self.back_room.run(async move { decode_message(caller, &message) }));
+                continue;
             }
             let error = match ready!(Pin::new(&mut self.body).poll_frame(context)) {
                 Some(Ok(frame)) => {
@@ -208,13 +231,16 @@ fn trailers(error: Option<ConnectError>) -> HeaderMap {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::LazyLock;
+
     use connectrpc::ErrorCode;
     use futures::executor::block_on_stream;
     use http_body_util::StreamBody;
-    use mendlog_ledger::Caller;
 
     use super::*;
     use crate::rpc::ration::Ration;
+
+    static ROOM: LazyLock<BackRoom> = LazyLock::new(|| BackRoom::open(0).unwrap());
 
     fn message(request_number: u64, transfers: u128) -> Vec<u8> {
         let transfer = |id| {
@@ -230,7 +256,7 @@ mod tests {
     fn read(bytes: &[u8], frame: usize, ration: &Arc<Ration>) -> Result<Vec<(u64, usize)>, ErrorCode> {
         let frames = bytes.chunks(frame).map(|chunk| Ok::<_, Infallible>(Frame::data(chunk.to_vec().into())));
         let visitor = Visitor { caller: Caller::Operator, ration: ration.clone() };
-        block_on_stream(Requests::new(StreamBody::new(futures::stream::iter(frames)), visitor))
+        block_on_stream(Requests::new(StreamBody::new(futures::stream::iter(frames)), visitor, ROOM.clone()))
             .map(|request| request.map(|request| (request.id().number, request.count())).map_err(|e| e.code))
             .collect()
     }

@@ -13,6 +13,7 @@ use mendlog_books::{Answer, Found, Query};
 use mendlog_ledger::Request;
 use mendlog_replica::{Call, Refusal, Reply};
 
+use super::back_room::BULKY_ITEMS;
 use super::dispatch::Dispatcher;
 use super::feed::Feed;
 use super::pipeline::Pipeline;
@@ -24,6 +25,13 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    async fn read(&self, context: &RequestContext, query: Query) -> Result<Answer, ConnectError> {
+        if let Some(meter) = context.extensions().get::<Meter>().filter(|_| query.items() > BULKY_ITEMS) {
+            meter.expect_bulk();
+        }
+        read(&self.dispatcher, Visitor::of(context)?, query).await
+    }
+
     async fn write(&self, visitor: &Visitor, request: Request) -> ServiceResult<api::WriteResponse> {
         let id = request.id();
         Response::ok(encode::written(id, self.dispatcher.call(visitor, Call::Write(request)).await)?)
@@ -83,8 +91,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetAccountsRequest>,
     ) -> ServiceResult<api::GetAccountsResponse> {
-        let answer =
-            read(&self.dispatcher, Visitor::of(&context)?, decode::account_ids(request.view())?).await?;
+        let answer = self.read(&context, decode::account_ids(request.view())?).await?;
         let Found::Accounts(states) = answer.found else { return Err(encode::mismatch()) };
         let accounts = states.into_iter().map(encode::account_state).collect();
         Response::ok(api::GetAccountsResponse { position: answer.position.0, accounts, ..Default::default() })
@@ -95,8 +102,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetTransfersRequest>,
     ) -> ServiceResult<api::GetTransfersResponse> {
-        let answer =
-            read(&self.dispatcher, Visitor::of(&context)?, decode::transfer_ids(request.view())?).await?;
+        let answer = self.read(&context, decode::transfer_ids(request.view())?).await?;
         let Found::Transfers(entries) = answer.found else { return Err(encode::mismatch()) };
         let entries = encode::entries(entries);
         Response::ok(api::GetTransfersResponse { position: answer.position.0, entries, ..Default::default() })
@@ -107,8 +113,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetStatementRequest>,
     ) -> ServiceResult<api::GetStatementResponse> {
-        let answer =
-            read(&self.dispatcher, Visitor::of(&context)?, decode::statement(request.view())?).await?;
+        let answer = self.read(&context, decode::statement(request.view())?).await?;
         match answer.found {
             Found::Statement(state, entries) => Response::ok(api::GetStatementResponse {
                 position: answer.position.0,

@@ -2,7 +2,9 @@
 //!
 //! Connections are dealt out among a few client threads. Each does all the work of its
 //! connections, from HTTP to checking each transfer, and reaches the driver through its [`Dispatcher`].
+//! Only what would keep the others waiting goes to its [`BackRoom`].
 
+mod back_room;
 mod decode;
 mod dispatch;
 mod encode;
@@ -41,6 +43,7 @@ use crate::lobby::{Lobby, Seat};
 use crate::monitor::Monitor;
 use crate::security::Wire;
 use crate::{Security, threads};
+use back_room::BackRoom;
 use dispatch::Dispatcher;
 pub use dispatch::{Replies, Waiter};
 pub use guests::Guests;
@@ -107,6 +110,7 @@ struct ClientThread {
     runtime: runtime::Handle,
     service: ConnectRpcService,
     dispatcher: Arc<Dispatcher>,
+    back_room: BackRoom,
 }
 
 /// Starts the client threads, and accepts connections for them on the runtime that `listener` belongs to.
@@ -120,12 +124,8 @@ pub fn start(
     let open = |number| {
         let runtime = threads::spawn_runtime(format!("clients-{number}"), threads::Urgency::Live)?;
         let dispatcher = Dispatcher::open(&house, &runtime, &mut replies);
-        Ok(Arc::new(ClientThread {
-            house: house.clone(),
-            runtime,
-            service: service(&house, dispatcher.clone()),
-            dispatcher,
-        }))
+        let (service, back_room) = (service(&house, dispatcher.clone()), BackRoom::open(number)?);
+        Ok(Arc::new(ClientThread { house: house.clone(), runtime, service, dispatcher, back_room }))
     };
     let client_threads = (0..count).map(open).collect::<io::Result<Vec<_>>>()?;
     acceptor.spawn(async move {
@@ -192,15 +192,15 @@ impl ClientThread {
         request: hyper::Request<Incoming>,
     ) -> Result<hyper::Response<Either<express::Answers, ConnectRpcBody>>, Infallible> {
         if express::takes(&request) {
-            return Ok(
-                express::serve(self.dispatcher.clone(), visitor, request.into_body()).map(Either::Left)
-            );
+            let (dispatcher, back_room) = (self.dispatcher.clone(), self.back_room.clone());
+            return Ok(express::serve(dispatcher, back_room, visitor, request.into_body()).map(Either::Left));
         }
         let (meter, content_type) = (Meter::default(), request.headers().get(CONTENT_TYPE).cloned());
         let mut request = request.map(|body| meter.watch(body, visitor.ration.clone()));
         request.extensions_mut().insert(visitor);
         request.extensions_mut().insert(meter.clone());
-        let mut response = self.service.clone().call(request).await?;
+        let call = self.service.clone().call(request);
+        let mut response = self.back_room.run_if(|| meter.is_bulky(), call).await?;
         // The library calls any body that fails an internal error, which a client would not send again.
         if meter.is_overdrawn() {
             let protocol = HeaderMap::from_iter(content_type.map(|value| (CONTENT_TYPE, value)));

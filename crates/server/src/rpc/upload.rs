@@ -12,6 +12,7 @@ use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
 
+use super::back_room::BULKY_BYTES;
 use super::ration::{Charge, Ration};
 
 /// This much of a request is not worth counting.
@@ -27,6 +28,7 @@ struct Reading {
     paid: usize,
     charges: Vec<Charge>,
     overdrawn: bool,
+    bulky: bool,
 }
 
 pub struct Upload<B> {
@@ -43,6 +45,21 @@ impl Meter {
     /// Whether the body was cut short for want of room.
     pub fn is_overdrawn(&self) -> bool {
         self.0.lock().overdrawn
+    }
+
+    pub fn is_bulky(&self) -> bool {
+        self.0.lock().bulky
+    }
+
+    /// For a small call that will have a large answer.
+    pub fn expect_bulk(&self) {
+        self.0.lock().bulky = true;
+    }
+
+    /// True once, when so much has arrived that the call is bulky.
+    fn turns_bulky(&self) -> bool {
+        let mut reading = self.0.lock();
+        reading.arrived > BULKY_BYTES && !std::mem::replace(&mut reading.bulky, true)
     }
 
     /// For a stream: a message has been handed over, so its bytes are no longer held.
@@ -75,6 +92,11 @@ where
     type Error = io::Error;
 
     fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        if self.meter.turns_bulky() {
+            // A call can change threads only while it is paused, and all of its body may be here already.
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
         Poll::Ready(frame.map(|frame| {
             let frame = frame.map_err(io::Error::other)?;

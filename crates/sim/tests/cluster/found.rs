@@ -319,3 +319,20 @@ fn a_donor_that_is_heard_but_deaf_costs_one_timeout_and_not_one_in_every_few_rep
         .run_until("it has mended them", |cluster| cluster.status(5).counters.repaired_blocks == 40);
     assert!(cluster.world.now() - began < cluster.world.setup.tuning.timeout * 4);
 }
+
+#[test]
+fn a_door_that_is_full_of_large_writes_still_takes_a_small_one() {
+    let mut setup = Setup::of(6);
+    setup.tuning.queue_bytes = 1000;
+    let mut cluster = Cluster::with(setup);
+    let primary = cluster.assert_serves().primary();
+    let door = cluster.assert_converges().all_but([primary])[0];
+    let [_, refused] = [(); 2].map(|()| {
+        let large = cluster.request_all([Operation::Transfer(transfer(1, 2, 1)); 300]);
+        cluster.call(door, Call::Write(large))
+    });
+
+    let small = cluster.submit(door, transfer(1, 2, 1));
+    assert_eq!(cluster.response(refused), Err(Refusal::Overloaded));
+    assert!(cluster.response(small).is_ok());
+}
