@@ -12,6 +12,7 @@ use mendlog_ledger::{Request, Transfer};
 use mendlog_store::Batch;
 use mendlog_vsr::BootId;
 
+use super::echoes::Echoes;
 use super::pace::Pace;
 use super::{Answers, CallId, Door, Errand, Origin, Reader, is_small};
 use crate::context::Context;
@@ -31,6 +32,7 @@ pub(crate) struct Desk {
     small_seen_at: Option<Instant>,
     flights: VecDeque<Flight>,
     pace: Pace,
+    echoes: Echoes,
     seal_at: Instant,
     expiries: Expiries,
     /// Never goes back, so that no expiry is stamped earlier than it was found due.
@@ -79,6 +81,7 @@ impl Desk {
             small_seen_at: None,
             flights: VecDeque::new(),
             pace: Pace::default(),
+            echoes: Echoes::default(),
             seal_at: Instant(0),
             expiries: Expiries::NotBefore(Instant(0), 0),
             time: Timestamp(0),
@@ -112,6 +115,9 @@ impl Desk {
                 recalls.push(Errand::Recall(origin, request));
                 continue;
             }
+            if self.echoes.absorb(origin, &request) {
+                continue;
+            }
             let is_small = is_small(&request);
             self.small_seen_at = is_small.then_some(cx.now).or(self.small_seen_at);
             let queue = if is_small { &mut self.small } else { &mut self.large };
@@ -120,6 +126,7 @@ impl Desk {
             if sluggish || queue.weight > cx.tuning.queue_bytes {
                 answers.add(origin, Err(halt.unwrap_or(Refusal::Overloaded)));
             } else {
+                self.echoes.expect(&request);
                 queue.weight += weight(&request);
                 queue.waiting.push_back((origin, request, cx.now));
             }
@@ -132,10 +139,9 @@ impl Desk {
     pub fn refuse(&mut self, cx: &mut Context, refusal: Refusal) {
         let mut answers = Answers::default();
         for queue in [&mut self.small, &mut self.large] {
-            std::mem::take(queue)
-                .waiting
-                .into_iter()
-                .for_each(|(origin, ..)| answers.add(origin, Err(refusal)));
+            for (origin, request, _) in std::mem::take(queue).waiting {
+                self.echoes.conclude(origin, &request).for_each(|origin| answers.add(origin, Err(refusal)));
+            }
         }
         answers.send(cx);
     }
@@ -183,12 +189,15 @@ impl Desk {
             while let Some(flight) = self.flights.pop_front_if(|flight| flight.head.blocks <= head.blocks) {
                 let verdicts = if flight.head == head { &verdicts[..] } else { &[] };
                 self.worst_latency = self.worst_latency.max(cx.now - flight.sealed_at);
-                for ((origin, request), verdict) in
-                    flight.origins.into_iter().zip(flight.requests).zip(verdicts)
-                {
-                    match verdict {
-                        Verdict::Ran(receipt) => answers.add(origin, Ok(receipt.clone())),
-                        Verdict::Repeated => reader.send_on(cx, door, Errand::Recall(origin, request)),
+                for (nth, (origin, request)) in flight.origins.into_iter().zip(flight.requests).enumerate() {
+                    for origin in self.echoes.conclude(origin, &request) {
+                        match verdicts.get(nth) {
+                            Some(Verdict::Ran(receipt)) => answers.add(origin, Ok(receipt.clone())),
+                            Some(Verdict::Repeated) => {
+                                reader.send_on(cx, door, Errand::Recall(origin, request.clone()))
+                            }
+                            None => {}
+                        }
                     }
                 }
             }

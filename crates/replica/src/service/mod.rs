@@ -6,6 +6,7 @@
 
 mod desk;
 mod door;
+mod echoes;
 mod pace;
 mod reader;
 

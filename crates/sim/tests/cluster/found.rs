@@ -336,3 +336,15 @@ fn a_door_that_is_full_of_large_writes_still_takes_a_small_one() {
     assert_eq!(cluster.response(refused), Err(Refusal::Overloaded));
     assert!(cluster.response(small).is_ok());
 }
+
+#[test]
+fn a_large_request_that_is_sent_again_before_it_has_run_is_logged_once() {
+    let mut cluster = Cluster::of(6);
+    let before = cluster.commit(transfer(1, 2, 1)).position;
+    let request = cluster.assert_converges().request_all([Operation::Transfer(transfer(1, 2, 1)); 300]);
+
+    let tickets = [0, 1, 2, 3, 4, 5].map(|door| cluster.call(door, Call::Write(request.clone())));
+    let responses = tickets.map(|ticket| cluster.response(ticket));
+    assert!(responses.iter().all(|response| response.is_ok() && *response == responses[0]));
+    assert_eq!(cluster.commit(transfer(1, 2, 1)).position, before + 301);
+}
