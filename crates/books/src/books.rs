@@ -56,7 +56,8 @@ impl Books {
                 Ok(Some(Self::new(
                     store.clone(),
                     seed,
-                    (Ledger::new(seed), clients),
+                    Ledger::new(seed),
+                    clients,
                     Arc::default(),
                     Vec::new(),
                 )))
@@ -64,15 +65,16 @@ impl Books {
         };
         let runs = work::each(manifest.runs.iter().map(|&volume| Run::open(&store, volume)).collect());
         let loading = work::both(runs, snapshot::load(&store, &manifest, seed));
-        work::map(loading, move |(runs, loaded)| {
-            Self::new(store, seed, loaded, manifest.chapters.into(), runs)
+        work::map(loading, move |(runs, (ledger, clients))| {
+            Self::new(store, seed, ledger, clients, manifest.chapters.into(), runs)
         })
     }
 
     fn new(
         store: Store,
         seed: u64,
-        (ledger, clients): (Ledger, Clients),
+        ledger: Ledger,
+        clients: Clients,
         chapters: Arc<[Chapter]>,
         runs: Vec<Run>,
     ) -> Self {

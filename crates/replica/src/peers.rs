@@ -75,7 +75,8 @@ impl Tuning {
 impl Peers {
     pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
         let peer = &mut self.peers[from.index()];
-        (peer.heard_at, peer.connected) = (Some(cx.now), true);
+        peer.heard_at = Some(cx.now);
+        peer.connected = true;
     }
 
     pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: Gossip) {
@@ -95,7 +96,8 @@ impl Peers {
     }
 
     pub fn tell(&mut self, cx: &mut Context, gossip: Gossip) {
-        (self.told, self.tell_at) = (gossip.alarms, cx.now + cx.tuning.gossip_period());
+        self.told = gossip.alarms;
+        self.tell_at = cx.now + cx.tuning.gossip_period();
         self.offered.rotate_right(1);
         self.offered[0] = gossip.checkpoints[0].map(|checkpoint| checkpoint.manifest.name.end);
         cx.broadcast(cx.peers(), Body::Gossip(Box::new(gossip)));

@@ -59,11 +59,13 @@ impl Follower {
             batches.iter().filter(|batch| log.accept(cx, batch)).map(|batch| batch.blocks().len()).sum();
         cx.counters.catch_up_bytes += (accepted * BLOCK_SIZE) as u64;
         if accepted > 0 {
-            (self.pull, self.failures) = (None, 0);
+            self.pull = None;
+            self.failures = 0;
         } else if let Some(pull) =
             self.pull.as_mut().filter(|pull| (pull.donor, pull.from) == (Some(donor), from))
         {
-            (pull.donor, pull.over_at) = (None, cx.now + cx.tuning.heartbeat / 4 * self.failures.min(16));
+            pull.donor = None;
+            pull.over_at = cx.now + cx.tuning.heartbeat / 4 * self.failures.min(16);
         }
     }
 
@@ -86,7 +88,11 @@ impl Follower {
             return (self.pull, self.failures) = (None, 0);
         }
         match &self.pull {
-            _ if goal.blocks <= from => return (self.pull, self.failures) = (None, 0),
+            _ if goal.blocks <= from => {
+                self.pull = None;
+                self.failures = 0;
+                return;
+            }
             Some(pull) if pull.from != from => self.failures = 0,
             Some(pull) if cx.due(pull.over_at) => self.failures = self.failures.saturating_add(1),
             Some(_) => return,

@@ -259,8 +259,11 @@ impl Log {
     pub fn leap(&mut self, cx: &mut Context, to: Head) {
         assert!(self.is_idle() && to.blocks >= self.head.blocks);
         self.forget(cx, u64::MAX);
-        (self.head, self.commit, self.cuts) = (to, to, self.cuts.wrapping_add(1));
-        (self.tail, self.uncommitted) = (Tail::unknown(to.blocks), Uncommitted::Intact);
+        self.head = to;
+        self.commit = to;
+        self.cuts = self.cuts.wrapping_add(1);
+        self.tail = Tail::unknown(to.blocks);
+        self.uncommitted = Uncommitted::Intact;
         if let Some(copy) = &mut self.copy {
             copy.matched = to;
         }
@@ -334,7 +337,9 @@ impl Log {
         }
         self.written = self.written.min(self.recent.len());
         self.tail.truncate(to.blocks);
-        (self.head, self.uncommitted, self.cuts) = (to, Uncommitted::Intact, self.cuts.wrapping_add(1));
+        self.head = to;
+        self.uncommitted = Uncommitted::Intact;
+        self.cuts = self.cuts.wrapping_add(1);
         cx.note(Note::Truncated(to.position));
     }
 

@@ -53,7 +53,8 @@ impl Donor {
     pub fn on_pull(
         &mut self,
         to: ReplicaId,
-        (view, from): (View, u64),
+        view: View,
+        from: u64,
         ours: View,
         log: &Log,
         manifest: Option<&Manifest>,
@@ -109,7 +110,10 @@ impl Request {
             Self::Blocks(ask) => Served { to, reply: Body::Give(give(store, &ask)), damage: None },
             Self::Log { view, range, history, tail, committed } => {
                 let (batches, damage) = read_log(store, &range, &history, tail);
-                let is_ours = |damage: &Damage| !matches!(damage.block.address, Address::Log(index) if index >= committed);
+                let is_ours = |damage: &Damage| match damage.block.address {
+                    Address::Log(index) => index < committed,
+                    Address::Volume(..) => true,
+                };
                 Served {
                     to,
                     reply: Body::Pulled { view, from: range.start, batches },

@@ -220,9 +220,10 @@ impl Mender {
         if let Err(error) = result {
             let again_at = cx.write_failed(&error) + cx.tuning.timeout;
             for block in blocks {
-                self.wants
-                    .entry(*block)
-                    .and_modify(|want| (want.stage, want.lost_at) = (Stage::Resting(again_at), None));
+                if let Some(want) = self.wants.get_mut(block) {
+                    want.stage = Stage::Resting(again_at);
+                    want.lost_at = None;
+                }
             }
             return;
         }

@@ -1,12 +1,14 @@
 //! What comes in from the world, and which part it goes to.
 
 use mendlog_base::ReplicaId;
-use mendlog_vsr::Office;
+use mendlog_ledger::Request;
+use mendlog_vsr::{BootId, Office};
 
 use super::Replica;
 use crate::job::Finished;
 use crate::log::pass_on;
-use crate::message::Body;
+use crate::message::{Ask, Body};
+use crate::service::CallId;
 use crate::{Call, Done, Message, Now, Reply, Ticket};
 
 impl Replica {
@@ -16,7 +18,7 @@ impl Replica {
         match call {
             Call::Write(request) => {
                 let books = self.keeper.shelf.books().filter(|_| self.node.is_confirmed());
-                self.door.write(cx, (ticket, request), books, self.halt, &mut self.reader);
+                self.door.write(cx, ticket, request, books, self.halt, &mut self.reader);
             }
             Call::Read(caller, query) => self.door.read(cx, ticket, caller, query, &mut self.node),
             Call::Await(position) => self.door.await_beyond(cx, ticket, position),
@@ -123,18 +125,11 @@ impl Replica {
                 self.carry_out();
             }
             Body::Gossip(gossip) => self.peers.on_gossip(cx, from, *gossip),
-            Body::Forward { door, requests } => {
-                // Otherwise the door will learn of the real primary, and send them there.
-                if let Some(desk) = &mut self.desk {
-                    let books = self.keeper.shelf.books().filter(|_| self.node.is_confirmed());
-                    let recalls = desk.admit(cx, (from, door), requests, books, self.halt);
-                    recalls.into_iter().for_each(|recall| self.reader.send_on(cx, &mut self.door, recall));
-                }
-            }
+            Body::Forward { door, requests } => self.on_forward(from, door, requests),
             Body::Answer { door, answers } if door == cx.boot => {
-                answers
-                    .into_iter()
-                    .for_each(|(call, answer)| self.door.answer(cx, call, answer.map(Reply::Written)));
+                for (call, answer) in answers {
+                    self.door.answer(cx, call, answer.map(Reply::Written));
+                }
             }
             Body::Prepare { view, commit, batch, onward } if from == cx.quorums.owner(view) => {
                 if self.node.hear_prepare(view, batch.head(), commit) {
@@ -154,23 +149,13 @@ impl Replica {
                 self.follower.offer(cx, batch);
             }
             Body::Pull { view, from: start } => {
-                self.donor.on_pull(
-                    from,
-                    (view, start),
-                    self.node.oath().view,
-                    &self.log,
-                    self.keeper.shelf.manifest(),
-                );
+                let (ours, manifest) = (self.node.oath().view, self.keeper.shelf.manifest());
+                self.donor.on_pull(from, view, start, ours, &self.log, manifest);
             }
             Body::Pulled { view, from: start, batches } if followed == Some(view) => {
                 self.follower.on_pulled(cx, from, start, batches, &mut self.log);
             }
-            Body::Ask(ask) => {
-                if self.peers.gossip(cx).any(|(peer, gossip)| peer == from && gossip.alarms.lost) {
-                    self.mender.look_into(&ask.blocks);
-                }
-                self.donor.on_ask(from, ask);
-            }
+            Body::Ask(ask) => self.on_ask(from, ask),
             Body::Give(give) if give.asker == cx.boot => self.mender.on_give(cx, from, give),
             // From a stranger to the view, or for an earlier boot.
             Body::Answer { .. }
@@ -180,5 +165,21 @@ impl Replica {
             | Body::Pulled { .. }
             | Body::Give(_) => {}
         }
+    }
+
+    /// With no desk here, the door will learn of the real primary, and send them there.
+    fn on_forward(&mut self, from: ReplicaId, door: BootId, requests: Vec<(CallId, Request)>) {
+        let Some(desk) = &mut self.desk else { return };
+        let books = self.keeper.shelf.books().filter(|_| self.node.is_confirmed());
+        for recall in desk.admit(&mut self.cx, from, door, requests, books, self.halt) {
+            self.reader.send_on(&mut self.cx, &mut self.door, recall);
+        }
+    }
+
+    fn on_ask(&mut self, from: ReplicaId, ask: Ask) {
+        if self.peers.gossip(&self.cx).any(|(peer, gossip)| peer == from && gossip.alarms.lost) {
+            self.mender.look_into(&ask.blocks);
+        }
+        self.donor.on_ask(from, ask);
     }
 }

@@ -6,7 +6,7 @@ mod trouble;
 
 use std::sync::Arc;
 
-use mendlog_base::{Head, Instant, Timestamp};
+use mendlog_base::{Head, Instant, Timestamp, View};
 use mendlog_store::record::{self, Doubt};
 use mendlog_store::{Disk, FileName, Store};
 use mendlog_vsr::{self as vsr, BootId, Local, Node, Office, Quorums, Timing};
@@ -48,7 +48,7 @@ pub struct Replica {
     /// Why no write may be ordered, if none may.
     halt: Option<Refusal>,
     /// When the working view, or the lack of one, last changed.
-    working: (Option<mendlog_base::View>, Instant),
+    working: (Option<View>, Instant),
     retiring: bool,
 }
 
@@ -158,7 +158,8 @@ impl Replica {
     }
 
     fn tick(&mut self, now: Now) {
-        (self.cx.now, self.wall) = (self.cx.now.max(now.instant), now.wall);
+        self.cx.now = self.cx.now.max(now.instant);
+        self.wall = now.wall;
         self.node.tick(self.cx.now);
     }
 
@@ -231,9 +232,9 @@ impl Replica {
 
     /// Carries out the protocol's effects. True if that changed anything that it looks at.
     fn carry_out(&mut self) -> bool {
-        let (cx, mut changed) = (&mut self.cx, false);
-        let mut to_self = Vec::new();
+        let (mut changed, mut to_self) = (false, Vec::new());
         for effect in self.node.take_effects() {
+            let cx = &mut self.cx;
             changed |= matches!(effect, vsr::Effect::Fetch(_) | vsr::Effect::Copy { .. });
             match effect {
                 vsr::Effect::Send(to, message) if to.contains(cx.me) => to_self.push(message),
@@ -242,22 +243,7 @@ impl Replica {
                     self.mender.retain(|_, cause| cause != Cause::Candidacy);
                     self.fetch = Some(Fetch::new(head, self.log.commit()));
                 }
-                vsr::Effect::Copy { view, start, installed } => {
-                    self.keeper.drop_uncommitted(self.log.commit());
-                    if let Some(fetch) = self.fetch.as_ref().filter(|_| cx.quorums.owner(view) == cx.me) {
-                        self.log.distrust(cx, fetch.borrowed());
-                    }
-                    self.log.begin_copy(cx, view, start, installed);
-                    self.mender.forget_unobtainable();
-                    (self.follower, cx.counters.views) = (Follower::default(), cx.counters.views + 1);
-                    match cx.quorums.owner(view) {
-                        primary if primary != cx.me => cx.note(Note::Following { view, primary }),
-                        _ => {
-                            let fetched = self.fetch.take().map(Fetch::into_batches).unwrap_or_default();
-                            fetched.iter().for_each(|batch| _ = self.log.accept(cx, batch));
-                        }
-                    }
-                }
+                vsr::Effect::Copy { view, start, installed } => self.begin_copy(view, start, installed),
                 vsr::Effect::Commit(head) => self.log.hear_commit(cx, head),
                 vsr::Effect::Leading { view, start, cold_start } => {
                     self.desk = Some(Desk::new(view));
@@ -279,6 +265,25 @@ impl Replica {
             changed = true;
         }
         changed
+    }
+
+    /// Rule 9. A backup copies the view's log from its peers, and the primary from what it fetched as a candidate.
+    fn begin_copy(&mut self, view: View, start: Head, installed: bool) {
+        let (primary, cx) = (self.cx.quorums.owner(view), &mut self.cx);
+        self.keeper.drop_uncommitted(self.log.commit());
+        if let Some(fetch) = self.fetch.as_ref().filter(|_| primary == cx.me) {
+            self.log.distrust(cx, fetch.borrowed());
+        }
+        self.log.begin_copy(cx, view, start, installed);
+        self.mender.forget_unobtainable();
+        self.follower = Follower::default();
+        cx.counters.views += 1;
+        if primary == cx.me {
+            let fetched = self.fetch.take().map(Fetch::into_batches).unwrap_or_default();
+            fetched.iter().for_each(|batch| _ = self.log.accept(cx, batch));
+        } else {
+            cx.note(Note::Following { view, primary });
+        }
     }
 
     fn poll_service(&mut self) {

@@ -102,14 +102,15 @@ impl Desk {
     pub fn admit(
         &mut self,
         cx: &mut Context,
-        from: (ReplicaId, BootId),
+        replica: ReplicaId,
+        door: BootId,
         requests: Vec<(CallId, Request)>,
         books: Option<&Books>,
         halt: Option<Refusal>,
     ) -> Vec<Errand> {
         let (mut answers, mut recalls) = (Answers::default(), Vec::new());
         for (call, request) in requests {
-            let origin = Origin { replica: from.0, door: from.1, call };
+            let origin = Origin { replica, door, call };
             // Its door has asked already. For one item, asking again costs more than the odd placeholder.
             if request.count() > 1 && books.is_some_and(|books| books.has_run(request.id())) {
                 recalls.push(Errand::Recall(origin, request));

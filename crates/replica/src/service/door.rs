@@ -54,7 +54,8 @@ impl Door {
     pub fn write(
         &mut self,
         cx: &mut Context,
-        (ticket, request): (Ticket, Request),
+        ticket: Ticket,
+        request: Request,
         books: Option<&Books>,
         halt: Option<Refusal>,
         reader: &mut Reader,
@@ -179,7 +180,8 @@ impl Door {
                     messages.push(Vec::new());
                     room = FORWARD_WEIGHT;
                 }
-                (*sent_at, room) = (cx.now, room.saturating_sub(weight(request)));
+                *sent_at = cx.now;
+                room = room.saturating_sub(weight(request));
                 messages.last_mut().expect("one was begun").push((CallId(number), request.clone()));
             }
         }

@@ -27,7 +27,8 @@ impl Pace {
         let periods = (cx.now - *began).div_duration_f64(cx.tuning.timeout / 2);
         if periods >= 1.0 {
             self.before = ((committed - *then) as f64 / periods) as u64;
-            (*began, *then) = (cx.now, committed);
+            *began = cx.now;
+            *then = committed;
         }
         sealed - committed < self.before.max(committed - *then).max(cx.tuning.window_blocks.div_ceil(PARTS))
     }

@@ -71,7 +71,8 @@ impl Chores {
     pub fn on_stepped(
         &mut self,
         cx: &mut Context,
-        (number, stepped): (u64, Stepped<Option<Manifest>>),
+        number: u64,
+        stepped: Stepped<Option<Manifest>>,
         shelf: &Shelf,
         mender: &mut Mender,
     ) -> Option<Manifest> {

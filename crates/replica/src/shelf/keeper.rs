@@ -197,7 +197,7 @@ impl Keeper {
             }
             (BooksFinished::Chore(number, stepped), Stage::Open(open)) => {
                 open.pending =
-                    open.chores.on_stepped(cx, (number, stepped), shelf, mender).or(open.pending.take());
+                    open.chores.on_stepped(cx, number, stepped, shelf, mender).or(open.pending.take());
             }
             (BooksFinished::Hashing(stepped), Stage::Open(open)) => {
                 if let Some((position, hash)) =
