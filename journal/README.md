@@ -4,6 +4,13 @@ A file for each decision: the problem, the options that were tried, their number
 how things stood when it was written; [docs/](../docs/architecture.md) tells how they are. Most figures are from a
 machine that was shared with other work, so compare them within a table only.
 
+| Replication, and testing it | |
+|---|---|
+| [copies-on-the-wire.md](copies-on-the-wire.md) | Getting a batch to five backups without sending it five times |
+| [simulator.md](simulator.md) | What makes a random run worth running |
+| [simulator-bugs.md](simulator-bugs.md) | The bugs that it found |
+| [review.md](review.md) | What a reading with fresh eyes found, and what fuzzing did |
+
 | The ledger and the books | |
 |---|---|
 | [accounts-in-memory.md](accounts-in-memory.md) | Finding, growing and saving 40 million accounts without stopping payments |
@@ -18,4 +25,5 @@ machine that was shared with other work, so compare them within a table only.
 | [files.md](files.md) | Appending to real files, and what a flush promises |
 | [threads.md](threads.md) | Which work shares a thread, when waking one costs more than the work |
 | [rpc.md](rpc.md) | The RPC library, and the one call that goes around it |
+| [identity.md](identity.md) | Who is calling: certificates, permissions, and shutting out |
 | [client.md](client.md) | When to leave a replica, how to merge requests, and what an error may claim |
