@@ -42,9 +42,10 @@ loss there, took its peers' newer checkpoint to be rid of that, and met the firs
 recomputing now only goes further back.
 `a_replica_that_is_recomputing_goes_further_back_rather_than_adopt_what_is_lost`
 
-**Everyone waited for a replica that was recomputing on a full disk**, and a full replica put away books that
+**Everyone waited for a replica that was recomputing on a full or a hung disk**, and a full replica put away books that
 could still answer reads, to begin what it could not finish.
 `nobody_waits_for_a_replica_that_has_no_room_to_recompute`,
+`nobody_waits_for_a_replica_whose_recomputing_has_hung`,
 `a_full_replica_goes_on_answering_reads_rather_than_begin_to_recompute`
 
 **A scrub answered with damage still unread.** It passed over a volume whose tree was lost everywhere. The
@@ -74,6 +75,10 @@ that would have succeeded. A candidate whose own reads hung kept the voters for 
 `round_two_waits_for_a_distant_replica_as_long_as_round_one_did`,
 `a_candidate_that_keeps_failing_stands_back_for_one_that_it_cannot_hear`,
 `a_candidate_whose_own_reads_hang_soon_leaves_the_view_change_to_another`
+
+**An alarm outlived its cause** (1 in 20,000). Over a flapping link the primary heard a backup's acks, but
+never the gossip that its lost entry had been found. Gossip now lapses by its own age.
+`an_alarm_lapses_if_only_other_messages_arrive_from_its_sender`
 
 **A deaf donor was asked again and again.** Its gossip arrived, so it looked lively, and every few repairs
 cost a timeout. A donor that lets a request run out now goes last for a while.

@@ -61,6 +61,10 @@ The profile is flat. Hashing is 18%, copying 8% and allocation about 12%; the re
 polled, and its books. Only a share of messages are encoded and decoded, all of them in one seed of four,
 since decoding hashes each block again. A seed of six replicas covers about 19 simulated seconds and 2,300 entries.
 
+A release build ran 120 seeds at 108 times real time on each core, about 170 ms a seed. That was on a
+32-core machine shared with other work, at a load of about 50; it has not been measured on a quiet one. Sieges
+made a seed about half as long again, and were worth it.
+
 Panics unwind in release builds, so that one failed seed does not end a run of 100,000. Every other command
 aborts from a panic hook, as the profile used to have it do.
 

@@ -62,6 +62,7 @@ struct Peer {
     heard_at: Option<Instant>,
     connected: bool,
     gossip: Option<Gossip>,
+    gossiped_at: Instant,
     /// Its wall clock less our monotonic one, by its last few messages. Delay only ever lowers it.
     offsets: [Option<i128>; 8],
 }
@@ -69,6 +70,11 @@ struct Peer {
 impl Tuning {
     pub(crate) fn gossip_period(&self) -> Duration {
         self.heartbeat * 4
+    }
+
+    /// After this long, a peer is out of touch.
+    fn silence(&self) -> Duration {
+        self.gossip_period() * 3 + self.timeout
     }
 }
 
@@ -81,7 +87,7 @@ impl Peers {
 
     pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: Gossip) {
         let peer = &mut self.peers[from.index()];
-        peer.gossip = Some(gossip);
+        (peer.gossip, peer.gossiped_at) = (Some(gossip), cx.now);
         peer.offsets.rotate_right(1);
         peer.offsets[0] = Some(i128::from(gossip.wall.0) - i128::from(cx.now.0));
     }
@@ -109,7 +115,7 @@ impl Peers {
     }
 
     pub fn in_touch(&self, cx: &Context) -> ReplicaSet {
-        self.heard_within(cx, cx.tuning.gossip_period() * 3 + cx.tuning.timeout)
+        self.heard_within(cx, cx.tuning.silence())
     }
 
     /// Those that have not missed a beat.
@@ -121,9 +127,12 @@ impl Peers {
         self.in_touch(cx).len() + 1 >= cx.quorums.majority()
     }
 
-    /// The latest from each peer that is in touch.
+    /// The latest from each peer that is in touch. Old news is left out, even if other messages arrive.
     pub fn gossip(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, &Gossip)> + Clone + use<'_> {
-        self.in_touch(cx).iter().filter_map(|peer| Some((peer, self.peers[peer.index()].gossip.as_ref()?)))
+        let (now, silence) = (cx.now, cx.tuning.silence());
+        let fresh = move |peer: &ReplicaId| now - self.peers[peer.index()].gossiped_at < silence;
+        let peers = self.in_touch(cx).iter().filter(fresh);
+        peers.filter_map(|peer| Some((peer, self.peers[peer.index()].gossip.as_ref()?)))
     }
 
     /// The checkpoints that peers may be fetching, each by the number of its chapters.

@@ -51,8 +51,8 @@ impl Replica {
             full,
             // Peers wait for a replica that says this, so one that cannot get on with it must not.
             recomputing: self.keeper.is_recomputing()
-                && !self.health.must_not_grow(cx)
-                && self.peers.has_majority(cx),
+                && !self.keeper.is_stuck(cx)
+                && !self.health.must_not_grow(cx),
             fetching: (!self.keeper.shelf.has_whole_checkpoint()).then(|| self.keeper.shelf.chapters()),
             // Another may be in touch with more replicas that have room.
             reluctant: full

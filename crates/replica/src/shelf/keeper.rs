@@ -3,7 +3,7 @@
 
 use std::io;
 
-use mendlog_base::{Hash, Head, Position};
+use mendlog_base::{Hash, Head, Instant, Position};
 use mendlog_books::{Books, Manifest};
 use mendlog_store::{Address, BlockRef, FileName};
 
@@ -31,6 +31,8 @@ pub(crate) struct Keeper {
     tidy: Tidy,
     /// While recomputing, the blocks that must be applied again.
     replay_through: Option<u64>,
+    /// When a job last came back, or the books were put away.
+    worked_at: Instant,
     /// Calls for the state hash that the scan under way, if any, began too early for.
     hash_calls: Vec<Ticket>,
     hashing_for: Vec<Ticket>,
@@ -66,6 +68,7 @@ impl Keeper {
             filler: Filler::default(),
             tidy: Tidy::default(),
             replay_through: None,
+            worked_at: Instant(0),
             hash_calls: Vec::new(),
             hashing_for: Vec::new(),
         }
@@ -82,6 +85,11 @@ impl Keeper {
 
     pub fn is_recomputing(&self) -> bool {
         self.replay_through.is_some()
+    }
+
+    /// For books that have work to do: whether none has been done for far longer than a step takes.
+    pub fn is_stuck(&self, cx: &Context) -> bool {
+        cx.now - self.worked_at > cx.tuning.timeout * 8
     }
 
     pub fn missing_blocks(&self) -> u64 {
@@ -171,6 +179,7 @@ impl Keeper {
         log: &mut Log,
         mender: &mut Mender,
     ) -> Vec<Applied> {
+        self.worked_at = cx.now;
         let shelf = &mut self.shelf;
         match (finished, &mut self.stage) {
             (BooksFinished::LogChecked(walked), _) => {
@@ -237,6 +246,7 @@ impl Keeper {
     /// Puts the books away, and begins again from a checkpoint that the log has reached.
     pub fn start_over(&mut self, cx: &mut Context, remedy: Remedy, log: &mut Log, mender: &mut Mender) {
         cx.note(remedy.note());
+        self.worked_at = cx.now;
         self.replay_through = matches!(remedy, Remedy::Recompute(_)).then_some(log.commit().blocks);
         let shelf = remedy.applied_to(&self.shelf);
         let put_away = (

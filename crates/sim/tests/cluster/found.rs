@@ -348,3 +348,23 @@ fn a_large_request_that_is_sent_again_before_it_has_run_is_logged_once() {
     assert!(responses.iter().all(|response| response.is_ok() && *response == responses[0]));
     assert_eq!(cluster.commit(transfer(1, 2, 1)).position, before + 301);
 }
+
+#[test]
+fn nobody_waits_for_a_replica_whose_recomputing_has_hung() {
+    let mut cluster = with_history();
+    let (chapter, first) = (volumes(&cluster, VolumeKind::Chapter)[0], (cluster.primary() + 1) % 6);
+    cluster.tamper(cluster.all(), |drive| drive.medium.lose_file(chapter)).call(first, Call::Scrub);
+    cluster.run_until_noted(first, "recomputes", |note| matches!(note, Note::Recomputing(_)));
+
+    assert!(cluster.stall([first], Lane::Background).scrub((first + 1) % 6).repaired > 0);
+}
+
+#[test]
+fn an_alarm_lapses_if_only_other_messages_arrive_from_its_sender() {
+    let mut cluster = Cluster::led_by(0, Setup::of(6));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().settle().damage(0..6, paid.position).scrub(1);
+
+    cluster.settle().lose(Messages::of("gossip").from([1]).to([0])).put_back([1], paid.position);
+    cluster.assert_serves();
+}
