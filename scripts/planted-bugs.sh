@@ -14,6 +14,7 @@ catcher() { sed -n 's/^Caught by: //p' "$1"; }
 if [[ ${1:-} == --check ]]; then
     for bug in planted-bugs/*.patch; do
         plant --dry-run --input="$bug" || { echo "error: $bug no longer applies; see planted-bugs/README.md"; exit 1; }
+        grep -q '^-[^-]' "$bug" || { echo "error: $bug only adds lines, so it could land anywhere"; exit 1; }
         grep -rq "fn $(catcher "$bug")(" crates/sim/tests || { echo "error: $bug names no test"; exit 1; }
     done
     exit
