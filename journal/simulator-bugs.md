@@ -10,10 +10,12 @@ Where a rate is given, it is of six-replica seeds at the time.
 With the header gone from every copy, that was guessed from the replica's own copy of the block before, and
 if that needed splicing too, a log whose every entry was intact somewhere was called lost. Peers now give the
 remains of earlier blocks as well, further back each time, and the row is spliced forward (`store/src/lineage.rs`).
-The limit is a row of 500 blocks with no header on any replica. The first fix kept sixteen guesses in the
+The limit is a row of about 500 blocks with no header on any replica, or 4,000 if one replica has all their entries.
+The first fix kept sixteen guesses in the
 order they came, and an abandoned view's blocks beside the row doubled the wrong ones at each step; a parent
 of the same view now goes first.
-`entries_survive_with_no_header_left_on_their_block_or_the_blocks_before`, and two tests of the store.
+`entries_survive_with_no_header_left_on_their_block_or_the_blocks_before`,
+`a_lone_replica_splices_a_row_longer_than_a_donor_would_give`, and two tests of the store.
 
 **A new primary could not give out its own starting log.** It had spliced a damaged, uncommitted block in
 memory, and then found that its log "already had" it. Backups pulled it from the damaged disk for ever, as
@@ -79,6 +81,10 @@ that would have succeeded. A candidate whose own reads hung kept the voters for 
 **An alarm outlived its cause** (1 in 20,000). Over a flapping link the primary heard a backup's acks, but
 never the gossip that its lost entry had been found. Gossip now lapses by its own age.
 `an_alarm_lapses_if_only_other_messages_arrive_from_its_sender`
+
+**A hung disk kept an entry lost** (1 in 20,000). Its replica waited for ever to look at its own copy, and so
+never asked again of the peers that had it by then.
+`a_replica_whose_disk_hangs_stops_calling_an_entry_lost_once_a_peer_has_it`
 
 **A deaf donor was asked again and again.** Its gossip arrived, so it looked lively, and every few repairs
 cost a timeout. A donor that lets a request run out now goes last for a while.

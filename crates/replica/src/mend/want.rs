@@ -10,7 +10,8 @@ use crate::context::Context;
 /// After this many rounds, a peer that is in touch but never answers is taken to have said no.
 const PATIENT_ROUNDS: u32 = 4;
 /// How many earlier blocks' remains are gathered in each try at splicing, while those might help.
-const REACHES: [u16; 4] = [0, 2, 24, 500];
+/// The last is further than a donor gives in one message, and draws on our own disk for the rest.
+const REACHES: [u16; 5] = [0, 2, 24, 500, 4000];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Cause {
@@ -38,6 +39,8 @@ pub(super) struct Want {
     /// In this try at splicing: how far back it looks, and what it has found.
     pub reach: u16,
     lineage: Option<Lineage>,
+    /// When it last had nothing to wait for from our own disk.
+    unhindered_at: Instant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +99,7 @@ impl Want {
             spliced: false,
             reach: 0,
             lineage: None,
+            unhindered_at: Instant(0),
         }
     }
 
@@ -105,6 +109,12 @@ impl Want {
 
     /// Moves on from a pass in which nobody is left to ask, or from a rest that is over.
     pub fn advance(&mut self, cx: &mut Context, block: BlockRef, in_touch: ReplicaSet) {
+        if !matches!(self.stage, Stage::ToExamine | Stage::Examining) {
+            self.unhindered_at = cx.now;
+        } else if self.lost_at.is_some() && cx.now - self.unhindered_at > cx.tuning.timeout * 8 {
+            // The cluster is halted on our word, so a disk that hangs must not keep us from asking again.
+            (self.stage, self.reach) = (Stage::Resting(cx.now), 0);
+        }
         if matches!(self.stage, Stage::Resting(until) if cx.now >= until) {
             self.stage = Stage::ToAsk(Pass::Intact);
             self.tried = ReplicaSet::NONE;
@@ -162,6 +172,7 @@ impl Want {
     pub fn take(&mut self, mut blocks: Vec<Block>) -> Vec<Block> {
         self.reach = 0;
         self.lineage = None;
+        self.lost_at = None;
         if self.cause == Cause::Candidacy {
             self.stage = Stage::Had(blocks);
             return Vec::new();

@@ -368,3 +368,23 @@ fn an_alarm_lapses_if_only_other_messages_arrive_from_its_sender() {
     cluster.settle().lose(Messages::of("gossip").from([1]).to([0])).put_back([1], paid.position);
     cluster.assert_serves();
 }
+
+#[test]
+fn a_replica_whose_disk_hangs_stops_calling_an_entry_lost_once_a_peer_has_it() {
+    let mut cluster = Cluster::led_by(0, Setup::of(6));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().settle().damage(0..6, paid.position).scrub(1);
+
+    cluster.stall([1], Lane::Read).run_for(seconds(2)).put_back([2], paid.position).assert_serves();
+}
+
+#[test]
+fn a_lone_replica_splices_a_row_longer_than_a_donor_would_give() {
+    let mut cluster = Cluster::of(1);
+    cluster.pass_blocks(600).crash([0]).tamper([0], |drive| {
+        (0..=600)
+            .for_each(|index| drive.medium.edit((FileName::Segment(0), index), |bytes| bytes[..64].fill(0)));
+    });
+
+    assert_eq!(cluster.start([0]).balance(4), 600);
+}
