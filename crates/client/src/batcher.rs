@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mendlog_api::{MAX_ITEMS, WriteResponseView};
 use tokio::sync::oneshot;
@@ -21,13 +22,23 @@ use crate::{Error, Options, Receipts, Result, Transfer};
 
 /// Enough to keep a cluster busy. More would only lengthen its queues, and what must be sent again.
 const MAX_ITEMS_IN_FLIGHT: usize = 4 * MAX_ITEMS;
+/// The window after a failure. A cluster that was too busy to answer is not helped by hearing it all again.
+const WINDOW_AFTER_FAILURE: usize = 32;
 
 pub(crate) struct Caller {
-    pub deadline: Instant,
-    pub reply: oneshot::Sender<Result<Receipts>>,
+    deadline: Instant,
+    /// It is told between its deadline and this, a hundredth later. So one pass over a long queue serves
+    /// many callers, and the passes cannot take up all of a thread.
+    latest: Instant,
+    reply: oneshot::Sender<Result<Receipts>>,
 }
 
 impl Caller {
+    pub fn new(time_allowed: Duration, reply: oneshot::Sender<Result<Receipts>>) -> Self {
+        let deadline = Instant::now() + time_allowed;
+        Self { deadline, latest: deadline + time_allowed / 100, reply }
+    }
+
     fn tell(self, answer: Result<Receipts>) {
         // A caller may stop listening.
         let _ = self.reply.send(answer);
@@ -48,7 +59,7 @@ pub(crate) struct Flight {
 
 impl Flight {
     pub fn deadline(&self) -> Option<Instant> {
-        self.shares.iter().map(|(_, caller)| caller.deadline).min()
+        self.shares.iter().map(|(_, caller)| caller.latest).min()
     }
 
     pub fn land(self, answer: Result<Receipts>) {
@@ -70,10 +81,10 @@ pub(crate) struct Batcher {
     /// Flights on the present stream, by request number.
     flying: BTreeMap<u64, Flight>,
     items_flying: usize,
-    /// How many may fly: halved by overload, and one more for each answer.
+    /// How many may fly: halved by overload, cut by any other failure, and one more for each answer.
     window: usize,
     max_window: usize,
-    /// No caller's deadline is earlier than this.
+    /// No caller has to be told of its deadline before this.
     next_deadline: Option<Instant>,
 }
 
@@ -107,7 +118,7 @@ impl Batcher {
     }
 
     pub fn push(&mut self, payment: Payment) {
-        let deadline = payment.caller.deadline;
+        let deadline = payment.caller.latest;
         self.next_deadline = Some(self.next_deadline.map_or(deadline, |next| next.min(deadline)));
         self.waiting.push_back(payment);
     }
@@ -149,9 +160,10 @@ impl Batcher {
 
     /// The stream has ended, so all that flew on it must be sent again.
     pub fn ground(&mut self, overloaded: bool) {
-        if overloaded {
-            self.window = (self.flying.len() / 2).max(1);
-        }
+        self.window = match overloaded {
+            true => (self.flying.len() / 2).max(1),
+            false => self.window.min(WINDOW_AFTER_FAILURE),
+        };
         for flight in std::mem::take(&mut self.flying).into_values().rev() {
             self.grounded.push_front(flight);
         }
@@ -183,6 +195,6 @@ impl Batcher {
         self.grounded.retain(|flight| !flight.shares.is_empty());
 
         let in_flights = self.grounded.iter().chain(self.flying.values()).filter_map(Flight::deadline);
-        self.next_deadline = in_flights.chain(self.waiting.iter().map(|one| one.caller.deadline)).min();
+        self.next_deadline = in_flights.chain(self.waiting.iter().map(|one| one.caller.latest)).min();
     }
 }

@@ -56,7 +56,7 @@ impl Client {
     pub fn new(addresses: impl IntoIterator<Item = impl AsRef<str>>, options: Options) -> Result<Self> {
         let addresses = addresses.into_iter().map(|address| Address::parse(address.as_ref()));
         let deadline = options.deadline.min(MAX_DEADLINE);
-        let route = Arc::new(Route::new(addresses.collect::<Result<_>>()?, options)?);
+        let route = Route::new(addresses.collect::<Result<_>>()?, options)?;
         let numbering = Arc::new(Numbering::new());
         Ok(Self { pipeline: Pipeline::spawn(route.clone(), numbering.clone()), route, numbering, deadline })
     }
@@ -82,7 +82,7 @@ impl Client {
         check_all(&transfers, Transfer::check)?;
         require(transfers.last().is_some_and(|last| !last.linked), "the last transfer cannot be linked")?;
         let (reply, answer) = oneshot::channel();
-        let caller = Caller { deadline: self.due(), reply };
+        let caller = Caller::new(self.deadline, reply);
         self.pipeline
             .send(Payment { transfers, caller })
             .map_err(|_| Error::Unavailable("the client's runtime has shut down".to_owned()))?;

@@ -12,11 +12,9 @@ use connectrpc::client::ServerStream;
 use hyper::body::Incoming;
 use mendlog_api as api;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
-use uuid::Uuid;
 
 use crate::link::{Failure, Link};
 use crate::route::{Pace, Retries, Route};
-use crate::transfer::id_to_wire;
 use crate::{Entry, Result};
 
 /// How long a feed may be silent before its replica is asked to show that it is well.
@@ -118,13 +116,8 @@ impl Watch {
             sleep(QUIET.min(deadline / 2)).await;
             let began = Instant::now();
             let limit = began + QUIET + self.retries.patience(route, &Pace::default(), 0);
-            let ids = vec![id_to_wire(Uuid::new_v4())];
-            let read = async {
-                let request = api::GetTransfersRequest { ids, ..Default::default() };
-                Ok::<_, Failure>(link.open().await?.ledger.get_transfers(request).await?)
-            };
-            match timeout_at(limit.min(self.healthy_at + deadline), read).await {
-                Ok(Ok(_)) => *self = Self { retries: Retries::default(), healthy_at: Instant::now() },
+            match timeout_at(limit.min(self.healthy_at + deadline), link.probe()).await {
+                Ok(Ok(())) => *self = Self { retries: Retries::default(), healthy_at: Instant::now() },
                 Ok(Err(failure)) => return failure,
                 Err(_) => return Failure::Silent(began.elapsed()),
             }

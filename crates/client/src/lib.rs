@@ -24,7 +24,7 @@
 //! several batches in flight, moves to another replica on an error or a silence, and sends again whatever
 //! was unanswered, under the same number, so that it runs once. Every call ends by its deadline.
 //!
-//! From the socket up: a `link` is one connection to one replica; the `route` is the link in use and the
+//! From the socket up: a `link` is one stay at one replica; the `route` is the link in use and the
 //! rules for leaving it; the `batcher` decides what goes in which request; the `pipeline` carries those
 //! requests over a stream, through its `outbox`; a [`Feed`] follows the log. [`Replica`] stands apart, and asks one replica
 //! about itself.

@@ -1,31 +1,43 @@
-//! One connection to one replica, and the ways that an attempt over it can fail.
+//! One stay at one replica, and the ways that an attempt there can fail.
 //!
-//! A link is dialled on first use and never again: whoever finds it broken takes a new one. Dialling ends
-//! with a greeting, because a frozen process still accepts TCP connections, and TLS 1.3 tells a client
-//! that its certificate was turned down only once it reads. Nothing is written to a replica that has not
-//! answered, so with a cluster down a caller learns "nothing ran" instead of "unknown".
+//! A link opens with a greeting, because a frozen process still accepts TCP connections, and TLS 1.3 tells
+//! a client that its certificate was turned down only once it reads. Nothing is written to a replica that
+//! has not answered, so with a cluster down a caller learns "nothing ran" instead of "unknown".
+//!
+//! A connection outlasts a stay. Silence is usually the cluster's and not the connection's, and clients that
+//! dialled at each one would use up their ports and the replicas' time just when those are short. So a link
+//! greets over the connection of the one before, and however many callers wait or give up, a replica is
+//! dialled by one task at a time.
 
 use std::error::Error as StdError;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use connectrpc::client::{BoxFuture, ClientBody, ClientConfig, ClientTransport};
 use connectrpc::{ConnectError, ErrorCode, Protocol};
+use futures::future::{FutureExt, Shared};
 use hyper::body::Incoming;
 use hyper::client::conn::http2;
 use hyper::http::uri::Authority;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use mendlog_api::{GetStatusRequest, LedgerServiceClient, ReplicaServiceClient};
+use mendlog_api::{GetStatusRequest, GetTransfersRequest, LedgerServiceClient, ReplicaServiceClient};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::OnceCell;
+use tokio::time::{Instant, timeout};
+use uuid::Uuid;
 
+use crate::transfer::id_to_wire;
 use crate::{Error, Result, Tls};
 
 /// Pings end a connection whose other side is gone, and with it any call that has no deadline.
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection that cannot carry a greeting in this time may be lost in the network, and is replaced.
+const GREETING_LIMIT: Duration = Duration::from_secs(3);
+const DIAL_LIMIT: Duration = Duration::from_secs(6);
+/// For up to this long after a dial has failed, its failure stands for the next.
+const REDIAL_GAP: Duration = Duration::from_millis(100);
 /// A feed that nobody reads fills its stream's window, and must leave room on the connection for payments.
 const STREAM_WINDOW: u32 = 4 << 20;
 const CONNECTION_WINDOW: u32 = 1 << 30;
@@ -114,59 +126,113 @@ impl From<ConnectError> for Failure {
     }
 }
 
+/// How a link's opening ended, and when.
+type Opened = (Result<Arc<Services>, Failure>, Instant);
+
 pub(crate) struct Link {
     pub address: Address,
     tls: Option<Tls>,
-    services: OnceCell<Result<Arc<Services>, Failure>>,
+    /// The connection of an earlier stay.
+    kept: Option<Arc<Services>>,
+    opening: OnceLock<Shared<BoxFuture<'static, Opened>>>,
 }
 
+impl Link {
+    pub fn new(address: Address, tls: Option<Tls>) -> Self {
+        Self { address, tls, kept: None, opening: OnceLock::new() }
+    }
+
+    /// The link for the next stay at the same replica.
+    pub fn again(&self) -> Self {
+        let gap = REDIAL_GAP.mul_f32(0.5 + fastrand::f32() / 2.0);
+        let (kept, opening) = match self.opened() {
+            Some((Ok(services), _)) => (Some(services), OnceLock::new()),
+            Some((Err(_), at)) if at.elapsed() >= gap => (None, OnceLock::new()),
+            _ => (self.kept.clone(), self.opening.clone()),
+        };
+        Self { address: self.address.clone(), tls: self.tls.clone(), kept, opening }
+    }
+
+    /// Waits until the replica has answered a greeting. The attempt goes on if the caller does not.
+    pub async fn open(&self) -> Result<Arc<Services>, Failure> {
+        let begin = || {
+            let task = tokio::spawn(reach(self.address.clone(), self.tls.clone(), self.kept.clone()));
+            let ended = |ended: Result<_, tokio::task::JoinError>| {
+                ended.unwrap_or_else(|error| (Err(Failure::transport(&error)), Instant::now()))
+            };
+            task.map(ended).boxed().shared()
+        };
+        self.opening.get_or_init(begin).clone().await.0
+    }
+
+    /// Whether opening has succeeded. A link that failed to open is of no more use, whatever the reason.
+    pub fn is_open(&self) -> bool {
+        matches!(self.opened(), Some((Ok(_), _)))
+    }
+
+    /// Has the replica show, by a linearizable read, that it is up to date and in touch with a quorum.
+    pub async fn probe(&self) -> Result<(), Failure> {
+        let request = GetTransfersRequest { ids: vec![id_to_wire(Uuid::new_v4())], ..Default::default() };
+        self.open().await?.ledger.get_transfers(request).await?;
+        Ok(())
+    }
+
+    fn opened(&self) -> Option<Opened> {
+        self.opening.get()?.clone().now_or_never()
+    }
+}
+
+async fn reach(address: Address, tls: Option<Tls>, kept: Option<Arc<Services>>) -> Opened {
+    if let Some(services) = kept
+        && let Ok(Ok(())) = timeout(GREETING_LIMIT, services.greet()).await
+    {
+        return (Ok(services), Instant::now());
+    }
+    (Services::dial(&address, tls.as_ref(), DIAL_LIMIT).await, Instant::now())
+}
+
+/// One connection, over which a replica has answered.
 pub(crate) struct Services {
     pub ledger: LedgerServiceClient<Transport>,
     pub replica: ReplicaServiceClient<Transport>,
     pub transport: Transport,
 }
 
-impl Link {
-    pub fn new(address: Address, tls: Option<Tls>) -> Self {
-        Self { address, tls, services: OnceCell::new() }
-    }
-
-    /// Dials, or shares in the dialling that another caller began.
-    pub async fn open(&self) -> Result<Arc<Services>, Failure> {
-        self.services.get_or_init(|| Box::pin(self.dial())).await.clone()
-    }
-
-    /// Whether dialling has succeeded. A link that failed to open is of no more use, whatever the reason.
-    pub fn is_open(&self) -> bool {
-        matches!(self.services.get(), Some(Ok(_)))
-    }
-
-    async fn dial(&self) -> Result<Arc<Services>, Failure> {
-        let transport = self.connect().await.map_err(|error| Failure::transport(&*error))?;
-        let scheme = if self.tls.is_some() { "https" } else { "http" };
-        let uri = format!("{scheme}://{}", self.address.as_str()).parse().expect("the address was checked");
+impl Services {
+    pub async fn dial(address: &Address, tls: Option<&Tls>, limit: Duration) -> Result<Arc<Self>, Failure> {
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let uri = format!("{scheme}://{}", address.as_str()).parse().expect("the address was checked");
         let config = ClientConfig::new(uri)
             .with_protocol(Protocol::Grpc)
             .with_default_element_memory_limit(DECODED_LIMIT);
-        let services = Services {
-            ledger: LedgerServiceClient::new(transport.clone(), config.clone()),
-            replica: ReplicaServiceClient::new(transport.clone(), config),
-            transport,
-        };
-        services.replica.get_status(GetStatusRequest::default()).await?;
-        Ok(Arc::new(services))
+        let dial = Box::pin(async {
+            let transport = connect(address, tls).await.map_err(|error| Failure::transport(&*error))?;
+            let services = Self {
+                ledger: LedgerServiceClient::new(transport.clone(), config.clone()),
+                replica: ReplicaServiceClient::new(transport.clone(), config),
+                transport,
+            };
+            services.greet().await?;
+            Ok(Arc::new(services))
+        });
+        timeout(limit, dial).await.unwrap_or(Err(Failure::Silent(limit)))
     }
 
-    async fn connect(&self) -> Result<Transport, Box<dyn StdError + Send + Sync>> {
-        let socket = TcpStream::connect(self.address.as_str()).await?;
-        socket.set_nodelay(true)?;
-        let Some(tls) = &self.tls else {
-            return Ok(Transport::over(socket).await?);
-        };
-        let host = ServerName::try_from(self.address.0.host().trim_matches(['[', ']']).to_owned())?;
-        let socket = tokio_rustls::TlsConnector::from(tls.0.clone()).connect(host, socket).await?;
-        Ok(Transport::over(socket).await?)
+    async fn greet(&self) -> Result<(), Failure> {
+        self.replica.get_status(GetStatusRequest::default()).await?;
+        Ok(())
     }
+}
+
+async fn connect(address: &Address, tls: Option<&Tls>) -> Result<Transport, Box<dyn StdError + Send + Sync>> {
+    let socket = TcpStream::connect(address.as_str()).await?;
+    socket.set_nodelay(true)?;
+    let Some(tls) = tls else {
+        return Ok(Transport::over(socket).await?);
+    };
+    let host = ServerName::try_from(address.0.host().trim_matches(['[', ']']).to_owned())?;
+    let socket = tokio_rustls::TlsConnector::from(tls.0.clone()).connect(host, socket).await?;
+    Ok(Transport::over(socket).await?)
 }
 
 /// An HTTP/2 connection. It closes once it and all its calls are dropped.

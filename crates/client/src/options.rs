@@ -18,6 +18,9 @@ pub struct Options {
     /// How long a silent replica is waited for before another is tried. The client waits longer by itself
     /// for large requests, and where answers are usually slow. The default is 200 ms.
     pub patience: Duration,
+    /// For about how long its first replica must be healthy before a client that has left goes back, which
+    /// evens the load out again after a fail-over. The default is 30 s.
+    pub return_after: Duration,
     /// Whether concurrent payments may share a request. The default is that they may.
     pub merge: bool,
     /// The most requests of transfers that are sent and unanswered; later payments wait, and merge
@@ -35,6 +38,7 @@ impl Default for Options {
         Self {
             deadline: Duration::from_secs(10),
             patience: Duration::from_millis(200),
+            return_after: Duration::from_secs(30),
             merge: true,
             max_in_flight: 16,
             in_order: false,

@@ -67,8 +67,12 @@ impl Pipeline {
                 let Some(payment) = self.payments.recv().await else { return };
                 self.batcher.push(payment);
             }
-            let link = self.route.link();
-            let Err(Stop::Failed(failure)) = self.stream(&link).await else { return };
+            let (returns, link) = (self.route.returns(), self.route.link());
+            let failure = match self.stream(&link, returns).await {
+                Ok(()) => continue,
+                Err(Stop::Failed(failure)) => failure,
+                Err(Stop::ClientDropped) => return,
+            };
 
             self.batcher.ground(matches!(failure, Failure::Overloaded(_)));
             match self.retries.after(failure, &link, &self.route) {
@@ -89,8 +93,8 @@ impl Pipeline {
         }
     }
 
-    /// Opens a stream over `link`, and serves it for as long as it works.
-    async fn stream(&mut self, link: &Link) -> Result<std::convert::Infallible, Stop> {
+    /// Opens a stream over `link`, and serves it until it fails, or the client has gone home again.
+    async fn stream(&mut self, link: &Link, returns: u64) -> Result<(), Stop> {
         let patience = self.patience(0);
         let opened = self.attend(timeout(patience, link.open())).await?;
         let services = opened.map_err(|_| Failure::Silent(patience))??;
@@ -101,7 +105,12 @@ impl Pipeline {
             if self.batcher.oldest_flying().is_none() {
                 silent_since = Instant::now();
             }
-            outbox.send(std::iter::from_fn(|| self.batcher.take_off()));
+            if self.route.returns() == returns {
+                outbox.send(std::iter::from_fn(|| self.batcher.take_off()));
+            } else if self.batcher.oldest_flying().is_none() {
+                // All that was sent here is answered, so nothing is sent twice.
+                return Ok(());
+            }
             let give_up = self.batcher.oldest_flying().map(|items| silent_since + self.patience(items));
             self.set_alarm(give_up);
 

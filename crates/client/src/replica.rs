@@ -7,7 +7,7 @@ use mendlog_api::{GetStateHashResponse, GetStatusResponse, ScrubResponse};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::link::{Address, Failure, Link, Services};
+use crate::link::{Address, Failure, Services};
 use crate::{Options, Result, Tls};
 
 /// One replica. It is dialled on first use, and again after a failure.
@@ -73,11 +73,8 @@ impl Replica {
                 answer => return answer.map_err(|failure| failure.into_error(&self.address)),
             }
         }
-        let afresh = async {
-            let link = Link::new(self.address.clone(), self.tls.clone());
-            let opened = timeout(self.deadline, link.open()).await;
-            keeping(opened.map_err(|_| Failure::Silent(self.deadline))??).await
-        };
+        let afresh =
+            async { keeping(Services::dial(&self.address, self.tls.as_ref(), self.deadline).await?).await };
         afresh.await.map_err(|failure| failure.into_error(&self.address))
     }
 }

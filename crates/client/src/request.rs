@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use mendlog_api as api;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use uuid::Uuid;
 
 use crate::link::Failure;
@@ -50,6 +50,12 @@ impl Request {
 
     /// Sends it as a call of its own, as often as it takes.
     pub async fn call(&self, route: &Route, deadline: Instant) -> Result<Receipts, GaveUp> {
+        let turn = timeout_at(deadline, route.turns.acquire()).await;
+        if turn.is_err() || Instant::now() >= deadline {
+            let error =
+                Error::Unavailable("the deadline passed while earlier writes were unanswered".to_owned());
+            return Err(GaveUp { error, may_have_run: false });
+        }
         let attempt = |services: Arc<crate::link::Services>| async move {
             let answer = match &self.items {
                 Items::Accounts(all) => services.ledger.create_accounts(self.accounts_to_wire(all)).await?,
@@ -57,7 +63,8 @@ impl Request {
             };
             Receipts::from_wire(answer.view(), self.len()).ok_or_else(Failure::nonsense)
         };
-        route.call(self.len(), deadline, attempt).await
+        // Boxed, so that the many that may be waiting for a turn are small.
+        Box::pin(route.call(self.len(), deadline, attempt)).await
     }
 
     /// The error for the caller who owns `items`, when the request may have run and then met `error`.

@@ -3,16 +3,20 @@
 //! Any replica takes any call, so a client never looks for the primary. It stays where it is until an
 //! error or a silence, and then takes the next address. Moving needlessly is cheap and safe, since a write
 //! that is sent twice runs once; so patience starts short, and grows while moving does not help.
+//!
+//! Its first replica is its *home*. While it is away it looks in there now and then, and goes back once all
+//! has been well for a while. Otherwise each restart would leave one replica idle, and the others busier.
 
 use std::future::pending;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::error::require;
 use crate::link::{Address, Failure, Link, Services};
@@ -25,6 +29,11 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// Overload is usually the whole cluster's, and new connections would add to it. But it may be one replica's.
 const OVERLOADS_BEFORE_MOVING: u32 = 4;
+/// After an outage every caller has a write to resolve. All at once, they would make another outage.
+const WRITES_AT_ONCE: usize = 32;
+const HOME: usize = 0;
+/// How many probes in a row its home must answer before a client goes back.
+const PROBES: u32 = 3;
 
 /// What a client has had to do so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,10 +46,31 @@ pub struct Stats {
 
 pub(crate) struct Route {
     pub options: Options,
+    /// Turns for writes that are calls of their own, and so outside the pipeline's window.
+    pub turns: Semaphore,
     addresses: Vec<Address>,
-    current: Mutex<(Arc<Link>, Stats)>,
+    place: Mutex<Place>,
+    /// How often the client has gone home.
+    returns: AtomicU64,
     /// Of calls with one request and one answer.
     pace: Pace,
+    itself: Weak<Self>,
+}
+
+struct Place {
+    /// For each replica, the present stay or the last.
+    links: Vec<Arc<Link>>,
+    current: usize,
+    /// Whether a task is looking in at home.
+    watching: bool,
+    stats: Stats,
+}
+
+impl Place {
+    fn renew(&mut self, replica: usize) -> Arc<Link> {
+        self.links[replica] = Arc::new(self.links[replica].again());
+        self.links[replica].clone()
+    }
 }
 
 /// A call that ended without an answer.
@@ -51,31 +81,85 @@ pub(crate) struct GaveUp {
 }
 
 impl Route {
-    pub fn new(mut addresses: Vec<Address>, options: Options) -> Result<Self> {
+    pub fn new(mut addresses: Vec<Address>, options: Options) -> Result<Arc<Self>> {
         require(!addresses.is_empty(), "a client needs the address of at least one replica")?;
         if !options.in_order {
             fastrand::shuffle(&mut addresses);
         }
-        let link = Arc::new(Link::new(addresses[0].clone(), options.tls.clone()));
-        Ok(Self { options, addresses, current: Mutex::new((link, Stats::default())), pace: Pace::default() })
+        let links = addresses.iter().map(|address| Arc::new(Link::new(address.clone(), options.tls.clone())));
+        let place = Place { links: links.collect(), current: HOME, watching: false, stats: Stats::default() };
+        Ok(Arc::new_cyclic(|itself| Self {
+            options,
+            turns: Semaphore::new(WRITES_AT_ONCE),
+            addresses,
+            place: Mutex::new(place),
+            returns: AtomicU64::new(0),
+            pace: Pace::default(),
+            itself: itself.clone(),
+        }))
     }
 
     pub fn link(&self) -> Arc<Link> {
-        self.current.lock().0.clone()
+        let place = self.place.lock();
+        place.links[place.current].clone()
     }
 
     pub fn stats(&self) -> Stats {
-        self.current.lock().1
+        self.place.lock().stats
+    }
+
+    pub fn returns(&self) -> u64 {
+        self.returns.load(Relaxed)
     }
 
     /// Many calls see one link fail, and only the first of them moves the client.
     fn leave(&self, failed: &Arc<Link>) {
-        let (link, stats) = &mut *self.current.lock();
-        if Arc::ptr_eq(link, failed) {
-            stats.moves += 1;
-            let next = &self.addresses[stats.moves as usize % self.addresses.len()];
-            *link = Arc::new(Link::new(next.clone(), self.options.tls.clone()));
+        let place = &mut *self.place.lock();
+        if Arc::ptr_eq(&place.links[place.current], failed) {
+            place.stats.moves += 1;
+            place.current = (place.current + 1) % place.links.len();
+            place.renew(place.current);
+            if !std::mem::replace(&mut place.watching, true) {
+                tokio::spawn(Self::watch_home(self.itself.clone(), self.options.return_after / PROBES));
+            }
         }
+    }
+
+    /// Runs from when the client leaves home until it is back, or dropped.
+    async fn watch_home(route: Weak<Self>, gap: Duration) {
+        let (mut healthy, mut moves) = (0, None);
+        while healthy < PROBES {
+            // Partly random, so that clients that left together do not come back together.
+            sleep(gap.mul_f32(0.5 + fastrand::f32())).await;
+            let Some(route) = route.upgrade() else { return };
+            // In the midst of trouble, going home would only be one more move.
+            let settled = moves.replace(route.stats().moves).is_none_or(|before| Some(before) == moves);
+            healthy = if settled && route.is_well_at_home().await { healthy + 1 } else { 0 };
+        }
+        if let Some(route) = route.upgrade() {
+            route.go_home();
+        }
+    }
+
+    async fn is_well_at_home(&self) -> bool {
+        let home = match &mut *self.place.lock() {
+            place if place.current == HOME => return true,
+            place => place.renew(HOME),
+        };
+        let patience = Retries::default().patience(self, &self.pace, 0);
+        // A dial and a greeting may come before the read.
+        matches!(timeout(patience.saturating_mul(2), home.probe()).await, Ok(Ok(())))
+    }
+
+    /// Connections to the other replicas close, once the calls that are on them end.
+    fn go_home(&self) {
+        let place = &mut *self.place.lock();
+        for (link, address) in place.links.iter_mut().zip(&self.addresses).skip(HOME + 1) {
+            *link = Arc::new(Link::new(address.clone(), self.options.tls.clone()));
+        }
+        place.current = HOME;
+        place.watching = false;
+        self.returns.fetch_add(1, Relaxed);
     }
 
     /// Tries `attempt`, a call about so many `items`, on one replica after another until the deadline.
@@ -119,6 +203,10 @@ impl Route {
                     failure
                 }
             };
+            if matches!(failure, Failure::Silent(_)) && limit == deadline && retries.cause.is_some() {
+                // The last scrap of one call's time is no trial of a replica, and no reason for all to leave it.
+                return Err(GaveUp { error: retries.cause(), may_have_run });
+            }
             let resume =
                 retries.after(failure, &link, self).map_err(|error| GaveUp { error, may_have_run })?;
             if let Waited::Overtaken(answer) = wait(pending::<()>(), resume.min(deadline), &mut overdue).await
@@ -205,7 +293,7 @@ impl Retries {
                 return Err(error);
             }
             Failure::Overloaded(_) => {
-                route.current.lock().1.overloads += 1;
+                route.place.lock().stats.overloads += 1;
                 self.overloads += 1;
                 if self.overloads.is_multiple_of(OVERLOADS_BEFORE_MOVING) || !link.is_open() {
                     route.leave(link);

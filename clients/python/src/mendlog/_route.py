@@ -1,7 +1,8 @@
 """Which replica a client talks to, how long it waits there, and when it moves on.
 
 Any replica takes any call, so a client stays where it is until an error or a silence, and then takes the
-next address. Moving needlessly is safe, since a write that is sent twice runs once.
+next address. Moving needlessly is safe, since a write that is sent twice runs once. A connection that
+was only slow is kept for the next stay, so that a struggling cluster is not also dialled again and again.
 """
 
 import os
@@ -48,14 +49,16 @@ class Tls:
 
 
 class Link:
-    """One connection to one replica. It closes when the last call on it ends."""
+    """One stay at one replica. Its connection closes when no link and no call has it."""
 
-    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
+    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None, kept: grpc.Channel | None = None) -> None:
         self.address = address
         self.greeted = False
         # In gRPC's shared pool, a new channel would inherit an old one's long wait before dialling again.
         options = [("grpc.use_local_subchannel_pool", 1)]
-        if credentials is None:
+        if kept is not None:
+            self.channel = kept
+        elif credentials is None:
             self.channel = grpc.insecure_channel(address, options)
         else:
             self.channel = grpc.secure_channel(address, credentials, options)
@@ -87,19 +90,24 @@ class Route:
         self._lock = threading.Lock()
         self._moves = 0
         self._closed = False
+        self._kept: dict[str, grpc.Channel] = {}
         self.link = Link(addresses[0], self._credentials)
 
-    def leave(self, failed: Link) -> None:
+    def leave(self, failed: Link, keep: bool) -> None:
         """Many calls see one link fail, and only the first of them moves the client."""
         with self._lock:
             if self.link is failed and not self._closed:
                 self._moves += 1
-                self.link = Link(self.addresses[self._moves % len(self.addresses)], self._credentials)
+                if keep:
+                    self._kept[failed.address] = failed.channel
+                address = self.addresses[self._moves % len(self.addresses)]
+                self.link = Link(address, self._credentials, self._kept.pop(address, None))
 
     def close(self) -> None:
         with self._lock:
             self._closed = True
-            self.link.channel.close()
+            for channel in (self.link.channel, *self._kept.values()):
+                channel.close()
 
 
 class Attempts:
@@ -150,7 +158,8 @@ class Attempts:
             # Each replica gets its turn at once, and each full round earns a longer pause.
             pauses, move = 0 if self.failures % replicas else self.failures // replicas, True
         if move:
-            self.route.leave(link)
+            slow = code in (StatusCode.DEADLINE_EXCEEDED, StatusCode.RESOURCE_EXHAUSTED)
+            self.route.leave(link, keep=slow and link.greeted)
 
         if self.distrusts_in_a_row >= replicas:
             raise Denied(f"{link.address}: {details}")

@@ -4,7 +4,9 @@
 //! transfer of [`TOO_MUCH`] is refused; there are no other rules.
 
 use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use connectrpc::{
@@ -16,6 +18,8 @@ use futures::{StreamExt, stream};
 use mendlog_client::api::*;
 use mendlog_client::{Client, Options};
 use parking_lot::Mutex;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 pub const TOO_MUCH: u64 = 999;
@@ -31,6 +35,8 @@ pub enum Cue {
     RunThenFail(ErrorCode),
     /// Runs a write, and from then on answers nothing at all.
     RunThenFreeze,
+    /// Takes in all the writes of a stream, and answers none.
+    Swallow,
 }
 
 #[derive(Default)]
@@ -39,28 +45,37 @@ pub struct Shared {
     answers: Mutex<HashMap<(String, u64), WriteResponse>>,
     /// Each write that arrived: at which replica, and what it was.
     pub heard: Mutex<Vec<(usize, CreateTransfersRequest)>>,
+    /// How many connections have been made, to all replicas together.
+    pub dials: AtomicUsize,
 }
 
 pub struct Fake {
     pub shared: Arc<Shared>,
     addresses: Vec<String>,
+    replicas: Vec<Replica>,
 }
 
 impl Fake {
     /// One replica for each script. Once its script is over, a replica answers.
     pub async fn start(scripts: &[&[Cue]]) -> Self {
-        let (shared, mut addresses) = (Arc::<Shared>::default(), Vec::new());
+        let (shared, mut addresses, mut replicas) = (Arc::<Shared>::default(), Vec::new(), Vec::new());
         for (index, script) in scripts.iter().enumerate() {
             let script = Mutex::new(script.iter().copied().collect());
             let state = State { index, shared: shared.clone(), script, frozen: Mutex::new(false) };
             let replica = Arc::new(Replica(Arc::new(state)));
+            replicas.push(Replica::clone(&replica));
             let router = LedgerServiceExt::register(replica.clone(), Router::new());
             let router = ReplicaServiceExt::register(replica, router);
             let server = Server::bind("127.0.0.1:0").await.unwrap();
-            addresses.push(server.local_addr().unwrap().to_string());
+            addresses.push(count_dials(server.local_addr().unwrap(), shared.clone()).await);
             tokio::spawn(async { server.serve(router).await.unwrap() });
         }
-        Self { shared, addresses }
+        Self { shared, addresses, replicas }
+    }
+
+    /// What it was asked while frozen stays unanswered.
+    pub fn set_frozen(&self, replica: usize, frozen: bool) {
+        *self.replicas[replica].0.frozen.lock() = frozen;
     }
 
     /// A client that starts at replica 0.
@@ -76,6 +91,23 @@ impl Fake {
     pub fn amounts(&self) -> Vec<u64> {
         self.shared.log.borrow().iter().map(|transfer| transfer.amount).collect()
     }
+}
+
+/// An address that leads to `server`.
+async fn count_dials(server: SocketAddr, shared: Arc<Shared>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            shared.dials.fetch_add(1, Relaxed);
+            tokio::spawn(async move {
+                let mut far = TcpStream::connect(server).await?;
+                near.set_nodelay(true).and(far.set_nodelay(true))?;
+                copy_bidirectional(&mut near, &mut far).await
+            });
+        }
+    });
+    address
 }
 
 #[derive(Clone)]
@@ -106,6 +138,7 @@ impl Replica {
             }
             Cue::Fail(code) => Err(ConnectError::new(code, "on cue")),
             Cue::RunThenFail(code) => run().and(Err(ConnectError::new(code, "on cue"))),
+            Cue::Swallow => pending().await,
             Cue::RunThenFreeze => {
                 run()?;
                 *self.0.frozen.lock() = true;
@@ -197,6 +230,13 @@ impl LedgerService for Replica {
         requests: InboundStream<CreateTransfersRequest>,
     ) -> ServiceResult<ServiceStream<WriteResponse>> {
         let replica = self.clone();
+        if self.0.script.lock().pop_front_if(|cue| matches!(cue, Cue::Swallow)).is_some() {
+            return Response::stream_ok(requests.filter_map(move |request| {
+                let heard = request.map(|request| (replica.0.index, request.to_owned_message()));
+                replica.0.shared.heard.lock().extend(heard);
+                async { None }
+            }));
+        }
         Response::stream_ok(requests.then(move |request| {
             let replica = replica.clone();
             async { replica.write(request?.to_owned_message()).await }

@@ -1,6 +1,7 @@
 //! The client against replicas that fail on cue. The `mendlog` crate tests it against real ones.
 
 mod fake;
+mod outage;
 
 use std::time::Duration;
 

@@ -18,6 +18,7 @@ use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand_distr::Exp1;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::Notify;
 
 use super::Args;
@@ -35,6 +36,8 @@ const MAX_BACKLOG: usize = 500_000;
 const MAX_IN_FLIGHT: usize = 16_384;
 /// For how many more deadlines an unknown outcome is pursued, so that the balances can still be checked.
 const RESOLVE_ATTEMPTS: usize = 3;
+/// So many deadlines after its duration, a run stops waiting for anything.
+const DEADLINES_TO_FINISH: u32 = 2;
 
 struct Shared<'a> {
     args: &'a Args,
@@ -48,6 +51,9 @@ struct Shared<'a> {
 }
 
 pub fn run(args: &Args, books: &Books) -> Result<Tally> {
+    // After a fail-over each client may have a connection to every replica. If this is refused, dials will say so.
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let threads = args.threads.map_or((cores / 2).clamp(1, 4), usize::from).min(args.clients.into());
     let mut options = args.cluster.options()?;
@@ -164,7 +170,7 @@ impl<'a> Driver<'a> {
             let now = self.start.elapsed();
             while due <= now && due < args.duration {
                 let sender = &senders[random.sample(&choice)];
-                if self.backlog.get() < MAX_BACKLOG {
+                if self.backlog.get() < MAX_BACKLOG && now - due < args.cluster.deadline {
                     self.backlog.update(|backlog| backlog + usize::from(args.batch));
                     flying.push(self.request(sender, due));
                 } else {
@@ -200,7 +206,7 @@ impl<'a> Driver<'a> {
         let size = usize::from(args.batch);
         let transfers = self.workload.borrow_mut().request(size, &mut sender.open_holds.borrow_mut());
         self.tally.borrow_mut().sent(due, self.start.elapsed());
-        let answer = self.submit(sender, transfers).await;
+        let answer = self.submit(sender, &sender.client, transfers).await;
 
         let (mut tally, now) = (self.tally.borrow_mut(), self.start.elapsed());
         if answer {
@@ -212,12 +218,14 @@ impl<'a> Driver<'a> {
     }
 
     /// Sends `transfers` and enters the answer in the books. Says whether there was one.
-    async fn submit(&self, sender: &Sender, transfers: Vec<Transfer>) -> bool {
-        let mut answer = sender.client.submit(transfers.clone()).await;
+    async fn submit(&self, sender: &Sender, client: &Client, transfers: Vec<Transfer>) -> bool {
+        let mut answer = client.submit(transfers.clone()).await;
         for _ in 0..RESOLVE_ATTEMPTS {
-            if let Err(mendlog_client::Error::Unknown(write)) = &answer {
+            if let Err(mendlog_client::Error::Unknown(write)) = &answer
+                && let Some(client) = self.in_time(sender)
+            {
                 // Boxed, or this rare path would make the future of every request many times larger.
-                answer = Box::pin(sender.client.resolve(write)).await;
+                answer = Box::pin(client.resolve(write)).await;
             }
         }
         let mut tally = self.tally.borrow_mut();
@@ -230,6 +238,14 @@ impl<'a> Driver<'a> {
             }
         }
         answer.is_ok()
+    }
+
+    /// The sender's client, with a deadline that keeps to the end of the run, unless that has come.
+    fn in_time(&self, sender: &Sender) -> Option<Client> {
+        let args = self.shared.args;
+        let end = args.duration.saturating_add(args.cluster.deadline.saturating_mul(DEADLINES_TO_FINISH));
+        let left = end.checked_sub(self.start.elapsed())?;
+        Some(sender.client.with_deadline(left.min(args.cluster.deadline)))
     }
 
     fn enter(&self, sender: &Sender, transfers: Vec<Transfer>, receipts: &Receipts, tally: &mut Tally) {
@@ -250,7 +266,10 @@ impl<'a> Driver<'a> {
         let stats = sender.client.stats();
         let voids: Vec<_> = sender.open_holds.take().iter().map(Transfer::void).collect();
         for request in voids.chunks(MAX_ITEMS) {
-            self.submit(sender, request.to_vec()).await;
+            match self.in_time(sender) {
+                Some(client) => _ = self.submit(sender, &client, request.to_vec()).await,
+                None => self.tally.borrow_mut().left_holding.extend(request.iter().map(|void| void.debit)),
+            }
         }
         let mut tally = self.tally.borrow_mut();
         tally.moves += stats.moves - sender.stats_at_start.moves;

@@ -1,0 +1,101 @@
+//! A client must not make an outage worse, and should leave no trace of one.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use connectrpc::ErrorCode::Unavailable;
+use futures::future::join_all;
+use mendlog_client::{AccountId, Error, Options};
+use tokio::time::{sleep, timeout};
+
+use crate::fake::{Cue, Fake};
+use crate::{SOON, of, patient};
+
+fn hasty() -> Options {
+    Options { patience: Duration::from_millis(10), ..Options::default() }
+}
+
+#[tokio::test]
+async fn going_round_and_round_the_replicas_takes_one_connection_to_each() {
+    let script = [Cue::Swallow, Cue::Fail(Unavailable), Cue::Swallow];
+    let fake = Fake::start(&[&script, &script]).await;
+    let client = fake.client(hasty());
+
+    client.pay(of(5)).await.unwrap();
+
+    assert!(client.stats().moves >= 6);
+    assert_eq!(fake.shared.dials.load(Relaxed), 2);
+}
+
+#[tokio::test]
+async fn callers_that_give_up_on_a_frozen_replica_do_not_each_dial_it() {
+    let fake = Fake::start(&[&[]]).await;
+    fake.set_frozen(0, true);
+    let client = fake.client(Options { deadline: SOON, ..hasty() });
+
+    let answers = join_all((0..50).map(|_| client.account(AccountId(1)))).await;
+
+    assert!(answers.iter().all(Result::is_err));
+    assert_eq!(fake.shared.dials.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn only_a_few_requests_are_sent_again_until_some_are_answered() {
+    let fake = Fake::start(&[&[Cue::Swallow], &[Cue::Swallow], &[], &[], &[], &[]]).await;
+    let client = fake.client(Options { merge: false, max_in_flight: 1000, ..Options::default() });
+
+    let answers = join_all((0..300).map(|_| client.pay(of(5)))).await;
+
+    assert!(answers.iter().all(Result::is_ok));
+    assert_eq!(fake.amounts().len(), 300);
+    let sent_again = fake.heard().iter().filter(|(replica, _)| *replica == 1).count();
+    assert!(sent_again <= 32, "{sent_again}");
+}
+
+#[tokio::test]
+async fn a_crowd_of_unknown_outcomes_is_resolved_a_few_at_a_time() {
+    let fake = Fake::start(&[&[Cue::Swallow]]).await;
+    let client = fake.client(Options { merge: false, max_in_flight: 1000, ..patient() });
+    client.account(AccountId(1)).await.unwrap();
+    let brief = client.with_deadline(SOON);
+    let unknown = |answer| match answer {
+        Err(Error::Unknown(write)) => write,
+        answer => panic!("{answer:?}"),
+    };
+    let writes: Vec<_> =
+        join_all((0..100).map(|_| brief.pay(of(5)))).await.into_iter().map(unknown).collect();
+    let resolve_all = || join_all(writes.iter().map(|write| client.resolve(write)));
+
+    fake.set_frozen(0, true);
+    fake.shared.heard.lock().clear();
+    timeout(SOON, resolve_all()).await.unwrap_err();
+    assert!(fake.heard().len() <= 32, "{}", fake.heard().len());
+
+    fake.set_frozen(0, false);
+    assert!(resolve_all().await.iter().all(Result::is_ok));
+    assert_eq!(fake.amounts().len(), 100);
+}
+
+#[tokio::test]
+async fn a_client_goes_back_to_its_first_replica_once_that_is_well_and_not_before() {
+    let fake = Fake::start(&[&[Cue::RunThenFreeze], &[]]).await;
+    let client = fake.client(Options { return_after: Duration::from_millis(30), ..Options::default() });
+    client.account(AccountId(1)).await.unwrap();
+    let pay_where = async || {
+        client.pay(of(5)).await.unwrap();
+        fake.heard().last().unwrap().0
+    };
+
+    assert_eq!(pay_where().await, 1);
+    sleep(3 * SOON).await;
+    assert_eq!(pay_where().await, 1);
+    assert_eq!(fake.heard().iter().filter(|(replica, _)| *replica == 0).count(), 1);
+
+    fake.set_frozen(0, false);
+    let back = async {
+        while pay_where().await != 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), back).await.unwrap();
+}
