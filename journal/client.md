@@ -26,6 +26,39 @@ its deadline: it failed on a healthy cluster. Now an overdue attempt runs on bes
 wins (9761a84). Writes never had the problem, since they go on committing when their caller leaves. The Python
 client, whose calls block, allows more time for each entry instead.
 
+## A storm of dials
+
+After a long run of faults the benchmark was still going minutes after its end, against a healthy and idle cluster.
+It had made 743,000 connections, and spent most of its time in the kernel's search for a free port. "Moving
+needlessly is cheap" had been true of one move, and not of a client with a backlog. Reading the code gave five causes:
+
+- Each move closed a connection and dialled another. Now a link greets over the last one's connection.
+- Callers shared a dial, but when the one that drove it gave up, the next began again. Fifty reads of one frozen replica
+  made 301 connections in 0.6 s. Now a dial is a task of its own, and they make one. That brings back the late
+  handshake that was removed below; with X25519 it cost little there, and it was not measured again.
+- Every unknown outcome was resolved by a call of its own, all at once, and each that ran out of time counted as a silence
+  and moved the whole client. Now 32 run at once, and the scrap of time at the end of a call moves nobody.
+- The whole window, 16,384 requests in the benchmark, was sent again at each move. Now it starts again from 32.
+- Each client went through all of its queue for passed deadlines every 10 ms. Now a caller may be told 1% late.
+
+The benchmark also gave each request up to four deadlines, and then as many to each batch of voids. Now it has one end.
+
+Six replicas in a development build, 900 clients offering 30,000 a second for 20 s with a deadline of 5 s, and four
+replicas frozen about 5 s in. One run each, before and after side by side, at a load average of 65 to 85:
+
+| | Dials | Moves | Whole program | Peak memory | Balances |
+|---|---|---|---|---|---|
+| Thawed after 8 s, before | 325,323 | 1,242,186 | 35 s | 877 MiB | unchecked: 74,851 unknown |
+| Thawed after 8 s, after | 9,070 | 25,661 | 27 s | 619 MiB | all right |
+| Never thawed, before | 575,489 | 34,596 | 47 s | 765 MiB | unchecked |
+| Never thawed, after | 15,157 | 43,122 | 32 s | 579 MiB | unchecked |
+
+Before, next to nothing was answered after the thaw. The causes were fixed together, so their shares are not known.
+Recovery is still not brisk: in a further run, the seven seconds after the thaw answered at most 17,000 a second.
+
+The Python client also dialled at each move, though its blocking calls bound that by its threads. It now keeps a
+connection that was greeted and then only slow.
+
 ## "Nothing ran" has to be earned
 
 A frozen process accepts connections, and with TLS 1.3 a client hears that its certificate was refused only after
