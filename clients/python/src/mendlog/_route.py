@@ -51,7 +51,9 @@ class Tls:
 class Link:
     """One stay at one replica. Its connection closes when no link and no call has it."""
 
-    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None, kept: grpc.Channel | None = None) -> None:
+    def __init__(
+        self, address: str, credentials: grpc.ChannelCredentials | None, kept: grpc.Channel | None = None
+    ) -> None:
         self.address = address
         self.greeted = False
         # In gRPC's shared pool, a new channel would inherit an old one's long wait before dialling again.
