@@ -12,7 +12,7 @@ use crate::message::Body;
 use crate::{PeerStatus, Role, Tuning};
 
 /// A primary's own clock is used unless it is further than this from the middle of the cluster's.
-const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
+const CLOCK_TOLERANCE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Gossip {
@@ -80,6 +80,9 @@ impl Tuning {
 
 impl Peers {
     pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
+        if !self.in_touch(cx).contains(from) {
+            self.tell_at = cx.now; // It has missed our gossip, and may need our clock before it can lead.
+        }
         let peer = &mut self.peers[from.index()];
         peer.heard_at = Some(cx.now);
         peer.connected = true;
@@ -142,7 +145,8 @@ impl Peers {
 
     /// The time to stamp on a batch. One wrong clock must not expire every hold, nor drag the cluster's
     /// clock, which can never go back, into the future.
-    pub fn cluster_time(&self, cx: &Context, wall: Timestamp) -> Timestamp {
+    /// So there is no time to be had until a majority's clocks are known.
+    pub fn cluster_time(&self, cx: &Context, wall: Timestamp) -> Option<Timestamp> {
         let offsets =
             self.in_touch(cx).iter().filter_map(|peer| self.peers[peer.index()].offsets.into_iter().max()?);
         let mut clocks: Vec<u64> =
@@ -150,7 +154,8 @@ impl Peers {
         clocks.push(wall.0);
         clocks.sort_unstable();
         let middle = Timestamp(clocks[(clocks.len() - 1) / 2]);
-        if (middle - wall).max(wall - middle) > CLOCK_TOLERANCE { middle } else { wall }
+        let is_off = (middle - wall).max(wall - middle) > CLOCK_TOLERANCE;
+        (clocks.len() >= cx.quorums.majority()).then_some(if is_off { middle } else { wall })
     }
 
     pub fn statuses(&self, cx: &Context) -> Vec<PeerStatus> {

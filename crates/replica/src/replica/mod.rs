@@ -316,8 +316,8 @@ impl Replica {
         else {
             return;
         };
-        let (window, time) = (cx.tuning.window_blocks, self.peers.cluster_time(cx, self.wall));
-        let commit = self.log.commit();
+        let Some(time) = self.peers.cluster_time(cx, self.wall) else { return };
+        let (window, commit) = (cx.tuning.window_blocks, self.log.commit());
         while self.log.head().blocks - applied.blocks < window
             && self.log.unwritten_blocks() < window * 2
             && let Some(batch) =

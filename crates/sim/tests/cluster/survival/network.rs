@@ -74,6 +74,16 @@ fn case_13_a_clock_that_jumps_either_way_changes_no_view_and_expires_no_hold() {
 }
 
 #[test]
+fn case_13_a_primary_that_has_heard_no_other_clock_does_not_trust_its_own() {
+    let mut cluster = six();
+    let held = cluster.commit(hold(1, 2, 100, 3600));
+    cluster.lose(Messages::of("gossip")).reboot(ALL).jump_clock([A], 86_400).nominate(A).run_for(seconds(2));
+
+    let x = cluster.heal().lift("gossip").commit(transfer(1, 2, 100));
+    assert_eq!(x.position, held.position + 1, "the hold expired a day early");
+}
+
+#[test]
 fn case_14_a_view_change_may_interrupt_a_catch_up_at_any_point() {
     for delay in (0..10).map(|step| millis(4) * step) {
         let (mut cluster, x) = six_with_history();
