@@ -22,6 +22,9 @@ const HEADROOM: Duration = Duration::from_millis(3);
 /// What chores read and write for each entry, with some to spare, and the least that they are given.
 const CHORE_BYTES: f64 = 200.0;
 const CHORE_FLOOR: f64 = 24.0 * MB;
+/// Likewise for a snapshot, whose size is not the log's. Entries that arrive while it is being written must
+/// be replayed after a crash: at this pace, 3.5 million of them for 40 million accounts.
+const SNAPSHOT_BYTES: f64 = 300.0;
 
 /// A rate, spent in lumps. The default is no limit.
 #[derive(Clone, Copy, Default)]
@@ -50,14 +53,35 @@ impl Allowance {
 pub(crate) struct Budget {
     /// For catch-up and scrubbing.
     pub sweeps: Allowance,
-    /// For checkpoints and merges.
+    /// For chapters and merges.
     pub chores: Allowance,
+    pub snapshots: Allowance,
     rate: f64,
     /// The latency that goes with the present load.
     usual: Option<Duration>,
-    /// Entries applied in a second, smoothed, and the last sample.
-    entry_rate: f64,
-    applied: (Instant, Position),
+    applied: Speed,
+    committed: Speed,
+}
+
+/// How fast a position is moving.
+#[derive(Default)]
+struct Speed {
+    smoothed: f64,
+    last: Option<(Instant, Position)>,
+}
+
+impl Speed {
+    /// Gives entries a second.
+    fn observe(&mut self, cx: &Context, position: Position) -> f64 {
+        // Books that have just been opened leap to their checkpoint, which is no sign of traffic.
+        let last = std::mem::replace(&mut self.last, (position.0 > 0).then_some((cx.now, position)));
+        if let Some((then, before)) = last {
+            let sample =
+                (position - before) as f64 / (cx.now - then).max(cx.tuning.gossip_period()).as_secs_f64();
+            self.smoothed += (sample - self.smoothed) / 4.0;
+        }
+        self.smoothed
+    }
 }
 
 impl Budget {
@@ -65,22 +89,23 @@ impl Budget {
         Self {
             sweeps: Allowance::default(),
             chores: Allowance::default(),
+            snapshots: Allowance::default(),
             rate: 2.0 * FLOOR,
             usual: None,
-            entry_rate: 0.0,
-            applied: Default::default(),
+            applied: Speed::default(),
+            committed: Speed::default(),
         }
     }
 
     /// Takes the worst latency of the last gossip period, which is zero if there was no traffic.
-    pub fn observe(&mut self, cx: &Context, latency: Duration, applied: Position) {
-        let (then, before) = std::mem::replace(&mut self.applied, (cx.now, applied));
-        let sample = (applied - before) as f64 / (cx.now - then).max(cx.tuning.gossip_period()).as_secs_f64();
-        self.entry_rate += (sample - self.entry_rate) / 4.0;
-
+    pub fn observe(&mut self, cx: &Context, latency: Duration, applied: Position, commit: Position) {
+        let chores = self.applied.observe(cx, applied) * CHORE_BYTES;
+        // Not by what is applied: a snapshot takes turns with applying, and would slow a replay down.
+        let snapshots = self.committed.observe(cx, commit) * SNAPSHOT_BYTES;
         let limit = (cx.tuning.budget && !latency.is_zero()).then(|| self.adjust(latency));
         self.sweeps.bytes_per_second = limit;
-        self.chores.bytes_per_second = limit.map(|_| CHORE_FLOOR.max(self.entry_rate * CHORE_BYTES));
+        self.chores.bytes_per_second = limit.map(|_| CHORE_FLOOR.max(chores));
+        self.snapshots.bytes_per_second = limit.map(|_| CHORE_FLOOR.max(snapshots));
     }
 
     fn adjust(&mut self, latency: Duration) -> f64 {

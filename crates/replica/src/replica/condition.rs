@@ -109,7 +109,8 @@ impl Replica {
         self.peers.tell(&mut self.cx, gossip);
         let told =
             self.peers.gossip(&self.cx).map(|(_, gossip)| Duration::from_micros(gossip.latency_micros)).max();
-        self.budget.observe(&self.cx, own_latency.or(told).unwrap_or_default(), gossip.applied);
+        let latency = own_latency.or(told).unwrap_or_default();
+        self.budget.observe(&self.cx, latency, gossip.applied, self.log.heard_commit().position);
     }
 
     /// The decisions that can wait for the next gossip.

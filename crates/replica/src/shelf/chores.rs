@@ -7,7 +7,7 @@ use mendlog_store::BLOCK_SIZE;
 
 use super::stepper::Stepper;
 use super::{Shelf, Stepped};
-use crate::budget::Allowance;
+use crate::budget::Budget;
 use crate::context::Context;
 use crate::job::{BooksFinished, Edition};
 use crate::mend::Mender;
@@ -41,7 +41,7 @@ impl Chores {
         books: &Books,
         edition: Edition,
         mender: &Mender,
-        allowance: &mut Allowance,
+        budget: &mut Budget,
     ) {
         if self.running.is_empty() {
             return;
@@ -54,6 +54,8 @@ impl Chores {
             .map(|(&number, _)| number);
         for number in numbers.collect::<Vec<_>>() {
             let Some((kind, stepper)) = self.running.get_mut(&number) else { continue };
+            let allowance =
+                if *kind == ChoreKind::Checkpoint { &mut budget.snapshots } else { &mut budget.chores };
             let cost = step_bytes >> (2 * books.backlog()).min(8);
             if stepper.is_ready(cx, mender) && allowance.spend(cx, cost) {
                 let name = match kind {

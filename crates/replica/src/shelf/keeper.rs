@@ -161,7 +161,7 @@ impl Keeper {
     pub fn poll_growth(&mut self, cx: &mut Context, mender: &Mender, budget: &mut Budget) {
         self.filler.poll(cx, &mut self.shelf, mender, &mut budget.sweeps);
         if let Stage::Open(open) = &mut self.stage {
-            open.chores.poll(cx, &open.books, self.edition, mender, &mut budget.chores);
+            open.chores.poll(cx, &open.books, self.edition, mender, budget);
             self.replay_through
                 .take_if(|blocks| open.pipeline.applied().blocks >= *blocks && open.chores.is_idle());
         }
