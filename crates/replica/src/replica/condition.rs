@@ -134,7 +134,10 @@ impl Replica {
 
         let is_better = |(_, peer): (_, &Gossip)| peer.role == Role::Backup && !peer.alarms.reluctant;
         let has_heir = self.peers.gossip(&self.cx).any(is_better) && self.peers.has_majority(&self.cx);
-        let has_had_time = self.cx.now - self.working.1 > self.cx.tuning.timeout;
+        // In an overloaded cluster every replica is slow by turns, and a view change only adds to the work.
+        let is_able = self.keeper.applied().is_some() && !self.alarms.full && !self.retiring;
+        let trial = self.cx.tuning.timeout * if is_able && self.health.is_slow(&self.cx) { 16 } else { 1 };
+        let has_had_time = self.cx.now - self.working.1 > trial;
         if matches!(self.node.office(), Office::Primary { .. })
             && self.alarms.reluctant
             && has_heir
