@@ -13,9 +13,9 @@ use crate::context::Context;
 const MB: f64 = 1e6;
 /// In bytes a second. Even the floor keeps well ahead of the log at the usual rates.
 const FLOOR: f64 = 64.0 * MB;
-const CEILING: f64 = 600.0 * MB;
-const STEP_UP: f64 = 24.0 * MB;
-const STEP_DOWN: f64 = 0.8;
+const CEILING: f64 = 400.0 * MB;
+const STEP_UP: f64 = 12.0 * MB;
+const STEP_DOWN: f64 = 0.75;
 /// Latency may rise by half, or by this much if that is more.
 const HEADROOM: Duration = Duration::from_millis(3);
 
