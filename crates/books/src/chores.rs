@@ -71,8 +71,8 @@ impl Books {
             .or_else(|| self.merge_chore(agenda))
     }
 
-    /// Quick. How far behind the chores are, in chapters: 0 while they keep up. From 1 the replica stops
-    /// pacing them, and from 3 it stops applying, which bounds memory. So chores never wait for `apply`.
+    /// Quick. How far behind the chores are, in chapters: 0 while they keep up. From 1 the replica
+    /// hurries them, and from 2 it stops applying, which bounds memory. So chores never wait for `apply`.
     pub fn backlog(&self) -> usize {
         let agenda = self.0.agenda.lock();
         // Late merges and checkpoints are worth hurrying, but hold too little memory to stop payments for.

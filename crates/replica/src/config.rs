@@ -71,7 +71,7 @@ impl Default for Tuning {
             window_blocks: 4096,
             queue_bytes: 16 << 20,
             stride_blocks: 252,
-            cache_blocks: 16_384,
+            cache_blocks: 8192,
             scrub_period: Duration::from_secs(24 * 3600),
             budget: true,
             reserve_bytes: 512 << 20,

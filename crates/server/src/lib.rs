@@ -18,6 +18,7 @@
 
 mod disk;
 mod driver;
+mod heap;
 mod lobby;
 mod monitor;
 mod peers;

@@ -97,6 +97,7 @@ impl Server {
             watcher.spawn(monitor::serve(monitor, listener));
         }
         spawn_warmers()?;
+        crate::heap::spawn_trimmer()?;
         Driver::new(replica, clock, handle.clone(), links, replies).spawn(&live)?;
         Ok(Self { handle, address })
     }

@@ -138,6 +138,11 @@ impl Block {
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }
+
+    /// A copy that does not keep alive the whole batch or read that this block came in.
+    pub(crate) fn detached(&self) -> Self {
+        Self { bytes: Bytes::copy_from_slice(&self.bytes), ..*self }
+    }
 }
 
 impl fmt::Debug for Block {

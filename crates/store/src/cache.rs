@@ -58,7 +58,8 @@ impl Cache {
             None => {
                 let block = shard.old.remove(&key)?;
                 drop(shard);
-                self.insert(block.clone());
+                // It is about to outlive its neighbours.
+                self.insert(block.detached());
                 block
             }
         };

@@ -24,7 +24,7 @@ const APPLY_BLOCKS: usize = 64;
 /// How far resolving runs ahead. Resolved batches take several times their size in memory.
 const AHEAD_BLOCKS: u64 = 1024;
 /// With the chores this many chapters behind, applying waits for them.
-const MOST_BACKLOG: usize = 3;
+const MOST_BACKLOG: usize = 2;
 
 pub(super) struct Pipeline {
     books: Books,
