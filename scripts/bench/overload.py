@@ -88,6 +88,8 @@ def flood(cluster, method, bodies, seconds, connections, processes):
     shares = [(addresses[nth::processes], method, bodies, time.monotonic() + seconds) for nth in range(processes)]
     with multiprocessing.Pool(processes) as pool:
         verdicts = sum(pool.starmap(pester, shares), collections.Counter())
+        pool.close()
+        pool.join()
     return {f"{verdict}_a_second": count // seconds for verdict, count in verdicts.items()}
 
 
