@@ -107,6 +107,7 @@ fault() {
     *) false ;;
     esac || echo "error: that fault could not be made" | tee -a "$home/errors"
     case $kind in isolate | deafen | mute | link | blur) ip rule flush priority 9 ;; esac
+    echo "$(date -u +%T.%3N) over: $kind of $who"
 }
 
 # target KIND ONE: the primary (0 and 1), one replica (2), a site (3), three replicas (4) or all (5).
@@ -155,7 +156,7 @@ for replica in $all; do build "$replica" || exit 2; done
 each "$all" act found 6 && sync -f "$home"/disk-? || exit 2
 
 "$WITNESS" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \
-    --patience "${PATIENCE:-120}s" &
+    --clients 900 --patience "${PATIENCE:-120}s" &
 work=($!) end=$((SECONDS + seconds - 10))
 if [ "$singles" != 0 ]; then
     timeout $((seconds + 90)) "$MENDLOG" bench --addresses "$addresses" --rate "$singles" --clients 900 --holds 0.3 \
