@@ -1,9 +1,10 @@
 //! Faults that the contract covers only when all else is well, each staged on a healthy cluster under load.
 
-use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_base::ReplicaSet;
 use mendlog_books::Query;
 use mendlog_ledger::AccountId;
 use mendlog_replica::{Call, Refusal, Role};
+use mendlog_store::BLOCK_SIZE;
 
 use super::nemesis::Nemesis;
 use crate::check::{Promise, ensure};
@@ -119,18 +120,15 @@ fn fill_every_disk(cluster: &mut Cluster) {
     cluster.leave_room(cluster.all(), reserve * 7 / 8).run_for(seconds(3));
     let (door, request) = (cluster.leader().unwrap_or(0), cluster.request(transfer(1, 2, 1)));
     let response = cluster.ask(door, Call::Write(request));
-    // A reserve smaller than one rush of writes is gone before anyone can see that coming. It is drawn so
-    // that writes meet a disk with no room at all, and then the cluster owes only to resume.
-    let seen_coming = reserve >= 1 << 20;
-    // Dropping an old checkpoint may have made room.
-    let free = |replica: ReplicaId| {
-        let drive = cluster.world.drive(replica);
-        drive.capacity.saturating_sub(drive.medium.used_bytes())
+    let (everyone, quorum) = (cluster.world.setup.everyone(), cluster.world.setup.quorum());
+    let with_room = |bytes: u64| {
+        everyone.iter().filter(|&replica| cluster.world.drive(replica).free_bytes() >= bytes).count()
     };
-    if seen_coming
-        && cluster.world.setup.everyone().iter().all(|replica| free(replica) < reserve * 7 / 8 + 4096)
-    {
-        let refused = response == Err(Refusal::DisksFull);
+    // A reserve smaller than one rush of writes can be used up, or won back, between two looks at it.
+    let is_small = reserve < 1 << 20;
+    // Dropping an old checkpoint may have made room.
+    if with_room(reserve * 7 / 8 + BLOCK_SIZE as u64) == 0 {
+        let refused = response == Err(Refusal::DisksFull) || is_small && response.is_ok();
         ensure!(
             refused,
             Promise::Prompt,
@@ -138,7 +136,10 @@ fn fill_every_disk(cluster: &mut Cluster) {
             cluster.describe()
         );
     }
-    if seen_coming {
+    // Half way through its reserve a replica stops growing. Without a quorum short of that, a new view may
+    // find no room for its log, and that alone excuses the read.
+    let has_run_out = is_small && with_room(reserve / 2) < quorum;
+    if !has_run_out {
         cluster.read(Query::Accounts(vec![AccountId(1)]));
     }
     cluster.tamper(cluster.all(), |drive| drive.capacity = SimulatedDisk::ROOMY).assert_serves();

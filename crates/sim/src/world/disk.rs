@@ -103,7 +103,7 @@ impl Drive {
         Some((file, self.dice.pick(self.medium.written(file))?))
     }
 
-    fn free_bytes(&self) -> u64 {
+    pub(crate) fn free_bytes(&self) -> u64 {
         if self.capacity == SimulatedDisk::ROOMY {
             return self.capacity;
         }
