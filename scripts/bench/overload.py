@@ -28,7 +28,7 @@ def twice(batch=8000, clients=12, in_flight=2, threads=4, seconds=8):
         small = cluster.load(duration=f"{2 * seconds + 14}s", interval="250ms", **SMALL_BANK)
         small.sleep_until(5)
         load = cluster.load(rate=int(2 * best), client_skew=0, **flags)
-        start = small.elapsed()
+        start, entries = small.elapsed(), cluster.entries()
         report, bystander = load.report(), small.report()
         kept = sum(step["rate"] for step in report["timeline"]) / seconds
         # The load's clients go on sending what was refused, so the overload ends when they have finished.
@@ -38,6 +38,8 @@ def twice(batch=8000, clients=12, in_flight=2, threads=4, seconds=8):
             "offered twice the best rate",
             best=best,
             kept=kept / best,
+            logged_for_each=(cluster.entries() - entries) / (report["answered"] + bystander["answered"]),
+            own_delay_p99_ms=report["own_delay_ms"]["p99"],
             refusals=report["overloads"],
             never_sent=report["shed"],
             drained_s=report["seconds"] - seconds,

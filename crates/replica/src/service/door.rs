@@ -9,6 +9,7 @@ use mendlog_books::{Books, Query, weight};
 use mendlog_ledger::{Caller, Request};
 use mendlog_vsr::{Node, ReadId};
 
+use super::congestion::Congestion;
 use super::{CallId, Errand, Origin, Reader, is_small};
 use crate::context::Context;
 use crate::message::Body;
@@ -27,6 +28,7 @@ pub(crate) struct Door {
     first: u64,
     /// Of the writes among them: the large, and the small.
     weights: [usize; 2],
+    congestion: Congestion,
     /// Writes from this number on have not been sent to the present primary.
     unsent: u64,
     sent_in: Option<View>,
@@ -63,7 +65,7 @@ impl Door {
         if books.is_some_and(|books| books.has_run(request.id())) {
             let call = self.open(cx, ticket, None);
             reader.send_on(cx, self, Errand::Recall(Origin { replica: cx.me, door: cx.boot, call }, request));
-        } else if *self.weight_beside(&request) > cx.tuning.queue_bytes {
+        } else if !self.has_room_for(cx, &request) {
             cx.effects.push(Effect::Reply(ticket, Err(halt.unwrap_or(Refusal::Overloaded))));
         } else {
             *self.weight_beside(&request) += weight(&request);
@@ -90,6 +92,9 @@ impl Door {
         let Some(open) = slot.and_then(Option::take) else { return };
         if let Some((request, _)) = &open.write {
             *self.weight_beside(request) -= weight(request);
+            if is_small(request) && reply.is_ok() {
+                self.congestion.on_answered(cx, cx.now + cx.tuning.patience - open.deadline);
+            }
         }
         cx.effects.push(Effect::Reply(open.ticket, reply));
         while self.calls.pop_front_if(|open| open.is_none()).is_some() {
@@ -148,6 +153,11 @@ impl Door {
             cx.effects.extend(over.then_some(Effect::Reply(ticket, Ok(Reply::Awaited))));
             !over
         });
+    }
+
+    fn has_room_for(&mut self, cx: &Context, request: &Request) -> bool {
+        let waiting = *self.weight_beside(request);
+        waiting <= cx.tuning.queue_bytes && !(is_small(request) && self.congestion.sheds(cx, waiting))
     }
 
     fn weight_beside(&mut self, request: &Request) -> &mut usize {

@@ -4,6 +4,7 @@
 //! goes on to the primary's [`Desk`], which seals it into a batch and sends back what came of it. A read
 //! stays, and once it is safe to answer goes to the [`Reader`].
 
+mod congestion;
 mod desk;
 mod door;
 mod echoes;

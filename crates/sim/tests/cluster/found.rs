@@ -388,3 +388,20 @@ fn a_lone_replica_splices_a_row_longer_than_a_donor_would_give() {
 
     assert_eq!(cluster.start([0]).balance(4), 600);
 }
+
+#[test]
+fn a_door_whose_answers_stay_late_sheds_before_its_queue_is_full_and_then_recovers() {
+    let mut setup = Setup::of(6);
+    setup.tuning.queue_bytes = 8000;
+    let (everyone, timeout) = (setup.everyone(), setup.tuning.timeout);
+    let mut cluster = Cluster::led_by(0, setup);
+    let mut refusals = |delay| {
+        cluster.world.network.change(everyone, everyone, |link| link.delay = delay);
+        let tickets = [(); 40].map(|()| cluster.run_for(timeout / 4).submit(1, transfer(1, 2, 1)));
+        tickets.map(|ticket| cluster.response(ticket) == Err(Refusal::Overloaded))
+    };
+
+    let late = refusals(timeout / 3);
+    assert!(!late[..10].contains(&true) && late.contains(&true), "{late:?}");
+    assert!(!refusals(millis(1)).contains(&true));
+}
