@@ -75,8 +75,34 @@ Each of these failed a seed whose cluster had done nothing wrong.
 - The calls that a replica makes as it opens were charged to its first job. On a disk a hundred times slow
   that job took a minute, long after the slowness had ended (0ba9c4a).
 - It asked for reads on full disks even with a reserve of 64 KiB, which one rush of writes uses up between
-  two looks at the free space. Such seeds must now only resume (0ba9c4a). What they showed is true, though:
+  two looks at the free space. Such seeds were excused (0ba9c4a, narrowed in cb76e07). What they showed is true, though:
   **if most disks run out altogether while writes are under way, reads stop too** until there is room.
 - Its patient client retried every 600 ms, and kept step with a link that flapped every 150 (26042cb).
-- A trial asked a bare quorum to serve without first seeing to it that they held every entry.
+- A trial asked a bare quorum to serve without first seeing to it that they held every entry (8b48dae).
 - It began the last scrub while a volume that a lie had just struck was still being written (26042cb).
+
+## Changes to the checks, and who looked at them
+
+A fault test that is itself wrong is replaced by one as strict, and checked by someone else. An independent reader went
+through every change made to a test after it landed, and ran most of the old versions against the later code. None hid a
+wrong answer or a lost entry. One was weaker than it had to be.
+
+| Change | Verdict |
+|---|---|
+| Full disks with a small reserve (0ba9c4a) | **Too weak, and the product has a real limit.** See below |
+| A job is charged only for its own calls, and slowed by 2 s at most (0ba9c4a) | Right: a calm must end a slowness. Stalls still make longer waits |
+| Uneven retries (26042cb) | Right: the same mean and deadline, and the real client's pauses are uneven too |
+| 500 ms before the last scrub (26042cb) | Right: a volume struck while it is being written is for the next scrub to find. `verify` must still find nothing |
+| A trial's quorum holds every entry (8b48dae) | Right: it is the contract's own condition |
+| `inspect` and `verify` are tried on a committed entry, after a kill (bdf30af) | A little narrower, but it adds a power cut and `verify` for all. The last durable entry, after a power cut, passed too |
+| Case 11 outruns a paused replica (4c8748b), a wiped one must adopt (ccd7355), a replica fills after it begins to recompute (7455e38) | Right: the old stories fail now only at setting their scene |
+| Case 9 (89f813f), rules 4 and 9, a lost entry, and other stories retold (72d8146, bdf30af, 18fbda8, 22155d2) | As strict or more. The old ones pass too |
+| The relay's stories (fbcfe83), and the pace's bounds (97239ac, 96e33a0) | Stricter, and in step with a changed constant. With no pace the story fails |
+| Two tests of exact file lengths use a volume (0ab47ea) | Right: segments now end in zeros, which has its own test |
+
+The full-disk trial had dropped both its checks for a third of all seeds. With them back, seeds 57, 156 and 420 failed at cf12178:
+a batch was on a minority, the rest had no room for it, and so no new view could be established to vouch for a read.
+The same happens with the default reserve, if something else fills the disks. That is not mended; `docs/operations.md` now says it.
+Since cb76e07 such a seed owes the read unless too many disks are past half their reserve, and a refusal must give the right reason.
+The reader's first try excused only disks with no block free and no accepted write, and failed 7 of about 7,300 trials: replicas stop growing
+at half their reserve, and a dropped checkpoint can make room for a moment. The second passed 7,623, of which 4,333 owed the read.
