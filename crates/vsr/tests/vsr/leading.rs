@@ -84,7 +84,8 @@ fn it_sends_batches_only_to_backups_that_could_use_them() {
     let mut rig = Rig::primary();
     rig.wait(TIMEOUT - 1).acked_by([2, 3], OURS, 5).acked_by([4], OURS, 3).wait(1);
 
-    assert_eq!(rig.node.audience(5), [2, 3].map(ReplicaId).into_iter().collect());
+    // 0 and 5 are silent, but were not behind when last heard. 4 is too far behind to use the next batch.
+    assert_eq!(rig.node.audience(5), [0, 2, 3, 5].map(ReplicaId).into_iter().collect());
 }
 
 #[test]
