@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use mendlog_base::Position;
 use mendlog_base::ReplicaId;
 use mendlog_replica::{Call, Lane, Note};
 use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, transfer};
@@ -11,9 +12,8 @@ use mendlog_store::{Address, FileName, Store, VolumeKind, VolumeWriter};
 use super::{newest, six_with_history};
 use crate::cast::*;
 
-#[test]
-fn case_9_damage_to_all_that_a_checkpoint_is_being_made_from_is_mended() {
-    let (mut cluster, x) = six_with_history();
+/// F's checkpoint is held up, and all that it is being made from is damaged. Gives F's commit position.
+fn damage_under_a_checkpoint(cluster: &mut Cluster) -> Position {
     cluster.stall([F], Lane::Background).pass_blocks(4).settle().tamper([F], |drive| {
         for file in drive.medium.list().into_iter().filter(|&file| !mendlog_sim::is_record(file)) {
             drive.medium.edit((file, 0), |bytes| bytes[100] ^= 1);
@@ -22,6 +22,22 @@ fn case_9_damage_to_all_that_a_checkpoint_is_being_made_from_is_mended() {
 
     let damaged_at = cluster.status(F).commit;
     cluster.unstall([F], Lane::Background).pass_blocks(8);
+    damaged_at
+}
+
+#[test]
+fn case_9_a_checkpoint_that_met_damage_is_finished_by_the_time_that_all_is_mended() {
+    let (mut cluster, x) = six_with_history();
+    let damaged_at = damage_under_a_checkpoint(&mut cluster);
+
+    cluster.assert_mends().assert_holds(x);
+    assert!(cluster.status(F).checkpoint > damaged_at);
+}
+
+#[test]
+fn case_9_damage_to_all_that_a_checkpoint_is_being_made_from_is_mended() {
+    let (mut cluster, x) = six_with_history();
+    let damaged_at = damage_under_a_checkpoint(&mut cluster);
 
     // Before any scrub, so it is the checkpoint's own work that has met the damage and had it mended.
     let status = cluster.run_for(millis(500)).status(F);
