@@ -96,9 +96,11 @@ wrong answer or a lost entry. One was weaker than it had to be.
 | A trial's quorum holds every entry (8b48dae) | Right: it is the contract's own condition |
 | `inspect` and `verify` are tried on a committed entry, after a kill (bdf30af) | A little narrower, but it adds a power cut and `verify` for all. The last durable entry, after a power cut, passed too |
 | Case 11 outruns a paused replica (4c8748b), a wiped one must adopt (ccd7355), a replica fills after it begins to recompute (7455e38) | Right: the old stories fail now only at setting their scene |
-| Case 9 (89f813f), rules 4 and 9, a lost entry, and other stories retold (72d8146, bdf30af, 18fbda8, 22155d2) | As strict or more. The old ones pass too |
+| Case 9 waits 500 ms, and uses no scrub (89f813f) | Stricter in cause and looser in time. Both endings are now kept (f0b3f09) |
+| Rules 4 and 9, a lost entry, and other stories retold (72d8146, bdf30af, 18fbda8, 22155d2) | As strict or more. The old ones pass too |
 | The relay's stories (fbcfe83), and the pace's bounds (97239ac, 96e33a0) | Stricter, and in step with a changed constant. With no pace the story fails |
 | Two tests of exact file lengths use a volume (0ab47ea) | Right: segments now end in zeros, which has its own test |
+| A silent backup is still sent batches (c14989c) | Right: the rule was changed on purpose (ea31d52), and the set is still exact |
 
 The full-disk trial had dropped both its checks for a third of all seeds. With them back, seeds 57, 156 and 420 failed at cf12178:
 a batch was on a minority, the rest had no room for it, and so no new view could be established to vouch for a read.
