@@ -19,32 +19,27 @@ SMALL_BANK = {"rate": 2000, "clients": 6, "threads": 1, "accounts": 1000, "first
 
 
 def twice(batch=8000, clients=12, in_flight=2, threads=4, seconds=8):
-    """Finds the best rate, then offers twice that, while a small bank looks on."""
+    """Finds the best rate, then offers twice that. A small bank pays before and afterwards."""
     with Cluster() as cluster:
         flags = {"batch": batch, "clients": clients, "threads": threads, "duration": f"{seconds}s"}
         best = cluster.load(in_flight=in_flight, **flags).report()["rate"]
         peak_before = max(replica.memory_mib() for replica in cluster.replicas)
-        view = cluster.primary().status()["view"]
-        small = cluster.load(duration=f"{2 * seconds + 14}s", interval="250ms", **SMALL_BANK)
-        small.sleep_until(5)
-        load = cluster.load(rate=int(2 * best), client_skew=0, **flags)
-        start, entries = small.elapsed(), cluster.entries()
-        report, bystander = load.report(), small.report()
-        kept = sum(step["rate"] for step in report["timeline"]) / seconds
-        # The load's clients go on sending what was refused, so the overload ends when they have finished.
-        usual, end = latency(bystander, 1, 5), start + report["seconds"]
-        slow = [it["from_s"] + 0.25 for it in bystander["timeline"] if it["wait_ms"]["p99"] > 2 * usual["worst_p99_ms"]]
+        view, entries = cluster.primary().status()["view"], cluster.entries()
+        usual = latency(cluster.load(duration="3s", interval="250ms", **SMALL_BANK).report(), 1, 3)
+        report = cluster.load(rate=int(2 * best), client_skew=0, **flags).report()
+        after = cluster.load(duration="4s", interval="250ms", **SMALL_BANK).report()
+        late = [it["from_s"] + 0.25 for it in after["timeline"] if it["wait_ms"]["p99"] > 2 * usual["worst_p99_ms"]]
         tell(
             "offered twice the best rate",
             best=best,
-            kept=kept / best,
-            logged_for_each=(cluster.entries() - entries) / (report["answered"] + bystander["answered"]),
-            own_delay_p99_ms=report["own_delay_ms"]["p99"],
+            kept=sum(step["rate"] for step in report["timeline"]) / seconds / best,
+            logged_for_each=(cluster.entries() - entries) / report["answered"],
             refusals=report["overloads"],
             never_sent=report["shed"],
+            # The load's clients send again what was refused, so the overload lasts this much longer.
             drained_s=report["seconds"] - seconds,
-            normal_after_s=max([it - end for it in slow if it < end + 5] + [0.0]),
-            small_bank={"usual": usual, "meanwhile": latency(bystander, start, end)},
+            normal_after_s=max(late, default=0.0),
+            small_bank={"before": usual, "after": latency(after, 0, 2)},
             peak_mib=[peak_before, max(replica.memory_mib() for replica in cluster.replicas)],
             view_changes=cluster.primary().status()["view"] - view,
         )
