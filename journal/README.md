@@ -20,6 +20,12 @@ machine that was shared with other work, so compare them within a table only.
 | [checkpoints.md](checkpoints.md) | Identical checkpoints from replicas that work at their own pace |
 | [reading-beside-apply.md](reading-beside-apply.md) | Answers at exactly one position, while payments go on |
 
+| At size, and under strain | |
+|---|---|
+| [restart.md](restart.md) | Restarting with 40 million accounts, and staying within memory |
+| [catch-up-budget.md](catch-up-budget.md) | How fast a late replica may fetch |
+| [overload.md](overload.md) | Too much work, greedy neighbours and slow replicas |
+
 | The server and the clients | |
 |---|---|
 | [files.md](files.md) | Appending to real files, and what a flush promises |

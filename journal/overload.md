@@ -1,0 +1,65 @@
+# Overload, greedy neighbours and slow replicas
+
+**The aims.** Offered twice what it can do, the cluster keeps 90% of its best rate in bounded memory, and is normal 2 s after the end. A flood
+leaves a small bank's p99 within twice its usual. A slow backup costs nothing, and a slow primary is replaced.
+
+Figures are single runs of `scripts/bench/overload.py`, with six replicas and the load on one 32-core machine. It was often shared, so the load average is given.
+
+## What broke
+
+**Retries were logged.** Late answers make clients send again, and a copy that reached the primary before its original had run was logged too. That is
+safe, but in one overloaded run of full batches, 23.8 million entries held about 18.5 million transfers. A copy of a large request now waits for the
+original's answer (`service/echoes.rs`).
+
+**Queues were bounded in bytes, and not in time.** A door has room for 170,000 single transfers, so as to ride out a fail-over. Kept full, that is seconds
+of waiting. A short queue would refuse payments during every fail-over, so a door shortens its queue only once all its answers have been late for half
+a second (`service/congestion.rs`).
+
+**Leadership went round in circles.** On a saturated disk every replica is slow by turns, and each primary resigned to one that looked better:
+36 views in about half a minute. A primary that is merely slow now stays for 2.7 s after its election. *A wrong first try:* that also kept in office a primary
+whose books were closed, which the evaluation's tests caught.
+
+**Two more were found by reading,** and not measured before they were changed. Large writes could fill a door's queue and have small ones refused; each now has its own
+room. And 10,000 items were decoded or encoded on the thread that serves everyone else; that is now done on a second (`rpc/back_room.rs`). Pages of `ReadLog` still are not.
+
+## Twice the best rate
+
+| | Data | Load average | Best, a second | Kept | View changes | Peak MiB |
+|---|---|---|---|---|---|---|
+| Singles, before shedding early | Memory | 71 | 197,000 | 57% | 5 | 468 |
+| Singles, after (0a278b7) | Memory | 53 | 312,000 | 99% | 0 | 430 |
+| Batches (f0b3f09) | Memory | 94 | 530,000 | 99% | 3 | 423 |
+| | Disk | 13 | 1,989,000 | **81%** | 0 | 529 |
+| The same with a small bank paying too | Memory | 20 | 2,438,000 alone | 57% | 0 | 453 |
+
+The clients were told `RESOURCE_EXHAUSTED`, and went on sending what had been refused for 1 to 6 s after the offer ended (14 s in the first row). A small bank's p99 was
+within twice its usual at once after that, but for one quarter-second in the run on disk. The last row is by design: while small requests are about, only one large
+batch is under way at a time. Under an overload of *singles* a small bank is shed like anyone else, and waited 1 to 2 s. There is no fair queue among banks.
+
+## Floods
+
+A small bank's p99 at 2,000 a second, as a multiple of its usual 3 to 4 ms, beside 48 connections that ask again as soon as they are answered. At f0b3f09, with little else running.
+
+| | Calls a second, on disk | On disk | In memory |
+|---|---|---|---|
+| Look-ups of one ID | 7,900 | 1.1 | |
+| Retries of 2 transfers | 10,800 | 1.9 | |
+| Look-ups of 10,000 accounts | 4,300 | 1.2 | 1.5 |
+| Look-ups of 10,000 old IDs | 190 | **4.5** | 1.6 |
+| Retries of 10,000 old transfers | 3,100 | **25** | 1.9 |
+| New batches of 10,000 | 85 | **6.3** | **4.2** |
+
+**Three miss.** Two are the disk's: heavy errands are limited to three at once on each replica, but not in bytes a second, and eighteen of them read
+some 1.5 GB/s from the one disk that all six logs flush to. They should be paced as a catch-up is. The third is built in: a request is atomic, so a small one
+that comes just after 10,000 transfers waits until they have been written, resolved and applied. The floods of small calls were bound by their Python senders,
+and so prove less. On a busy machine the ratios were up to 12.
+
+## Slow replicas
+
+The median second's p99 in ms, under 60,000 single transfers a second. A slow disk is 25 ms more for each write and flush of the log and the record. At f0b3f09, load average 11 to 14.
+
+| | Before | Meanwhile | After | |
+|---|---|---|---|---|
+| A frozen backup, with no clients of its own | 5.8 | 6.3 | 6.1 | |
+| A backup with a slow disk | 22 | 5.4 | 12 | The disk itself was uneven in this run |
+| A primary with a slow disk | 5.3 | 7.9 | 6.2 | Replaced after 1.2 s |

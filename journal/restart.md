@@ -1,0 +1,51 @@
+# Restarting within 20 s, and staying within memory
+
+**The problem.** With 40 million accounts, a killed replica must serve again within 20 s. It loads a snapshot of 1.1 GB, and replays
+from there. Checkpoints fall due every 10 million entries, so on paper the replay is about that long.
+
+Figures are single runs of `scripts/bench/capacity.py restart --replicas 3`, with the data in memory, under 150,000 a second, on
+a 32-core machine that was shared. The kill comes as a snapshot is finished, before its checkpoint counts.
+
+| | Load average | To replay | Loaded | Serving |
+|---|---|---|---|---|
+| One pace for all chores | 70 to 90 | 24 million | | Not after 55 s |
+| Snapshots paced apart (267d38e and later) | 8 | 13.8 million | 6.5 s | 17.1 s |
+| | 44 | 14.3 million | 11.2 s | 30.2 s |
+| | 64 | 15.0 million | 12.7 s | 35.6 s |
+| | 81 | 13.9 million | 13.8 s | 32.5 s |
+| Killed again, at the next such moment | 76 | 14.7 million | 33.0 s | 90.0 s |
+| | 39 | 23.4 million | 7.0 s | 33.3 s |
+
+**Checkpoints were being skipped.** Chores shared 200 bytes for each entry applied. That is enough for chapters and merges, but the
+snapshot adds 110. It was still being written when the next fell due, that one was skipped, and the replay doubled. Tests had
+not shown it, since their snapshots are tiny.
+
+Snapshots now have 300 bytes of their own for each entry *committed*, so one is done within 3.5 million entries. Committed, and not applied,
+because a replay passes the point where a checkpoint is due. The snapshot that begins there takes turns with applying at the ledger's
+lock, and pacing it by the replay gave it the most turns just when they were dearest.
+
+That has a price, in the last row: the slow snapshot can make a replaying replica skip the next one. We accepted it, since it
+takes two crashes within minutes.
+
+**Not done.** Checkpoints every 5 million entries would save about 4 s and double what snapshots write. Loading is one thread that reads,
+verifies and inserts by turns; reading ahead on another might save 2 s. A replay is bound by the applying thread, at 430 ns an entry when the machine was busy.
+
+## Memory
+
+One replica with a million accounts, taking full batches, held 817 MiB at 83 million entries, against a limit of 792. Much of it
+was in some forty heaps, one for each thread, that glibc had grown and kept. Side by side for 90 s, at a load average of 77:
+
+| | Entries | Peak, MiB | Processor time for each, µs |
+|---|---|---|---|
+| As it was | 57 million | 638 | 1.57 |
+| Four heaps | 52 million | 578 | 1.61 |
+| One heap | 46 million | 507 | 1.71 |
+| Anything over 1.5 MB mapped by itself | 56 million | 611 | 1.60 |
+| Anything over 128 KiB | 47 million | 513 | 2.21 |
+
+The settings that save the most make live threads share a lock with merges, or fault in every buffer. We chose instead to trim the heaps, only above
+420 MiB and only after a twentieth's growth, so that a replica in a steady state is left alone. With that, applying stops at three unwritten
+chapters instead of four, and the cache is 32 MiB instead of 64 (76c2a57). Together: 679 MiB at 85 million entries, beside the 817. We did not measure
+the three apart, nor the pause that a trim causes.
+
+Reading the cache for this, we found that a block which was read again and again kept alive the whole batch that it had come in. It is now copied when it is promoted.
