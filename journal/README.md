@@ -10,6 +10,7 @@ machine that was shared with other work, so compare them within a table only.
 | [simulator.md](simulator.md) | What makes a random run worth running |
 | [simulator-bugs.md](simulator-bugs.md) | The bugs that it found |
 | [review.md](review.md) | What a reading with fresh eyes found, and what fuzzing did |
+| [witness.md](witness.md) | Checking the promises from outside, with real power cuts |
 
 | The ledger and the books | |
 |---|---|

@@ -1,0 +1,29 @@
+# The witness: checking the promises from outside
+
+**The problem.** The simulator never meets a socket or a real file, and the tests with real processes only kill them, which
+spares the page cache. Nothing had shown that a real power cut is survived. And all of those tests were written by people who
+knew the code. So the witness was written from the documents alone. Its results are in `docs/promises.md`.
+
+**Positions, or a linearizability checker?** Both. Every answer names a position, so one pass over the log checks everything, at
+about 200,000 entries a second on the test machines. But that trusts our own model. Porcupine trusts nothing, and its search grows
+quickly with the calls that overlap, so it gets eight pairs of accounts with three clients each, whose payments are often refused.
+
+**Judging five seconds without knowing the faults.** A frozen replica answers nothing, and is not at fault. Telling the checker
+about faults would tie it to whatever makes them. Instead statuses go down the same connection ten times a second, and a call is
+charged only for the time in which they were being answered.
+
+**Would a missing flush show?** We expected not with direct writes, which reach a virtual disk without a flush, and so also made
+a build that writes through the page cache. The guess was wrong: without flushes both builds lose entries at the first cut of all
+six. Presumably the bytes arrive, but the file's new length does not. Neither gives a wrong answer. The replicas notice the loss
+and refuse writes.
+
+**One machine or many?** Separate machines could not be had at first, so `lab.sh` makes power cuts by shutting down ext4 images,
+and partitions with routing rules. It stays, since anyone can run it.
+
+## Where the witness itself was wrong
+
+- It called an `EXPIRE` that is refused with `HOLD_NOT_OPEN` a fault. That is a void that a post has beaten to the log, and no
+  document forbade it. It now must have the model's outcome, name a hold that was accepted, and not be early.
+- It measured a pause by the first write to be answered after it, which may be a new one, and so saw 0.7 s of a pause of over 5 s.
+- The lab printed "all held" when it was interrupted, and a partition of all six from "the others" cut nothing.
+- The first report on clocks said that a primary with a wrong clock expires holds early. That run had gone on to skew all six.
