@@ -28,12 +28,20 @@ room. And 10,000 items were decoded or encoded on the thread that serves everyon
 |---|---|---|---|---|---|---|
 | Singles, before shedding early | Memory | 71 | 197,000 | 57% | 5 | 468 |
 | Singles, after (0a278b7) | Memory | 53 | 312,000 | 99% | 0 | 430 |
+| Singles (f0b3f09) | Disk | Idle otherwise | 877,000 | **15%** | 0 | 558 |
 | Batches (f0b3f09) | Memory | 94 | 530,000 | 99% | 3 | 423 |
 | | Disk | 13 | 1,989,000 | **81%** | 0 | 529 |
-| The same with a small bank paying too | Memory | 20 | 2,438,000 alone | 57% | 0 | 453 |
+| | Memory | 5 | 1,991,000 | **87%** | 0 | 441 |
+| Batches, with a small bank paying too (0a278b7) | Memory | 20 | 2,438,000 alone | 57% | 0 | 453 |
 
-The clients were told `RESOURCE_EXHAUSTED`, and went on sending what had been refused for 1 to 6 s after the offer ended (14 s in the first row). A small bank's p99 was
-within twice its usual at once after that, but for one quarter-second in the run on disk. The last row is by design: while small requests are about, only one large
+**On a quiet machine, 90% is missed.** Batches come near it, and the generator dropped much of their excess before sending it. Singles do not: the 99% was on a machine so busy
+that the best rate was low. In three runs of three at the full rate, throughput collapsed; in the two that we let finish, half a million outcomes were still unknown 20 s after the offer ended, so
+the balances went unchecked. The replicas stayed responsive: from the third second on, a new client was answered in 6 to 100 ms. But each spent most of a core while almost nothing
+was logged. A refusal ends a whole stream, so our guess is that the clients were working slowly through thousands of requests that had already run. We have not confirmed it.
+Holding a congested stream back by not reading it, instead of ending it, is what we would try next.
+
+In the other runs the clients went on sending what had been refused for 1 to 6 s after the offer ended (14 s in the first row). A small bank's p99 was
+within twice its usual at once after that, but for stray quarter-seconds at 2 and 4 s in the two quiet runs of batches. The last row is by design: while small requests are about, only one large
 batch is under way at a time. Under an overload of *singles* a small bank is shed like anyone else, and waited 1 to 2 s. There is no fair queue among banks.
 
 ## Floods
