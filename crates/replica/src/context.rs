@@ -17,6 +17,7 @@ pub(crate) struct Context {
     pub quorums: Quorums,
     pub tuning: Tuning,
     pub store: Store,
+    pub started: Instant,
     pub now: Instant,
     /// The earliest time that any part has said it is waiting for, in this poll.
     pub wake: Instant,

@@ -22,6 +22,8 @@ pub(crate) struct Health {
     disk: Straggler,
     books: Straggler,
     late_since: Option<Instant>,
+    /// As a primary: since when its batches have been taking most of a caller's patience.
+    sluggish_since: Option<Instant>,
     commit: u64,
 }
 
@@ -91,7 +93,22 @@ impl Health {
         self.free_bytes.is_some_and(|free| free < cx.tuning.reserve_bytes / 2)
     }
 
+    /// Takes a primary's worst latency in a gossip period, which is zero if no batch was answered, or
+    /// `None` from a backup. Slow links show nowhere else: acks keep coming, only too late to be of use.
+    pub fn observe_latency(&mut self, cx: &Context, latency: Option<Duration>) {
+        match latency {
+            Some(Duration::ZERO) => {}
+            Some(latency) if latency > cx.tuning.patience / 3 => {
+                _ = self.sluggish_since.get_or_insert(cx.now)
+            }
+            _ => self.sluggish_since = None,
+        }
+    }
+
     pub fn is_slow(&self, cx: &Context) -> bool {
+        if self.sluggish_since.is_some_and(|since| cx.now - since > cx.tuning.patience) {
+            return true;
+        }
         let always_late =
             self.late_since.is_some_and(|since| cx.now - since > WHILE) && self.disk.behind.is_some();
         always_late || self.disk.is_stuck(cx) || self.books.is_stuck(cx)

@@ -99,6 +99,8 @@ pub struct Reading {
     pub doubt: Doubt,
     /// The blocks in which any copy is bad, by file and number.
     pub damaged: Vec<(FileName, u64)>,
+    /// Whether some twins hold different records. A crash does that harmlessly, and so does a lost write.
+    pub uneven: bool,
 }
 
 impl Reading {
@@ -115,7 +117,9 @@ pub fn read(disk: &dyn Disk) -> Reading {
         _ => Doubt::Anything,
     };
     let damaged = SLOTS.iter().zip(&slots).filter(|(_, copies)| copies.len() < BLOCK_SIZE / SECTOR_SIZE);
-    Reading { newest, doubt, damaged: damaged.map(|(&place, _)| place).collect() }
+    let sequence = |copies: &[Copy]| copies.iter().map(|copy| copy.sequence).max();
+    let uneven = slots.chunks(2).any(|twins| sequence(&twins[0]) != sequence(&twins[1]));
+    Reading { newest, doubt, uneven, damaged: damaged.map(|(&place, _)| place).collect() }
 }
 
 fn read_slot(disk: &dyn Disk, slot: usize) -> Vec<Copy> {

@@ -145,6 +145,13 @@ impl Want {
             self.tried = cx.peers(); // Only entries can be spliced.
             return Vec::new();
         };
+        // At a start, the peer with an intact copy may be the last to come into touch. That costs one
+        // block, and splicing a block from each of the others, so give it a moment.
+        let settled = cx.started + cx.tuning.gossip_period() * 2;
+        if self.cause == Cause::Damage && self.tried != cx.peers() && cx.now < settled {
+            self.stage = Stage::Resting(settled.min(cx.now + cx.tuning.heartbeat));
+            return Vec::new();
+        }
         self.tried = ReplicaSet::NONE;
         self.denied = ReplicaSet::NONE;
         self.lineage = Some(Lineage::of(cx.store.cluster(), examined.block));

@@ -136,7 +136,7 @@ impl Recorder {
         self.checking = false;
         self.note_damage(cx, reading);
         let stale = reading.newest.as_ref().is_none_or(|copy| copy.sequence != self.sequence);
-        self.renewals = if stale || !reading.damaged.is_empty() { 2 } else { 0 };
+        self.renewals = if stale || reading.uneven || !reading.damaged.is_empty() { 2 } else { 0 };
         self.conclude_check(cx);
     }
 

@@ -78,6 +78,7 @@ impl Replica {
             store,
             now: now.instant,
             wake: now.instant,
+            started: now.instant,
             counters: Counters::default(),
             steps: 0,
             effects: Vec::new(),

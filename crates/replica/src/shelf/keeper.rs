@@ -12,7 +12,7 @@ use super::chores::Chores;
 use super::pipeline::Pipeline;
 use super::stepper::Stepper;
 use super::tidy::Tidy;
-use super::{Applied, Manifests, Remedy, Shelf};
+use super::{Applied, Manifests, Remedy, Shelf, chapters_in};
 use crate::budget::Budget;
 use crate::context::Context;
 use crate::job::{BooksFinished, Edition, Finished};
@@ -205,8 +205,11 @@ impl Keeper {
                 return applied;
             }
             (BooksFinished::Chore(number, stepped), Stage::Open(open)) => {
-                open.pending =
-                    open.chores.on_stepped(cx, number, stepped, shelf, mender).or(open.pending.take());
+                // Jobs end in any order, and what an older checkpoint lists may already have been removed.
+                let made = open.chores.on_stepped(cx, number, stepped, shelf, mender);
+                let chapters = |manifest: &Manifest| chapters_in(Some(manifest.checkpoint));
+                let newest = made.into_iter().chain(open.pending.take()).max_by_key(chapters);
+                open.pending = newest.filter(|newest| chapters(newest) > shelf.chapters());
             }
             (BooksFinished::Hashing(stepped), Stage::Open(open)) => {
                 if let Some((position, hash)) =

@@ -405,3 +405,13 @@ fn a_door_whose_answers_stay_late_sheds_before_its_queue_is_full_and_then_recove
     assert!(!late[..10].contains(&true) && late.contains(&true), "{late:?}");
     assert!(!refusals(millis(1)).contains(&true));
 }
+
+#[test]
+fn a_replica_that_has_just_started_waits_a_moment_for_an_intact_copy_before_it_splices() {
+    let mut cluster = Cluster::of(6);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().run_for(millis(200)).crash(0..6).damage(0..5, paid.position);
+
+    cluster.start(0..5).run_for(millis(50)).start([5]).assert_mends().assert_holds(paid);
+    assert_eq!(cluster.status(4).counters.repair_bytes, 4096);
+}
