@@ -6,6 +6,9 @@ machine that was shared with other work, so compare them within a table only.
 
 | Replication, and testing it | |
 |---|---|
+| [one-record.md](one-record.md) | Telling a torn write from damage, with one record for the whole log |
+| [one-way-to-mend.md](one-way-to-mend.md) | Repair, catch-up and recomputing as one mechanism |
+| [who-answers.md](who-answers.md) | Who answers a write, and why a short pause made a long wait |
 | [copies-on-the-wire.md](copies-on-the-wire.md) | Getting a batch to five backups without sending it five times |
 | [simulator.md](simulator.md) | What makes a random run worth running |
 | [simulator-bugs.md](simulator-bugs.md) | The bugs that it found |
@@ -29,6 +32,8 @@ machine that was shared with other work, so compare them within a table only.
 
 | The server and the clients | |
 |---|---|
+| [baseline.md](baseline.md) | The first version that did the main job, and its figures |
+| [peak-latency.md](peak-latency.md) | Where the time goes at the peak, and how long to wait for a batch |
 | [files.md](files.md) | Appending to real files, and what a flush promises |
 | [threads.md](threads.md) | Which work shares a thread, when waking one costs more than the work |
 | [rpc.md](rpc.md) | The RPC library, and the one call that goes around it |

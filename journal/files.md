@@ -18,7 +18,7 @@ three. It wrote 282 bytes a transfer against 197, and would approach double with
 overloaded (medians of 50 ms and more) that a quarter of a millisecond could not show.
 
 **Not kept** (`40244af`): the wear is certain, and the gain in the tail is not shown. It deserves another trial on a quiet
-machine, and on a file system with a journal.
+machine, and on a file system with a journal. (It had the first, and was kept after all: [peak-latency.md](peak-latency.md).)
 
 ## What a flush promises
 
@@ -27,5 +27,5 @@ repair could take the error and the append be acknowledged. Flushes of one file 
 also told to every thread that had written since the last one. Deleting or replacing a file that has unflushed writes
 counts as such a failure. To notice that, each call asks the directory for the name's inode.
 
-Large files are removed in steps of 16 MiB, so that freeing one does not hold up other flushes. That is a precaution, and
-was not measured.
+Large files are removed in steps of 16 MiB, so that freeing one does not hold up other flushes. That was a precaution, and
+when it was measured the steps proved sixteen times too large ([peak-latency.md](peak-latency.md)).

@@ -4,7 +4,7 @@
 **The target is still missed**; this is what was found, what helped, and what bounds it.
 
 All figures are from a 32-core virtual machine (AMD EPYC) that ran nothing but six replicas and the outside audit's load,
-with a million accounts, in runs of 13 to 18 s. A temporary probe timed each job. Most variants were run once.
+with a million accounts (but for the linger table, which is `mendlog bench`'s), in runs of 13 to 18 s. A temporary probe timed each job. Most variants were run once.
 
 ## The host decides more than any change did
 

@@ -126,3 +126,21 @@ operator would have seen two bad blocks. The mender now remembers what it has ju
 so had nothing to be chained to on either side. `cargo-mutants` showed that the function had no test. The first
 fix took any entry followed by zeros for the last, and so believed a damaged length; another story caught that.
 `an_entrys_place_is_found_in_a_damaged_copy_even_if_it_or_a_neighbour_is_what_is_ruined`, in the store.
+
+## Three in a hundred thousand
+
+The first run of 100,000 seeds, at f0b3f09, had three failures. None was a wrong answer. Each is replayed by a test in
+`seeds::rare`, which will stop telling its story if the simulator's draws change.
+
+**A checkpoint went backward.** Two were finished close together, and their jobs reported in the wrong order. The older
+became the current one after its manifest had been removed as spent. Only a newer one is now kept.
+
+**A primary that heard everything half a second late stayed in office.** Acks kept coming, so it saw progress, but every
+call ran out of patience first. A primary whose batches keep taking a third of that patience now counts itself slow, and steps aside.
+
+**A twin of the record that had missed a write was never renewed**, since each of its copies was sound. The periodic check now compares twins.
+
+At the same time the outside audit showed mending cost 8.3 KiB a block in one run of five, against 8 allowed. Just after a
+start, the one peer with an intact copy was not yet in touch, so the others' remains were fetched for splicing in vain. For
+its first 200 ms a replica now waits for the rest.
+`a_replica_that_has_just_started_waits_a_moment_for_an_intact_copy_before_it_splices`
