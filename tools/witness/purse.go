@@ -7,6 +7,7 @@ package main
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -49,32 +50,32 @@ var purseModel = porcupine.Model{
 			return output == balance, balance
 		}
 		if after := balance + gain; -purseLimit <= after && after <= purseLimit {
-			return output == accepted, after
+			return output == nil || output == accepted, after
 		}
-		return output == api.Outcome_OUTCOME_INSUFFICIENT_FUNDS, balance
+		return output == nil || output == api.Outcome_OUTCOME_INSUFFICIENT_FUNDS, balance
 	},
 }
 
-// purseHistories has a write last from its first attempt to its first answer.
+// purseHistories has a write last from its first attempt to its first answer. One that was never answered
+// has no output and no end, so it may have run at any time or not at all.
 func purseHistories(h *History) map[int][]porcupine.Operation {
 	histories := map[int][]porcupine.Operation{}
 	for _, call := range h.calls {
-		if call.Purse == 0 || !call.ok() {
+		if call.Purse == 0 {
 			continue
 		}
 		operation := porcupine.Operation{Input: int64(0), Call: call.Sent, Return: call.Done}
-		if call.Method == GetAccounts {
+		if write := h.writes[call.Name]; write != nil && call == write.first {
+			operation.Input, operation.Return = gainOf(call), math.MaxInt64
+			if len(write.answers) > 0 {
+				operation.Return, operation.Output = write.answers[0].Done, api.Outcome_OUTCOME_UNSPECIFIED
+				for _, outcome := range decode[api.WriteResponse](write.answers[0].Reply).Outcomes {
+					operation.Output = outcome
+				}
+			}
+		} else if call.Method == GetAccounts && call.ok() {
 			for _, state := range decode[api.GetAccountsResponse](call.Reply).Accounts {
 				operation.Output = state.Balance
-			}
-		} else if write := h.writes[call.Name]; call == write.answers[0] {
-			transfer := decode[api.CreateTransfersRequest](call.Request).Transfers[0]
-			operation.Call, operation.Input = write.first.Sent, int64(transfer.Amount)
-			if transfer.DebitAccount < transfer.CreditAccount {
-				operation.Input = -int64(transfer.Amount)
-			}
-			for _, outcome := range decode[api.WriteResponse](call.Reply).Outcomes {
-				operation.Output = outcome
 			}
 		} else {
 			continue
@@ -82,6 +83,14 @@ func purseHistories(h *History) map[int][]porcupine.Operation {
 		histories[call.Purse] = append(histories[call.Purse], operation)
 	}
 	return histories
+}
+
+func gainOf(call *Call) int64 {
+	transfer := decode[api.CreateTransfersRequest](call.Request).Transfers[0]
+	if transfer.DebitAccount < transfer.CreditAccount {
+		return -int64(transfer.Amount)
+	}
+	return int64(transfer.Amount)
 }
 
 func checkPurses(h *History, v *Verdict) {
