@@ -26,4 +26,6 @@ and partitions with routing rules. It stays, since anyone can run it.
   document forbade it. It now must have the model's outcome, name a hold that was accepted, and not be early.
 - It measured a pause by the first write to be answered after it, which may be a new one, and so saw 0.7 s of a pause of over 5 s.
 - The lab printed "all held" when it was interrupted, and a partition of all six from "the others" cut nothing.
+- It kept writes that were never answered from Porcupine, which then refused a read that had seen one. That showed only in a build
+  without flushes, which had already failed for leaving them unanswered.
 - The first report on clocks said that a primary with a wrong clock expires holds early. That run had gone on to skew all six.
