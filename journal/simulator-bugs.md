@@ -144,3 +144,13 @@ At the same time the outside audit showed mending cost 8.3 KiB a block in one ru
 start, the one peer with an intact copy was not yet in touch, so the others' remains were fetched for splicing in vain. For
 its first 200 ms a replica now waits for the rest.
 `a_replica_that_has_just_started_waits_a_moment_for_an_intact_copy_before_it_splices`
+
+## Still open
+
+A second 100,000 seeds, at ef2d973, had three other failures. In each, four healthy replicas gave no answer in the time allowed; none
+was a wrong answer or a lost entry. They have been glanced at and not diagnosed. They pass at f0b3f09, which may only mean that the runs part ways early.
+
+| `mendlog simulate --clusters 1 --trace --seed` | What the trace shows |
+|---|---|
+| 2865559588008340 | Five replicas keep taking the primary's newest checkpoint, and never finish fetching one. The primary is outside the healthy four |
+| 2865559588039509, 2865559588050215 | After a cold start with damage, no view forms, and rounds of asking take many seconds. A faulty replica outside the four may be holding each round up |

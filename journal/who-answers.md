@@ -27,6 +27,8 @@ Two changes, measured together at 150,000 a second on an idle machine, one run e
 | Timeout 170 ms; a door that is cut off holds its calls for 4 s | 418, 336, 696 ms | 1,027 ms |
 | Timeout 130 ms; it refuses them as soon as it knows | 199, 180, 207 ms | 246 ms |
 
+That did not last: see the `failover` runs in [docs/performance.md](../docs/performance.md#the-other-targets).
+
 A door first refused whenever it could not hear a majority. A test of a three-and-three split then failed, rightly: no
 other door could have served either, and the call would have succeeded when the split healed. It now refuses only if those
 that it cannot hear are enough to serve.
