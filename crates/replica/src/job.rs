@@ -33,6 +33,7 @@ pub enum Lane {
 pub struct Job {
     lane: Lane,
     name: &'static str,
+    pace: Option<f64>,
     work: Box<dyn FnOnce() -> Finished + Send>,
 }
 
@@ -42,7 +43,16 @@ impl Job {
         name: &'static str,
         work: impl FnOnce() -> Finished + Send + 'static,
     ) -> Self {
-        Self { lane, name, work: Box::new(work) }
+        Self { lane, name, pace: None, work: Box::new(work) }
+    }
+
+    pub(crate) fn paced(self, pace: Option<f64>) -> Self {
+        Self { pace, ..self }
+    }
+
+    /// How many bytes a second are fast enough for its reads and writes, if it is in no hurry.
+    pub fn pace(&self) -> Option<f64> {
+        self.pace
     }
 
     pub fn lane(&self) -> Lane {

@@ -15,7 +15,7 @@ use tokio::runtime;
 use crate::driver::{Clock, Driver, Handle};
 use crate::monitor::Monitor;
 use crate::peers::{Links, Runtimes};
-use crate::threads::{Urgency, spawn_runtime, spawn_warmers, usual_client_threads};
+use crate::threads::{Urgency, spawn_janitor, spawn_runtime, spawn_warmers, usual_client_threads};
 use crate::{DirectoryError, FileDisk, Security, lobby, monitor, rpc};
 
 /// How long a replica that is told to stop waits for another to take over.
@@ -80,7 +80,7 @@ impl Server {
 
         let (disk, clock) = (Arc::new(FileDisk::open(&data)?), Clock::start());
         let seed = getrandom::u64().map_err(io::Error::from)?;
-        let replica = Replica::open(config.clone(), disk, seed, clock.now())?;
+        let replica = Replica::open(config.clone(), disk.clone(), seed, clock.now())?;
 
         let handle = Handle::default();
         let guests = Arc::new(rpc::Guests::within(open_files));
@@ -97,6 +97,7 @@ impl Server {
             watcher.spawn(monitor::serve(monitor, listener));
         }
         spawn_warmers()?;
+        spawn_janitor(disk, config.tuning.reserve_bytes)?;
         crate::heap::spawn_trimmer()?;
         Driver::new(replica, clock, handle.clone(), links, replies).spawn(&live)?;
         Ok(Self { handle, address })

@@ -1,11 +1,15 @@
-//! Threads that own sockets, and two that fetch memory.
+//! Threads that own sockets, two that fetch memory, and one that frees disk space.
 //!
 //! A socket thread runs a runtime of its own rather than sharing one that steals work. The tasks of one
 //! connection then wake each other without leaving the thread, and a batch from the driver costs one wake-up.
 
+use std::sync::Arc;
+use std::time::Duration;
 use std::{future, io, thread};
 
 use tokio::runtime::{Builder, Handle};
+
+use crate::FileDisk;
 
 /// Whether a payment waits for a thread.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,4 +62,15 @@ pub fn spawn_warmers() -> io::Result<()> {
         thread::Builder::new().name(format!("warmer-{number}")).spawn(mendlog_base::memory::warm_forever)?;
     }
     Ok(())
+}
+
+/// Starts the thread that sees to it that spent files never fill the disk.
+pub fn spawn_janitor(disk: Arc<FileDisk>, reserve_bytes: u64) -> io::Result<()> {
+    let sweep = move || {
+        loop {
+            disk.shed_spent(reserve_bytes);
+            thread::sleep(Duration::from_millis(250));
+        }
+    };
+    thread::Builder::new().name("janitor".into()).spawn(sweep).map(drop)
 }

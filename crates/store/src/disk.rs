@@ -9,7 +9,8 @@ use crate::FileName;
 /// One directory of files, read and written in whole blocks. Any call may fail, and any may lie.
 pub trait Disk: Send + Sync {
     /// Reads from the medium, not from a cache. The result is short where the file ends, and empty if
-    /// there is no such file. Space that was never written reads as zeros.
+    /// there is no such file. Space that was never written reads as zeros, though a volume that was
+    /// begun at its first block may go on with the blocks of one that was removed.
     fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes>;
 
     /// Writes consecutive blocks, making or extending the file if need be. Until a flush, a crash may

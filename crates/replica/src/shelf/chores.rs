@@ -64,7 +64,8 @@ impl Chores {
                     ChoreKind::Checkpoint => "checkpoint",
                 };
                 self.last = number;
-                stepper.step(cx, name, edition, move |stepped| BooksFinished::Chore(number, stepped));
+                let pace = allowance.pace(step_bytes, cost);
+                stepper.step(cx, name, edition, pace, move |stepped| BooksFinished::Chore(number, stepped));
             }
         }
     }

@@ -5,10 +5,10 @@ use mendlog_books::BoxedWork;
 use mendlog_store::{BlockRef, Fault};
 
 use super::Shelf;
-use crate::Lane;
 use crate::context::Context;
 use crate::job::{BooksFinished, Edition, Finished};
 use crate::mend::Mender;
+use crate::{Effect, Job, Lane};
 
 pub(super) struct Stepper<T> {
     /// `None` while a job has it.
@@ -38,17 +38,19 @@ impl<T: 'static> Stepper<T> {
         cx: &mut Context,
         name: &'static str,
         edition: Edition,
+        pace: Option<f64>,
         wrap: impl FnOnce(Stepped<T>) -> BooksFinished + Send + 'static,
     ) {
         let mut work = self.work.take().expect("it was ready");
         self.blocked = None;
-        cx.run(Lane::Background, name, move |_| {
+        let job = Job::new(Lane::Background, name, move || {
             let stepped = match work.step() {
                 Ok(Some(output)) => Stepped::Done(output),
                 other => Stepped::Unfinished(work, other.err()),
             };
             Finished::Books(edition, wrap(stepped))
         });
+        cx.effects.push(Effect::Run(job.paced(pace)));
     }
 
     pub fn on_stepped(

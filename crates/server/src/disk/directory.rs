@@ -9,7 +9,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, Dir, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, RenameFlags, StatxFlags};
 use rustix::io::Errno;
 
 #[derive(Debug, thiserror::Error)]
@@ -87,6 +87,16 @@ impl Directory {
             Err(Errno::NOENT) => Ok(None),
             found => Ok(Some(found?)),
         }
+    }
+
+    pub fn open(&self, name: &str, flags: OFlags) -> io::Result<File> {
+        let mode = Mode::RUSR | Mode::WUSR | Mode::RGRP;
+        Ok(rustix::fs::openat(self, name, flags | OFlags::CLOEXEC, mode)?.into())
+    }
+
+    /// Fails if the new name is taken.
+    pub fn rename(&self, old: &str, new: &str) -> io::Result<()> {
+        Ok(rustix::fs::renameat_with(self, old, self, new, RenameFlags::NOREPLACE)?)
     }
 
     pub fn unlink(&self, name: &str) -> io::Result<()> {

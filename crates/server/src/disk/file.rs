@@ -5,23 +5,15 @@ use std::io::{self, Seek, SeekFrom};
 use std::num::NonZero;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
 use mendlog_store::{BLOCK_SIZE, FileName};
 use parking_lot::Mutex;
-use rustix::fs::{Advice, Mode, OFlags};
-use rustix::io::Errno;
+use rustix::fs::{Advice, OFlags};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::directory::Directory;
-use super::runway;
-
-/// How much of a removed file is given back to the file system at a time, and the rest between two steps.
-const SHRINK_STEP: u64 = 1 << 20;
-const LONGEST_SHRINK_REST: Duration = Duration::from_millis(4);
-/// The most of a volume that is written at once, and so can be ahead of a commit in the device's queue.
-const PIECE_BLOCKS: usize = 64;
+use super::{gait, runway};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
@@ -61,11 +53,9 @@ impl OpenFile {
             Access::Write => OFlags::RDWR,
             Access::Create => OFlags::RDWR | OFlags::CREATE,
         };
-        let mode = Mode::RUSR | Mode::WUSR | Mode::RGRP;
-        let open =
-            || rustix::fs::openat(directory, name.to_string(), flags | OFlags::CLOEXEC, mode).map(File::from);
+        let open = || directory.open(&name.to_string(), flags);
         let file = match open() {
-            Err(Errno::NOENT) => return Ok(None),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             opened => opened?,
         };
         let direct = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
@@ -102,7 +92,9 @@ impl OpenFile {
         let mut filled = 0;
         // A piece of a block can only be the end of the file, and direct I/O could not go on from there.
         while filled < buffer.len() && filled.is_multiple_of(BLOCK_SIZE) {
-            match self.file.read_at(&mut buffer[filled..], start + filled as u64) {
+            let size = gait::read_size().min(buffer.len() - filled);
+            let piece = &mut buffer[filled..][..size];
+            match gait::step(size, || self.file.read_at(piece, start + filled as u64)) {
                 Ok(0) => break,
                 Ok(length) => filled += length,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -118,11 +110,11 @@ impl OpenFile {
             Pattern::Log { length } => self.append(start, blocks, length),
             Pattern::Record { cached } => cached.write_all_at(&blocks.concat(), start),
             Pattern::Volume => {
-                let starts = (start..).step_by(PIECE_BLOCKS * BLOCK_SIZE);
-                blocks
-                    .chunks(PIECE_BLOCKS)
-                    .zip(starts)
-                    .try_for_each(|(piece, start)| self.write_padded(start, piece, 0))
+                let size = gait::write_size();
+                let mut pieces = blocks.chunks(size / BLOCK_SIZE).zip((start..).step_by(size));
+                pieces.try_for_each(|(piece, start)| {
+                    gait::step(piece.len() * BLOCK_SIZE, || self.write_padded(start, piece, 0))
+                })
             }
         }
     }
@@ -162,21 +154,6 @@ impl OpenFile {
         if !self.name_is_durable.load(Ordering::Acquire) {
             directory.flush()?;
             self.name_is_durable.store(true, Ordering::Release);
-        }
-        Ok(())
-    }
-
-    /// Frees an unlinked file's space in steps. The device does nothing else while it discards, and even
-    /// 16 MiB at once held every commit up for 10 ms or more.
-    pub fn shrink_away(&self) -> io::Result<()> {
-        let metadata = self.file.metadata()?;
-        // Somebody's hard link is somebody's backup.
-        if metadata.nlink() == 0 {
-            for steps in (1..metadata.len().div_ceil(SHRINK_STEP)).rev() {
-                let began = Instant::now();
-                self.file.set_len(steps * SHRINK_STEP)?;
-                std::thread::sleep((began.elapsed() * 4).min(LONGEST_SHRINK_REST));
-            }
         }
         Ok(())
     }

@@ -6,7 +6,9 @@
 
 mod directory;
 mod file;
+pub(crate) mod gait;
 mod runway;
+mod spent;
 mod unflushed;
 
 use std::collections::BTreeMap;
@@ -16,12 +18,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use mendlog_store::{Disk, FileName};
+use mendlog_store::{Disk, FileName, VolumeName};
 use parking_lot::Mutex;
 
 use directory::Directory;
 pub use directory::DirectoryError;
 use file::{Access, OpenFile};
+use spent::Spent;
 use unflushed::Unflushed;
 
 /// A full disk has tens of thousands of files, of which a few dozen are busy.
@@ -33,14 +36,17 @@ pub struct FileDisk {
     /// Each with the time of its last use.
     handles: Mutex<BTreeMap<FileName, (Arc<OpenFile>, Instant)>>,
     unflushed: Unflushed,
+    spent: Spent,
 }
 
 impl FileDisk {
     /// Takes a directory for this process alone, making it if it is absent.
     pub fn open(path: &Path) -> Result<Self, DirectoryError> {
-        let disk = Self::new(Directory::make(path)?.lock_exclusive()?, Access::Write);
+        let mut disk = Self::new(Directory::make(path)?.lock_exclusive()?, Access::Write);
+        disk.spent = Spent::find(&disk.directory)?;
         if disk.list()?.is_empty()
-            && let Some(stranger) = disk.directory.names()?.pop()
+            && let Some(stranger) =
+                disk.directory.names()?.into_iter().find(|name| Spent::volume(name).is_none())
         {
             return Err(DirectoryError::Foreign(stranger));
         }
@@ -58,7 +64,19 @@ impl FileDisk {
     }
 
     fn new(directory: Directory, access: Access) -> Self {
-        Self { directory, access, handles: Mutex::default(), unflushed: Unflushed::default() }
+        Self {
+            directory,
+            access,
+            handles: Mutex::default(),
+            unflushed: Unflushed::default(),
+            spent: Spent::default(),
+        }
+    }
+
+    /// Gives back the space of spent files, as far as the disk needs it to keep well clear of its reserve.
+    pub(crate) fn shed_spent(&self, reserve_bytes: u64) {
+        let free = self.directory.free_bytes().unwrap_or(0);
+        self.spent.shed(&self.directory, free.saturating_sub(reserve_bytes));
     }
 
     /// The file that has this name now, if any does.
@@ -121,6 +139,10 @@ impl Disk for FileDisk {
 
     fn write(&self, name: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
         self.check_writable()?;
+        // Only for a volume that is written in order. One that is fetched has gaps, which should be blank.
+        if let (FileName::Volume(volume), 0) = (name, first_block) {
+            self.spent.reuse(&self.directory, volume);
+        }
         let file = self.handle(name, Access::Create)?.ok_or(io::ErrorKind::NotFound)?;
         // Before, so that a loss during the write counts against it. After, in case a flush came between.
         self.unflushed.note_write(name);
@@ -140,10 +162,21 @@ impl Disk for FileDisk {
     fn remove(&self, name: FileName) -> io::Result<()> {
         self.check_writable()?;
         let Some(file) = self.find(name)? else { return Ok(()) };
-        self.directory.unlink(&name.to_string())?;
+        let set_aside =
+            |&volume: &VolumeName| self.directory.rename(&name.to_string(), &Spent::name(volume)).is_ok();
+        let spent = if let FileName::Volume(volume) = name { Some(volume).filter(set_aside) } else { None };
+        if spent.is_none() {
+            self.directory.unlink(&name.to_string())?;
+        }
         self.forget(name, &file);
         self.unflushed.forgive(name);
-        file.shrink_away()
+        match (spent, Arc::into_inner(file)) {
+            (Some(volume), Some(_)) => self.spent.keep(&self.directory, volume),
+            // Whoever still has it open might write into the next volume.
+            (Some(volume), None) => spent::discard(&self.directory, volume)?,
+            (None, _) => {}
+        }
+        Ok(())
     }
 
     fn list(&self) -> io::Result<Vec<FileName>> {

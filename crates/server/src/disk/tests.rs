@@ -124,3 +124,75 @@ fn a_directory_of_other_things_is_refused_but_a_new_file_system_is_not() {
         matches!(FileDisk::open(directory.path()), Err(DirectoryError::Foreign(name)) if name == "notes.txt")
     );
 }
+
+const NEXT: FileName = FileName::Volume(VolumeName { kind: VolumeKind::Run, first: 1, end: 2 });
+
+/// A disk on which `VOLUME` had two blocks, and has been removed.
+fn disk_with_a_spent_volume(before_removal: impl FnOnce(&Path)) -> (TempDir, FileDisk) {
+    let (directory, disk) = disk();
+    disk.write(VOLUME, 0, &[block(1), block(2)]).unwrap();
+    disk.flush(VOLUME).unwrap();
+    before_removal(directory.path());
+    disk.remove(VOLUME).unwrap();
+    assert_eq!(disk.list().unwrap(), []);
+    assert!(disk.read(VOLUME, 0, 1).unwrap().is_empty());
+    (directory, disk)
+}
+
+#[test]
+fn a_spent_volumes_space_goes_to_the_next_of_its_size_even_after_a_restart() {
+    let (directory, disk) = disk_with_a_spent_volume(|_| {});
+    drop(disk);
+    let disk = FileDisk::open(directory.path()).unwrap();
+
+    let larger = FileName::Volume(VolumeName { kind: VolumeKind::Run, first: 0, end: 8 });
+    disk.write(larger, 0, &[block(3)]).unwrap();
+    disk.write(NEXT, 0, &[block(4)]).unwrap();
+    disk.flush(NEXT).unwrap();
+
+    assert_eq!(disk.read(larger, 0, 9).unwrap(), block(3));
+    assert_eq!(disk.read(NEXT, 0, 9).unwrap(), [block(4), block(2)].concat());
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
+}
+
+#[test]
+fn a_spent_volume_is_given_back_only_when_room_is_short() {
+    let (directory, disk) = disk_with_a_spent_volume(|_| {});
+    disk.shed_spent(0);
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    disk.shed_spent(u64::MAX);
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn a_volume_that_was_backed_up_by_a_hard_link_is_never_written_over() {
+    let link = |path: &Path| fs::hard_link(path.join(VOLUME.to_string()), path.join("backup")).unwrap();
+    let (directory, disk) = disk_with_a_spent_volume(link);
+
+    disk.write(NEXT, 0, &[block(4)]).unwrap();
+
+    assert_eq!(fs::read(directory.path().join("backup")).unwrap(), [block(1), block(2)].concat());
+}
+
+#[test]
+fn a_volume_that_is_still_open_when_it_is_removed_is_never_written_over() {
+    let (_directory, disk) = disk();
+    disk.write(VOLUME, 0, &[block(1)]).unwrap();
+    let straggler = disk.find(VOLUME).unwrap().unwrap();
+    disk.remove(VOLUME).unwrap();
+
+    disk.write(NEXT, 0, &[block(4)]).unwrap();
+    straggler.write(0, &[block(1)]).unwrap();
+
+    assert_eq!(disk.read(NEXT, 0, 1).unwrap(), block(4));
+}
+
+#[test]
+fn a_paced_write_is_all_there() {
+    let (_directory, disk) = disk();
+    let blocks: Vec<_> = (0..100).map(block).collect();
+    gait::at(Some(1e8), || {
+        disk.write(VOLUME, 3, &blocks).unwrap();
+        assert_eq!(disk.read(VOLUME, 3, 200).unwrap(), blocks.concat());
+    });
+}
