@@ -12,19 +12,29 @@ use crate::{Lane, Note};
 /// A disk is slow if it finishes this much later than a majority of the others, every time, for a while.
 const LATE: Duration = Duration::from_millis(10);
 const WHILE: Duration = Duration::from_secs(1);
+/// Free space is measured by the clock, and sooner if this part of the reserve has been written meanwhile.
+const RESERVE_PARTS: u64 = 8;
+const LEAST_STRIDE_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Health {
     free_bytes: Option<u64>,
-    /// `None` while it is being measured.
-    measure_at: Option<Instant>,
-    measured: bool,
+    gauge: Gauge,
     disk: Straggler,
     books: Straggler,
     late_since: Option<Instant>,
     /// As a primary: since when its batches have been taking most of a caller's patience.
     sluggish_since: Option<Instant>,
     commit: u64,
+}
+
+/// The measuring of free space. It is done in the lane of reads, so it also shows whether that lane moves.
+#[derive(Default)]
+struct Gauge {
+    running_since: Option<Instant>,
+    next_at: Instant,
+    /// How much the store had written when it was last begun.
+    written: u64,
 }
 
 /// Something that follows the commit point.
@@ -51,9 +61,10 @@ impl Straggler {
 
 impl Health {
     pub fn poll(&mut self, cx: &mut Context, commit: Head, durable: Head, applied: Head) {
-        if !self.measured || self.measure_at.is_some_and(|at| cx.due(at)) {
-            self.measured = true;
-            self.measure_at = None;
+        let (gauge, written) = (&mut self.gauge, cx.store.written_bytes());
+        let stride = (cx.tuning.reserve_bytes / RESERVE_PARTS).max(LEAST_STRIDE_BYTES);
+        if gauge.running_since.is_none() && (written - gauge.written >= stride || cx.due(gauge.next_at)) {
+            (gauge.running_since, gauge.written) = (Some(cx.now), written);
             cx.run(Lane::Read, "measure free space", |store| Finished::FreeSpace(store.disk().free_bytes()));
         }
         self.books.observe(cx.now, applied.blocks, commit.blocks);
@@ -71,7 +82,7 @@ impl Health {
     pub fn on_measured(&mut self, cx: &mut Context, free_bytes: io::Result<u64>) {
         let was_full = self.is_full(cx);
         self.free_bytes = free_bytes.ok().or(self.free_bytes);
-        self.measure_at = Some(cx.now + cx.tuning.gossip_period() * 2);
+        (self.gauge.running_since, self.gauge.next_at) = (None, cx.now + cx.tuning.gossip_period() * 2);
         match (was_full, self.is_full(cx)) {
             (false, true) => cx.note(Note::DiskFull),
             (true, false) => cx.note(Note::DiskHasRoom),
@@ -105,8 +116,14 @@ impl Health {
         }
     }
 
+    /// Whether the books have stopped following the log, and so can answer no read.
+    pub fn books_are_stuck(&self, cx: &Context) -> bool {
+        self.books.is_stuck(cx)
+    }
+
     pub fn is_slow(&self, cx: &Context) -> bool {
-        if self.sluggish_since.is_some_and(|since| cx.now - since > cx.tuning.patience) {
+        let mut waits = self.sluggish_since.into_iter().chain(self.gauge.running_since);
+        if waits.any(|since| cx.now - since > cx.tuning.patience) {
             return true;
         }
         let always_late =

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 
@@ -20,11 +21,13 @@ struct Shared {
     cluster: ClusterId,
     geometry: Geometry,
     cache: Cache,
+    written: AtomicU64,
 }
 
 impl Store {
     pub fn new(disk: Arc<dyn Disk>, cluster: ClusterId, geometry: Geometry, cache_blocks: usize) -> Self {
-        Self(Arc::new(Shared { disk, cluster, geometry, cache: Cache::new(cache_blocks) }))
+        let (cache, written) = (Cache::new(cache_blocks), AtomicU64::new(0));
+        Self(Arc::new(Shared { disk, cluster, geometry, cache, written }))
     }
 
     pub fn disk(&self) -> &dyn Disk {
@@ -37,6 +40,11 @@ impl Store {
 
     pub fn geometry(&self) -> Geometry {
         self.0.geometry
+    }
+
+    /// How many bytes it has been asked to write, since it was opened.
+    pub fn written_bytes(&self) -> u64 {
+        self.0.written.load(Ordering::Relaxed)
     }
 
     /// Reads one block, and keeps it in the cache.
@@ -125,14 +133,17 @@ impl Store {
         Some(bytes.into())
     }
 
-    /// The [`remains`](Self::remains) of a log block and of the `reach` blocks before it, by index.
-    pub fn remains_through(&self, index: u64, reach: u64) -> impl Iterator<Item = (u64, Bytes)> {
+    /// The [`remains`](Self::remains) of a log block and of the `reach` blocks before it, by index. If
+    /// those are more than `most`, only the earliest.
+    pub fn remains_before(&self, index: u64, reach: u64, most: u64) -> impl Iterator<Item = (u64, Bytes)> {
         (index.saturating_sub(reach)..=index)
+            .take(most as usize)
             .filter_map(|index| Some((index, self.remains(Address::Log(index))?)))
     }
 
     /// Writes blocks in their places and flushes them.
     pub fn write(&self, blocks: &[Block]) -> io::Result<()> {
+        self.0.written.fetch_add((blocks.len() * BLOCK_SIZE) as u64, Ordering::Relaxed);
         self.write_unflushed(blocks)?;
         let mut files: Vec<_> = blocks.iter().map(|block| self.0.geometry.place(block.address()).0).collect();
         files.dedup();

@@ -12,6 +12,7 @@ use super::{Log, walk_back};
 use crate::Lane;
 use crate::context::Context;
 use crate::job::Finished;
+use crate::mend::ROW_BLOCKS;
 use crate::message::{Ask, Body, Give};
 
 const AT_ONCE: usize = 6;
@@ -136,8 +137,8 @@ fn give(store: &Store, ask: &Ask) -> Give {
         match found {
             Ok(block) => give.blocks.push(block),
             Err(_) if ask.remains && matches!(name.address, Address::Log(_)) => {
-                let reach = u64::from(ask.ancestors).min((GIVE_BLOCKS / ask.blocks.len()) as u64);
-                let remains = store.remains_through(name.address.index(), reach);
+                let most = ROW_BLOCKS.div_ceil(ask.blocks.len() as u64);
+                let remains = store.remains_before(name.address.index(), ask.ancestors.into(), most);
                 give.remains
                     .push((name, remains.filter(|(_, copy)| copy.iter().any(|&byte| byte != 0)).collect()));
             }

@@ -1,10 +1,13 @@
 //! Whom to ask for what. Each donor has only a few requests outstanding, so a slow one holds up little,
 //! and repairs have places of their own, so they never wait behind a catch-up.
+//!
+//! A donor whose disk hangs, or which cannot hear us, still gossips and so stays in touch. Once a majority
+//! has said no, nothing waits for such a *mute* donor. It is asked all the same, and a late gift is taken.
 
 use std::collections::BTreeMap;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
-use mendlog_store::BlockRef;
+use mendlog_store::{Address, BlockRef};
 
 use super::want::{Pass, Stage, Want};
 use crate::context::Context;
@@ -21,8 +24,17 @@ const SHUNNED_TIMEOUTS: u32 = 32;
 pub(super) struct Asks {
     outstanding: BTreeMap<u64, Outstanding>,
     numbered: u64,
-    /// A donor that has let a request run out is asked last until this time. It may be heard, yet deaf.
-    shunned_until: [Instant; ReplicaId::LIMIT as usize],
+    donors: [Conduct; ReplicaId::LIMIT as usize],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Conduct {
+    /// Having let a request run out, it is asked last until this time.
+    shunned_until: Instant,
+    /// Whether it has given no answer at all since that request was made.
+    mute: bool,
+    /// How many requests had been made when it last answered.
+    answered_after: u64,
 }
 
 struct Outstanding {
@@ -39,13 +51,15 @@ struct Kind {
     urgent: bool,
     tried: ReplicaSet,
     ancestors: u16,
+    /// Whether it can do without a mute donor's answer.
+    hurried: bool,
 }
 
 impl Kind {
-    fn of(want: &Want) -> Option<Self> {
+    fn of(cx: &Context, want: &Want) -> Option<Self> {
         let Stage::ToAsk(pass) = want.stage else { return None };
         let ancestors = if pass == Pass::Remains { want.reach } else { want.ancestors };
-        Some(Self { pass, urgent: want.urgent, tried: want.tried, ancestors })
+        Some(Self { pass, urgent: want.urgent, tried: want.tried, ancestors, hurried: want.is_hurried(cx) })
     }
 
     fn limit(self) -> usize {
@@ -55,36 +69,63 @@ impl Kind {
             Self { urgent: false, .. } => BULK_BLOCKS,
         }
     }
+
+    /// How long a donor is given. Slow links need more with each round, and so do remains, which are of
+    /// no use late. A derived block is, so once a majority lacks it, finding that out is not put off.
+    fn timeouts(self, blocks: &[BlockRef], rounds: u32) -> u32 {
+        let is_derived = matches!(blocks[0].address, Address::Volume(..));
+        match (self.hurried && is_derived, self.urgent) {
+            (true, _) if blocks.len() <= URGENT_BLOCKS && rounds > 0 => 1,
+            (true, false) => 4,
+            (_, true) => 1 << rounds.min(3),
+            (false, false) => 4 << rounds.min(3),
+        }
+    }
 }
 
 impl Asks {
+    /// Gives whether any want has passed over a donor, and so may be able to move on at once.
     pub fn send(
         &mut self,
         cx: &mut Context,
         wants: &mut BTreeMap<BlockRef, Want>,
         peers: &Peers,
         primary: Option<ReplicaId>,
-    ) {
+    ) -> bool {
+        let mut passed_over = false;
         let mut waiting: Vec<(Kind, BlockRef, &mut Want)> =
-            wants.iter_mut().filter_map(|(&block, want)| Some((Kind::of(want)?, block, want))).collect();
+            wants.iter_mut().filter_map(|(&block, want)| Some((Kind::of(cx, want)?, block, want))).collect();
         for alike in waiting.chunk_by_mut(|a, b| a.0 == b.0) {
             let kind = alike[0].0;
             for group in alike.chunks_mut(kind.limit()) {
                 let Some(donor) = self.choose(cx, kind, peers, primary) else { break };
-                self.numbered += 1;
-                for (_, _, want) in group.iter_mut() {
-                    want.stage = Stage::Asked(kind.pass, self.numbered);
-                    want.tried = want.tried.with(donor);
+                let awaited = !(kind.hurried && self.mute(cx).contains(donor));
+                passed_over |= !awaited;
+                let blocks: Vec<BlockRef> = group.iter().map(|&(_, block, _)| block).collect();
+                if awaited || self.load(donor, kind) == 0 {
+                    let timeouts = if awaited { kind.timeouts(&blocks, group[0].2.rounds) } else { 1 };
+                    self.ask(cx, donor, kind, blocks, cx.now + cx.tuning.timeout * timeouts);
                 }
-                let wait =
-                    cx.tuning.timeout * if kind.urgent { 1 } else { 4 } * (1 << group[0].2.rounds.min(3));
-                self.ask(cx, donor, kind, group.iter().map(|&(_, block, _)| block).collect(), cx.now + wait);
+                for (_, _, want) in group.iter_mut() {
+                    want.tried = want.tried.with(donor);
+                    if awaited {
+                        want.stage = Stage::Asked(kind.pass, self.numbered);
+                    }
+                }
             }
         }
+        passed_over
+    }
+
+    pub fn mute(&self, cx: &Context) -> ReplicaSet {
+        let is_mute = |conduct: Conduct| conduct.mute && cx.now < conduct.shunned_until;
+        cx.peers().iter().filter(|peer| is_mute(self.donors[peer.index()])).collect()
     }
 
     /// Whatever was asked for and is still wanted, the donor does not have.
     pub fn answered(&mut self, donor: ReplicaId, number: u64, wants: &mut BTreeMap<BlockRef, Want>) {
+        let conduct = &mut self.donors[donor.index()];
+        (conduct.mute, conduct.answered_after) = (false, self.numbered);
         if self.outstanding.get(&number).is_some_and(|ask| ask.donor == donor) {
             self.close(number, ReplicaSet::NONE.with(donor), wants);
         }
@@ -92,7 +133,9 @@ impl Asks {
 
     pub fn expire(&mut self, cx: &Context, wants: &mut BTreeMap<BlockRef, Want>) {
         while let Some((&number, ask)) = self.outstanding.iter().find(|(_, ask)| cx.now >= ask.until) {
-            self.shunned_until[ask.donor.index()] = cx.now + cx.tuning.timeout * SHUNNED_TIMEOUTS;
+            let conduct = &mut self.donors[ask.donor.index()];
+            conduct.shunned_until = cx.now + cx.tuning.timeout * SHUNNED_TIMEOUTS;
+            conduct.mute |= number > conduct.answered_after;
             self.close(number, ReplicaSet::NONE, wants);
         }
     }
@@ -117,22 +160,31 @@ impl Asks {
         peers: &Peers,
         primary: Option<ReplicaId>,
     ) -> Option<ReplicaId> {
-        let (untried, lively) = (peers.in_touch(cx).minus(kind.tried), peers.lively(cx));
-        let is_shunned = |peer: ReplicaId| cx.now < self.shunned_until[peer.index()];
+        let (untried, lively, mute) = (peers.in_touch(cx).minus(kind.tried), peers.lively(cx), self.mute(cx));
+        let is_shunned = |peer: ReplicaId| cx.now < self.donors[peer.index()].shunned_until;
         let rank = |peer: ReplicaId| {
             let is_primary = Some(peer) == primary;
-            (!lively.contains(peer), is_primary && !kind.urgent, is_shunned(peer), is_primary)
+            (
+                mute.contains(peer),
+                !lively.contains(peer),
+                is_primary && !kind.urgent,
+                is_shunned(peer),
+                is_primary,
+            )
         };
         let best = untried.iter().map(rank).min()?;
-        let load = |peer| {
-            self.outstanding.values().filter(|ask| (ask.donor, ask.urgent) == (peer, kind.urgent)).count()
-        };
+        let is_free = |peer| self.load(peer, kind) < OUTSTANDING || kind.hurried && mute.contains(peer);
         let last = ReplicaId((self.numbered % cx.quorums.everyone().len() as u64) as u8);
-        let free = untried.iter().filter(|&peer| rank(peer) == best && load(peer) < OUTSTANDING);
-        free.min_by_key(|&peer| (load(peer), cx.quorums.turn(last, peer)))
+        let free = untried.iter().filter(|&peer| rank(peer) == best && is_free(peer));
+        free.min_by_key(|&peer| (self.load(peer, kind), cx.quorums.turn(last, peer)))
+    }
+
+    fn load(&self, donor: ReplicaId, kind: Kind) -> usize {
+        self.outstanding.values().filter(|ask| (ask.donor, ask.urgent) == (donor, kind.urgent)).count()
     }
 
     fn ask(&mut self, cx: &mut Context, donor: ReplicaId, kind: Kind, blocks: Vec<BlockRef>, until: Instant) {
+        self.numbered += 1;
         let (number, remains) = (self.numbered, kind.pass == Pass::Remains);
         let ask = Ask { asker: cx.boot, number, blocks: blocks.clone(), ancestors: kind.ancestors, remains };
         cx.send(donor, Body::Ask(ask));

@@ -19,13 +19,13 @@ mod want;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use mendlog_base::{Instant, Position, ReplicaId};
+use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
 
 use asking::Asks;
 pub(crate) use scrub::Scrubber;
 pub(crate) use sweep::{Piece, StepId, Sweep, Swept};
-pub(crate) use want::{Cause, Examined};
+pub(crate) use want::{Cause, Examined, ROW_BLOCKS};
 use want::{Stage, Want};
 
 use crate::context::Context;
@@ -130,12 +130,17 @@ impl Mender {
         &self.summary
     }
 
-    /// For a candidate, once a round is over: the block and its ancestors, or `None` if it failed.
+    /// The peers that have stopped answering requests for blocks, whatever else is heard of them.
+    pub fn mute(&self, cx: &Context) -> ReplicaSet {
+        self.asks.mute(cx)
+    }
+
+    /// For a candidate, once everyone has had a chance: the block and its ancestors, or `None` if it failed.
     pub fn collect(&mut self, block: &BlockRef) -> Option<Option<Vec<Block>>> {
         let Some(want) = self.wants.get_mut(block) else { return Some(None) };
         let result = match &mut want.stage {
             Stage::Had(blocks) => Some(std::mem::take(blocks)),
-            Stage::Resting(_) => None,
+            Stage::Resting(_) if want.rounds > 1 || want.inconclusive_since.is_none() => None,
             _ => return None,
         };
         self.summary.unobtainable = result.is_none().then_some((*block, want.first_lost));
@@ -172,7 +177,9 @@ impl Mender {
                 });
             }
         }
-        self.asks.send(cx, &mut self.wants, peers, primary);
+        if self.asks.send(cx, &mut self.wants, peers, primary) {
+            (self.review_at, cx.wake) = (cx.now, cx.now);
+        }
         self.summarize();
     }
 

@@ -85,6 +85,11 @@ impl Scrubber {
         (f64::from(self.reached) + rest) / (f64::from(shelf.chapters().max(self.reached)) + 1.0)
     }
 
+    /// Whether a requested scrub has yet to list what it will read.
+    pub fn is_beginning(&self) -> bool {
+        self.pass.as_ref().is_none_or(|pass| pass.sweep.is_none())
+    }
+
     pub fn poll_requests(
         &mut self,
         cx: &mut Context,

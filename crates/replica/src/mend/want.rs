@@ -7,11 +7,14 @@ use mendlog_store::{Address, Block, BlockRef, Lineage, LogBlock, Store};
 use crate::Note;
 use crate::context::Context;
 
-/// After this many rounds, a peer that is in touch but never answers is taken to have said no.
-const PATIENT_ROUNDS: u32 = 4;
+/// After this many timeouts, a peer that is in touch but never answers is taken to have said no. To call
+/// an entry lost halts the cluster, whereas a derived block is then merely made again.
+const LOG_PATIENCE: u32 = 28;
+const DERIVED_PATIENCE: u32 = 8;
 /// How many earlier blocks' remains are gathered in each try at splicing, while those might help.
-/// The last is further than a donor gives in one message, and draws on our own disk for the rest.
-const REACHES: [u16; 5] = [0, 2, 24, 500, 4000];
+/// Each try adds the furthest [`ROW_BLOCKS`] of them, or fewer, to what the last had.
+const REACHES: [u16; 11] = [0, 2, 24, 500, 1000, 1500, 2000, 2500, 3000, 3500, 4000];
+pub(crate) const ROW_BLOCKS: u64 = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Cause {
@@ -33,6 +36,8 @@ pub(super) struct Want {
     /// In this round.
     pub denied: ReplicaSet,
     pub rounds: u32,
+    /// Since when rounds have ended with a majority saying no, but some peer in touch saying nothing.
+    pub inconclusive_since: Option<Instant>,
     pub lost_at: Option<Instant>,
     pub first_lost: Option<Position>,
     pub spliced: bool,
@@ -78,7 +83,7 @@ impl Examined {
                 |index| store.survey(Address::Log(index), 1).remove(0).ok().and_then(LogBlock::parse);
             examined.first =
                 index.checked_sub(1).map_or(Some(Position(1)), |index| Some(before(index)?.last() + 1));
-            examined.remains = store.remains_through(index, reach.max(1).into()).collect();
+            examined.remains = store.remains_before(index, reach.max(1).into(), ROW_BLOCKS).collect();
         }
         examined
     }
@@ -94,6 +99,7 @@ impl Want {
             tried: ReplicaSet::NONE,
             denied: ReplicaSet::NONE,
             rounds: 0,
+            inconclusive_since: None,
             lost_at: None,
             first_lost: None,
             spliced: false,
@@ -105,6 +111,15 @@ impl Want {
 
     pub fn is_open(&self) -> bool {
         !matches!(self.stage, Stage::Writing | Stage::Had(_))
+    }
+
+    /// Whether a mute donor may be passed over. Before a candidate sets a report aside, it asks them all.
+    pub fn is_hurried(&self, cx: &Context) -> bool {
+        self.has_heard_enough(cx) && (self.cause != Cause::Candidacy || self.rounds == 0)
+    }
+
+    fn has_heard_enough(&self, cx: &Context) -> bool {
+        self.denied.len() + 1 >= cx.quorums.majority()
     }
 
     /// Moves on from a pass in which nobody is left to ask, or from a rest that is over.
@@ -154,7 +169,8 @@ impl Want {
         }
         self.tried = ReplicaSet::NONE;
         self.denied = ReplicaSet::NONE;
-        self.lineage = Some(Lineage::of(cx.store.cluster(), examined.block));
+        self.lineage.take_if(|_| self.reach == 0);
+        self.lineage.get_or_insert_with(|| Lineage::of(cx.store.cluster(), examined.block));
         self.add_remains(examined.remains)
     }
 
@@ -202,9 +218,12 @@ impl Want {
         let reached = self.lineage.take().and_then(|lineage| lineage.intact_through());
         self.first_lost = reached.map(|last| last + 1).or(self.first_lost);
         self.reach = 0;
-        let heard_enough = self.denied.len() + 1 >= cx.quorums.majority();
-        self.rounds += u32::from(heard_enough || !in_touch.minus(self.denied).is_empty());
-        let heard_all = in_touch.minus(self.denied).is_empty() || self.rounds >= PATIENT_ROUNDS;
+        let (heard_enough, unheard) = (self.has_heard_enough(cx), in_touch.minus(self.denied));
+        self.rounds += u32::from(heard_enough || !unheard.is_empty());
+        let since = self.inconclusive_since.unwrap_or(cx.now);
+        self.inconclusive_since = (heard_enough && !unheard.is_empty()).then_some(since);
+        let patience = if let Address::Log(_) = block.address { LOG_PATIENCE } else { DERIVED_PATIENCE };
+        let heard_all = unheard.is_empty() || cx.now - since >= cx.tuning.timeout * patience;
         // At a start, peers come into touch one by one, and the last may be the one that has it.
         let lost = heard_enough && heard_all && (self.rounds > 1 || self.denied == cx.peers());
         if lost && self.lost_at.is_none() && self.cause != Cause::Candidacy {

@@ -24,6 +24,7 @@ impl Replica {
             damaged_blocks: self.damaged_blocks(),
             missing_blocks: self.missing_blocks(),
             trouble: self.trouble().unwrap_or_default(),
+            chores: self.keeper.chores(),
             catch_up: self.keeper.catch_up(&self.cx),
             scrub_progress: self.scrubber.progress(shelf),
             stored_bytes: (shelf.stored_blocks() + self.log.head().blocks)
@@ -125,7 +126,8 @@ impl Replica {
             .or_else(|| self.remedies.for_loss(cx, &self.peers, &self.keeper, &self.mender, primary));
         let held = self.log.commit().min(self.log.flushed());
         // Books that still answer most reads are not put away when there is no room to make new ones.
-        let has_room = !self.alarms.full || self.keeper.applied().is_none();
+        let has_room =
+            !self.alarms.full || self.keeper.applied().is_none() || self.health.books_are_stuck(cx);
         let can_be_done = |remedy: &Remedy| {
             remedy.head().blocks <= held.blocks && (has_room || !matches!(remedy, Remedy::Recompute(_)))
         };

@@ -341,6 +341,14 @@ impl Replica {
         }
         keeper.poll_tidy(cx, self.recorder.terms());
         self.scrubber.poll_background(cx, &mut self.mender, &keeper.shelf, &self.log, &mut self.budget);
+        // A scrub leaves out the gap, though some of it is on the disk by now, so it lets a catch-up end first.
+        let is_catching_up = keeper.shelf.gap.is_some()
+            && self.halt.is_none()
+            && !self.alarms.full
+            && self.peers.has_majority(cx);
+        if is_catching_up && self.scrubber.is_beginning() {
+            return;
+        }
         self.scrubber.poll_requests(
             cx,
             &self.mender,

@@ -24,8 +24,8 @@ pub(super) struct Chores {
 }
 
 impl Chores {
-    pub fn is_idle(&self) -> bool {
-        self.running.is_empty()
+    pub fn count(&self) -> usize {
+        self.running.len()
     }
 
     pub fn collect(&mut self, books: &Books) {

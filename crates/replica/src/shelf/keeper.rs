@@ -96,6 +96,10 @@ impl Keeper {
         self.filler.missing_blocks(&self.shelf)
     }
 
+    pub fn chores(&self) -> usize {
+        if let Stage::Open(open) = &self.stage { open.chores.count() } else { 0 }
+    }
+
     pub fn catch_up(&self, cx: &Context) -> Option<CatchUp> {
         self.filler.status(cx, &self.shelf)
     }
@@ -163,7 +167,7 @@ impl Keeper {
         if let Stage::Open(open) = &mut self.stage {
             open.chores.poll(cx, &open.books, self.edition, mender, budget);
             self.replay_through
-                .take_if(|blocks| open.pipeline.applied().blocks >= *blocks && open.chores.is_idle());
+                .take_if(|blocks| open.pipeline.applied().blocks >= *blocks && open.chores.count() == 0);
         }
     }
 

@@ -130,8 +130,9 @@ impl Remedies {
         }
         let tried =
             self.adopted_for.is_some_and(|(lost, chapters)| lost == block && chapters < shelf.chapters());
-        let newest =
-            peers.gossip(cx).filter_map(|(_, gossip)| gossip.checkpoints[0]).max_by_key(|it| it.head.blocks);
+        // A peer that gives nothing could go on offering newer checkpoints for ever.
+        let donors = peers.gossip(cx).filter(|&(peer, _)| !mender.mute(cx).contains(peer));
+        let newest = donors.filter_map(|(_, gossip)| gossip.checkpoints[0]).max_by_key(|it| it.head.blocks);
         let newer = newest.filter(|&newest| chapters_in(Some(newest)) > shelf.chapters());
         if let Some(newer) = newer.filter(|_| name.kind != VolumeKind::Chapter && !tried) {
             self.adopted_for = Some((block, shelf.chapters()));

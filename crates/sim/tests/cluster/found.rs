@@ -18,7 +18,7 @@ fn with_history() -> Cluster {
     cluster
 }
 
-fn volumes(cluster: &Cluster, kind: VolumeKind) -> Vec<FileName> {
+pub(crate) fn volumes(cluster: &Cluster, kind: VolumeKind) -> Vec<FileName> {
     cluster
         .files(0)
         .into_iter()

@@ -3,6 +3,7 @@
 mod evaluation;
 mod found;
 mod harness;
+mod hindered;
 mod relays;
 mod reviewed;
 mod rules;

@@ -94,7 +94,7 @@ fn presumes_rightly(index: u64, damage: impl Fn(&Bench)) -> bool {
     ruin(&bench, index..index + 1, HEADER);
     damage(&bench);
     let mut lineage = Lineage::of(CLUSTER, wanted);
-    bench.store.remains_through(index, index).for_each(|(index, copy)| lineage.add(index, copy));
+    bench.store.remains_before(index, index, index + 1).for_each(|(index, copy)| lineage.add(index, copy));
     lineage.splice().first().is_some_and(|block| block.name() == wanted)
 }
 

@@ -1,0 +1,151 @@
+//! More bugs that the random runs found, each about once in 100,000 seeds: something that is half alive holds
+//! up the rest. `journal/simulator-bugs.md` tells how.
+
+use mendlog_base::ReplicaId;
+use mendlog_ledger::Operation;
+use mendlog_replica::{Call, Lane, Note, Refusal};
+use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, seconds, transfer};
+use mendlog_store::{FileName, VolumeKind};
+
+use crate::cast::*;
+use crate::found::volumes;
+
+fn pair() -> [Operation; 2] {
+    [1, 2].map(|amount| Operation::Transfer(transfer(1, 2, amount)))
+}
+
+fn with_checkpoints() -> Cluster {
+    let mut cluster = Cluster::led_by(A, Setup::of(6).tiny());
+    cluster.pass_blocks(24).run_for(seconds(1)).assert_converges();
+    cluster
+}
+
+#[test]
+fn a_mute_donor_costs_one_timeout_and_not_one_in_each_pass_for_each_block() {
+    let mut cluster = six();
+    let firsts: Vec<_> = (0..12).map(|_| cluster.commit_all(pair()).first).collect();
+    cluster.assert_converges().run_for(seconds(1)).crash([F]).stall([E], Lane::Read);
+    for first in firsts {
+        cluster.damage([F], first).damage([A, B, C, D], first + 1);
+    }
+
+    let began = cluster.world.now();
+    cluster.start([F]).run_until_confirmed(F);
+    assert!(cluster.world.now() - began < cluster.world.setup.tuning.timeout * 4);
+}
+
+#[test]
+fn a_mute_donor_does_not_put_off_for_long_the_recomputing_of_a_checkpoint() {
+    let mut cluster = with_checkpoints();
+    let snapshots = volumes(&cluster, VolumeKind::Snapshot);
+    cluster.crash(ALL).tamper(ALL, |drive| snapshots.iter().for_each(|&file| drive.medium.lose_file(file)));
+
+    let began = cluster.world.now();
+    cluster.lose(Messages::of("give").from([F])).lose(Messages::of("gossip").to([F])).start(ALL);
+    cluster
+        .stall([F], Lane::Background)
+        .run_until("one knows", |it| it.noted(|it| matches!(it, Note::Lost(_))));
+    assert!(cluster.world.now() - began < cluster.world.setup.tuning.timeout * 14);
+    cluster.assert_served_by([A, B, C, D]);
+}
+
+#[test]
+fn a_candidate_waits_for_a_donor_that_was_mute_before_it_sets_a_report_aside() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    let y = cluster.assert_converges().strand(A, [C], transfer(1, 2, 7));
+    cluster
+        .lose(Messages::of("give").from([C]))
+        .damage([A, B, D, E, F], x.position)
+        .look_up(B, x.transfer.id);
+
+    cluster.run_for(millis(200)).nominate(B).stop([A]).lift("give").run_until_leading(B);
+    assert!(!cluster.noted(|note| matches!(note, Note::SetAside(_))));
+    assert_eq!(cluster.heal().position_of(y.transfer.id), Some(y.position));
+}
+
+#[test]
+fn nobody_chases_the_checkpoints_of_a_peer_that_gives_nothing() {
+    let mut cluster = with_checkpoints();
+    let (others, snapshots) = (cluster.all_but([A]), volumes(&cluster, VolumeKind::Snapshot));
+    cluster.lose(Messages::of("give").from([A]));
+    for &other in &others {
+        let lose =
+            |drive: &mut mendlog_sim::Drive| snapshots.iter().for_each(|&it| drive.medium.lose_file(it));
+        cluster.crash([other]).tamper([other], lose);
+        cluster.stall([other], Lane::Background).start([other]);
+    }
+    cluster.nominate(A).unstall(others.clone(), Lane::Background).run_until_confirmed(F);
+
+    for _ in 0..200 {
+        cluster.run_for(millis(30)).submit(A, transfer(1, 2, 1));
+    }
+    assert!(others.iter().all(|&other| cluster.status(other).applied.0 > 100), "{}", cluster.describe());
+}
+
+#[test]
+fn a_primary_whose_reads_hang_gives_way_though_it_still_commits() {
+    let mut cluster = six();
+    let patience = cluster.world.setup.tuning.patience;
+
+    cluster.stall([A], Lane::Read).run_for(patience + seconds(3));
+    assert_ne!(cluster.primary(), A);
+}
+
+#[test]
+fn a_rush_of_writes_does_not_use_up_the_reserve_between_two_looks_at_it() {
+    let mut setup = Setup::of(6);
+    setup.tuning.reserve_bytes = 1 << 20;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.leave_room(ALL, 1 << 20);
+
+    let refusal = std::iter::repeat_with(|| {
+        let request = cluster.request_all([Operation::Transfer(transfer(1, 2, 1)); 500]);
+        cluster.ask(A, Call::Write(request))
+    })
+    .find_map(Result::err);
+    assert_eq!(refusal, Some(Refusal::DisksFull));
+    assert!(ALL.iter().all(|&replica| cluster.status(replica).free_bytes > 1 << 19));
+    assert!(!cluster.noted(|note| matches!(note, Note::WriteFailed(_))));
+}
+
+#[test]
+fn a_full_replica_whose_books_wait_for_a_lost_block_recomputes_it() {
+    let mut cluster = with_checkpoints();
+    let x = cluster.commit(transfer(1, 2, 100));
+    let runs = volumes(cluster.pass_blocks(8).run_for(seconds(1)), VolumeKind::Run);
+    cluster.tamper(ALL, |drive| runs.iter().for_each(|&file| drive.medium.lose_file(file)));
+
+    // Its ID is looked for in the runs.
+    cluster.submit(A, x.transfer);
+    let nearly_full = cluster.settle().world.setup.tuning.reserve_bytes - 1;
+    assert_eq!(cluster.leave_room(ALL, nearly_full * 7 / 8).balance(2), 100);
+}
+
+#[test]
+fn a_scrub_during_a_catch_up_reads_what_has_been_fetched() {
+    let mut setup = Setup::of(6).tiny();
+    setup.geometry.chapter_blocks = 40;
+    let mut cluster = Cluster::led_by(A, setup);
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.pass_blocks(45).run_for(seconds(1)).begin_rebuild(F);
+    cluster.run_until("F has fetched it", |it| it.world.find_entry(ReplicaId(F), x.position).is_some());
+    assert!(cluster.status(F).catch_up.is_some());
+
+    assert_eq!(cluster.damage_with([F], x.position, Harm::FlipBit).scrub(F).repaired, 1);
+}
+
+#[test]
+fn a_row_with_no_header_is_spliced_though_it_is_longer_than_a_donor_gives_at_once() {
+    let mut cluster = Cluster::of(3);
+    let firsts: Vec<_> = (0..530).map(|_| cluster.commit_all(pair()).first).collect();
+    cluster.assert_converges().run_for(millis(200)).crash(0..3);
+    for first in firsts {
+        cluster.damage([0], first).damage([1, 2], first + 1);
+    }
+    cluster.tamper(0..3, |drive| {
+        (0..=530).for_each(|index| drive.medium.edit((FileName::Segment(0), index), |it| it[..64].fill(0)));
+    });
+
+    assert_eq!(cluster.start(0..3).balance(2), 530 * 3);
+}
