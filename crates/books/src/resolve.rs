@@ -17,9 +17,6 @@ use crate::catalog::Catalog;
 use crate::index::Key;
 use crate::payload::{Label, payloads};
 
-/// A retry of so few items costs less to search for than every request would to recognize.
-const FEW: usize = 16;
-
 /// A batch, decoded, with all that must be looked up on disk already looked up.
 pub struct Resolved {
     pub(crate) decoded: Decoded,
@@ -76,11 +73,9 @@ impl Books {
         let look_up = |keys: &[Key]| catalog.look_up_finished(&self.0.store, keys);
         let (groups, mut repeated) = (&decoded.groups, decoded.repeats());
         // `apply` asks again. Asking now is only for what is on disk, and for what follows.
-        if groups.iter().any(|it| it.operations.len() > FEW) || self.0.clients.read().has_spilled() {
-            self.mark_repeats(groups, &mut repeated, look_up)?;
-        }
+        self.mark_repeats(groups, &mut repeated, look_up)?;
 
-        // A late retry of 10,000 transfers would cost 10,000 reads, were it not left out here.
+        // Each transfer of a late retry would cost a read, were it not left out here.
         let mut claims = Vec::with_capacity(decoded.operations.len());
         for (group, _) in groups.iter().zip(&repeated).filter(|(_, repeated)| !**repeated) {
             let operations = decoded.operations[group.operations.clone()].iter().zip(0..);

@@ -66,8 +66,6 @@ pub struct Clients {
     extra_ranges: usize,
     /// Whether a client has been turned away. From then on, any stranger may have been here before.
     overflowed: bool,
-    /// Whether any client that is here has spilled.
-    spilled: bool,
     index: Index,
     hasher: Hasher<3>,
 }
@@ -82,7 +80,6 @@ impl Clients {
             count: 0,
             extra_ranges: 0,
             overflowed: false,
-            spilled: false,
             index,
             hasher,
         }
@@ -96,11 +93,6 @@ impl Clients {
         }
     }
 
-    /// Whether [`check`](Self::check) can give [`Seen::AskIndex`] for any request at all.
-    pub fn has_spilled(&self) -> bool {
-        self.overflowed || self.spilled
-    }
-
     /// Notes that a request has run.
     pub fn insert(&mut self, id: RequestId) -> Noted {
         if let Some(place) = self.find(id.caller, id.client) {
@@ -109,7 +101,6 @@ impl Clients {
             let room = before < self.limits.ranges_per_client && self.extra_ranges < self.limits.ranges;
             let noted = numbers.insert(id.number, room);
             self.extra_ranges = self.extra_ranges + numbers.ranges.len() - before;
-            self.spilled |= noted == Noted::Spilled;
             noted
         } else if self.overflowed || self.count >= self.limits.clients {
             self.overflowed = true;
@@ -122,7 +113,6 @@ impl Clients {
 
     fn add(&mut self, client: Client) {
         self.index.insert(self.tag(client.caller, client.id), self.count as Slot);
-        self.spilled |= client.numbers.spilled.is_some();
         self.extra_ranges += client.numbers.ranges.len() - 1;
         if self.count.is_multiple_of(GROUP) {
             self.groups.push(Arc::default());

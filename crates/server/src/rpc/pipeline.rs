@@ -2,13 +2,14 @@
 //!
 //! A stream that has its fill under way is not read, so HTTP/2 holds its sender back. An error ends the
 //! stream, but first the other requests get a moment to be answered: each one that is not will be sent again.
+//! Under overload they get as long as they need, since copies of them are the last thing that the cluster needs.
 
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use connectrpc::ConnectError;
+use connectrpc::{ConnectError, ErrorCode};
 use futures::{Stream, StreamExt};
 use mendlog_api as api;
 use mendlog_ledger::{Request, RequestId};
@@ -26,6 +27,7 @@ const MAX_UNDER_WAY: usize = 8 << 20;
 const TURN: usize = 128 << 10;
 
 const GRACE: Duration = Duration::from_millis(100);
+const LONG_GRACE: Duration = Duration::from_secs(2);
 
 pub struct Pipeline<Requests> {
     dispatcher: Arc<Dispatcher>,
@@ -69,7 +71,8 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Re
 
     fn fail(&mut self, error: ConnectError) {
         self.requests = None;
-        self.failure.get_or_insert_with(|| (error, Box::pin(tokio::time::sleep(GRACE))));
+        let grace = if error.code == ErrorCode::ResourceExhausted { LONG_GRACE } else { GRACE };
+        self.failure.get_or_insert_with(|| (error, Box::pin(tokio::time::sleep(grace))));
     }
 }
 
