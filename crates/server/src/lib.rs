@@ -22,6 +22,7 @@ mod heap;
 mod lobby;
 mod monitor;
 mod peers;
+mod priority;
 mod rpc;
 mod security;
 mod server;

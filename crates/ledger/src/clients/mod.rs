@@ -74,15 +74,7 @@ impl Clients {
     /// The seed is as for [`Ledger::new`](crate::Ledger::new).
     pub fn new(seed: u64, limits: ClientLimits) -> Self {
         let (index, hasher) = (Index::new(Pages::Small), Hasher::new(seed));
-        Self {
-            limits,
-            groups: Vec::new(),
-            count: 0,
-            extra_ranges: 0,
-            overflowed: false,
-            index,
-            hasher,
-        }
+        Self { limits, groups: Vec::new(), count: 0, extra_ranges: 0, overflowed: false, index, hasher }
     }
 
     pub fn check(&self, id: RequestId) -> Seen {

@@ -20,7 +20,7 @@ use crate::message::Body;
 use crate::peers::{Alarms, Peers};
 use crate::record::{Hints, Record, Recorder, State, Terms};
 use crate::service::{Desk, Door, Lead, Reader};
-use crate::shelf::{Keeper, Remedies, Remedy};
+use crate::shelf::{Keeper, Need, Remedies, Remedy};
 use crate::{Config, Counters, Effect, Note, Now, OpenError, Refusal};
 
 pub struct Replica {
@@ -297,7 +297,9 @@ impl Replica {
         }
         self.deliver_loopback();
         self.lead();
-        self.keeper.poll_books(&mut self.cx, &mut self.log, &self.mender, self.desk.is_some());
+        let durable = self.recorder.durable().head;
+        let need = if self.desk.is_some() { Need::Answers } else { Need::ToKeepUp { durable } };
+        self.keeper.poll_books(&mut self.cx, &mut self.log, &self.mender, need);
         let applied = self.keeper.applied().filter(|_| self.node.is_confirmed());
         self.door.release_reads(&mut self.cx, &self.node, applied, &mut self.reader);
         if let Some(books) = self.keeper.shelf.books() {

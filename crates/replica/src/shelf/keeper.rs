@@ -9,7 +9,7 @@ use mendlog_store::{Address, BlockRef, FileName};
 
 use super::catch_up::Filler;
 use super::chores::Chores;
-use super::pipeline::Pipeline;
+use super::pipeline::{Need, Pipeline};
 use super::stepper::Stepper;
 use super::tidy::Tidy;
 use super::{Applied, Manifests, Remedy, Shelf, chapters_in};
@@ -123,7 +123,7 @@ impl Keeper {
     }
 
     /// What a client may be waiting for.
-    pub fn poll_books(&mut self, cx: &mut Context, log: &mut Log, mender: &Mender, wants_verdicts: bool) {
+    pub fn poll_books(&mut self, cx: &mut Context, log: &mut Log, mender: &Mender, need: Need) {
         let (edition, shelf) = (self.edition, &self.shelf);
         match &mut self.stage {
             Stage::Unread(blocked) if blocked.is_none_or(|block| !mender.wants(&block)) => {
@@ -149,7 +149,7 @@ impl Keeper {
                 opening.step(cx, "open books", edition, None, BooksFinished::Opening);
             }
             Stage::Open(open) => {
-                open.pipeline.poll(cx, log, mender, wants_verdicts);
+                open.pipeline.poll(cx, log, mender, need);
                 if let Some(manifest) =
                     open.pending.take_if(|it| it.checkpoint.head.blocks <= log.flushed().blocks)
                 {

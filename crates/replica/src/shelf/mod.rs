@@ -18,7 +18,7 @@ use mendlog_books::{Books, Chapter, Checkpoint, Manifest};
 use mendlog_store::{Address, Damage, Store, Volume, VolumeKind, VolumeName};
 
 pub(crate) use keeper::Keeper;
-pub(crate) use pipeline::{Applied, Progress};
+pub(crate) use pipeline::{Applied, Need, Progress};
 pub(crate) use remedy::{Remedies, Remedy};
 pub(crate) use stepper::Stepped;
 

@@ -38,6 +38,15 @@ pub(super) struct Pipeline {
     blocked: Option<BlockRef>,
 }
 
+/// What the books are wanted for.
+#[derive(Clone, Copy)]
+pub(crate) enum Need {
+    /// A primary's callers are waiting for them.
+    Answers,
+    /// A backup's ack is wanted sooner than its books, so their reads wait until its flushes are done.
+    ToKeepUp { durable: Head },
+}
+
 struct Slot {
     batch: Batch,
     state: State,
@@ -85,11 +94,11 @@ impl Pipeline {
         self.slots.truncate(self.slots.partition_point(|slot| slot.batch.head().blocks <= commit.blocks));
     }
 
-    pub fn poll(&mut self, cx: &mut Context, log: &Log, mender: &Mender, wants_verdicts: bool) {
+    pub fn poll(&mut self, cx: &mut Context, log: &Log, mender: &Mender, need: Need) {
         self.blocked.take_if(|block| !mender.wants(block));
-        self.apply(cx, log.commit(), wants_verdicts);
+        self.apply(cx, log.commit(), matches!(need, Need::Answers));
         if self.blocked.is_none() {
-            self.feed(cx, log);
+            self.feed(cx, log, need);
             self.resolve(cx);
         }
     }
@@ -145,8 +154,11 @@ impl Pipeline {
         follows
     }
 
-    fn feed(&mut self, cx: &mut Context, log: &Log) {
-        let matched = log.matched().map_or(log.commit(), |matched| matched.head);
+    fn feed(&mut self, cx: &mut Context, log: &Log, need: Need) {
+        let mut matched = log.matched().map_or(log.commit(), |matched| matched.head);
+        if let Need::ToKeepUp { durable } = need {
+            matched = matched.min(durable.max(log.commit()));
+        }
         while !self.loading && self.fed().blocks < matched.blocks.min(self.applied.blocks + AHEAD_BLOCKS) {
             let from = self.fed().blocks;
             match log.recent(from) {
