@@ -31,7 +31,7 @@ impl ReplicaSet {
     pub const NONE: Self = Self(0);
 
     pub fn all(replicas: u8) -> Self {
-        (0..replicas).map(ReplicaId).collect()
+        Self(((1u32 << replicas) - 1) as u16)
     }
 
     pub fn with(self, replica: ReplicaId) -> Self {
@@ -63,7 +63,13 @@ impl ReplicaSet {
     }
 
     pub fn iter(self) -> impl Iterator<Item = ReplicaId> + Clone {
-        (0..ReplicaId::LIMIT).map(ReplicaId).filter(move |&replica| self.contains(replica))
+        // A set from a peer may have bits that stand for no replica.
+        let mut rest = self.0 & Self::all(ReplicaId::LIMIT).0;
+        std::iter::from_fn(move || {
+            let first = (rest != 0).then(|| ReplicaId(rest.trailing_zeros() as u8));
+            rest &= rest.wrapping_sub(1);
+            first
+        })
     }
 }
 

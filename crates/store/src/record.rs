@@ -57,10 +57,11 @@ pub fn write(disk: &dyn Disk, sequence: u64, contents: &[u8], change: Change) ->
 
 fn encode(slot: usize, sequence: u64, contents: &[u8]) -> Bytes {
     assert!(contents.len() <= CONTENTS_SIZE);
-    let mut sector =
-        [&Hash::ZERO.0[..], &MAGIC, &[FORMAT_VERSION, slot as u8], &sequence.to_le_bytes(), contents]
-            .concat();
-    sector.resize(SECTOR_SIZE, 0);
+    let (mut sector, mut end) = ([0; SECTOR_SIZE], Hash::SIZE);
+    for field in [&MAGIC[..], &[FORMAT_VERSION, slot as u8], &sequence.to_le_bytes(), contents] {
+        sector[end..][..field.len()].copy_from_slice(field);
+        end += field.len();
+    }
     let hash = Hash::of(&sector[Hash::SIZE..]);
     sector[..Hash::SIZE].copy_from_slice(&hash.0);
     sector.repeat(BLOCK_SIZE / SECTOR_SIZE).into()

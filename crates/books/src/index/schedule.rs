@@ -72,7 +72,9 @@ pub fn is_listed(span: &Span, chapters: u32, width: u8) -> bool {
 /// The chapters in a run of each tier, from the lowest.
 fn sizes(width: u8) -> Vec<u64> {
     let sizes = std::iter::successors(Some(1), |size| Some(size * u64::from(width.max(2))));
-    sizes.take_while(|&size| size <= MAX_CHAPTERS).collect()
+    let mut tiers = Vec::with_capacity(MAX_CHAPTERS.ilog2() as usize + 1);
+    tiers.extend(sizes.take_while(|&size| size <= MAX_CHAPTERS));
+    tiers
 }
 
 #[derive(Clone, Copy)]

@@ -70,7 +70,7 @@ impl Truth {
             self.blocks.extend(parse(bytes.clone()).map(|block| (claimed, (block, ReplicaSet::NONE))));
         }
         // Otherwise it is torn.
-        if self.blocks.get(&claimed).is_some_and(|(block, _)| *block.block().bytes() == bytes) {
+        if self.blocks.get(&claimed).is_some_and(|(block, _)| is_copy(&bytes, block)) {
             self.unvouched[replica.index()].push(claimed);
         }
     }
@@ -135,6 +135,11 @@ impl Truth {
     }
 }
 
+/// Most copies share their memory with the original, and need not be read.
+fn is_copy(bytes: &Bytes, block: &LogBlock) -> bool {
+    std::ptr::eq(&bytes[..], &block.block().bytes()[..]) || bytes == block.block().bytes()
+}
+
 fn parse(bytes: Bytes) -> Option<LogBlock> {
     LogBlock::parse(Block::verify(bytes).ok()?)
 }
@@ -142,13 +147,14 @@ fn parse(bytes: Bytes) -> Option<LogBlock> {
 impl World {
     /// Those of `among` that wrote a block and have not since replaced it, whatever damage it has come to.
     pub fn holders(&self, block: &LogBlock, among: ReplicaSet) -> ReplicaSet {
-        let (spot, bytes) = (self.truth.spot(block), block.block().bytes());
-        among.iter().filter(|&replica| self.drive(replica).medium.intended(spot) == Some(bytes)).collect()
+        let spot = self.truth.spot(block);
+        let holds = |replica| self.drive(replica).medium.intended(spot).is_some_and(|it| is_copy(it, block));
+        among.iter().filter(|&replica| holds(replica)).collect()
     }
 
     /// Those of `among` that would read all of a block back just as it should be.
     pub fn intact(&self, block: &LogBlock, among: ReplicaSet) -> ReplicaSet {
-        among.iter().filter(|&replica| self.copy(block, replica) == block.block().bytes()).collect()
+        among.iter().filter(|&replica| is_copy(&self.copy(block, replica), block)).collect()
     }
 
     fn copy(&self, block: &LogBlock, replica: ReplicaId) -> Bytes {
@@ -159,7 +165,7 @@ impl World {
     /// The entries of a block that are intact on none of `among`.
     pub fn losses(&self, block: &LogBlock, among: ReplicaSet) -> Vec<Loss> {
         let right = block.block().bytes();
-        if among.iter().any(|replica| self.copy(block, replica) == right) {
+        if among.iter().any(|replica| is_copy(&self.copy(block, replica), block)) {
             return Vec::new();
         }
         let copies: Vec<Bytes> = among.iter().map(|replica| self.copy(block, replica)).collect();
@@ -213,8 +219,9 @@ impl World {
     pub fn can_spare(&self, victims: ReplicaSet) -> bool {
         let others = self.setup.everyone().minus(victims);
         self.truth.committed.iter().all(|block| {
-            let (spot, bytes) = (self.truth.spot(block), block.block().bytes());
-            others.iter().any(|other| self.drive(other).medium.durably_intended(spot) == Some(bytes))
+            let spot = self.truth.spot(block);
+            let holds = |bytes: Option<&Bytes>| bytes.is_some_and(|bytes| is_copy(bytes, block));
+            others.iter().any(|other| holds(self.drive(other).medium.durably_intended(spot)))
         })
     }
 }

@@ -78,15 +78,21 @@ impl Medium {
         let length = file.length.saturating_sub(first.saturating_mul(BLOCK)).min(blocks as u64 * BLOCK);
         let block = |index| match file.slots.get(&index) {
             Some(slot) if slot.unreadable => Err(io::Error::other("unreadable sector")),
-            Some(slot) => Ok(slot.actual.clone()),
-            None => Ok(Bytes::from_static(&ZEROS)),
+            slot => Ok(slot.map(|slot| &slot.actual)),
         };
-        let bytes = match length.div_ceil(BLOCK) {
+        let mut bytes = match length.div_ceil(BLOCK) {
             0 => Bytes::new(),
-            1 => block(first)?,
-            count => (first..first + count).map(block).collect::<io::Result<Vec<_>>>()?.concat().into(),
+            1 => block(first)?.cloned().unwrap_or(Bytes::from_static(&ZEROS)),
+            count => {
+                let mut bytes = Vec::with_capacity((count * BLOCK) as usize);
+                for index in first..first + count {
+                    bytes.extend_from_slice(block(index)?.map_or(&ZEROS[..], |block| block));
+                }
+                bytes.into()
+            }
         };
-        Ok(bytes.slice(..length as usize))
+        bytes.truncate(length as usize);
+        Ok(bytes)
     }
 
     /// A write that does not `land` leaves the block as it was, and nobody is told.

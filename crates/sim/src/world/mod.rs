@@ -47,6 +47,24 @@ enum Input {
     Retire,
 }
 
+/// When an event is due, its number, and its place in `events`: in one word, since the queue is much of a run.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn(u128);
+
+impl Turn {
+    fn new(time: Duration, sequence: u64, slot: usize) -> Self {
+        Self(time.as_nanos() << 64 | u128::from(sequence) << 32 | slot as u128)
+    }
+
+    fn time(self) -> Duration {
+        Duration::from_nanos((self.0 >> 64) as u64)
+    }
+
+    fn slot(self) -> usize {
+        self.0 as u32 as usize
+    }
+}
+
 pub struct World {
     pub setup: Setup,
     pub machines: Vec<Machine>,
@@ -61,9 +79,8 @@ pub struct World {
     pub responses: BTreeMap<Ticket, Response>,
     cluster: ClusterId,
     now: Duration,
-    /// When, in which order, for whom, and where in `events`.
-    queue: BinaryHeap<Reverse<(Duration, u64, ReplicaId, usize)>>,
-    events: Vec<Option<Event>>,
+    queue: BinaryHeap<Reverse<Turn>>,
+    events: Vec<Option<(ReplicaId, Event)>>,
     vacant: Vec<usize>,
     sequence: u64,
     effects: Vec<Effect>,
@@ -133,12 +150,12 @@ impl World {
     /// Lets time pass until `limit`, or until there is a new response or note for someone to act on.
     pub fn advance(&mut self, limit: Duration) {
         let news = (self.responses.len(), self.notes.len());
-        while let Some(&Reverse((time, _, me, slot))) = self.queue.peek().filter(|next| next.0.0 <= limit) {
+        while let Some(&Reverse(turn)) = self.queue.peek().filter(|next| next.0.time() <= limit) {
             self.queue.pop();
-            self.vacant.push(slot);
-            self.now = time;
-            let event = self.events[slot].take().expect("each event is queued once");
-            self.story.absorb(time.as_nanos() as u64 ^ u64::from(me.0) << 56);
+            self.vacant.push(turn.slot());
+            self.now = turn.time();
+            let (me, event) = self.events[turn.slot()].take().expect("each event is queued once");
+            self.story.absorb(self.now.as_nanos() as u64 ^ u64::from(me.0) << 56);
             self.handle(me, event);
             if news != (self.responses.len(), self.notes.len()) {
                 return;
@@ -172,8 +189,8 @@ impl World {
             self.events.push(None);
             self.events.len() - 1
         });
-        self.events[slot] = Some(event);
-        self.queue.push(Reverse((self.now + delay, self.sequence, me, slot)));
+        self.events[slot] = Some((me, event));
+        self.queue.push(Reverse(Turn::new(self.now + delay, self.sequence, slot)));
     }
 
     fn handle(&mut self, me: ReplicaId, event: Event) {

@@ -110,9 +110,9 @@ impl World {
             message =
                 decoded.unwrap_or_else(|_| panic!("replica {from} sent what no peer can read: {message:?}"));
         }
-        for to in receivers.iter() {
+        for (to, message) in receivers.iter().zip(std::iter::repeat_n(message, receivers.len())) {
             assert!(to != from && to.0 < self.setup.replicas, "replica {from} sent {message:?} to {to}");
-            self.route(Packet { from, to, message: message.clone() });
+            self.route(Packet { from, to, message });
         }
     }
 
