@@ -15,6 +15,7 @@ pub enum Fault {
     ZeroedBlock,
     UnreadableSector,
     DamageOnEveryCopy,
+    RuinedTail,
     LostWrite,
     MisdirectedWrite,
     MisdirectedRead,

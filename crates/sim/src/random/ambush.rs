@@ -74,7 +74,12 @@ impl Nemesis {
             self.at(wakes, Plan::Resume(primary));
             clients.look(wakes, primary, world.history.seen());
         }
-        let mended = now + self.dice.about(timeout * 4);
+        let mut mended = now + self.dice.about(timeout * 4);
+        // Before the rest have gone on without them, so that theirs is still the best log.
+        if self.dice.one_in(4) {
+            mended = now + self.dice.about(timeout / 2);
+            self.at(mended, Plan::RuinTail(side));
+        }
         self.at(mended, Plan::MendLinks(side, rest));
     }
 

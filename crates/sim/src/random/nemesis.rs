@@ -59,6 +59,7 @@ pub(super) enum Plan {
     MakeRoom(ReplicaId),
     Unstall(ReplicaId, Lane),
     Release(Messages),
+    RuinTail(ReplicaSet),
 }
 
 impl Nemesis {
@@ -243,6 +244,7 @@ impl Nemesis {
                 world.network.rules.retain(|(held, _)| *held != messages);
                 cluster.release(messages);
             }
+            Plan::RuinTail(side) => self.ruin_tail(world, side),
             Plan::Hasten(replica) => world.machine(replica).slowness = 1,
             Plan::MakeRoom(replica) => world.drive(replica).capacity = SimulatedDisk::ROOMY,
         }

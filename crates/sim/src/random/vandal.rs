@@ -8,7 +8,7 @@
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_store::{BLOCK_SIZE, FileName};
 
-use super::nemesis::Nemesis;
+use super::nemesis::{Nemesis, Plan};
 use crate::{Condition, Ending, Fault, Files, Harm, Lie, Spot, World, is_record};
 
 const HARMS: [Harm; 5] = [Harm::FlipBit, Harm::FlipBit, Harm::GarbleSector, Harm::Zero, Harm::Unreadable];
@@ -91,6 +91,24 @@ impl Nemesis {
         for replica in world.setup.everyone().iter() {
             let harm = self.dice.of(&HARMS);
             self.harm(world, replica, harm, spot);
+        }
+    }
+
+    /// Damages every copy of a block that only a stranded few have, and restarts those. The next candidate
+    /// must splice it or set their reports aside, which scattered damage seldom calls for.
+    pub(super) fn ruin_tail(&mut self, world: &mut World, side: ReplicaSet) {
+        let rest = world.setup.everyone().minus(side);
+        let stranded =
+            world.uncommitted(side).into_iter().filter(|block| world.holders(block, rest).is_empty());
+        let Some(block) = self.dice.pick(stranded).filter(|_| side.len() < world.setup.quorum()) else {
+            return;
+        };
+        world.inject(Fault::RuinedTail, format_args!("{side:?}, block {}", block.index()));
+        for holder in world.holders(&block, side).iter() {
+            let harm = self.dice.of(&HARMS);
+            world.end(holder, Ending::Kill);
+            self.harm(world, holder, harm, world.truth.spot(&block));
+            self.at(world.now(), Plan::Start(holder));
         }
     }
 
