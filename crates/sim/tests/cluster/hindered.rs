@@ -1,10 +1,12 @@
 //! More bugs that the random runs found, each about once in 100,000 seeds: something that is half alive holds
 //! up the rest. `journal/simulator-bugs.md` tells how.
 
+use std::time::Duration;
+
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Operation;
 use mendlog_replica::{Call, Lane, Note, Refusal};
-use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, replicas, seconds, transfer};
 use mendlog_store::{FileName, VolumeKind};
 
 use crate::cast::*;
@@ -15,7 +17,7 @@ fn pair() -> [Operation; 2] {
 }
 
 fn with_checkpoints() -> Cluster {
-    let mut cluster = Cluster::led_by(A, Setup::of(6).tiny());
+    let mut cluster = six_tiny();
     cluster.pass_blocks(24).run_for(seconds(1)).assert_converges();
     cluster
 }
@@ -148,4 +150,54 @@ fn a_row_with_no_header_is_spliced_though_it_is_longer_than_a_donor_gives_at_onc
     });
 
     assert_eq!(cluster.start(0..3).balance(2), 530 * 3);
+}
+
+#[test]
+fn a_checkpoint_that_is_reported_late_does_not_replace_a_newer_one() {
+    let mut cluster = six_tiny();
+    let manifests = |cluster: &Cluster| {
+        let is_manifest =
+            |file: &FileName| matches!(file, FileName::Volume(it) if it.kind == VolumeKind::Manifest);
+        cluster.files(F).into_iter().rfind(is_manifest)
+    };
+    let before = manifests(cluster.run_for(seconds(1)));
+    cluster.stall([F], Lane::Background).pass_blocks(1).run_for(seconds(1));
+
+    // A job does its work at once, and reports when the disk has stopped stalling. The manifest's is the last.
+    cluster.unstall([F], Lane::Background);
+    while manifests(&cluster) == before {
+        cluster.world.machine(ReplicaId(F)).stalled_until = cluster.world.now() + millis(100);
+        assert!(cluster.run_for(millis(1)).world.now() < seconds(10));
+    }
+    cluster.world.machine(ReplicaId(F)).stalled_until = Duration::ZERO;
+    cluster.pass_blocks(8).run_for(millis(200));
+
+    let made = |note: &Note| if let Note::Checkpointed(position) = *note { Some(position) } else { None };
+    let made: Vec<_> = cluster.notes(F).filter_map(made).collect();
+    assert!(!made.is_empty() && made.is_sorted(), "{made:?}");
+}
+
+#[test]
+fn a_primary_whose_acks_come_too_late_to_be_of_use_is_replaced() {
+    let mut setup = Setup::of(6);
+    setup.tuning.patience = seconds(1);
+    let mut cluster = Cluster::led_by(A, setup);
+
+    // By degrees, so that it never falls out of touch.
+    for step in 0..200 {
+        let delay = millis(500).min(millis(20) * step);
+        cluster.world.network.change(replicas(B..=F), replicas([A]), |link| link.delay = delay);
+        cluster.run_for(millis(30)).submit(A, transfer(1, 2, 1));
+    }
+    assert_ne!(cluster.primary(), A);
+}
+
+#[test]
+fn a_twin_of_the_record_that_missed_a_write_is_written_anew() {
+    let (mut cluster, twin) = (six(), (FileName::SpareRecord, 256));
+    let old = cluster.snapshot(F).medium.intended(twin).cloned().unwrap();
+    cluster.stop([A]).assert_converges().run_for(seconds(1));
+
+    cluster.tamper([F], |drive| drive.medium.edit(twin, |bytes| bytes.copy_from_slice(&old))).scrub(F);
+    assert!(cluster.world.drive(ReplicaId(F)).medium.record_is_whole());
 }

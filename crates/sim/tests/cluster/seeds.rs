@@ -44,27 +44,3 @@ fn a_seed_replays_exactly_whether_or_not_it_is_traced() {
         assert_ne!(run.digest, simulate(seed + 1, 6, Trace::Off).digest);
     }
 }
-
-/// Each of these turned up once in 100,000 seeds. `journal/simulator-bugs.md` tells them.
-mod rare {
-    use super::run;
-
-    fn replay(seed: u64) {
-        run(seed..seed + 1, 6);
-    }
-
-    #[test]
-    fn a_checkpoint_that_is_reported_late_does_not_replace_a_newer_one() {
-        replay(2_851_991_033_044_968);
-    }
-
-    #[test]
-    fn a_primary_whose_acks_come_too_late_to_be_of_use_is_replaced() {
-        replay(2_851_991_033_087_274);
-    }
-
-    #[test]
-    fn a_twin_of_the_record_that_missed_a_write_is_written_anew() {
-        replay(2_851_991_033_097_432);
-    }
-}
