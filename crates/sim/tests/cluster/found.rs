@@ -82,6 +82,8 @@ fn a_new_primary_rewrites_the_uncommitted_blocks_that_it_had_to_splice() {
     cluster.damage([holders[0]], first).damage(holders[1..].to_vec(), first + 1);
     cluster.lose(Messages::of("canvass").from([others[3]])).start([others[3]]);
     assert_eq!(cluster.write(&request).first, first);
+    let primary = cluster.primary();
+    assert_eq!(cluster.status(primary).counters.found_damaged_blocks, 1);
 }
 
 #[test]

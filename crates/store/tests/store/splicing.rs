@@ -165,3 +165,16 @@ fn an_entrys_place_is_found_in_a_damaged_copy_even_if_it_or_a_neighbour_is_what_
         assert_eq!(find_entry(CLUSTER, block.index(), &copy, block.last() + 2), None);
     }
 }
+
+#[test]
+fn only_so_many_different_copies_of_a_block_are_kept() {
+    let block = block_of_view(1);
+    let splices_after = |junk: &[u8]| {
+        let mut lineage = Lineage::of(CLUSTER, block.block().name());
+        junk.iter().for_each(|&byte| lineage.add(1, vec![byte; BLOCK_SIZE].into()));
+        lineage.add(1, without(&block, Some(0..Hash::SIZE)));
+        !lineage.splice().is_empty()
+    };
+    let junk: Vec<u8> = (0..16).collect();
+    assert!(splices_after(&junk[..15].repeat(2)) && !splices_after(&junk));
+}

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod clients;
 mod disks;
+mod floods;
 mod network;
 mod pacing;
 mod reckoning;

@@ -218,3 +218,20 @@ fn a_rebuild_is_not_over_while_a_block_of_its_history_is_lost() {
 
     cluster.put_back([C], x.position).assert_converges().assert_verifies(F);
 }
+
+#[test]
+fn a_block_that_goes_bad_just_after_it_was_fetched_is_counted_as_damage_once_the_gap_has_closed() {
+    let mut setup = Setup::of(6).tiny();
+    setup.geometry.chapter_blocks = 200;
+    let mut cluster = Cluster::led_by(A, setup);
+    let x = cluster.pass_blocks(70).commit(transfer(1, 2, 100));
+    cluster.pass_blocks(130).run_for(seconds(1)).begin_rebuild(F).run_until_confirmed(F);
+    cluster.run_until("F is past it", |it| it.world.find_entry(ReplicaId(F), x.position + 20).is_some());
+
+    cluster.damage(ALL, x.position).look_up(F, x.transfer.id);
+    cluster.run_until_noted(F, "has caught up", |note| matches!(note, Note::CaughtUp(_)));
+    assert_eq!(damage(&cluster, F), [0, 0, 0]);
+    cluster.call(F, Call::Scrub);
+    cluster.run_until_noted(F, "calls it damage", |note| matches!(note, Note::Damaged(_)));
+    assert_eq!(damage(&cluster, F), [1, 1, 0]);
+}

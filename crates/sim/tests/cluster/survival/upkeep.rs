@@ -127,3 +127,21 @@ fn a_rebuild_goes_on_across_new_checkpoints_and_a_restart() {
     cluster.assert_verifies(F).assert_holds(x);
     assert!(cluster.notes(F).any(|note| matches!(note, Note::CaughtUp(_))));
 }
+
+#[test]
+fn the_background_scrub_counts_as_done_the_volumes_that_were_dropped_before_it_came_to_them() {
+    let mut setup = Setup::of(6).tiny();
+    setup.tuning.scrub_period = seconds(8);
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster
+        .pass_blocks(24)
+        .run_until("F is past its 12 chapters", |it| it.status(F).scrub_progress > 12.0 / 13.0);
+
+    // Now there are 24, and of all else that it listed, only the log's last block is left to read.
+    cluster.pass_blocks(24).run_for(millis(20));
+    let most = (0..2000)
+        .map(|_| cluster.run_for(millis(1)).status(F).scrub_progress)
+        .take_while(|&it| it > 0.0)
+        .fold(0.0, f64::max);
+    assert!((12.9..13.0).contains(&(most * 25.0)), "{most}");
+}

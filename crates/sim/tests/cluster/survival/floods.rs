@@ -1,0 +1,65 @@
+//! The bounds on memory and on work under way, which only a flood reaches.
+
+use mendlog_replica::{Lane, Note};
+use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, seconds, transfer};
+
+use crate::cast::*;
+
+#[test]
+fn a_donor_that_is_flooded_serves_a_few_keeps_some_waiting_and_drops_the_rest() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().tap(Messages::of("ask")).damage([F], x.position).scrub(F);
+    let ask = cluster.take_held(Messages::all()).remove(0);
+    let donor = ask.to.0;
+
+    cluster.heal().stall([donor], Lane::Read).tap(Messages::of("give"));
+    (0..200).for_each(|_| _ = cluster.deliver([ask.clone()]).run_for(millis(1)));
+    assert_eq!(cluster.unstall([donor], Lane::Read).run_for(millis(100)).held(&Messages::all()), 6 + 64);
+}
+
+#[test]
+fn a_backup_keeps_only_two_windows_of_batches_that_come_before_their_turn() {
+    for (early, taken) in [(8, 9), (9, 0)] {
+        let mut cluster = six();
+        cluster.world.setup.tuning.window_blocks = 4;
+        let before = cluster.reboot([F]).assert_converges().status(F).durable;
+        cluster.lose(Messages::of("pull")).hold(Messages::of("prepare").to([F])).pass_blocks(1 + early);
+
+        // Once it is full, even the first has to be pulled.
+        for batch in cluster.take_held(Messages::all()).into_iter().rev() {
+            cluster.deliver([batch]).run_for(millis(1));
+        }
+        assert_eq!(cluster.settle().status(F).durable, before + taken);
+    }
+}
+
+#[test]
+fn hits_beyond_what_can_be_looked_around_are_left_to_the_scrub() {
+    for (hits, neighbour_is_found) in [(100, true), (140, false)] {
+        let mut cluster = six();
+        let [x, y, neighbour] =
+            [63, 150, 0].map(|blocks| cluster.pass_blocks(blocks).commit(transfer(1, 2, 1)));
+        cluster.run_for(seconds(1)).damage([F], neighbour.position).stall([F], Lane::Background);
+
+        // Each leaves 127 blocks to be looked at.
+        for paid in std::iter::repeat_n(x, hits).chain([y]) {
+            let read = cluster.damage([F], paid.position).look_up(F, paid.transfer.id);
+            assert!(cluster.response(read).is_ok());
+        }
+        let found = cluster.unstall([F], Lane::Background).run_for(seconds(1)).status(F).counters;
+        assert_eq!(found.found_damaged_blocks, hits as u64 + 1 + u64::from(neighbour_is_found));
+    }
+}
+
+#[test]
+fn a_catch_up_goes_past_lost_blocks_but_does_not_pile_them_up() {
+    let mut cluster = Cluster::led_by(A, Setup::of(6).tiny());
+    let paid: Vec<_> = (0..80).map(|_| cluster.commit(transfer(1, 2, 1))).collect();
+    cluster.run_for(seconds(1));
+    paid[1..70].iter().for_each(|paid| _ = cluster.damage_with([A, B, C, D, E], paid.position, Harm::Zero));
+
+    // Four times its width of six steps, each of two blocks.
+    let lost = cluster.begin_rebuild(F).run_for(seconds(3)).notes(F).filter(|it| matches!(it, Note::Lost(_)));
+    assert_eq!(lost.count(), 4 * 6 * 2);
+}
