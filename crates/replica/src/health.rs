@@ -42,12 +42,17 @@ struct Gauge {
 struct Straggler {
     /// A commit point that it has yet to reach, and when that was committed.
     behind: Option<(u64, Instant)>,
+    /// How far it has got, and when it got there.
+    reached: (u64, Instant),
 }
 
 impl Straggler {
     /// Gives how late it was, each time that it reaches the point that it was behind.
     fn observe(&mut self, now: Instant, reached: u64, commit: u64) -> Option<Duration> {
         let lateness = self.behind.take_if(|(blocks, _)| reached >= *blocks).map(|(_, since)| now - since);
+        if reached != self.reached.0 {
+            self.reached = (reached, now);
+        }
         if reached < commit {
             self.behind.get_or_insert((commit, now));
         }
@@ -56,6 +61,10 @@ impl Straggler {
 
     fn is_stuck(&self, cx: &Context) -> bool {
         self.behind.is_some_and(|(_, since)| cx.now - since > cx.tuning.timeout * 4)
+    }
+
+    fn has_stopped(&self, cx: &Context) -> bool {
+        self.is_stuck(cx) && cx.now - self.reached.1 > cx.tuning.timeout * 4
     }
 }
 
@@ -117,8 +126,8 @@ impl Health {
     }
 
     /// Whether the books have stopped following the log, and so can answer no read.
-    pub fn books_are_stuck(&self, cx: &Context) -> bool {
-        self.books.is_stuck(cx)
+    pub fn books_have_stopped(&self, cx: &Context) -> bool {
+        self.books.has_stopped(cx)
     }
 
     pub fn is_slow(&self, cx: &Context) -> bool {

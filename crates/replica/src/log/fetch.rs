@@ -18,6 +18,7 @@ use crate::mend::{Cause, Mender};
 pub(crate) struct Fetch {
     head: Head,
     floor: Head,
+    began: Instant,
     next: BlockRef,
     /// Newest first.
     blocks: Vec<Block>,
@@ -36,11 +37,12 @@ enum Stage {
 }
 
 impl Fetch {
-    pub fn new(head: Head, commit: Head) -> Self {
+    pub fn new(head: Head, commit: Head, began: Instant) -> Self {
         let (next, appetite) = (last_block(head), Appetite::default());
         Self {
             head,
             floor: commit,
+            began,
             next,
             blocks: Vec::new(),
             borrowed: Vec::new(),
@@ -92,9 +94,13 @@ impl Fetch {
         }
     }
 
-    /// Whether our own disk has kept it waiting for so long.
-    pub fn is_hung(&self, cx: &Context, limit: Duration) -> bool {
-        matches!(self.stage, Stage::Reading(since) if cx.now - since > limit)
+    /// Whether our own disk or our own links have kept it waiting for so long, and another would do better.
+    pub fn is_hung(&self, cx: &Context, mender: &Mender, limit: Duration) -> bool {
+        match self.stage {
+            Stage::Reading(since) => cx.now - since > limit,
+            Stage::Asking => cx.now - self.began > limit && mender.is_ill_served(cx, self.began),
+            Stage::Ready | Stage::Over(_) => false,
+        }
     }
 
     pub fn borrowed(&self) -> &[Damage] {

@@ -18,6 +18,7 @@ use crate::peers::Peers;
 const OUTSTANDING: usize = 2;
 const URGENT_BLOCKS: usize = 16;
 const BULK_BLOCKS: usize = 256;
+const MOST_TIMEOUTS: u32 = 8;
 const SHUNNED_TIMEOUTS: u32 = 32;
 
 #[derive(Default)]
@@ -29,8 +30,8 @@ pub(super) struct Asks {
 
 #[derive(Clone, Copy, Default)]
 struct Conduct {
-    /// Having let a request run out, it is asked last until this time.
-    shunned_until: Instant,
+    /// When it last let a request run out. For a while after that, it is asked last.
+    failed_at: Option<Instant>,
     /// Whether it has given no answer at all since that request was made.
     mute: bool,
     /// How many requests had been made when it last answered.
@@ -42,6 +43,12 @@ struct Outstanding {
     urgent: bool,
     blocks: Vec<BlockRef>,
     until: Instant,
+}
+
+impl Conduct {
+    fn is_shunned(self, cx: &Context) -> bool {
+        self.failed_at.is_some_and(|at| cx.now - at < cx.tuning.timeout * SHUNNED_TIMEOUTS)
+    }
 }
 
 /// Wants that can share a request.
@@ -74,12 +81,12 @@ impl Kind {
     /// no use late. A derived block is, so once a majority lacks it, finding that out is not put off.
     fn timeouts(self, blocks: &[BlockRef], rounds: u32) -> u32 {
         let is_derived = matches!(blocks[0].address, Address::Volume(..));
-        match (self.hurried && is_derived, self.urgent) {
-            (true, _) if blocks.len() <= URGENT_BLOCKS && rounds > 0 => 1,
-            (true, false) => 4,
-            (_, true) => 1 << rounds.min(3),
-            (false, false) => 4 << rounds.min(3),
-        }
+        let least = match blocks.len() {
+            _ if self.urgent => 1,
+            ..=URGENT_BLOCKS => 2,
+            _ => 4,
+        };
+        if self.hurried && is_derived { least } else { (least << rounds.min(3)).min(MOST_TIMEOUTS) }
     }
 }
 
@@ -118,7 +125,7 @@ impl Asks {
     }
 
     pub fn mute(&self, cx: &Context) -> ReplicaSet {
-        let is_mute = |conduct: Conduct| conduct.mute && cx.now < conduct.shunned_until;
+        let is_mute = |conduct: Conduct| conduct.mute && conduct.is_shunned(cx);
         cx.peers().iter().filter(|peer| is_mute(self.donors[peer.index()])).collect()
     }
 
@@ -131,10 +138,17 @@ impl Asks {
         }
     }
 
-    pub fn expire(&mut self, cx: &Context, wants: &mut BTreeMap<BlockRef, Want>) {
-        while let Some((&number, ask)) = self.outstanding.iter().find(|(_, ask)| cx.now >= ask.until) {
+    /// How many donors have let a request run out since then.
+    pub fn failed_since(&self, since: Instant) -> usize {
+        self.donors.iter().filter(|conduct| conduct.failed_at > Some(since)).count()
+    }
+
+    /// A request whose donor has fallen out of touch is probably lost, however long it was given.
+    pub fn expire(&mut self, cx: &Context, in_touch: ReplicaSet, wants: &mut BTreeMap<BlockRef, Want>) {
+        let is_over = |ask: &Outstanding| cx.now >= ask.until || !in_touch.contains(ask.donor);
+        while let Some((&number, ask)) = self.outstanding.iter().find(|(_, ask)| is_over(ask)) {
             let conduct = &mut self.donors[ask.donor.index()];
-            conduct.shunned_until = cx.now + cx.tuning.timeout * SHUNNED_TIMEOUTS;
+            conduct.failed_at = Some(cx.now);
             conduct.mute |= number > conduct.answered_after;
             self.close(number, ReplicaSet::NONE, wants);
         }
@@ -161,7 +175,7 @@ impl Asks {
         primary: Option<ReplicaId>,
     ) -> Option<ReplicaId> {
         let (untried, lively, mute) = (peers.in_touch(cx).minus(kind.tried), peers.lively(cx), self.mute(cx));
-        let is_shunned = |peer: ReplicaId| cx.now < self.donors[peer.index()].shunned_until;
+        let is_shunned = |peer: ReplicaId| self.donors[peer.index()].is_shunned(cx);
         let rank = |peer: ReplicaId| {
             let is_primary = Some(peer) == primary;
             (

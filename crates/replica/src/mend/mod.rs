@@ -135,6 +135,11 @@ impl Mender {
         self.asks.mute(cx)
     }
 
+    /// Whether so many peers have left requests unanswered since then that our own links must be at fault.
+    pub fn is_ill_served(&self, cx: &Context, since: Instant) -> bool {
+        self.asks.failed_since(since) >= cx.quorums.witnesses()
+    }
+
     /// For a candidate, once everyone has had a chance: the block and its ancestors, or `None` if it failed.
     pub fn collect(&mut self, block: &BlockRef) -> Option<Option<Vec<Block>>> {
         let Some(want) = self.wants.get_mut(block) else { return Some(None) };
@@ -163,8 +168,8 @@ impl Mender {
         }
         self.review_at = cx.now + cx.tuning.heartbeat;
         cx.due(self.review_at);
-        self.asks.expire(cx, &mut self.wants);
         let in_touch = peers.in_touch(cx);
+        self.asks.expire(cx, in_touch, &mut self.wants);
         self.cannot_recompute = peers.told().full || peers.gossip(cx).any(|(_, gossip)| gossip.alarms.lost);
         for (&block, want) in &mut self.wants {
             want.advance(cx, block, in_touch);

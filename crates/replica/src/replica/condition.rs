@@ -126,8 +126,7 @@ impl Replica {
             .or_else(|| self.remedies.for_loss(cx, &self.peers, &self.keeper, &self.mender, primary));
         let held = self.log.commit().min(self.log.flushed());
         // Books that still answer most reads are not put away when there is no room to make new ones.
-        let has_room =
-            !self.alarms.full || self.keeper.applied().is_none() || self.health.books_are_stuck(cx);
+        let has_room = !self.alarms.full || !self.has_working_books();
         let can_be_done = |remedy: &Remedy| {
             remedy.head().blocks <= held.blocks && (has_room || !matches!(remedy, Remedy::Recompute(_)))
         };
@@ -138,7 +137,7 @@ impl Replica {
         let is_better = |(_, peer): (_, &Gossip)| peer.role == Role::Backup && !peer.alarms.reluctant;
         let has_heir = self.peers.gossip(&self.cx).any(is_better) && self.peers.has_majority(&self.cx);
         // In an overloaded cluster every replica is slow by turns, and a view change only adds to the work.
-        let is_able = self.keeper.applied().is_some() && !self.alarms.full && !self.retiring;
+        let is_able = self.has_working_books() && !self.alarms.full && !self.retiring;
         let trial = self.cx.tuning.timeout * if is_able && self.health.is_slow(&self.cx) { 16 } else { 1 };
         let has_had_time = self.cx.now - self.working.1 > trial;
         if matches!(self.node.office(), Office::Primary { .. })
@@ -148,6 +147,10 @@ impl Replica {
         {
             self.node.resign("another replica is in better condition to lead");
         }
+    }
+
+    fn has_working_books(&self) -> bool {
+        self.keeper.applied().is_some() && !self.health.books_have_stopped(&self.cx)
     }
 
     fn applied(&self) -> Head {

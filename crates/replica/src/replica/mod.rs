@@ -199,7 +199,11 @@ impl Replica {
 
     /// Lets the protocol act, until it has seen the results of all that it has done.
     fn steer(&mut self) {
-        if self.fetch.as_ref().is_some_and(|fetch| fetch.is_hung(&self.cx, self.node.patience() * 2)) {
+        if self
+            .fetch
+            .as_ref()
+            .is_some_and(|fetch| fetch.is_hung(&self.cx, &self.mender, self.node.patience() * 2))
+        {
             self.node.give_up();
         }
         loop {
@@ -242,7 +246,7 @@ impl Replica {
                 vsr::Effect::Send(to, message) => cx.broadcast(to, Body::Protocol(message)),
                 vsr::Effect::Fetch(head) => {
                     self.mender.retain(|_, cause| cause != Cause::Candidacy);
-                    self.fetch = Some(Fetch::new(head, self.log.commit()));
+                    self.fetch = Some(Fetch::new(head, self.log.commit(), cx.now));
                 }
                 vsr::Effect::Copy { view, start, installed } => self.begin_copy(view, start, installed),
                 vsr::Effect::Commit(head) => self.log.hear_commit(cx, head),

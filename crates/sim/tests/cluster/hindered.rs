@@ -201,3 +201,38 @@ fn a_twin_of_the_record_that_missed_a_write_is_written_anew() {
     cluster.tamper([F], |drive| drive.medium.edit(twin, |bytes| bytes.copy_from_slice(&old))).scrub(F);
     assert!(cluster.world.drive(ReplicaId(F)).medium.record_is_whole());
 }
+
+#[test]
+fn a_request_for_history_that_a_partition_swallowed_is_not_waited_for_when_it_is_over() {
+    for outage in (2000..3000).step_by(200) {
+        let mut cluster = with_checkpoints();
+        cluster.begin_rebuild(F).run_until_confirmed(F).lose(Messages::of("ask")).run_for(millis(outage) * 4);
+        assert!(cluster.status(F).catch_up.is_some());
+
+        cluster.partition([F]).run_for(millis(500)).heal().run_for(millis(600));
+        assert!(cluster.status(F).catch_up.is_none(), "{outage}");
+    }
+}
+
+#[test]
+fn a_candidate_whose_requests_go_astray_soon_leaves_the_view_change_to_another() {
+    let mut cluster = six();
+    cluster.strand(A, [C], transfer(1, 2, 7));
+    let timeout = cluster.world.setup.tuning.timeout;
+    cluster.lose(Messages::of("ask").from([B])).stop([A]);
+
+    let began = cluster.world.now();
+    cluster.run_until("another leads", |it| it.leader().is_some());
+    assert!(
+        cluster.world.now() - began < timeout * 5 && !cluster.noted(|it| matches!(it, Note::SetAside(_)))
+    );
+}
+
+#[test]
+fn a_new_primary_whose_books_do_not_move_at_all_is_given_no_long_trial() {
+    let mut cluster = six();
+    cluster.stall([B], Lane::Apply).stop([A]).run_until_leading(B).submit(B, transfer(1, 2, 1));
+
+    let timeout = cluster.world.setup.tuning.timeout;
+    assert_ne!(cluster.run_for(timeout * 8).primary(), B);
+}
