@@ -40,9 +40,6 @@ pub struct TuningFlags {
     /// Threads that serve clients. Raise it if those named clients-N are nearly always busy [default: 1 or 2]
     #[arg(long, value_name = "N", env = "MENDLOG_CLIENT_THREADS")]
     pub client_threads: Option<NonZero<u8>>,
-    /// Never take real-time priority. Otherwise the few threads that payments wait for do, where that is allowed
-    #[arg(long, env = "MENDLOG_NO_REAL_TIME", value_parser = clap::builder::BoolishValueParser::new())]
-    pub no_real_time: bool,
 }
 
 impl TuningFlags {

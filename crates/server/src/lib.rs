@@ -22,7 +22,6 @@ mod heap;
 mod lobby;
 mod monitor;
 mod peers;
-mod priority;
 mod rpc;
 mod security;
 mod server;

@@ -15,8 +15,7 @@ use tokio::runtime;
 use crate::driver::{Clock, Driver, Handle};
 use crate::monitor::Monitor;
 use crate::peers::{Links, Runtimes};
-use crate::priority::{self, Priority};
-use crate::threads::{spawn_janitor, spawn_runtime, spawn_warmers, usual_client_threads};
+use crate::threads::{Urgency, spawn_janitor, spawn_runtime, spawn_warmers, usual_client_threads};
 use crate::{DirectoryError, FileDisk, Security, lobby, monitor, rpc};
 
 /// How long a replica that is told to stop waits for another to take over.
@@ -40,8 +39,6 @@ pub struct Options {
     pub security: Security,
     /// How many threads serve clients, if not as many as suit this machine.
     pub client_threads: Option<NonZero<u8>>,
-    /// Whether the threads that payments wait for take real-time priority, if the process may.
-    pub real_time: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -65,21 +62,17 @@ pub struct Server {
 
 impl Server {
     pub async fn start(options: Options) -> Result<Self, StartError> {
-        let Options { config, data, peers, peer_listen, listen, http, security, client_threads, real_time } =
-            options;
-        if real_time {
-            priority::allow_real_time();
-        }
+        let Options { config, data, peers, peer_listen, listen, http, security, client_threads } = options;
         assert_eq!(peers.len(), usize::from(config.cluster.replicas));
         let open_files = raise_open_file_limit();
         let runtimes = Runtimes {
-            live: spawn_runtime("live".into(), Priority::Live)?,
-            bulk: spawn_runtime("bulk".into(), Priority::Background)?,
+            live: spawn_runtime("live".into(), Urgency::Live)?,
+            bulk: spawn_runtime("bulk".into(), Urgency::Background)?,
         };
         let peer_listener = bind(&runtimes.live, "peers", peer_listen).await?;
         let client_listener = bind(&runtimes.bulk, "clients", listen).await?;
         let address = client_listener.local_addr()?;
-        let watcher = spawn_runtime("monitor".into(), Priority::Background)?;
+        let watcher = spawn_runtime("monitor".into(), Urgency::Background)?;
         let http_listener = match http {
             Some(http) => Some(bind(&watcher, "operators", http).await?),
             None => None,

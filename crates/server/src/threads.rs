@@ -10,14 +10,41 @@ use std::{future, io, thread};
 use tokio::runtime::{Builder, Handle};
 
 use crate::FileDisk;
-use crate::priority::Priority;
+
+/// Whether a payment waits for a thread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    Live,
+    Background,
+}
+
+impl Urgency {
+    /// Tells the scheduler, for the calling thread. Asking for short turns gets no more of the processor
+    /// and needs no privilege, but the thread is run sooner when it wakes. Linux before 6.12 ignores it.
+    pub fn declare(self) {
+        const SHORT_TURN_NANOS: u64 = 300_000;
+        let Ok(nice) = rustix::process::getpriority_process(None) else { return };
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: 0,
+            sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+            sched_nice: nice,
+            sched_priority: 0,
+            sched_runtime: if self == Self::Live { SHORT_TURN_NANOS } else { 0 },
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: The kernel only reads the structure, whose size it is told. A refusal changes nothing.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    }
+}
 
 /// Starts a thread that runs whatever is spawned on it, for as long as the process lives.
-pub fn spawn_runtime(name: String, priority: Priority) -> io::Result<Handle> {
+pub fn spawn_runtime(name: String, urgency: Urgency) -> io::Result<Handle> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name(name).spawn(move || {
-        priority.declare();
+        urgency.declare();
         runtime.block_on(future::pending::<()>())
     })?;
     Ok(handle)

@@ -94,7 +94,6 @@ impl Args {
             listen: self.listen.clone(),
             http: self.http.clone(),
             client_threads: self.tuning.client_threads,
-            real_time: !self.tuning.no_real_time,
             security: self.security.open(&self.member)?,
         })
     }

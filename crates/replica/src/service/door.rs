@@ -127,7 +127,7 @@ impl Door {
         }
         if self.unsent < end && (cx.quorums.owner(view) == cx.me || cx.due(self.forward_at)) {
             if self.send(cx, view, self.unsent.max(self.first)..end, Duration::ZERO) {
-                self.forward_at = cx.now + cx.tuning.linger / 2;
+                self.forward_at = cx.now + cx.tuning.linger / 4;
             }
             self.unsent = end;
         }

@@ -19,7 +19,6 @@ use tokio::runtime;
 use tokio::sync::oneshot;
 
 use crate::peers::Links;
-use crate::priority::Promptness;
 use crate::rpc::{Replies, Waiter};
 use alarm::Alarm;
 pub use inbox::Handle;
@@ -82,9 +81,7 @@ impl Driver {
 
     async fn run(mut self, mut alarm: Alarm) {
         let (mut inputs, mut effects) = (Vec::new(), Vec::new());
-        let mut promptness = Promptness::begin();
         loop {
-            promptness.review();
             let now = self.clock.now();
             inputs.drain(..).for_each(|input| self.take(now, input));
             let deadline = self.replica.poll(now, &mut effects);

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::{Handle, Input};
 use crate::disk::gait;
-use crate::priority::{Priority, Promptness};
+use crate::threads::Urgency;
 
 fn width(lane: Lane) -> usize {
     match lane {
@@ -68,8 +68,7 @@ impl Pools {
 }
 
 fn work(lane: Lane, queue: &Mutex<Queue>, inbox: &Handle) {
-    if lane == Lane::Background { Priority::Background } else { Priority::Live }.declare();
-    let mut promptness = (!matches!(lane, Lane::Read | Lane::Background)).then(Promptness::begin);
+    if lane == Lane::Background { Urgency::Background } else { Urgency::Live }.declare();
     let me = thread::current();
     let mut done = None;
     loop {
@@ -87,7 +86,6 @@ fn work(lane: Lane, queue: &Mutex<Queue>, inbox: &Handle) {
         if let Some(done) = done.take() {
             inbox.send(Input::Done(done));
         }
-        promptness.iter_mut().for_each(Promptness::review);
         match job {
             Some(job) => done = Some(gait::at(job.pace(), || job.run())),
             None => thread::park(),

@@ -12,7 +12,6 @@ use futures::FutureExt;
 use futures::future::RemoteHandle;
 use tokio::runtime;
 
-use crate::priority::Priority;
 use crate::threads;
 
 /// A message of more bytes than this is bulky, and so is an answer of more items.
@@ -24,7 +23,7 @@ pub struct BackRoom(runtime::Handle);
 
 impl BackRoom {
     pub fn open(number: usize) -> io::Result<Self> {
-        threads::spawn_runtime(format!("back-room-{number}"), Priority::Background).map(Self)
+        threads::spawn_runtime(format!("back-room-{number}"), threads::Urgency::Background).map(Self)
     }
 
     /// The work is dropped if its handle is.

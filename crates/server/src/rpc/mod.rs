@@ -41,7 +41,6 @@ use tower_service::Service;
 use crate::driver::Handle;
 use crate::lobby::{Lobby, Seat};
 use crate::monitor::Monitor;
-use crate::priority::Priority;
 use crate::security::Wire;
 use crate::{Security, threads};
 use back_room::BackRoom;
@@ -123,7 +122,7 @@ pub fn start(
 ) -> io::Result<Replies> {
     let mut replies = Replies::default();
     let open = |number| {
-        let runtime = threads::spawn_runtime(format!("clients-{number}"), Priority::Live)?;
+        let runtime = threads::spawn_runtime(format!("clients-{number}"), threads::Urgency::Live)?;
         let dispatcher = Dispatcher::open(&house, &runtime, &mut replies);
         let (service, back_room) = (service(&house, dispatcher.clone()), BackRoom::open(number)?);
         Ok(Arc::new(ClientThread { house: house.clone(), runtime, service, dispatcher, back_room }))
