@@ -28,10 +28,10 @@ const CHECKSUM_SIZE: usize = 8;
 const CLUSTER_OFFSET: usize = 32;
 
 #[rustfmt::skip]
-pub const MESSAGE_KINDS: [&str; 24] = [
+pub const MESSAGE_KINDS: [&str; 26] = [
     "canvass", "support", "propose", "promise", "recheck", "rechecked", "refuse", "lead", "follow", "resign",
     "poll", "polled", "ask-read", "grant-read", "gossip", "forward", "answer", "prepare", "pull", "pulled",
-    "expect", "passed", "ask", "give",
+    "expect", "passed", "ask", "give", "ack", "placed",
 ];
 
 pub fn run(input: &mut Input) {

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Refusal;
 use crate::peers::Gossip;
-use crate::service::CallId;
+use crate::service::{CallId, Places};
 
 #[derive(Clone)]
 pub struct Message(pub(crate) Body);
@@ -67,6 +67,13 @@ pub(crate) enum Body {
 
     Ask(Ask),
     Give(Give),
+
+    /// From the primary to a door that is far away, ahead of the batch with this head.
+    Placed {
+        door: BootId,
+        head: Head,
+        places: Places,
+    },
 }
 
 /// "Do you have these blocks?"
@@ -129,6 +136,7 @@ impl Message {
             Body::Gossip(_) => "gossip",
             Body::Forward { .. } => "forward",
             Body::Answer { .. } => "answer",
+            Body::Placed { .. } => "placed",
             Body::Prepare { .. } => "prepare",
             Body::Expect { .. } => "expect",
             Body::Passed { .. } => "passed",

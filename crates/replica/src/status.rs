@@ -59,6 +59,8 @@ pub struct Counters {
     pub scrubbed_blocks: u64,
     pub views: u64,
     pub batches: u64,
+    /// Writes that this door answered from its own books, before the primary could.
+    pub early_answers: u64,
     pub checkpoints: u64,
 }
 

@@ -87,6 +87,7 @@ pub enum Mark {
     FullDiskSeen,
     ServedWithFaultsInPlace,
     VerifiedAfterCrash,
+    AcksCountedByBackup,
     WriteAcknowledged,
     ReadAnswered,
     RetryAnswered,

@@ -3,6 +3,7 @@
 use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
 
 use crate::seat::{Repeater, Seat};
+use crate::tally::Count;
 use crate::{BootId, Effect, Local, Message, Progress};
 
 pub(crate) struct Backup {
@@ -14,6 +15,7 @@ pub(crate) struct Backup {
     path: PathToConfirmation,
     /// What we last told the primary, or `None` if it is owed an answer.
     said: Option<Progress>,
+    count: Count,
 }
 
 enum PathToConfirmation {
@@ -38,7 +40,7 @@ impl Backup {
                 repeater: Repeater::default(),
             }
         };
-        Self { view, start, goal: start, round: 0, path, said: None }
+        Self { view, start, goal: start, round: 0, path, said: None, count: Count::default() }
     }
 
     pub fn on_lead(&mut self, seat: &mut Seat, head: Head, commit: Head, round: u64) {
@@ -49,6 +51,10 @@ impl Backup {
         if commit.blocks >= self.start.blocks {
             seat.setbacks = 0;
         }
+    }
+
+    pub fn on_ack(&mut self, seat: &Seat, from: ReplicaId, head: Head) {
+        self.count.on_ack(seat, seat.quorums.owner(self.view), from, head);
     }
 
     pub fn on_polled(&mut self, from: ReplicaId, view: View, leading: Option<Head>) {
@@ -75,6 +81,9 @@ impl Backup {
         if self.said.replace(progress) != Some(progress) {
             let received = local.matched_in(self.view).map_or(local.commit, |matched| matched.head).blocks;
             seat.send(seat.quorums.owner(self.view), Message::Follow { view: self.view, received, progress });
+        }
+        if let Progress::Confirmed { ack, .. } = progress {
+            self.count.poll(seat, self.view, ack);
         }
     }
 

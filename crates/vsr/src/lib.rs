@@ -27,6 +27,7 @@ mod primary;
 mod quorum;
 mod reads;
 mod seat;
+mod tally;
 mod voter;
 mod watch;
 

@@ -141,6 +141,12 @@ pub enum Message {
         view: View,
         commit: Head,
     },
+
+    /// The ack of a confirmed replica, for backups that are far from the primary to count.
+    Ack {
+        view: View,
+        head: Head,
+    },
 }
 
 impl Message {
@@ -160,6 +166,7 @@ impl Message {
             Self::Polled { .. } => "polled",
             Self::AskRead { .. } => "ask-read",
             Self::GrantRead { .. } => "grant-read",
+            Self::Ack { .. } => "ack",
         }
     }
 

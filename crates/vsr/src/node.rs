@@ -106,6 +106,11 @@ impl Node {
         }
     }
 
+    /// For a primary, whether its backups are counting acks, and so learn of a commit before it could tell them.
+    pub fn backups_count(&self) -> bool {
+        matches!(&self.role, Role::Primary(primary) if primary.distance.is_far(&self.seat))
+    }
+
     /// Call when a read arrives, and answer it once [`read_point`](Self::read_point) has been applied.
     pub fn begin_read(&mut self) -> ReadId {
         self.reads.begin()
@@ -175,6 +180,9 @@ impl Node {
                 if view == primary.view =>
             {
                 primary.on_follow(seat, from, received, progress);
+            }
+            (Message::Ack { view, head }, Role::Backup(backup)) if view == backup.view => {
+                backup.on_ack(seat, from, head);
             }
             (Message::Resign { view }, _) if view == seat.oath.view => self.watch.lose_leader(seat),
             // Rule 1: a suspect answers no polls.

@@ -9,6 +9,7 @@ use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::candidate::Election;
 use crate::seat::Seat;
+use crate::tally::{Distance, Tally};
 use crate::{BootId, Effect, Local, Message, Progress, ReadId};
 
 /// How many timeouts the log may stand uncommitted, with the backups in touch, before the primary goes.
@@ -23,6 +24,10 @@ pub(crate) struct Primary {
     pub commit: Head,
     counted: Vec<BootId>,
     peers: [Peer; ReplicaId::LIMIT as usize],
+    tally: Tally,
+    pub distance: Distance,
+    /// Our own last ack to the backups. One of them may have committed this far without our knowing.
+    shared: Head,
     /// Every heartbeat begins a round.
     round: u64,
     round_began: Instant,
@@ -40,7 +45,6 @@ struct Peer {
     /// Confirmed, or sure to be once it has the starting log.
     counts: bool,
     vouched: u64,
-    ack: Option<Head>,
 }
 
 struct WaitingRead {
@@ -49,6 +53,8 @@ struct WaitingRead {
     read: ReadId,
     /// The first round begun after it arrived.
     round: u64,
+    /// What we had shared by then.
+    blocks: u64,
 }
 
 impl Primary {
@@ -56,13 +62,16 @@ impl Primary {
         let Election { start, commit, counted, cold_start } = election;
         seat.copy(view, start);
         seat.effects.extend([Effect::Commit(commit), Effect::Leading { view, start, cold_start }]);
-        let peer = Peer { heard_at: seat.now, received: start.blocks, counts: true, vouched: 0, ack: None };
+        let peer = Peer { heard_at: seat.now, received: start.blocks, counts: true, vouched: 0 };
         Self {
             view,
             start,
             commit,
             counted,
             peers: [peer; ReplicaId::LIMIT as usize],
+            tally: Tally::default(),
+            distance: Distance::new(seat),
+            shared: Head::GENESIS,
             round: 0,
             round_began: seat.now,
             reads: VecDeque::new(),
@@ -82,12 +91,12 @@ impl Primary {
         match progress {
             Progress::Suspect(boot) => {
                 peer.counts = self.counted.contains(&boot);
-                peer.ack = None;
+                self.tally.forget(from);
             }
             Progress::Confirmed { round, ack } => {
                 peer.counts = true;
                 peer.vouched = peer.vouched.max(round);
-                peer.ack = peer.ack.into_iter().chain(ack).reduce(Head::max);
+                ack.into_iter().for_each(|ack| self.tally.note(from, ack));
             }
         }
     }
@@ -96,7 +105,13 @@ impl Primary {
         if self.reads.len() == WAITING_READS {
             self.reads.pop_front();
         }
-        self.reads.push_back(WaitingRead { from, asker, read, round: self.round + 1 });
+        self.reads.push_back(WaitingRead {
+            from,
+            asker,
+            read,
+            round: self.round + 1,
+            blocks: self.shared.blocks,
+        });
     }
 
     /// Gives the reason to resign, if there is one.
@@ -106,9 +121,10 @@ impl Primary {
         self.count_acks(seat, local);
         let head = self.head(local);
         // With nothing to commit, a view is still of no use if it could not vouch for a read.
-        let confirmed = self.in_touch(seat).filter(|(_, peer)| peer.ack.is_some()).count() + 1;
+        let confirmed = self.in_touch(seat).filter(|&(id, _)| self.tally.of(id).is_some()).count() + 1;
         let is_idle = self.established && seat.confirmed && head == self.commit;
-        if local.halted || is_idle && confirmed >= seat.quorums.witnesses() {
+        let holds_up_a_read = self.reads.front().is_some_and(|read| read.blocks > self.commit.blocks);
+        if local.halted && !holds_up_a_read || is_idle && confirmed >= seat.quorums.witnesses() {
             self.progressed_at = seat.now;
         }
         // Before the heartbeat, which could overtake a resignation and make the backups wait on us again.
@@ -116,10 +132,12 @@ impl Primary {
         if self.round == 0 || seat.now >= self.deadline(seat) {
             self.round += 1;
             self.round_began = seat.now;
+            self.distance.on_round(seat, self.round);
             let Self { view, start, commit, round, .. } = *self;
             let counted = self.counted.clone();
             seat.broadcast(seat.peers(), Message::Lead { view, start, counted, head, commit, round });
         }
+        self.share_ack(seat);
         self.grant_reads(seat);
         Ok(())
     }
@@ -141,12 +159,10 @@ impl Primary {
 
     /// Rule 12: a majority of acks, all from confirmed replicas that have installed this view.
     fn count_acks(&mut self, seat: &mut Seat, local: &Local) {
-        let own = local.held_in(self.view).filter(|_| seat.confirmed);
-        let acks = seat.peers().iter().filter_map(|peer| self.peers[peer.index()].ack).chain(own);
-        let agreed = |head: &Head| {
-            acks.clone().filter(|ack| ack.blocks >= head.blocks).count() >= seat.quorums.majority()
-        };
-        let Some(head) = acks.clone().filter(agreed).reduce(Head::max) else { return };
+        if let Some(own) = local.held_in(self.view).filter(|_| seat.confirmed) {
+            self.tally.note(seat.me, own);
+        }
+        let Some(head) = self.tally.agreed(seat) else { return };
         if head.blocks >= self.start.blocks && (!self.established || head.blocks > self.commit.blocks) {
             self.established = true;
             self.commit = self.commit.max(head);
@@ -156,13 +172,30 @@ impl Primary {
         }
     }
 
+    fn share_ack(&mut self, seat: &mut Seat) {
+        let vouchers = |round| self.peers.iter().filter(|peer| peer.vouched >= round).count();
+        self.distance.observe(seat, |round| vouchers(round) + 1 >= seat.quorums.majority());
+        let is_news = |own: &Head| own.blocks > self.shared.blocks.max(self.commit.blocks);
+        if let Some(head) = self.tally.of(seat.me).filter(is_news)
+            && self.established
+            && self.distance.is_far(seat)
+        {
+            self.shared = head;
+            seat.broadcast(seat.peers(), Message::Ack { view: self.view, head });
+        }
+    }
+
     /// Rule 12: if enough confirmed replicas were still in this view after a read arrived, no later
-    /// view had committed anything by then, so our commit point covers every acknowledged write.
+    /// view had committed anything by then, so our commit point covers every acknowledged write, once
+    /// it has caught up with any that a backup can have counted.
     fn grant_reads(&mut self, seat: &mut Seat) {
-        while let Some(&WaitingRead { from, asker, read, round }) = self.reads.front() {
+        while let Some(&WaitingRead { from, asker, read, round, blocks }) = self.reads.front() {
             let backups =
                 seat.peers().iter().filter(|peer| self.peers[peer.index()].vouched >= round).count();
             if !self.established || !seat.confirmed || backups + 1 < seat.quorums.witnesses() {
+                return;
+            }
+            if self.commit.blocks < blocks {
                 return;
             }
             seat.send(from, Message::GrantRead { asker, read, view: self.view, commit: self.commit });

@@ -15,6 +15,8 @@ pub struct Timing {
     pub grace: Duration,
     /// The least time between two rounds of vouching for reads.
     pub read_gap: Duration,
+    /// If every round takes this long, backups count acks too.
+    pub far: Duration,
     /// A replica whose log is this many blocks short of what is committed leaves the lead to others.
     pub reach: u64,
 }

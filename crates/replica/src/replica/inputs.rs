@@ -78,6 +78,9 @@ impl Replica {
             Finished::Books(edition, _) if edition != keeper.edition() => {}
             Finished::Books(_, finished) => {
                 let applied = keeper.on_finished(cx, finished, &mut self.log, mender);
+                if self.node.is_confirmed() {
+                    self.door.on_applied(cx, &applied);
+                }
                 if let Some(desk) = &mut self.desk {
                     desk.on_applied(cx, applied, &mut self.door, &mut self.reader);
                 }
@@ -131,6 +134,7 @@ impl Replica {
                     self.door.answer(cx, call, answer.map(Reply::Written));
                 }
             }
+            Body::Placed { door, head, places } if door == cx.boot => self.door.on_placed(head, places),
             Body::Prepare { view, commit, batch, onward } if from == cx.quorums.owner(view) => {
                 if self.node.hear_prepare(view, batch.head(), commit) {
                     pass_on(cx, view, &batch, onward);
@@ -159,6 +163,7 @@ impl Replica {
             Body::Give(give) if give.asker == cx.boot => self.mender.on_give(cx, from, give),
             // From a stranger to the view, or for an earlier boot.
             Body::Answer { .. }
+            | Body::Placed { .. }
             | Body::Prepare { .. }
             | Body::Expect { .. }
             | Body::Passed { .. }

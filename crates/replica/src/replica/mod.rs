@@ -99,8 +99,14 @@ impl Replica {
     fn assemble(mut cx: Context, recorder: Recorder, wall: Timestamp) -> Self {
         let (state, tuning) = (*recorder.state(), &cx.tuning);
         let (heartbeat, timeout, grace) = (tuning.heartbeat, tuning.timeout, tuning.grace);
-        let timing =
-            Timing { heartbeat, timeout, grace, read_gap: tuning.linger * 2, reach: tuning.window_blocks };
+        let timing = Timing {
+            heartbeat,
+            timeout,
+            grace,
+            read_gap: tuning.linger * 2,
+            far: heartbeat / 8,
+            reach: tuning.window_blocks,
+        };
         let log = Log::open(&mut cx, &state);
         let (mut mender, mut scrubber) = (Mender::default(), Scrubber::new(&cx, state.hints.scrubbed));
         if let Some(loss) = state.terms.loss {
@@ -302,7 +308,11 @@ impl Replica {
         self.deliver_loopback();
         self.lead();
         let durable = self.recorder.durable().head;
-        let need = if self.desk.is_some() { Need::Answers } else { Need::ToKeepUp { durable } };
+        let need = if self.desk.is_some() || self.door.expects_verdicts() {
+            Need::Answers
+        } else {
+            Need::ToKeepUp { durable }
+        };
         self.keeper.poll_books(&mut self.cx, &mut self.log, &self.mender, need);
         let applied = self.keeper.applied().filter(|_| self.node.is_confirmed());
         self.door.release_reads(&mut self.cx, &self.node, applied, &mut self.reader);
@@ -335,6 +345,9 @@ impl Replica {
                 all: self.node.audience(batch.start().saturating_sub(window * 2)),
                 abreast: self.node.audience(commit.blocks),
             };
+            if self.node.backups_count() {
+                desk.tell_doors(cx);
+            }
             self.router.send(cx, &self.peers, audience, (view, commit), &batch);
             assert!(self.log.accept(cx, &batch), "a primary's own batch follows its log");
         }

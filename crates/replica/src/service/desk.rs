@@ -14,9 +14,10 @@ use mendlog_vsr::BootId;
 
 use super::echoes::Echoes;
 use super::pace::Pace;
-use super::{Answers, CallId, Door, Errand, Origin, Reader, is_small};
+use super::{Answers, ByDoor, CallId, Door, Errand, Origin, Reader, is_small};
 use crate::context::Context;
 use crate::job::Finished;
+use crate::message::Body;
 use crate::shelf::Applied;
 use crate::{Lane, Refusal};
 
@@ -175,6 +176,17 @@ impl Desk {
         self.flights.push_back(Flight { head: batch.head(), sealed_at: cx.now, origins, requests, large });
         cx.counters.batches += 1;
         Some(batch)
+    }
+
+    /// Tells the other doors where their writes are in the batch that was sealed last.
+    pub fn tell_doors(&self, cx: &mut Context) {
+        let (Some(flight), mut doors) = (self.flights.back(), ByDoor::default()) else { return };
+        for (nth, &origin) in (0..).zip(&flight.origins).filter(|(_, origin)| origin.replica != cx.me) {
+            doors.push(origin, (nth, origin.call));
+        }
+        for (replica, door, places) in doors.0 {
+            cx.send(replica, Body::Placed { door, head: flight.head, places });
+        }
     }
 
     pub fn on_applied(

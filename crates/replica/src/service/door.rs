@@ -10,9 +10,11 @@ use mendlog_ledger::{Caller, Request};
 use mendlog_vsr::{Node, ReadId};
 
 use super::congestion::Congestion;
+use super::placings::{Places, Placings};
 use super::{CallId, Errand, Origin, Reader, is_small};
 use crate::context::Context;
 use crate::message::Body;
+use crate::shelf::Applied;
 use crate::{Effect, Refusal, Reply, Ticket};
 
 /// A message to the primary is closed once it weighs this much.
@@ -29,6 +31,7 @@ pub(crate) struct Door {
     /// Of the writes among them: the large, and the small.
     weights: [usize; 2],
     congestion: Congestion,
+    placings: Placings,
     /// Writes from this number on have not been sent to the present primary.
     unsent: u64,
     sent_in: Option<View>,
@@ -99,6 +102,24 @@ impl Door {
         cx.effects.push(Effect::Reply(open.ticket, reply));
         while self.calls.pop_front_if(|open| open.is_none()).is_some() {
             self.first += 1;
+        }
+    }
+
+    pub fn on_placed(&mut self, head: Head, places: Places) {
+        self.placings.add(head, places);
+    }
+
+    /// Whether it can answer some writes sooner than the primary will, if it is told what came of them here.
+    pub fn expects_verdicts(&self) -> bool {
+        !self.placings.is_empty()
+    }
+
+    pub fn on_applied(&mut self, cx: &mut Context, applied: &[Applied]) {
+        for (head, verdicts) in applied {
+            for (call, receipt) in self.placings.conclude(*head, verdicts) {
+                cx.counters.early_answers += 1;
+                self.answer(cx, call, Ok(Reply::Written(receipt)));
+            }
         }
     }
 

@@ -9,6 +9,7 @@ mod desk;
 mod door;
 mod echoes;
 mod pace;
+mod placings;
 mod reader;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +20,7 @@ use mendlog_vsr::BootId;
 
 pub(crate) use desk::{Desk, Lead};
 pub(crate) use door::Door;
+pub(crate) use placings::Places;
 pub(crate) use reader::{Errand, Looked, Reader};
 
 use crate::Refusal;
@@ -42,19 +44,30 @@ pub(crate) struct Origin {
     call: CallId,
 }
 
-/// Answers on their way back, gathered so that each door gets one message.
-#[derive(Default)]
-struct Answers(Vec<(ReplicaId, BootId, Vec<Answered>)>);
+/// Things on their way back, gathered so that each door gets one message.
+struct ByDoor<T>(Vec<(ReplicaId, BootId, Vec<T>)>);
 
-type Answered = (CallId, Result<Receipt, Refusal>);
+type Answers = ByDoor<(CallId, Result<Receipt, Refusal>)>;
+
+impl<T> Default for ByDoor<T> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<T> ByDoor<T> {
+    fn push(&mut self, origin: Origin, item: T) {
+        match self.0.iter_mut().find(|(replica, door, _)| (*replica, *door) == (origin.replica, origin.door))
+        {
+            Some((_, _, items)) => items.push(item),
+            None => self.0.push((origin.replica, origin.door, vec![item])),
+        }
+    }
+}
 
 impl Answers {
     fn add(&mut self, origin: Origin, answer: Result<Receipt, Refusal>) {
-        match self.0.iter_mut().find(|(replica, door, _)| (*replica, *door) == (origin.replica, origin.door))
-        {
-            Some((_, _, answers)) => answers.push((origin.call, answer)),
-            None => self.0.push((origin.replica, origin.door, vec![(origin.call, answer)])),
-        }
+        self.push(origin, (origin.call, answer));
     }
 
     fn send(self, cx: &mut Context) {

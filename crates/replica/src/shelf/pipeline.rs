@@ -41,7 +41,7 @@ pub(super) struct Pipeline {
 /// What the books are wanted for.
 #[derive(Clone, Copy)]
 pub(crate) enum Need {
-    /// A primary's callers are waiting for them.
+    /// Callers are waiting for them.
     Answers,
     /// A backup's ack is wanted sooner than its books, so their reads wait until its flushes are done.
     ToKeepUp { durable: Head },

@@ -74,6 +74,8 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
     page.level("checkpoint_position", "The position of the newest checkpoint", status.checkpoint.0);
     page.level("lag_entries", "Committed entries that are not applied here", lag(status));
     page.counter("view_changes", "Views that this replica has joined", status.counters.views);
+    let early = "Writes answered from this replica's own books, before a far primary could";
+    page.counter("early_answers", early, status.counters.early_answers);
     page.counter("batches", "Batches sealed as the primary", status.counters.batches);
     page.counter("pushed_blocks", "Copies of new blocks sent or passed on", status.counters.pushed_blocks);
     page.counter("checkpoints", "Checkpoints made", status.counters.checkpoints);

@@ -102,7 +102,7 @@ impl Truth {
         );
     }
 
-    /// `view` is asked for only if this is news, which it can be only to a primary.
+    /// `view` is asked for only if this is news, which it can be only to one that counts acks.
     pub(crate) fn observe_commit(&mut self, replica: ReplicaId, head: Head, view: impl FnOnce() -> View) {
         let (mut blocks, mut hash, mut newly) = (head.blocks as usize, head.hash, Vec::new());
         while blocks > self.committed.len() {

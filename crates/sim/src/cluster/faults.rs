@@ -211,6 +211,17 @@ impl Cluster {
         self
     }
 
+    /// Makes each message from one of `from` to one of `to` take so much longer.
+    pub fn delay(
+        &mut self,
+        from: impl IntoIterator<Item = u8>,
+        to: impl IntoIterator<Item = u8>,
+        by: Duration,
+    ) -> &mut Self {
+        self.world.network.change(replicas(from), replicas(to), |link| link.delay = by);
+        self
+    }
+
     /// These reach one another and nobody else.
     pub fn partition(&mut self, side: impl IntoIterator<Item = u8>) -> &mut Self {
         let side: Vec<u8> = side.into_iter().collect();

@@ -20,7 +20,7 @@ pub use disk::{Drive, Files, Lie, SimulatedDisk};
 pub use machine::{Clock, Condition, Ending, Image, Machine};
 pub use medium::{Medium, SECTOR_SIZE, Spot, is_record};
 use mendlog_base::{ReplicaId, ReplicaSet};
-use mendlog_replica::{Call, Done, Effect, Job, Lane, Message, Note, Refusal, Reply, Ticket};
+use mendlog_replica::{Call, Done, Effect, Job, Lane, Message, Note, Refusal, Reply, Role, Ticket};
 use mendlog_store::ClusterId;
 pub use network::{Fate, Link, Messages, Network, Packet, Weather};
 use story::Story;
@@ -260,7 +260,13 @@ impl World {
         if process.confirmed {
             self.truth.observe_confirmed(me);
         }
-        self.truth.observe_commit(me, process.replica.committed(), || process.replica.status().view);
+        self.truth.observe_commit(me, process.replica.committed(), || {
+            let status = process.replica.status();
+            if status.role == Role::Backup {
+                self.tally.reach(Mark::AcksCountedByBackup);
+            }
+            status.view
+        });
         for effect in effects.drain(..) {
             self.carry_out(me, effect);
         }

@@ -8,6 +8,7 @@ mod relays;
 mod reviewed;
 mod rules;
 mod seeds;
+mod sites;
 mod survival;
 
 /// The six replicas, as `docs/protocol.md` names them.

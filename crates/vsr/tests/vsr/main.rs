@@ -44,7 +44,8 @@ struct Rig {
 impl Rig {
     fn new() -> Self {
         let [heartbeat, timeout, grace, read_gap] = [HEARTBEAT, TIMEOUT, GRACE, 1].map(Duration::from_millis);
-        let (timing, now) = (Timing { heartbeat, timeout, grace, read_gap, reach: REACH }, Instant(0));
+        let (timing, now) =
+            (Timing { heartbeat, timeout, grace, read_gap, far: timeout, reach: REACH }, Instant(0));
         let oath = Oath { view: View(6), log_view: View(6), ..Oath::default() };
         let local = Local {
             durable: Durable { oath, head: head(5) },

@@ -1,0 +1,98 @@
+//! Three sites, far enough apart that backups count acks and doors answer from their own books.
+
+use mendlog_books::{Found, Query};
+use mendlog_ledger::{Caller, Operation, Request, Transfer, TransferId};
+use mendlog_replica::{Call, Lane, Refusal, Reply};
+use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
+
+use crate::cast::*;
+
+/// A and B, C and D, and E and F, with 10 ms there and back between any two pairs.
+fn three_sites() -> Cluster {
+    let mut cluster = six();
+    for site in [[A, B], [C, D], [E, F]] {
+        let others = cluster.all_but(site);
+        cluster.delay(site, others, millis(5));
+    }
+    cluster.run_for(seconds(2));
+    cluster
+}
+
+fn early_answers(cluster: &Cluster) -> u64 {
+    ALL.iter().map(|&replica| cluster.status(replica).counters.early_answers).sum()
+}
+
+#[test]
+fn a_payment_through_any_site_takes_one_round_trip_and_not_two() {
+    let mut cluster = three_sites();
+    for door in ALL {
+        let ticket = cluster.submit(door, transfer(1, 2, 1));
+        assert!(cluster.run_for(millis(17)).is_answered(ticket), "through {door}");
+        cluster.run_for(millis(20));
+    }
+    cluster.assert_converges().assert_promises_kept();
+}
+
+#[test]
+fn replicas_that_are_close_leave_the_counting_to_the_primary() {
+    let mut cluster = six();
+    cluster.run_for(seconds(2)).tap(Messages::of("ack")).tap(Messages::of("placed"));
+    let ticket = cluster.submit(C, transfer(1, 2, 1));
+    cluster.response(ticket).unwrap();
+    assert_eq!(cluster.held(&Messages::all()), 0);
+}
+
+#[test]
+fn a_door_that_has_heard_three_acks_answers_nothing() {
+    let mut cluster = three_sites();
+    cluster.stall([B, E, F], Lane::Record);
+    let ticket = cluster.submit(C, transfer(1, 2, 1));
+    cluster.assert_unanswered(ticket, millis(100)).unstall([B], Lane::Record);
+    cluster.response(ticket).unwrap();
+    assert_eq!(early_answers(&cluster), 1);
+}
+
+#[test]
+fn a_backup_commits_nothing_that_the_primary_has_not_acked_to_it() {
+    let mut cluster = three_sites();
+    cluster.stall([A], Lane::Record).hold(Messages::of("follow"));
+    let ticket = cluster.submit(C, transfer(1, 2, 1));
+    cluster.assert_unanswered(ticket, millis(60));
+}
+
+#[test]
+fn a_backup_commits_no_further_than_the_primary_has_acked_to_it() {
+    let mut cluster = three_sites();
+    cluster.commit(transfer(1, 2, 1));
+    cluster.run_for(millis(20)).stall([A], Lane::Record).hold(Messages::of("follow"));
+    let ticket = cluster.submit(C, transfer(1, 2, 1));
+    cluster.assert_unanswered(ticket, millis(60));
+}
+
+#[test]
+fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_knew() {
+    let mut cluster = three_sites();
+    // E and F vouch for the view, and never ack. The acks of C and D reach everyone but the primary.
+    cluster.stall([E, F], Lane::Record).hold(Messages::of("follow").from([C, D]));
+    let payment = Transfer { id: TransferId(7), ..transfer(1, 2, 1) };
+    let write = cluster.submit(C, payment);
+    assert!(cluster.run_for(millis(20)).is_answered(write));
+
+    let read = cluster.call(A, Call::Read(Caller::Operator, Query::Transfers(vec![payment.id])));
+    cluster.assert_unanswered(read, millis(40)).lift("follow");
+
+    let Ok(Reply::Read(answer)) = cluster.response(read) else { panic!("the read was refused") };
+    assert!(matches!(answer.found, Found::Transfers(entries) if entries.len() == 1));
+}
+
+#[test]
+fn a_number_that_two_doors_use_at_once_for_other_contents_is_refused_to_one() {
+    let mut cluster = three_sites();
+    let first = cluster.request(transfer(1, 2, 1));
+    let other = Operation::Transfer(Transfer { id: TransferId(7), ..transfer(1, 2, 2) });
+    let other = Request::new(first.id(), &[other]).unwrap();
+    let tickets = [cluster.call(C, Call::Write(first)), cluster.call(E, Call::Write(other))];
+
+    let refusals: Vec<_> = tickets.into_iter().filter_map(|ticket| cluster.response(ticket).err()).collect();
+    assert_eq!(refusals, [Refusal::NumberUsed]);
+}
