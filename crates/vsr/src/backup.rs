@@ -15,7 +15,7 @@ pub(crate) struct Backup {
     path: PathToConfirmation,
     /// What we last told the primary, or `None` if it is owed an answer.
     said: Option<Progress>,
-    count: Count,
+    count: Box<Count>,
 }
 
 enum PathToConfirmation {
@@ -40,7 +40,7 @@ impl Backup {
                 repeater: Repeater::default(),
             }
         };
-        Self { view, start, goal: start, round: 0, path, said: None, count: Count::default() }
+        Self { view, start, goal: start, round: 0, path, said: None, count: Box::default() }
     }
 
     pub fn on_lead(&mut self, seat: &mut Seat, head: Head, commit: Head, round: u64) {
