@@ -4,6 +4,7 @@
 //! and end in any order. None waits for another. One that needs another's result is not handed out until
 //! that is there, which is why a checkpoint is two: its snapshot at once, and its manifest last of all.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mendlog_store::{Geometry, Volume, VolumeKind, VolumeName};
@@ -17,9 +18,12 @@ use crate::snapshot::Scan;
 use crate::work::{self, BoxedWork};
 use crate::{Books, Chapter, Manifest};
 
+/// Each has a sorted copy of its keys meanwhile.
+const CHAPTERS_AT_ONCE: usize = 2;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChoreKind {
-    /// Writing a finished chapter's volume and its run.
+    /// Writing a finished chapter's volume, or its run.
     Chapter,
     Merge,
     Checkpoint,
@@ -37,7 +41,10 @@ pub(crate) struct Agenda {
     merge_width: u8,
     /// Runs that have been merged, but that a checkpoint yet to be made may list.
     retired: Vec<Volume>,
-    writing_chapter: bool,
+    /// Two for each chapter, from the first.
+    halves_begun: u32,
+    /// What has been written of the chapters that are still drafts.
+    halves: BTreeMap<u32, Halves>,
     /// The outputs of the merges that are under way.
     merging: Vec<Span>,
     /// The most chapters for which no merge is overdue.
@@ -46,6 +53,12 @@ pub(crate) struct Agenda {
     checkpointed: u32,
     /// The one that is being made.
     checkpoint: Option<Making>,
+}
+
+#[derive(Default)]
+struct Halves {
+    chapter: Option<Chapter>,
+    run: Option<Run>,
 }
 
 struct Making {
@@ -100,23 +113,38 @@ impl Books {
         }
     }
 
-    /// One at a time, so that they reach the catalog in order.
+    /// A chore waits for the disk at every step, so one at a time could not keep up with full batches. A
+    /// chapter's two halves are written side by side, and the next chapter does not wait for them.
     fn chapter_chore(&self, agenda: &mut Agenda) -> Option<Chore> {
-        let draft = agenda.catalog.finished().first().filter(|_| !agenda.writing_chapter)?.clone();
-        agenda.writing_chapter = true;
-        let writing = self.lazily(|books| draft.write(&books.0.store));
-        Some(self.chore(ChoreKind::Chapter, writing, |books, (chapter, run)| {
-            let chapters = books.catalog().chapters.iter().copied().chain([chapter]).collect();
-            let mut agenda = books.0.agenda.lock();
-            agenda.writing_chapter = false;
-            let _old = agenda.revise_catalog(|catalog| {
+        let (number, is_run) = (agenda.halves_begun / 2, agenda.halves_begun.is_multiple_of(2));
+        let mut drafts = agenda.catalog.finished().iter().take(CHAPTERS_AT_ONCE);
+        let draft = drafts.find(|draft| draft.number == number)?.clone();
+        agenda.halves_begun += 1;
+        Some(if is_run {
+            let writing = self.lazily(move |books| draft.write_run(&books.0.store));
+            self.chore(ChoreKind::Chapter, writing, move |books, run| {
+                books.enter_half(number, |halves| halves.run = Some(run))
+            })
+        } else {
+            let writing = self.lazily(|books| draft.write_volume(&books.0.store));
+            self.chore(ChoreKind::Chapter, writing, move |books, chapter| {
+                books.enter_half(number, |halves| halves.chapter = Some(chapter))
+            })
+        })
+    }
+
+    /// Chapters reach the catalog whole and in order, however their halves were finished.
+    fn enter_half(&self, number: u32, put: impl FnOnce(&mut Halves)) -> Option<Manifest> {
+        put(self.0.agenda.lock().halves.entry(number).or_default());
+        loop {
+            let (chapter, run) = self.0.agenda.lock().take_next_chapter()?;
+            let chapters = self.catalog().chapters.iter().copied().chain([chapter]).collect();
+            let _old = self.0.agenda.lock().revise_catalog(|catalog| {
                 catalog.chapters = chapters;
                 catalog.runs.push(run);
                 catalog.drafts.remove(0);
             });
-            drop(agenda);
-            None
-        }))
+        }
     }
 
     fn merge_chore(&self, agenda: &mut Agenda) -> Option<Chore> {
@@ -203,10 +231,11 @@ impl Agenda {
         Self {
             checkpointed: catalog.written(),
             merged_through: catalog.written(),
+            halves_begun: 2 * catalog.written(),
             catalog: Arc::new(catalog),
             merge_width: geometry.merge_width,
             retired: Vec::new(),
-            writing_chapter: false,
+            halves: BTreeMap::new(),
             merging: Vec::new(),
             checkpoint: None,
         }
@@ -223,6 +252,15 @@ impl Agenda {
             self.checkpoint = Some(Making { chapters: next.number, stage: Stage::Begun(scan), late: false });
         }
         self.revise_catalog(|catalog| catalog.drafts.push(Arc::new(next)));
+    }
+
+    /// The oldest draft's halves, if both are written. No other can be taken until it is in the catalog.
+    fn take_next_chapter(&mut self) -> Option<(Chapter, Run)> {
+        let number = self.catalog.written();
+        let halves = self.halves.get(&number)?;
+        let whole = halves.chapter.zip(halves.run.clone())?;
+        self.halves.remove(&number);
+        Some(whole)
     }
 
     /// Gives the old catalog back, to be dropped once the agenda is unlocked: freeing a draft takes a while.

@@ -110,12 +110,16 @@ impl Draft {
         offsets.map(|offset| records[offset / RECORDS_PER_LEAF][offset % RECORDS_PER_LEAF]).collect()
     }
 
-    /// Writes a finished chapter's volume and its run.
-    pub fn write(self: Arc<Self>, store: &Store) -> BoxedWork<(Chapter, Run)> {
+    /// For a finished chapter.
+    pub fn write_volume(self: Arc<Self>, store: &Store) -> BoxedWork<Chapter> {
         let (start, end, name) = (self.start, self.end(), Chapter::volume_name(self.number));
-        let run = Run::write(store, self.number, self.keys.read().clone());
         let volume = work::write_volume(store, name, move |writer| self.contents.read().fill(writer));
-        work::map(work::both(volume, run), move |(volume, run)| (Chapter { start, end, volume }, run))
+        work::map(volume, move |volume| Chapter { start, end, volume })
+    }
+
+    /// For a finished chapter.
+    pub fn write_run(&self, store: &Store) -> BoxedWork<Run> {
+        Run::write(store, self.number, self.keys.read().clone())
     }
 }
 

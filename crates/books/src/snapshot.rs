@@ -25,6 +25,10 @@ const CLIENTS: u8 = 1;
 const SLICE_BYTES: usize = 48 << 10;
 const SLICES_PER_STEP: usize = STEP_BLOCKS * BLOCK_SIZE / SLICE_BYTES;
 
+/// How many times a snapshot's size the log grows by before the next.
+const LOG_PER_SNAPSHOT: u64 = 8;
+/// One smaller than this is worth making as soon as the log has grown by as much.
+const CHEAP_SNAPSHOT: u64 = 4 << 20;
 /// About as many entries as are replayed in five seconds.
 const LONG_REPLAY: u64 = 10_000_000;
 
@@ -41,13 +45,16 @@ impl Mark {
         Self { head, size: ledger.scan_size_hint() + clients.scan_size_hint() }
     }
 
-    /// A snapshot for each stretch of log of its own size at most doubles what is written. With very many
-    /// accounts that much log would take too long to replay, and they come sooner.
+    /// Snapshots should be a small part of what is written. But with very many accounts the log between
+    /// them would then take too long to replay, and they come sooner.
     pub fn is_due_after(self, last: Self) -> bool {
         // While accounts are being opened the snapshot can outgrow the log, which would then never catch up.
         let size = self.size.min(last.size);
         let log = (self.head.blocks - last.head.blocks) * BLOCK_SIZE as u64;
-        log >= size || log >= size / 4 && self.head.position - last.head.position >= LONG_REPLAY
+        if self.head.position - last.head.position >= LONG_REPLAY {
+            return log >= size / 4;
+        }
+        log >= if size < CHEAP_SNAPSHOT { size } else { size * LOG_PER_SNAPSHOT }
     }
 }
 
@@ -150,5 +157,23 @@ fn feed((ledger, clients): &mut (Restore, ClientsRestore), leaf: &Block) -> Resu
         [LEDGER, bytes @ ..] => ledger.feed(bytes),
         [_, bytes @ ..] => clients.feed(bytes),
         [] => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshots_are_a_small_part_of_what_is_written_unless_a_replay_would_be_long() {
+        // In steps of 100,000 entries, which fill 1,200 blocks.
+        let first_due = |accounts: u64| {
+            let mark = |steps: u64| Mark {
+                head: Head { blocks: steps * 1200, position: Position(steps * 100_000), ..Head::GENESIS },
+                size: accounts * 27,
+            };
+            (1..).find(|&steps| mark(steps).is_due_after(mark(0))).unwrap() * 100_000
+        };
+        assert_eq!([100_000, 1_000_000, 40_000_000].map(first_due), [100_000, 4_400_000, LONG_REPLAY]);
     }
 }

@@ -16,6 +16,8 @@ use crate::{BoxedWork, Work};
 
 /// About a megabyte.
 const STEP_PAIRS: usize = 49_152;
+/// An input is read for up to this many steps at a time, since a step waits for each read in turn.
+const READ_STEPS: usize = 4;
 
 impl Run {
     /// Writes the run of one chapter.
@@ -112,7 +114,11 @@ impl Merge {
     /// Moves a step's worth of pairs to the writer, and gives the summary once they have all gone.
     fn advance(&mut self, store: &Store, writer: &mut VolumeWriter) -> Result<Option<Summary>, Damage> {
         let share = STEP_PAIRS.div_ceil(self.sources.len());
-        self.sources.iter_mut().try_for_each(|source| source.read_ahead(store, share + 1))?;
+        for (nth, source) in self.sources.iter_mut().enumerate().filter(|(_, it)| it.ready().len() <= share) {
+            // Inputs are used up at one rate, so they start out of step, or one step would read them all.
+            let steps = if self.fences.is_empty() { 1 + nth % READ_STEPS } else { READ_STEPS };
+            source.read_ahead(store, share * steps + 1)?;
+        }
 
         // Every key before this one is in memory, and no source has more than its share of them.
         let limit = self.sources.iter().filter_map(|source| source.ready().get(share)).map(Pair::key).min();

@@ -113,10 +113,14 @@ fn the_backlog_counts_unwritten_chapters_and_clears_without_more_batches() {
     });
     assert_eq!(backlogs, [0, 1, 2, 3]);
     rig.chores.extend(std::iter::from_fn(|| rig.books.next_chore()));
-    assert_eq!(
-        rig.chores.iter().map(|it| it.kind).collect::<Vec<_>>(),
-        [ChoreKind::Chapter, ChoreKind::Checkpoint]
-    );
+    // The halves of the first two chapters, which may end in any order.
+    let kinds: Vec<_> = rig.chores.iter().map(|it| it.kind).collect();
+    assert_eq!(kinds, [[ChoreKind::Chapter; 4].as_slice(), &[ChoreKind::Checkpoint]].concat());
+    let written = [3, 2, 1, 0].map(|nth| {
+        rig.chores.remove(nth).work.finish().unwrap();
+        rig.books.volumes().0.len()
+    });
+    assert_eq!(written, [0, 0, 0, 2]);
     rig.finish_chores();
     assert_eq!((rig.books.backlog(), rig.books.volumes().0.len()), (0, 4));
 }

@@ -13,7 +13,9 @@ use mendlog_store::BLOCK_SIZE;
 /// A piece is what the pace allows in this time, within these bounds.
 const BEAT: Duration = Duration::from_micros(700);
 const SMALLEST_BLOCKS: usize = 32;
-const LARGEST_BLOCKS: usize = 64;
+const LARGEST_BLOCKS: usize = 256;
+/// For writes that have no pace.
+const USUAL_BLOCKS: usize = 64;
 
 thread_local! {
     static BYTES_PER_SECOND: Cell<Option<f64>> = const { Cell::new(None) };
@@ -34,7 +36,7 @@ pub fn read_size() -> usize {
 
 /// The most bytes to write at once.
 pub fn write_size() -> usize {
-    piece().unwrap_or(LARGEST_BLOCKS * BLOCK_SIZE)
+    piece().unwrap_or(USUAL_BLOCKS * BLOCK_SIZE)
 }
 
 fn piece() -> Option<usize> {
