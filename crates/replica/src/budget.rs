@@ -1,23 +1,25 @@
-//! How fast background work may go. Live traffic comes first.
+//! How fast background work and heavy reads may go. Live traffic comes first.
 //!
-//! A catch-up or a scrub should end soon, so its rate follows what clients feel: it creeps up while the
-//! primary answers about as quickly as usual, and falls as soon as it does not. Chores never end, and
-//! gain nothing by hurrying, so they go just fast enough to keep up with the log.
+//! A catch-up, a scrub or a large look-up should end soon, so each has a [`Throttle`] that follows what
+//! clients feel. Chores never end, and gain nothing by hurrying, so they go just fast enough to keep up
+//! with the log.
 
 use std::time::Duration;
 
 use mendlog_base::{Instant, Position};
 
 use crate::context::Context;
+use crate::throttle::{Terms, Throttle};
 
 const MB: f64 = 1e6;
-/// In bytes a second. Even the floor keeps well ahead of the log at the usual rates.
-const FLOOR: f64 = 64.0 * MB;
-const CEILING: f64 = 400.0 * MB;
-const STEP_UP: f64 = 12.0 * MB;
-const STEP_DOWN: f64 = 0.75;
-/// Latency may rise by half, or by this much if that is more.
-const HEADROOM: Duration = Duration::from_millis(3);
+/// In bytes a second. Even the floor keeps well ahead of the log at the usual rates, and the ceiling
+/// rebuilds 2 TB in under two hours. A missing replica is a danger too, so payments may wait a little for it.
+const SWEEPS: Terms =
+    Terms { floor: 64.0 * MB, ceiling: 320.0 * MB, step: 24.0 * MB, headroom: Duration::from_millis(5) };
+/// The share of its time for which a job of heavy reads may work.
+const READS: Terms = Terms { floor: 0.02, ceiling: 1.0, step: 0.01, headroom: Duration::from_millis(1) };
+/// A read that was slow for its size, as a statement's is, has waited for the disk and not kept it busy.
+const LONGEST_REST_PER_ITEM: Duration = Duration::from_micros(40);
 
 /// What chores read and write for each entry, with some to spare, and the least that they are given.
 const CHORE_BYTES: f64 = 200.0;
@@ -31,11 +33,17 @@ const SNAPSHOT_BYTES: f64 = 300.0;
 pub(crate) struct Allowance {
     bytes_per_second: Option<f64>,
     next: Instant,
+    /// Since the budget last looked.
+    spent: u64,
 }
 
 impl Allowance {
     pub fn of(bytes_per_second: f64) -> Self {
-        Self { bytes_per_second: Some(bytes_per_second), next: Instant(0) }
+        Self { bytes_per_second: Some(bytes_per_second), ..Self::default() }
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.bytes_per_second.is_some()
     }
 
     /// How fast a step must read and write so many bytes to be over well within the time that its cost buys.
@@ -50,8 +58,26 @@ impl Allowance {
             let cost = Duration::try_from_secs_f64(bytes as f64 / rate).unwrap_or(Duration::MAX);
             // Being polled a little late does not lower the rate.
             self.next = (self.next + cost).max(cx.now + cost / 2);
+            self.spent += bytes;
         }
         allowed
+    }
+}
+
+/// A share of the time, for work whose cost is known only afterwards. The default is no limit.
+#[derive(Default)]
+pub(crate) struct Duty {
+    share: Option<f64>,
+    /// Since the budget last looked.
+    worked: Duration,
+}
+
+impl Duty {
+    /// How long to rest after a job for so many items.
+    pub fn rest_after(&mut self, took: Duration, items: usize) -> Duration {
+        self.worked += took;
+        let rest = self.share.map_or(Duration::ZERO, |share| took.mul_f64(1.0 / share - 1.0));
+        rest.min(LONGEST_REST_PER_ITEM.mul_f64(items as f64))
     }
 }
 
@@ -61,9 +87,9 @@ pub(crate) struct Budget {
     /// For chapters and merges.
     pub chores: Allowance,
     pub snapshots: Allowance,
-    rate: f64,
-    /// The latency that goes with the present load.
-    usual: Option<Duration>,
+    pub heavy_reads: Duty,
+    sweep_rate: Throttle,
+    read_share: Throttle,
     applied: Speed,
     committed: Speed,
 }
@@ -95,8 +121,9 @@ impl Budget {
             sweeps: Allowance::default(),
             chores: Allowance::default(),
             snapshots: Allowance::default(),
-            rate: 2.0 * FLOOR,
-            usual: None,
+            heavy_reads: Duty::default(),
+            sweep_rate: Throttle::new(SWEEPS),
+            read_share: Throttle::new(READS),
             applied: Speed::default(),
             committed: Speed::default(),
         }
@@ -107,23 +134,13 @@ impl Budget {
         let chores = self.applied.observe(cx, applied) * CHORE_BYTES;
         // Not by what is applied: a snapshot takes turns with applying, and would slow a replay down.
         let snapshots = self.committed.observe(cx, commit) * SNAPSHOT_BYTES;
-        let limit = (cx.tuning.budget && !latency.is_zero()).then(|| self.adjust(latency));
-        self.sweeps.bytes_per_second = limit;
-        self.chores.bytes_per_second = limit.map(|_| CHORE_FLOOR.max(chores));
-        self.snapshots.bytes_per_second = limit.map(|_| CHORE_FLOOR.max(snapshots));
-    }
-
-    fn adjust(&mut self, latency: Duration) -> f64 {
-        let usual = *self.usual.get_or_insert(latency);
-        let strained = latency > usual + HEADROOM.max(usual / 2);
-        // Quick to believe that things are better, and slow to accept that they are worse.
-        self.usual = Some(if latency < usual {
-            usual - (usual - latency) / 8
-        } else {
-            usual + (latency - usual).min(usual) / 128
-        });
-        self.rate =
-            (if strained { self.rate * STEP_DOWN } else { self.rate + STEP_UP }).clamp(FLOOR, CEILING);
-        self.rate
+        let period = cx.tuning.gossip_period();
+        let swept = std::mem::take(&mut self.sweeps.spent) as f64 / period.as_secs_f64();
+        let read = std::mem::take(&mut self.heavy_reads.worked).div_duration_f64(period);
+        let limited = cx.tuning.budget && !latency.is_zero();
+        self.sweeps.bytes_per_second = limited.then(|| self.sweep_rate.adjust(latency, swept));
+        self.heavy_reads.share = limited.then(|| self.read_share.adjust(latency, read));
+        self.chores.bytes_per_second = limited.then_some(CHORE_FLOOR.max(chores));
+        self.snapshots.bytes_per_second = limited.then_some(CHORE_FLOOR.max(snapshots));
     }
 }

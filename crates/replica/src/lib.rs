@@ -31,6 +31,7 @@ mod replica;
 mod service;
 mod shelf;
 mod status;
+mod throttle;
 
 pub use api::{Call, Effect, Note, Now, Refusal, Reply, ScrubReport, Ticket};
 pub use config::{Cluster, Config, Tuning};

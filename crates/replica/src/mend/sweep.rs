@@ -16,6 +16,9 @@ use crate::job::Finished;
 use crate::shelf::Shelf;
 use crate::{Lane, ScrubReport};
 
+/// The most blocks in a step while there is live traffic, which waits behind it on disks and links.
+const GENTLE_STRIDE: u64 = 63;
+
 /// Blocks whose hashes one thing vouches for.
 #[derive(Clone, Debug)]
 pub(crate) enum Piece {
@@ -145,7 +148,7 @@ impl Sweep {
         open.map(Piece::chapter).min()?
     }
 
-    /// Keeps up to `width` steps going, as far as the allowance lets it.
+    /// Keeps up to `width` full steps going, or as much in short ones, as far as the allowance lets it.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -155,6 +158,9 @@ impl Sweep {
         allowance: &mut Allowance,
     ) {
         self.reap(mender);
+        let full = cx.tuning.stride_blocks;
+        let blocks = if allowance.is_limited() { full.min(GENTLE_STRIDE) } else { full };
+        let width = width * (full / blocks) as usize;
         // Steps that wait for lost blocks must not stop the rest, nor be allowed to pile up.
         while self.steps.iter().filter(|step| !step.is_stuck(mender)).count() < width
             && self.steps.len() < width * 4
@@ -165,7 +171,7 @@ impl Sweep {
                 self.todo.pop_front();
                 continue;
             }
-            let stride = indexes.start..indexes.end.min(indexes.start + cx.tuning.stride_blocks);
+            let stride = indexes.start..indexes.end.min(indexes.start + blocks);
             if !allowance.spend(cx, (stride.end - stride.start) * BLOCK_SIZE as u64) {
                 return;
             }

@@ -64,7 +64,14 @@ impl Replica {
             }
             Finished::Looked(edition, looked) => {
                 let shelf = (edition == keeper.edition()).then_some(&keeper.shelf);
-                self.reader.on_looked(cx, looked, shelf, mender, &mut self.door);
+                self.reader.on_looked(
+                    cx,
+                    looked,
+                    shelf,
+                    mender,
+                    &mut self.door,
+                    &mut self.budget.heavy_reads,
+                );
             }
             Finished::Expiries(view, found) => {
                 if let Some(desk) = self.desk.as_mut().filter(|desk| desk.view() == view) {

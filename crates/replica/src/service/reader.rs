@@ -1,5 +1,8 @@
 //! Looking things up in the books: clients' reads, and the original answers to their retries.
 //! A look-up that meets damage waits for it to be mended, and is made again.
+//!
+//! Heavy errands share the disk with the log, so when payments begin to feel them, each job is followed
+//! by a rest. Their callers then wait, which is all that slows a flood down.
 
 use std::collections::VecDeque;
 
@@ -9,6 +12,7 @@ use mendlog_ledger::{Caller, Request};
 use mendlog_store::{Address, BlockRef, Damage};
 
 use super::{Answers, CallId, Door, Origin};
+use crate::budget::Duty;
 use crate::context::Context;
 use crate::job::{Edition, Finished};
 use crate::mend::Mender;
@@ -30,6 +34,7 @@ pub(crate) enum Errand {
 
 pub(crate) struct Looked {
     heavy: bool,
+    began: Instant,
     results: Vec<(Waiting, Result<Finding, Damage>)>,
 }
 
@@ -56,6 +61,8 @@ struct Queue {
     waiting: VecDeque<Waiting>,
     items: usize,
     jobs: usize,
+    /// When the rests end. Until then each takes the place of a job.
+    rests: Vec<Instant>,
 }
 
 impl Errand {
@@ -146,6 +153,8 @@ impl Reader {
             }
         }
         for (queue, (heavy, limit)) in self.queues.iter_mut().zip([(false, LIGHT_JOBS), (true, HEAVY_JOBS)]) {
+            queue.rests.retain(|&until| !cx.due(until));
+            let limit = limit - queue.rests.len();
             while queue.jobs < limit && !queue.waiting.is_empty() {
                 let (errands, books) = (
                     queue.take(cx.now, queue.items.div_ceil(limit - queue.jobs).min(LIGHT_ITEMS)),
@@ -159,7 +168,7 @@ impl Reader {
                     };
                     Finished::Looked(
                         edition,
-                        Looked { heavy, results: errands.into_iter().map(run).collect() },
+                        Looked { heavy, began: now, results: errands.into_iter().map(run).collect() },
                     )
                 });
             }
@@ -174,8 +183,14 @@ impl Reader {
         shelf: Option<&Shelf>,
         mender: &mut Mender,
         door: &mut Door,
+        duty: &mut Duty,
     ) {
-        self.queues[usize::from(looked.heavy)].jobs -= 1;
+        let queue = &mut self.queues[usize::from(looked.heavy)];
+        queue.jobs -= 1;
+        if looked.heavy {
+            let items = looked.results.iter().map(|(waiting, _)| waiting.errand.items()).sum();
+            queue.rests.push(cx.now + duty.rest_after(cx.now - looked.began, items));
+        }
         let mut answers = Answers::default();
         for (waiting, result) in looked.results {
             match (result, shelf) {
