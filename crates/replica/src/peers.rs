@@ -121,6 +121,12 @@ impl Peers {
         self.heard_within(cx, cx.tuning.silence())
     }
 
+    /// Those in touch, and those too that are said to have disconnected since. That may be old news.
+    pub fn lately_heard(&self, cx: &Context) -> ReplicaSet {
+        let heard = |peer: &Peer| peer.heard_at.is_some_and(|at| cx.now - at < cx.tuning.silence());
+        cx.peers().iter().filter(|peer| heard(&self.peers[peer.index()])).collect()
+    }
+
     /// Those that have not missed a beat.
     pub fn lively(&self, cx: &Context) -> ReplicaSet {
         self.heard_within(cx, cx.tuning.gossip_period() + cx.tuning.heartbeat)

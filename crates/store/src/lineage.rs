@@ -21,6 +21,7 @@ const GUESSES: usize = 16;
 pub struct Lineage {
     cluster: ClusterId,
     wanted: BlockRef,
+    parent: Option<Hash>,
     copies: BTreeMap<u64, Vec<Bytes>>,
 }
 
@@ -33,7 +34,12 @@ struct Guess {
 
 impl Lineage {
     pub fn of(cluster: ClusterId, wanted: BlockRef) -> Self {
-        Self { cluster, wanted, copies: BTreeMap::new() }
+        Self { cluster, wanted, parent: None, copies: BTreeMap::new() }
+    }
+
+    /// If the hash of the block before is known, nothing need be guessed.
+    pub fn after(self, parent: Option<Hash>) -> Self {
+        Self { parent, ..self }
     }
 
     pub fn add(&mut self, index: u64, copy: Bytes) {
@@ -46,6 +52,9 @@ impl Lineage {
     /// The wanted block, and those before it that had to be spliced too, newest first. Empty if it failed.
     pub fn splice(&self) -> Vec<Block> {
         let index = self.wanted.address.index();
+        if let Some(parent) = self.parent {
+            return splice(self.cluster, self.wanted, self.at(index), &[parent]).into_iter().collect();
+        }
         let first =
             self.anchor().unwrap_or_else(|| self.copies.keys().next().map_or(index, |&it| it.min(index)));
         let mut parents = vec![vec![Guess { hash: Hash::ZERO, view: None }]];
@@ -68,7 +77,7 @@ impl Lineage {
     /// Having failed with the copies of `reach` earlier blocks, whether those of more could help.
     pub fn needs_more_than(&self, reach: u64) -> bool {
         let index = self.wanted.address.index();
-        let hopeless = bodies(self.cluster, index, self.at(index)).is_empty();
+        let hopeless = self.parent.is_some() || bodies(self.cluster, index, self.at(index)).is_empty();
         !hopeless && reach < index && self.anchor().is_none_or(|anchor| anchor < index - reach)
     }
 

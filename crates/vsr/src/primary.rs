@@ -124,7 +124,10 @@ impl Primary {
         let confirmed = self.in_touch(seat).filter(|&(id, _)| self.tally.of(id).is_some()).count() + 1;
         let is_idle = self.established && seat.confirmed && head == self.commit;
         let holds_up_a_read = self.reads.front().is_some_and(|read| read.blocks > self.commit.blocks);
-        if local.halted && !holds_up_a_read || is_idle && confirmed >= seat.quorums.witnesses() {
+        // A halt excuses no view that has yet to be installed: another primary may be able to give its log.
+        if local.halted && self.established && !holds_up_a_read
+            || is_idle && confirmed >= seat.quorums.witnesses()
+        {
             self.progressed_at = seat.now;
         }
         // Before the heartbeat, which could overtake a resignation and make the backups wait on us again.

@@ -12,7 +12,6 @@ use mendlog_store::{Address, BlockRef};
 use super::want::{Pass, Stage, Want};
 use crate::context::Context;
 use crate::message::{Ask, Body};
-use crate::peers::Peers;
 
 /// For each donor, of urgent requests and again of others.
 const OUTSTANDING: usize = 2;
@@ -26,6 +25,14 @@ pub(super) struct Asks {
     outstanding: BTreeMap<u64, Outstanding>,
     numbered: u64,
     donors: [Conduct; ReplicaId::LIMIT as usize],
+}
+
+/// Who there is to ask.
+#[derive(Clone, Copy)]
+pub(super) struct Donors {
+    pub in_touch: ReplicaSet,
+    pub lively: ReplicaSet,
+    pub primary: Option<ReplicaId>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -92,20 +99,14 @@ impl Kind {
 
 impl Asks {
     /// Gives whether any want has passed over a donor, and so may be able to move on at once.
-    pub fn send(
-        &mut self,
-        cx: &mut Context,
-        wants: &mut BTreeMap<BlockRef, Want>,
-        peers: &Peers,
-        primary: Option<ReplicaId>,
-    ) -> bool {
+    pub fn send(&mut self, cx: &mut Context, wants: &mut BTreeMap<BlockRef, Want>, donors: Donors) -> bool {
         let mut passed_over = false;
         let mut waiting: Vec<(Kind, BlockRef, &mut Want)> =
             wants.iter_mut().filter_map(|(&block, want)| Some((Kind::of(cx, want)?, block, want))).collect();
         for alike in waiting.chunk_by_mut(|a, b| a.0 == b.0) {
             let kind = alike[0].0;
             for group in alike.chunks_mut(kind.limit()) {
-                let Some(donor) = self.choose(cx, kind, peers, primary) else { break };
+                let Some(donor) = self.choose(cx, kind, donors) else { break };
                 let awaited = !(kind.hurried && self.mute(cx).contains(donor));
                 passed_over |= !awaited;
                 let blocks: Vec<BlockRef> = group.iter().map(|&(_, block, _)| block).collect();
@@ -167,14 +168,9 @@ impl Asks {
     }
 
     /// The least busy of the lively backups, in turn; and only when they have all been tried, the others.
-    fn choose(
-        &self,
-        cx: &Context,
-        kind: Kind,
-        peers: &Peers,
-        primary: Option<ReplicaId>,
-    ) -> Option<ReplicaId> {
-        let (untried, lively, mute) = (peers.in_touch(cx).minus(kind.tried), peers.lively(cx), self.mute(cx));
+    fn choose(&self, cx: &Context, kind: Kind, donors: Donors) -> Option<ReplicaId> {
+        let Donors { in_touch, lively, primary } = donors;
+        let (untried, mute) = (in_touch.minus(kind.tried), self.mute(cx));
         let is_shunned = |peer: ReplicaId| self.donors[peer.index()].is_shunned(cx);
         let rank = |peer: ReplicaId| {
             let is_primary = Some(peer) == primary;

@@ -19,10 +19,10 @@ mod want;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet};
+use mendlog_base::{Hash, Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
 
-use asking::Asks;
+use asking::{Asks, Donors};
 pub(crate) use scrub::Scrubber;
 pub(crate) use sweep::{Piece, StepId, Sweep, Swept};
 pub(crate) use want::{Cause, Examined, ROW_BLOCKS};
@@ -168,7 +168,9 @@ impl Mender {
         }
         self.review_at = cx.now + cx.tuning.heartbeat;
         cx.due(self.review_at);
-        let in_touch = peers.in_touch(cx);
+        // A report may be set aside if nobody gives its block, so a candidate leaves nobody out on a mere hint.
+        let is_standing = self.wants.values().any(|want| want.cause == Cause::Candidacy);
+        let in_touch = if is_standing { peers.lately_heard(cx) } else { peers.in_touch(cx) };
         self.asks.expire(cx, in_touch, &mut self.wants);
         self.cannot_recompute = peers.told().full || peers.gossip(cx).any(|(_, gossip)| gossip.alarms.lost);
         for (&block, want) in &mut self.wants {
@@ -182,7 +184,7 @@ impl Mender {
                 });
             }
         }
-        if self.asks.send(cx, &mut self.wants, peers, primary) {
+        if self.asks.send(cx, &mut self.wants, Donors { in_touch, lively: peers.lively(cx), primary }) {
             (self.review_at, cx.wake) = (cx.now, cx.now);
         }
         self.summarize();
@@ -220,10 +222,11 @@ impl Mender {
     pub fn on_examined(&mut self, cx: &mut Context, examined: Examined) {
         self.examining -= 1;
         self.review_at = cx.now;
+        let parent = self.wanted_before(examined.block);
         if let Some(want) =
             self.wants.get_mut(&examined.block).filter(|want| matches!(want.stage, Stage::Examining))
         {
-            let to_write = want.on_examined(cx, examined);
+            let to_write = want.on_examined(cx, examined, parent);
             self.write(cx, to_write);
         }
     }
@@ -252,6 +255,16 @@ impl Mender {
             }
         }
         self.summarize();
+    }
+
+    /// The hash of the committed block before this one, if that is wanted too. It may be lost for good.
+    fn wanted_before(&self, block: BlockRef) -> Option<Hash> {
+        let Address::Log(index) = block.address else { return None };
+        let address = Address::Log(index.checked_sub(1)?);
+        let there = self.wants.range(BlockRef { address, hash: Hash::ZERO }..block);
+        let mut committed =
+            there.filter(|(name, want)| name.address == address && want.cause != Cause::Candidacy);
+        committed.next().map(|(name, _)| name.hash)
     }
 
     /// These are all committed or derived blocks, so nothing else could be writing other bytes there.

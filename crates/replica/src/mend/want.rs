@@ -1,7 +1,7 @@
 //! One wanted block, and its way through a round.
 
 use bytes::Bytes;
-use mendlog_base::{Instant, Position, ReplicaSet};
+use mendlog_base::{Hash, Instant, Position, ReplicaSet};
 use mendlog_store::{Address, Block, BlockRef, Lineage, LogBlock, Store};
 
 use crate::Note;
@@ -113,9 +113,10 @@ impl Want {
         !matches!(self.stage, Stage::Writing | Stage::Had(_))
     }
 
-    /// Whether a mute donor may be passed over. Before a candidate sets a report aside, it asks them all.
+    /// Whether a mute donor may be passed over. Before a candidate sets a report aside, it waits once for each.
     pub fn is_hurried(&self, cx: &Context) -> bool {
-        self.has_heard_enough(cx) && (self.cause != Cause::Candidacy || self.rounds == 0)
+        let is_last_call = self.cause == Cause::Candidacy && self.rounds > 0;
+        self.has_heard_enough(cx) && !(is_last_call && matches!(self.stage, Stage::ToAsk(Pass::Intact)))
     }
 
     fn has_heard_enough(&self, cx: &Context) -> bool {
@@ -150,7 +151,7 @@ impl Want {
     }
 
     /// Gives the blocks to write, if that was enough.
-    pub fn on_examined(&mut self, cx: &Context, examined: Examined) -> Vec<Block> {
+    pub fn on_examined(&mut self, cx: &Context, examined: Examined, parent: Option<Hash>) -> Vec<Block> {
         if let Some(block) = examined.intact {
             return self.take(vec![block]);
         }
@@ -170,7 +171,7 @@ impl Want {
         self.tried = ReplicaSet::NONE;
         self.denied = ReplicaSet::NONE;
         self.lineage.take_if(|_| self.reach == 0);
-        self.lineage.get_or_insert_with(|| Lineage::of(cx.store.cluster(), examined.block));
+        self.lineage.get_or_insert_with(|| Lineage::of(cx.store.cluster(), examined.block).after(parent));
         self.add_remains(examined.remains)
     }
 

@@ -224,6 +224,11 @@ impl World {
         self.observe_disk(me);
     }
 
+    /// Tells a replica that a peer's connection has closed, as it might an old one's long after.
+    pub fn hint_disconnected(&mut self, me: ReplicaId, peer: ReplicaId) {
+        self.schedule(Duration::ZERO, me, Event::Input(Input::Disconnected(peer)));
+    }
+
     /// Tells a replica that it is about to be stopped.
     pub fn retire(&mut self, me: ReplicaId) {
         self.schedule(Duration::ZERO, me, Event::Input(Input::Retire));

@@ -417,3 +417,18 @@ fn a_replica_that_has_just_started_waits_a_moment_for_an_intact_copy_before_it_s
     cluster.start(0..5).run_for(millis(50)).start([5]).assert_mends().assert_holds(paid);
     assert_eq!(cluster.status(4).counters.repair_bytes, 4096);
 }
+
+#[test]
+fn a_candidate_asks_the_one_witness_for_its_block_even_if_told_that_it_has_disconnected() {
+    let mut cluster = Cluster::led_by(0, Setup::of(6));
+    let images = [0, 1, 2].map(|replica| cluster.snapshot(replica));
+    let paid = cluster.crash([4, 5]).commit_and_crash(0, transfer(1, 2, 100));
+    cluster.crash(0..4);
+    (0..3).zip(&images).for_each(|(replica, image)| _ = cluster.roll_back(replica, image));
+
+    cluster.nominate(1).hold(Messages::of("ask")).start(0..6).run_until_held(Messages::all());
+    let first_asked = cluster.world.network.held[0].to;
+    assert_ne!(first_asked, ReplicaId(3));
+    cluster.world.hint_disconnected(ReplicaId(1), ReplicaId(3));
+    cluster.lift("ask").release(Messages::all()).run_until_leading(1).assert_holds(paid);
+}

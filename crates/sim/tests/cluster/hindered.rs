@@ -236,3 +236,28 @@ fn a_new_primary_whose_books_do_not_move_at_all_is_given_no_long_trial() {
     let timeout = cluster.world.setup.tuning.timeout;
     assert_ne!(cluster.run_for(timeout * 8).primary(), B);
 }
+
+#[test]
+fn a_new_primary_that_has_lost_what_the_backups_need_of_its_log_gives_way() {
+    let mut cluster = six();
+    let first = cluster.lose(Messages::of("lead")).commit_all(pair()).first;
+    cluster.crash(B..=F).run_for(millis(100)).crash([A]).heal();
+
+    // Only A knows that it is committed, and only C, whom A cannot hear, has the first entry.
+    cluster.damage([A, B, D, E, F], first).damage([C], first + 1).cut([C], [A]).nominate(A).start(ALL);
+    cluster.run_until_leading(A).lift("canvass").assert_served_by(B..=F);
+}
+
+#[test]
+fn a_lost_entry_does_not_take_with_it_the_later_blocks_that_have_no_header() {
+    let mut cluster = six_tiny();
+    let firsts = [(); 5].map(|()| cluster.commit_all(pair()).first);
+    cluster.run_for(seconds(1));
+    for first in &firsts[1..4] {
+        let (spot, _) = cluster.world.find_entry(ReplicaId(A), *first).unwrap();
+        cluster.tamper(ALL, |drive| drive.medium.edit(spot, |bytes| bytes[..64].fill(0)));
+    }
+
+    cluster.damage(ALL, firsts[1] + 1).scrub(F);
+    assert_eq!(cluster.run_for(seconds(1)).status(F).damaged_blocks, 1);
+}
