@@ -63,6 +63,8 @@ impl Replica {
                 || self.health.is_slow(cx),
         };
         self.halt = self.reason_to_halt();
+        let is_cramped = full || self.halt == Some(Refusal::DisksFull);
+        self.cramped_since = is_cramped.then(|| self.cramped_since.unwrap_or(cx.now));
         if self.peers.should_tell(&mut self.cx, self.alarms) {
             self.gossip();
             self.take_stock();
@@ -133,20 +135,21 @@ impl Replica {
         if let Some(remedy) = remedy.filter(can_be_done) {
             self.start_over(remedy);
         }
-
-        let is_better = |(_, peer): (_, &Gossip)| peer.role == Role::Backup && !peer.alarms.reluctant;
-        let has_heir = self.peers.gossip(&self.cx).any(is_better) && self.peers.has_majority(&self.cx);
-        // In an overloaded cluster every replica is slow by turns, and a view change only adds to the work.
-        let is_able = self.has_working_books() && !self.alarms.full && !self.retiring;
-        let trial = self.cx.tuning.timeout * if is_able && self.health.is_slow(&self.cx) { 16 } else { 1 };
-        let has_had_time = self.cx.now - self.working.1 > trial;
-        if matches!(self.node.office(), Office::Primary { .. })
-            && self.alarms.reluctant
-            && has_heir
-            && has_had_time
-        {
+        if matches!(self.node.office(), Office::Primary { .. }) && self.should_make_way() {
             self.node.resign("another replica is in better condition to lead");
         }
+    }
+
+    fn should_make_way(&self) -> bool {
+        let cx = &self.cx;
+        let is_better = |(_, peer): (_, &Gossip)| peer.role == Role::Backup && !peer.alarms.reluctant;
+        let has_heir = self.peers.gossip(cx).any(is_better) && self.peers.has_majority(cx);
+        // In an overloaded cluster every replica is slow by turns, and a view change only adds to the work.
+        let is_able = self.has_working_books() && !self.alarms.full && !self.retiring;
+        let trial = cx.tuning.timeout * if is_able && self.health.is_slow(cx) { 16 } else { 1 };
+        // Disks fill together, and an heir may not have heard yet. With no room for a new view, reads would stop.
+        let is_news = self.cramped_since.is_some_and(|since| cx.now - since < cx.tuning.gossip_period() * 3);
+        self.alarms.reluctant && has_heir && cx.now - self.working.1 > trial && !is_news
     }
 
     fn has_working_books(&self) -> bool {

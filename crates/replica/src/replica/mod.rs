@@ -47,6 +47,8 @@ pub struct Replica {
     alarms: Alarms,
     /// Why no write may be ordered, if none may.
     halt: Option<Refusal>,
+    /// Since when its own disk has been full, or too many of the cluster's have.
+    cramped_since: Option<Instant>,
     /// When the working view, or the lack of one, last changed.
     working: (Option<View>, Instant),
     retiring: bool,
@@ -136,6 +138,7 @@ impl Replica {
             health: Health::default(),
             alarms: Alarms::default(),
             halt: None,
+            cramped_since: None,
             working: (None, cx.now),
             retiring: false,
             cx,

@@ -25,6 +25,22 @@ fn full_disks_refuse_writes_while_reads_and_repair_go_on_and_resume_when_there_i
 }
 
 #[test]
+fn a_primary_that_is_first_to_hear_of_full_disks_stays_to_vouch_for_reads() {
+    for (full, pause) in [[A, B, C], [D, E, F]].into_iter().flat_map(|full| (0..8).map(move |it| (full, it)))
+    {
+        // The disks are measured at different moments. No new view could start, for want of room for this batch.
+        let mut cluster = six();
+        for replica in full {
+            cluster.reboot([replica].into_iter().filter(|&it| it != A)).run_for(millis(330));
+        }
+        let write = cluster.run_for(millis(25) * pause).leave_room(full, 0).submit(A, transfer(1, 2, 1));
+
+        assert_eq!(cluster.response(write), Err(Refusal::DisksFull));
+        assert_eq!(cluster.balance(2), 0);
+    }
+}
+
+#[test]
 fn one_full_replica_does_not_stop_the_other_five_even_if_it_leads() {
     for full in [A, F] {
         let (mut cluster, _) = six_with_history();
