@@ -45,6 +45,8 @@ struct Peer {
     /// Confirmed, or sure to be once it has the starting log.
     counts: bool,
     vouched: u64,
+    /// The most blocks that any boot of it has acked. Unlike the tally, this is never forgotten.
+    acked: u64,
 }
 
 struct WaitingRead {
@@ -62,7 +64,7 @@ impl Primary {
         let Election { start, commit, counted, cold_start } = election;
         seat.copy(view, start);
         seat.effects.extend([Effect::Commit(commit), Effect::Leading { view, start, cold_start }]);
-        let peer = Peer { heard_at: seat.now, received: start.blocks, counts: true, vouched: 0 };
+        let peer = Peer { heard_at: seat.now, received: start.blocks, counts: true, vouched: 0, acked: 0 };
         Self {
             view,
             start,
@@ -96,7 +98,10 @@ impl Primary {
             Progress::Confirmed { round, ack } => {
                 peer.counts = true;
                 peer.vouched = peer.vouched.max(round);
-                ack.into_iter().for_each(|ack| self.tally.note(from, ack));
+                if let Some(ack) = ack {
+                    peer.acked = peer.acked.max(ack.blocks);
+                    self.tally.note(from, ack);
+                }
             }
         }
     }
@@ -141,7 +146,7 @@ impl Primary {
             seat.broadcast(seat.peers(), Message::Lead { view, start, counted, head, commit, round });
         }
         self.share_ack(seat);
-        self.grant_reads(seat);
+        self.grant_reads(seat, local);
         Ok(())
     }
 
@@ -191,19 +196,29 @@ impl Primary {
     /// Rule 12: if enough confirmed replicas were still in this view after a read arrived, no later
     /// view had committed anything by then, so our commit point covers every acknowledged write, once
     /// it has caught up with any that a backup can have counted.
-    fn grant_reads(&mut self, seat: &mut Seat) {
+    fn grant_reads(&mut self, seat: &mut Seat, local: &Local) {
         while let Some(&WaitingRead { from, asker, read, round, blocks }) = self.reads.front() {
             let backups =
                 seat.peers().iter().filter(|peer| self.peers[peer.index()].vouched >= round).count();
             if !self.established || !seat.confirmed || backups + 1 < seat.quorums.witnesses() {
                 return;
             }
-            if self.commit.blocks < blocks {
+            if self.commit.blocks < blocks && self.may_be_outrun(seat, round) {
                 return;
+            }
+            if local.halted {
+                self.progressed_at = seat.now;
             }
             seat.send(from, Message::GrantRead { asker, read, view: self.view, commit: self.commit });
             self.reads.pop_front();
         }
+    }
+
+    /// Whether a majority can have acked more than we know to be committed, by the time that a round began.
+    /// Not if enough have answered it with no such ack, as those with full disks would for ever.
+    fn may_be_outrun(&self, seat: &Seat, round: u64) -> bool {
+        let short = |peer: &&Peer| peer.vouched >= round && peer.acked <= self.commit.blocks;
+        self.peers.iter().filter(short).count() < seat.quorums.witnesses()
     }
 
     fn judge(&self, seat: &Seat) -> Result<(), &'static str> {

@@ -1,7 +1,7 @@
 //! Three sites, far enough apart that backups count acks and doors answer from their own books.
 
 use mendlog_books::{Found, Query};
-use mendlog_ledger::{Caller, Operation, Request, Transfer, TransferId};
+use mendlog_ledger::{AccountId, Caller, Operation, Request, Transfer, TransferId};
 use mendlog_replica::{Call, Lane, Refusal, Reply};
 use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
 
@@ -83,6 +83,34 @@ fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_k
 
     let Ok(Reply::Read(answer)) = cluster.response(read) else { panic!("the read was refused") };
     assert!(matches!(answer.found, Found::Transfers(entries) if entries.len() == 1));
+}
+
+/// The disks of `full` run out altogether, just as a payment is on its way to them.
+fn strand_on_full_disks(cluster: &mut Cluster, full: [u8; 3]) {
+    let write = cluster.leave_room(full, 0).submit(A, transfer(1, 2, 1));
+    assert_eq!(cluster.response(write), Err(Refusal::DisksFull));
+}
+
+#[test]
+fn reads_go_on_when_full_disks_strand_a_batch_whose_ack_the_primary_has_shared() {
+    let mut cluster = three_sites();
+    let view = cluster.status(A).view;
+    strand_on_full_disks(&mut cluster, [D, E, F]);
+
+    // So close together that one is always waiting.
+    let read = Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(1)]));
+    let reads: Vec<_> = (0..1000).map(|_| cluster.run_for(millis(2)).call(C, read.clone())).collect();
+    assert!(reads.into_iter().all(|read| cluster.response(read).is_ok()));
+    assert_eq!(cluster.status(A).view, view);
+}
+
+#[test]
+fn a_stranded_batch_that_a_silent_replica_may_have_acked_is_settled_by_a_new_view() {
+    let mut cluster = three_sites();
+    let little = cluster.world.setup.tuning.reserve_bytes / 4;
+    strand_on_full_disks(&mut cluster, [D, E, F]);
+
+    assert_eq!(cluster.stop([F]).leave_room([D, E], little).balance(2), 1);
 }
 
 #[test]
