@@ -85,17 +85,12 @@ fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_k
     assert!(matches!(answer.found, Found::Transfers(entries) if entries.len() == 1));
 }
 
-/// The disks of `full` run out altogether, just as a payment is on its way to them.
-fn strand_on_full_disks(cluster: &mut Cluster, full: [u8; 3]) {
-    let write = cluster.leave_room(full, 0).submit(A, transfer(1, 2, 1));
-    assert_eq!(cluster.response(write), Err(Refusal::DisksFull));
-}
-
 #[test]
 fn reads_go_on_when_full_disks_strand_a_batch_whose_ack_the_primary_has_shared() {
     let mut cluster = three_sites();
     let view = cluster.status(A).view;
-    strand_on_full_disks(&mut cluster, [D, E, F]);
+    let write = cluster.leave_room([D, E, F], 0).submit(A, transfer(1, 2, 1));
+    assert_eq!(cluster.response(write), Err(Refusal::DisksFull));
 
     // So close together that one is always waiting.
     let read = Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(1)]));
@@ -108,9 +103,13 @@ fn reads_go_on_when_full_disks_strand_a_batch_whose_ack_the_primary_has_shared()
 fn a_stranded_batch_that_a_silent_replica_may_have_acked_is_settled_by_a_new_view() {
     let mut cluster = three_sites();
     let little = cluster.world.setup.tuning.reserve_bytes / 4;
-    strand_on_full_disks(&mut cluster, [D, E, F]);
+    for kind in ["prepare", "pulled"] {
+        cluster.lose(Messages::of(kind).to([D, E, F]));
+    }
+    let write = cluster.leave_room([D, E, F], little).submit(A, transfer(1, 2, 1));
+    assert_eq!(cluster.response(write), Err(Refusal::DisksFull));
 
-    assert_eq!(cluster.stop([F]).leave_room([D, E], little).balance(2), 1);
+    assert_eq!(cluster.stop([F]).lift("prepare").lift("pulled").balance(2), 1);
 }
 
 #[test]
