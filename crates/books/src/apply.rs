@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Head, Position};
+use mendlog_base::{Few, Head, Position};
 use mendlog_ledger::{Caller, Ledger, Noted, Operation, Outcome, Posting};
 use mendlog_store::Damage;
 
@@ -28,7 +28,7 @@ const PREFETCH_WINDOW: usize = 32;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
     pub first: Position,
-    pub outcomes: Vec<Outcome>,
+    pub outcomes: Few<Outcome, 8>,
 }
 
 /// What came of one request in a batch.
@@ -128,7 +128,7 @@ impl Books {
             let taken = &findings.taken[offset..][..operations.len()];
             postings.clear();
             ledger.apply(caller, time, group.first, operations, taken, &mut postings);
-            results.add(group, offset, operations.iter().zip(&postings), gap);
+            results.add(group, offset, operations, &postings, gap);
         }
         results
     }
@@ -163,16 +163,15 @@ impl Books {
 }
 
 impl Results {
-    fn add<'a>(
+    fn add(
         &mut self,
         group: &Group,
         offset: usize,
-        postings: impl Iterator<Item = (&'a Operation, &'a Posting)>,
+        operations: &[Operation],
+        postings: &[Posting],
         milestone_gap: u64,
     ) {
-        let mut outcomes = Vec::with_capacity(group.operations.len());
-        for (nth, (operation, posting)) in postings.enumerate() {
-            outcomes.push(posting.outcome);
+        for (nth, (operation, posting)) in operations.iter().zip(postings).enumerate() {
             self.records[offset + nth] = OutcomeRecord::of(posting);
             let Operation::Transfer(transfer) = operation else { continue };
             for (account, trail) in [(transfer.debit, posting.debit), (transfer.credit, posting.credit)] {
@@ -182,6 +181,7 @@ impl Results {
             }
         }
         if group.request.is_some() {
+            let outcomes = postings.iter().map(|posting| posting.outcome).collect();
             self.verdicts.push(Verdict::Ran(Receipt { first: group.first, outcomes }));
         }
     }

@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use mendlog_base::Few;
 
 use crate::{Caller, Operation, Transfer, TransferKind};
 
@@ -33,7 +33,7 @@ pub struct Request {
     id: RequestId,
     count: u16,
     /// Each operation's encoding, after a byte that gives its length.
-    items: Bytes,
+    items: Few<u8, ONE_ITEM>,
 }
 
 impl Request {
@@ -91,12 +91,15 @@ impl Request {
 /// A peer's word is no better than a client's: what it forwards is checked again.
 impl BorshDeserialize for Request {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (id, count, items): (_, _, Vec<u8>) = BorshDeserialize::deserialize_reader(reader)?;
-        let request = Self { id, count, items: items.into() };
+        let (id, count, items) = BorshDeserialize::deserialize_reader(reader)?;
+        let request = Self { id, count, items };
         request.check().map_err(|invalid| io::Error::new(io::ErrorKind::InvalidData, invalid))?;
         Ok(request)
     }
 }
+
+/// Room for all but the longest of single transfers.
+const ONE_ITEM: usize = 88;
 
 /// Room for a transfer with a short reference, so that most requests allocate once.
 const USUAL_ITEM_SIZE: usize = 64;

@@ -112,8 +112,8 @@ impl Desk {
         let (mut answers, mut recalls) = (Answers::default(), Vec::new());
         for (call, request) in requests {
             let origin = Origin { replica, door, call };
-            // Its door has asked already, but may be behind: one that thaws brings thousands of these.
-            if books.is_some_and(|books| books.has_run(request.id())) {
+            // Its door has asked already. For one item, asking again costs more than the odd placeholder.
+            if request.count() > 1 && books.is_some_and(|books| books.has_run(request.id())) {
                 recalls.push(Errand::Recall(origin, request));
                 continue;
             }

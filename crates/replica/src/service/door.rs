@@ -148,7 +148,7 @@ impl Door {
         }
         if self.unsent < end && (cx.quorums.owner(view) == cx.me || cx.due(self.forward_at)) {
             if self.send(cx, view, self.unsent.max(self.first)..end, Duration::ZERO) {
-                self.forward_at = cx.now + cx.tuning.linger / 4;
+                self.forward_at = cx.now + cx.tuning.linger / 3;
             }
             self.unsent = end;
         }

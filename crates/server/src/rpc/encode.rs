@@ -30,7 +30,7 @@ pub fn written(id: RequestId, reply: Result<Reply, Refusal>) -> Result<api::Writ
         client_id: api::id::format(id.client.0),
         request_number: id.number,
         first_position: receipt.first.0,
-        outcomes: receipt.outcomes.into_iter().map(outcome).collect(),
+        outcomes: receipt.outcomes.iter().copied().map(outcome).collect(),
         ..Default::default()
     })
 }

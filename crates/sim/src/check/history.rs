@@ -221,7 +221,7 @@ impl Replay<'_> {
         if outcomes.len() == mendlog_ledger::MAX_ITEMS {
             tally.reach(Mark::LargestRequest);
         }
-        self.ran.insert(id, (request.clone(), Receipt { first, outcomes }));
+        self.ran.insert(id, (request.clone(), Receipt { first, outcomes: outcomes.into() }));
         operations.len()
     }
 

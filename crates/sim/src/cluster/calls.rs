@@ -144,7 +144,7 @@ impl Cluster {
     pub fn commit(&mut self, transfer: Transfer) -> Paid {
         let request = self.request(transfer);
         let receipt = self.write(&request);
-        assert_eq!(receipt.outcomes, [Outcome::Accepted]);
+        assert_eq!(*receipt.outcomes, [Outcome::Accepted]);
         Paid::of(&request, receipt.first)
     }
 
