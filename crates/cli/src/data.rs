@@ -57,6 +57,9 @@ impl Member {
     /// Makes it a founding member.
     pub fn format(&self, cluster: &Cluster) -> Result {
         let disk = FileDisk::open(&self.data).map_err(|error| unusable(&self.data, error))?;
+        if disk.has_spent_files() {
+            return Err(unreadable(&self.data, OpenError::NotEmpty));
+        }
         mendlog_replica::format(&disk, cluster, self.id()).map_err(|error| unreadable(&self.data, error))
     }
 

@@ -55,6 +55,15 @@ fn a_directory_of_other_things_is_not_taken_for_an_empty_disk() {
 }
 
 #[test]
+fn a_directory_with_only_spent_files_left_is_not_formatted_again() {
+    let cluster = Cluster::formatted(1);
+    fs::create_dir(cluster.root().join("used")).unwrap();
+    fs::write(cluster.root().join("used/spent-run-00000000-00000001"), "").unwrap();
+
+    cluster.run("format --data used --cluster test --replica 0 --replicas 3").assert_fails(1, "only once");
+}
+
+#[test]
 fn a_mistyped_payment_is_explained_before_any_replica_is_asked() {
     let cluster = Cluster::formatted(1);
     cluster.run("pay --from 1 --to 2 --amount -5").assert_fails(2, "a positive whole number");

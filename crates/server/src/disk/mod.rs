@@ -73,6 +73,11 @@ impl FileDisk {
         }
     }
 
+    /// They are in no [`list`](Disk::list), but show that a replica has lived here.
+    pub fn has_spent_files(&self) -> bool {
+        !self.spent.is_empty()
+    }
+
     /// Gives back the space of spent files, as far as the disk needs it to keep well clear of its reserve.
     pub(crate) fn shed_spent(&self, reserve_bytes: u64) {
         let free = self.directory.free_bytes().unwrap_or(0);

@@ -3,8 +3,8 @@
 //! Many file systems tell the device at once about space that is freed, and a device may then do nothing
 //! else for a tenth of a second. But every merged run and old snapshot is followed by another like it. So a
 //! removed volume is only renamed, and the next one is written over it, which spares the file system's
-//! bookkeeping too. The old bytes can mislead nobody, as every block names its place. This never needs more
-//! room than the two volumes did side by side, and it is given back when room gets short.
+//! bookkeeping too. The old bytes can mislead nobody, as every block is known by its hash. Spent files are
+//! given back when room gets short. A volume that is shorter than the one before it keeps the rest of the file.
 
 use std::fs::File;
 use std::io;
@@ -37,6 +37,10 @@ impl Spent {
             spent.keep(directory, volume);
         }
         Ok(spent)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
     }
 
     /// The name that a volume's file has while it is spent.
