@@ -135,6 +135,18 @@ impl Node {
         if message.addressee().is_some_and(|boot| boot != self.seat.boot) {
             return;
         }
+        if let Some(message) = self.receive_in_view_change(from, message, local) {
+            self.receive_in_view(from, message, local);
+        }
+    }
+
+    /// The pre-vote and the two rounds. Gives back a message that it has no use for.
+    fn receive_in_view_change(
+        &mut self,
+        from: ReplicaId,
+        message: Message,
+        local: &Local,
+    ) -> Option<Message> {
         let (quorums, seat) = (self.seat.quorums, &mut self.seat);
         match (message, &mut self.role) {
             (Message::Canvass { asker, sent }, Role::Idle | Role::Voter(_) | Role::Backup(_))
@@ -165,6 +177,15 @@ impl Node {
                 }
             }
             (Message::Refuse { view, seen }, _) => self.on_refuse(view, seen),
+            (other, _) => return Some(other),
+        }
+        None
+    }
+
+    /// Heartbeats, acks, polls and reads.
+    fn receive_in_view(&mut self, from: ReplicaId, message: Message, local: &Local) {
+        let (quorums, seat) = (self.seat.quorums, &mut self.seat);
+        match (message, &mut self.role) {
             (Message::Lead { view, start, counted, head, commit, round }, _)
                 if quorums.owner(view) == from =>
             {
