@@ -13,7 +13,7 @@ use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, Server
 use serde_json::json;
 
 use crate::cluster::{Cluster, NAME, PATIENCE, Ran, eventually, host};
-use crate::load::Load;
+use crate::load::{Load, assert_restarts_in_turn};
 
 type Wire = StreamOwned<ClientConnection, TcpStream>;
 
@@ -241,14 +241,7 @@ async fn idle_connections_with_or_without_a_certificate_crowd_out_neither_banks_
 async fn all_six_are_restarted_in_turn_under_load() {
     let mut cluster = Cluster::certified(6);
     cluster.start(cluster.all()).settle().await;
-    let load = Load::start(&cluster).await;
-
-    for replica in cluster.all() {
-        cluster.stop([replica]);
-        load.assert_goes_on().await;
-        cluster.start([replica]).settle().await;
-    }
-    load.assert_nothing_lost(&mut cluster).await;
+    assert_restarts_in_turn(&mut cluster).await;
 }
 
 #[tokio::test]

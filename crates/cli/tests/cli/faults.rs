@@ -14,7 +14,7 @@ use mendlog_client::{AccountId, Transfer};
 use rustix::process::Signal;
 
 use crate::cluster::{Cluster, eventually};
-use crate::load::{Load, open_accounts};
+use crate::load::{Load, assert_restarts_in_turn, open_accounts};
 
 #[tokio::test]
 async fn clusters_of_every_size_outlive_the_killing_of_all_their_replicas() {
@@ -70,16 +70,7 @@ async fn a_frozen_primary_is_replaced_and_gives_no_stale_answer_when_it_wakes() 
 
 #[tokio::test]
 async fn each_replica_in_turn_is_stopped_and_started_under_load() {
-    let mut cluster = Cluster::of(3).await;
-    let load = Load::start(&cluster).await;
-
-    for replica in cluster.all() {
-        cluster.stop([replica]);
-        load.assert_goes_on().await;
-        cluster.start([replica]).settle().await;
-    }
-
-    load.assert_nothing_lost(&mut cluster).await;
+    assert_restarts_in_turn(&mut Cluster::of(3).await).await;
 }
 
 #[tokio::test]

@@ -80,6 +80,17 @@ impl Load {
     }
 }
 
+/// Stops and starts each replica in turn, under a load that must go on throughout and lose nothing.
+pub async fn assert_restarts_in_turn(cluster: &mut Cluster) {
+    let load = Load::start(cluster).await;
+    for replica in cluster.all() {
+        cluster.stop([replica]);
+        load.assert_goes_on().await;
+        cluster.start([replica]).settle().await;
+    }
+    load.assert_nothing_lost(cluster).await;
+}
+
 async fn pay(client: Client, payer: u64, progress: Arc<Progress>) -> Paid {
     let mut paid = Paid::new();
     while !progress.ending.load(Relaxed) {
