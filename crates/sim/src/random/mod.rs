@@ -142,7 +142,7 @@ impl Nemesis {
         let served = cluster.wait(Cluster::RECOVERY * 2, millis(100), done);
         ensure!(served, Promise::Live, "some clients were never served\n{}", cluster.describe());
         // A scrub cannot check a volume that is half written, and a lie may have struck one just now.
-        cluster.run_for(millis(500)).run_until("no volume is being written", |cluster| {
+        cluster.run_for(millis(500)).assert_converges().run_until("no volume is being written", |cluster| {
             cluster.all().into_iter().all(|replica| cluster.status(replica).chores == 0)
         });
         let mended = cluster.world.truth.commit_position();
