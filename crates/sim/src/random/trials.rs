@@ -3,7 +3,7 @@
 use mendlog_base::ReplicaSet;
 use mendlog_books::Query;
 use mendlog_ledger::AccountId;
-use mendlog_replica::{Call, Refusal, Role};
+use mendlog_replica::{Call, Refusal, Role, Status};
 use mendlog_store::BLOCK_SIZE;
 
 use super::nemesis::Nemesis;
@@ -31,7 +31,8 @@ impl Nemesis {
         let holders = cluster.world.holders(&block, everyone);
         let witness = self.dice.pick(holders.iter()).expect("it is committed").0;
         // Let the last of them record it, as a scrub covers only what the record does.
-        cluster.run_until("it is durable", |cluster| cluster.status(witness).applied >= position).settle();
+        let has_recorded = |status: Status| status.applied.min(status.durable) >= position;
+        cluster.run_until("it is durable", |cluster| has_recorded(cluster.status(witness))).settle();
         for holder in cluster.world.holders(&block, everyone).iter() {
             cluster.damage_with(
                 [holder.0],
