@@ -111,6 +111,11 @@ impl Node {
         matches!(&self.role, Role::Primary(primary) if primary.distance.is_far(&self.seat))
     }
 
+    /// For a primary, whether it has long been more than a timeout away from a majority.
+    pub fn is_remote(&self) -> bool {
+        matches!(&self.role, Role::Primary(primary) if primary.distance.is_remote(&self.seat))
+    }
+
     /// Call when a read arrives, and answer it once [`read_point`](Self::read_point) has been applied.
     pub fn begin_read(&mut self) -> ReadId {
         self.reads.begin()

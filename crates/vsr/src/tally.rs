@@ -10,6 +10,7 @@ use crate::{Effect, Message};
 
 /// How many timeouts must go by with no quick round before a primary takes its backups to be far away.
 const FAR_AFTER: u32 = 4;
+const REMOTE_AFTER: u32 = 12;
 
 /// The highest head that each replica has acked in one view. All are from confirmed replicas (rule 12).
 #[derive(Default)]
@@ -43,11 +44,13 @@ pub(crate) struct Distance {
     /// A round that is being timed, and when it began.
     timing: Option<(u64, Instant)>,
     near_at: Instant,
+    /// When a round last took less than a whole timeout.
+    in_reach_at: Instant,
 }
 
 impl Distance {
     pub fn new(seat: &Seat) -> Self {
-        Self { timing: None, near_at: seat.now }
+        Self { timing: None, near_at: seat.now, in_reach_at: seat.now }
     }
 
     pub fn on_round(&mut self, seat: &Seat, round: u64) {
@@ -59,10 +62,18 @@ impl Distance {
         if timed.is_some_and(|(_, began)| seat.now - began < seat.timing.far) {
             self.near_at = seat.now;
         }
+        if timed.is_some_and(|(_, began)| seat.now - began < seat.timing.timeout) {
+            self.in_reach_at = seat.now;
+        }
     }
 
     pub fn is_far(&self, seat: &Seat) -> bool {
         seat.now - self.near_at > seat.timing.timeout * FAR_AFTER
+    }
+
+    /// So far that no cluster is tuned for it, which means that this replica's own links are probably bad.
+    pub fn is_remote(&self, seat: &Seat) -> bool {
+        seat.now - self.in_reach_at > seat.timing.timeout * REMOTE_AFTER
     }
 }
 

@@ -60,6 +60,7 @@ impl Replica {
                 || self.halt == Some(Refusal::DisksFull)
                 || behind
                 || self.retiring
+                || self.node.is_remote()
                 || self.health.is_slow(cx),
         };
         self.halt = self.reason_to_halt();

@@ -183,7 +183,10 @@ impl Keeper {
         log: &mut Log,
         mender: &mut Mender,
     ) -> Vec<Applied> {
-        self.worked_at = cx.now;
+        // New batches keep being resolved for books that will never apply them.
+        if !matches!(&finished, BooksFinished::Pipeline(progress) if !progress.has_applied()) {
+            self.worked_at = cx.now;
+        }
         let shelf = &mut self.shelf;
         match (finished, &mut self.stage) {
             (BooksFinished::LogChecked(walked), _) => {

@@ -64,6 +64,12 @@ pub(crate) type Applied = (Head, Vec<Verdict>);
 /// What a job got done, and the damage that stopped it.
 pub(crate) struct Progress(Step, Option<Damage>);
 
+impl Progress {
+    pub fn has_applied(&self) -> bool {
+        matches!(self.0, Step::Applied(_))
+    }
+}
+
 enum Step {
     Loaded(Vec<Batch>),
     /// The start and hash of each batch that it was given.

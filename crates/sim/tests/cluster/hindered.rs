@@ -181,10 +181,11 @@ fn a_checkpoint_that_is_reported_late_does_not_replace_a_newer_one() {
 fn a_primary_whose_acks_come_too_late_to_be_of_use_is_replaced() {
     let mut setup = Setup::of(6);
     setup.tuning.patience = seconds(1);
+    setup.tuning.timeout = millis(700);
     let mut cluster = Cluster::led_by(A, setup);
 
     // By degrees, so that it never falls out of touch.
-    for step in 0..200 {
+    for step in 0..500 {
         let delay = millis(500).min(millis(20) * step);
         cluster.world.network.change(replicas(B..=F), replicas([A]), |link| link.delay = delay);
         cluster.run_for(millis(30)).submit(A, transfer(1, 2, 1));
@@ -260,4 +261,27 @@ fn a_lost_entry_does_not_take_with_it_the_later_blocks_that_have_no_header() {
 
     cluster.damage(ALL, firsts[1] + 1).scrub(F);
     assert_eq!(cluster.run_for(seconds(1)).status(F).damaged_blocks, 1);
+}
+
+#[test]
+fn nobody_waits_for_a_replica_that_goes_on_resolving_but_never_applies_what_it_recomputes() {
+    let mut cluster = with_checkpoints();
+    let chapter = volumes(&cluster, VolumeKind::Chapter)[0];
+    cluster.tamper(ALL, |drive| drive.medium.lose_file(chapter)).stall([B], Lane::Apply).call(B, Call::Scrub);
+    cluster.run_until_noted(B, "recomputes", |note| matches!(note, Note::Recomputing(_)));
+
+    cluster.call(C, Call::Scrub);
+    (0..40).for_each(|_| _ = cluster.run_for(millis(100)).submit(A, transfer(1, 2, 1)));
+    assert!(cluster.notes(C).any(|note| matches!(note, Note::Recomputing(_))));
+}
+
+#[test]
+fn a_primary_that_is_more_than_a_timeout_away_from_the_rest_gives_way() {
+    let mut cluster = six();
+    for step in 0..100 {
+        let delay = millis(200).min(millis(20) * step);
+        cluster.world.network.change(replicas(B..=F), replicas([A]), |link| link.delay = delay);
+        cluster.run_for(millis(30)).submit(A, transfer(1, 2, 1));
+    }
+    assert_ne!(cluster.primary(), A);
 }
