@@ -242,6 +242,12 @@ impl Medium {
             for index in self.files[&name].slots.keys().copied().collect::<Vec<_>>() {
                 let old = image.files[&name].slots.get(&index).cloned().unwrap_or_default();
                 self.edit((name, index), |bytes| bytes.copy_from_slice(&old.actual));
+                // The image may have caught a write that a power cut then dropped. It is on the disk after all.
+                let is_there = matches!(name, FileName::Segment(_)) && index * BLOCK < self.length(name);
+                if is_there && old.actual == old.intended && self.intended((name, index)) != Some(&old.actual)
+                {
+                    self.settled.push(old.actual);
+                }
             }
         }
     }
