@@ -33,7 +33,7 @@ type Replay struct {
 	sums           []uint64            // up to each position, of digest times position
 	ran            map[numbers]uint64  // the requests seen so far
 	statements     map[uint64][]uint64 // for each of our accounts, the positions of its accepted transfers
-	deadlines      map[ID]uint64       // of every accepted hold
+	deadlines      map[ID]uint64       // of every accepted hold, until its expiry
 	unread         []Read
 }
 
@@ -245,10 +245,11 @@ func timeout(hold *api.Entry) time.Duration {
 func (r *Replay) checkExpiry(expiry *api.Entry) {
 	r.Count("log: expiries", 1)
 	id := idOf(expiry.GetTransfer().HoldId)
-	// Like any void, it is refused if a post got there first. It must not be early even so.
+	// Like any void, it is refused if a post got there first. It must not be early even so, nor be the second.
 	if deadline, known := r.deadlines[id]; !known || expiry.Time < deadline {
 		r.Break(Expiry, "no hold had timed out for %v", expiry)
 	}
+	delete(r.deadlines, id)
 	hold := r.model.holds[id]
 	if hold == nil {
 		r.Count("log: expiries that found the hold closed", 1)

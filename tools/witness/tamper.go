@@ -128,6 +128,7 @@ var lies = []struct {
 	}},
 	{"time runs backward", Rules, func(e *Evidence) { e.entry(isPayment).Time = 1 }},
 	{"a hold expires early", Expiry, func(e *Evidence) { e.entry(endsHold).Time -= uint64(longestHold * time.Second) }},
+	{"a hold expires twice", Expiry, func(e *Evidence) { e.extend(endsHold).Outcome = api.Outcome_OUTCOME_HOLD_NOT_OPEN }},
 	{"a hold never expires", Expiry, func(e *Evidence) { e.entry(endsHold).Operation = nil }},
 	{"one state differs", Convergent, func(e *Evidence) {
 		rewrite(e.call(GetStateHash, (*Call).ok), func(r *api.GetStateHashResponse) { r.Hash += "0" })
