@@ -179,18 +179,19 @@ fn a_checkpoint_that_is_reported_late_does_not_replace_a_newer_one() {
 
 #[test]
 fn a_primary_whose_acks_come_too_late_to_be_of_use_is_replaced() {
-    let mut setup = Setup::of(6);
-    setup.tuning.patience = seconds(1);
-    setup.tuning.timeout = millis(700);
-    let mut cluster = Cluster::led_by(A, setup);
+    // With the longer timeout its links are within bounds, and only its callers' wait can tell.
+    for (timeout, steps) in [(130, 200), (700, 500)] {
+        let mut setup = Setup::of(6);
+        (setup.tuning.patience, setup.tuning.timeout) = (seconds(1), millis(timeout));
+        let mut cluster = Cluster::led_by(A, setup);
 
-    // By degrees, so that it never falls out of touch.
-    for step in 0..500 {
-        let delay = millis(500).min(millis(20) * step);
-        cluster.world.network.change(replicas(B..=F), replicas([A]), |link| link.delay = delay);
-        cluster.run_for(millis(30)).submit(A, transfer(1, 2, 1));
+        // By degrees, so that it never falls out of touch.
+        for step in 0..steps {
+            cluster.delay(B..=F, [A], millis(500).min(millis(20) * step));
+            cluster.run_for(millis(30)).submit(A, transfer(1, 2, 1));
+        }
+        assert_ne!(cluster.primary(), A);
     }
-    assert_ne!(cluster.primary(), A);
 }
 
 #[test]
