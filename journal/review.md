@@ -60,6 +60,33 @@ another, with a crash at each step. Acks that straddle a cut. Reads across a fai
 - **A candidate whose record file was lost** knows only an old commit point, and holds all the log after it in
   memory while it fetches. That is at most about one checkpoint's worth. Neither this nor the last was measured.
 
+## A second reading: acks counted by backups, and spent volumes
+
+No way was found to lose an entry or give a stale answer. The view change rests on four acks having been sent, and
+nothing in it needs the primary to be the one that counts them. That is an argument, and no model has checked it.
+Three other things were found. Each has a test that was seen to fail.
+
+**7. Across sites, full disks stopped reads.** A read waited for the last ack that the primary had shared. If three disks had
+no room for that batch it never committed, so the primary gave up, and no new view had room to start. Now three backups that
+vouch for the read without having acked the batch show that nobody has counted it (76a8459). If a replica is silent as well,
+it still takes a view change, which needs a little room.
+
+**8. The primary that was first to hear of full disks resigned,** to a backup that only seemed in better shape because it had
+not heard yet. This is older, and needs no distance: it was one cause of reads stopping when three disks are filled to the last
+block. It came to light because the test of 7 still failed after 7 was mended. The primary now lets such news spread (c8b0a2e).
+
+**9. `format` took a directory with only spent files in it for an empty one** (b7b3e5d).
+
+Spent volumes held against readers, writers and the mender that are still at a file, and against a power cut at each rename:
+a volume that comes back with another's bytes is in no checkpoint, and every block is checked by its hash. That was reasoned, since
+the simulator's disk has no spent files. These were left:
+
+- **A reused file is never shortened.** A volume that is smaller than the last of its kind keeps the difference until it is removed
+  in its turn, so the claim that reuse never needs more room was too strong, and is gone. How much this comes to was not measured.
+- **A stream can take 6 s to report a refusal:** four at the door, and two for its other requests. The contract's 5 s exempts streams.
+- **If every link takes longer than the timeout, there and back, primaries take turns for ever** (since b599132). In 30 simulated seconds
+  at 70 to 200 ms each way there were 12 to 15 views, against one before. All 300 writes were answered. The cure is a longer `--timeout`.
+
 ## Fuzzing
 
 Random bytes die at the first checksum, so `crates/fuzz` reads its input as edits to something real, and then

@@ -108,3 +108,22 @@ The same happens with the default reserve, if something else fills the disks. Th
 Since cb76e07 such a seed owes the read unless too many disks are past half their reserve, and a refusal must give the right reason.
 The reader's first try excused only disks with no block free and no accepted write, and failed 7 of about 7,300 trials: replicas stop growing
 at half their reserve, and a dropped checkpoint can make room for a moment. The second passed 7,623, of which 4,333 owed the read.
+
+A second reader, who had written none of them, went through the later changes and the witness's corrections to its own checks.
+None hid a wrong answer or a lost entry. Three were looser than they had to be, and are strict again.
+
+| Change | Verdict |
+|---|---|
+| The witness allows a refused `EXPIRE` (before e23f2e4) | The old check was wrong, since a post can get there first. But the new one **let a hold expire twice.** It no longer does, and a 26th lie shows it (058ce42) |
+| The witness times a pause from the oldest write that waits (before e23f2e4) | Right, and it can only show longer pauses. The first forms of these two were never committed, so they were judged from `witness.md` |
+| An interrupted lab has not passed; closing reads end at the first empty one (2bb66e6) | Stricter, both: only the last closing read is judged, and an earlier failure now is the last. The patience is still 120 s |
+| A network fault on all six cuts each from each (d8465e8) | Stricter: it had cut nothing |
+| Porcupine is given writes that were never answered (32a7337) | Right: they may have run. Leaving one unanswered still breaks *answered* |
+| The last scrub waits until no volume is being written (b104f44) | Right, but the wait was also **more time to converge.** Convergence is now checked before it (a0f7134) |
+| The primary whose acks come too late has a longer timeout, and 15 s for 6 (b599132) | Needed, or a newer rule would hide the one that it tests; it fails without that one. But **the first form passes too,** and is back beside it |
+| Three rare seeds are retold as stories (68ddd39) | Stricter, as any change of timing undid the seeds. Each story was seen to fail with its fix taken out, and so was the one about waiting before a splice (ef2d973) |
+| An entry is lost only once the witness has recorded it (b1017e8) | Right: a scrub reads what is on the disk. Nothing that is checked afterwards has changed |
+| A block that an old image brings back counts as flushed (edf4d03) | Right, and narrow: it is on that disk, and only a rollback can put it there |
+| Ruined tails (c2d0989); a faster queue and comparisons (27abd05); two more kinds of message to fuzz (1911550) | More faults, and the same checks |
+| A chapter is two chores (58b67b3) | In step with the design, and it now checks their order too |
+| Two stories of three sites were given a real transfer ID before they landed (1911550) | Right: one looked up the nil ID, and the other could not make a request with it. The story of the read fails with each of three planted bugs |
