@@ -23,8 +23,9 @@ pub(crate) struct Health {
     disk: Straggler,
     books: Straggler,
     late_since: Option<Instant>,
-    /// As a primary: since when its batches have been taking most of a caller's patience.
-    sluggish_since: Option<Instant>,
+    /// As a primary: for how much longer its batches have been taking much of a caller's patience than not.
+    sluggish_for: Duration,
+    answered_at: Instant,
     commit: u64,
 }
 
@@ -116,13 +117,17 @@ impl Health {
     /// Takes a primary's worst latency in a gossip period, which is zero if no batch was answered, or
     /// `None` from a backup. Slow links show nowhere else: acks keep coming, only too late to be of use.
     pub fn observe_latency(&mut self, cx: &Context, latency: Option<Duration>) {
-        match latency {
-            Some(Duration::ZERO) => {}
-            Some(latency) if latency > cx.tuning.patience / 3 => {
-                _ = self.sluggish_since.get_or_insert(cx.now)
-            }
-            _ => self.sluggish_since = None,
+        let Some(latency) = latency else { return self.sluggish_for = Duration::ZERO };
+        if latency.is_zero() {
+            return;
         }
+        // On links that flap, a few batches go quickly between the stalls.
+        let span = cx.now - std::mem::replace(&mut self.answered_at, cx.now);
+        self.sluggish_for = if latency > cx.tuning.patience / 3 {
+            (self.sluggish_for + span.min(latency).min(cx.tuning.patience / 2)).min(cx.tuning.patience * 2)
+        } else {
+            self.sluggish_for.saturating_sub(span)
+        };
     }
 
     /// Whether the books have stopped following the log, and so can answer no read.
@@ -131,8 +136,8 @@ impl Health {
     }
 
     pub fn is_slow(&self, cx: &Context) -> bool {
-        let mut waits = self.sluggish_since.into_iter().chain(self.gauge.running_since);
-        if waits.any(|since| cx.now - since > cx.tuning.patience) {
+        let read_wait = self.gauge.running_since.map_or(Duration::ZERO, |since| cx.now - since);
+        if self.sluggish_for.max(read_wait) > cx.tuning.patience {
             return true;
         }
         let always_late =

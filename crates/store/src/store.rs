@@ -128,17 +128,29 @@ impl Store {
     /// The bytes in a block's place, whatever they are, for splicing.
     pub fn remains(&self, address: Address) -> Option<Bytes> {
         let (file, offset) = self.0.geometry.place(address);
-        let mut bytes = Vec::from(self.0.disk.read(file, offset, 1).ok()?);
-        bytes.resize(BLOCK_SIZE, 0);
-        Some(bytes.into())
+        Some(padded(&self.0.disk.read(file, offset, 1).ok()?))
     }
 
     /// The [`remains`](Self::remains) of a log block and of the `reach` blocks before it, by index. If
     /// those are more than `most`, only the earliest.
     pub fn remains_before(&self, index: u64, reach: u64, most: u64) -> impl Iterator<Item = (u64, Bytes)> {
-        (index.saturating_sub(reach)..=index)
-            .take(most as usize)
-            .filter_map(|index| Some((index, self.remains(Address::Log(index))?)))
+        let (mut next, mut found) = (index.saturating_sub(reach), Vec::new());
+        let end = (index + 1).min(next + most);
+        while next < end {
+            let (file, offset) = self.0.geometry.place(Address::Log(next));
+            let stride = (end - next).min(self.stride_from(Address::Log(next)) as u64);
+            let row = self.0.disk.read(file, offset, stride as usize).ok();
+            found.extend((0..stride).filter_map(|nth| {
+                let copy = match &row {
+                    Some(row) => padded(row.get(nth as usize * BLOCK_SIZE..).unwrap_or_default()),
+                    // One unreadable sector must not hide its neighbours.
+                    None => self.remains(Address::Log(next + nth))?,
+                };
+                Some((next + nth, copy))
+            }));
+            next += stride;
+        }
+        found.into_iter()
     }
 
     /// Writes blocks in their places and flushes them.
@@ -196,6 +208,13 @@ impl Store {
             Address::Volume(..) => STRIDE,
         }
     }
+}
+
+/// The first block of these bytes, with zeros for whatever is missing.
+fn padded(bytes: &[u8]) -> Bytes {
+    let mut block = bytes[..bytes.len().min(BLOCK_SIZE)].to_vec();
+    block.resize(BLOCK_SIZE, 0);
+    block.into()
 }
 
 fn is_next(first: Address, second: Address) -> bool {

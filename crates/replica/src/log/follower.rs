@@ -102,8 +102,10 @@ impl Follower {
         let mut donors: Vec<ReplicaId> = peers
             .gossip(cx)
             .filter(|&(peer, gossip)| peer != primary && gossip.view <= view && gossip.commit > from)
+            .filter(|(_, gossip)| gossip.hears.contains(cx.me))
             .map(|(peer, _)| peer)
-            .filter(|_| far || self.failures > 0)
+            // The primary has the next try after a far pull fails, lest it give up on us for lack of progress.
+            .filter(|_| if far { self.failures != 1 } else { self.failures > 0 })
             .collect();
         if donors.is_empty() || self.failures > 0 {
             donors.push(primary);

@@ -5,6 +5,7 @@
 //! has said no, nothing waits for such a *mute* donor. It is asked all the same, and a late gift is taken.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, BlockRef};
@@ -17,6 +18,8 @@ use crate::message::{Ask, Body};
 const OUTSTANDING: usize = 2;
 const URGENT_BLOCKS: usize = 16;
 const BULK_BLOCKS: usize = 256;
+/// With more than this many, an answer is a large one.
+const FEW_ANCESTORS: u16 = 24;
 const MOST_TIMEOUTS: u32 = 8;
 const SHUNNED_TIMEOUTS: u32 = 32;
 
@@ -39,6 +42,8 @@ pub(super) struct Donors {
 struct Conduct {
     /// When it last let a request run out. For a while after that, it is asked last.
     failed_at: Option<Instant>,
+    /// Since when it has answered nothing in time.
+    late_since: Option<Instant>,
     /// Whether it has given no answer at all since that request was made.
     mute: bool,
     /// How many requests had been made when it last answered.
@@ -48,7 +53,8 @@ struct Conduct {
 struct Outstanding {
     donor: ReplicaId,
     urgent: bool,
-    blocks: Vec<BlockRef>,
+    ask: Ask,
+    sent_at: Instant,
     until: Instant,
 }
 
@@ -89,6 +95,7 @@ impl Kind {
     fn timeouts(self, blocks: &[BlockRef], rounds: u32) -> u32 {
         let is_derived = matches!(blocks[0].address, Address::Volume(..));
         let least = match blocks.len() {
+            _ if self.ancestors > FEW_ANCESTORS => 4,
             _ if self.urgent => 1,
             ..=URGENT_BLOCKS => 2,
             _ => 4,
@@ -135,8 +142,15 @@ impl Asks {
         let conduct = &mut self.donors[donor.index()];
         (conduct.mute, conduct.answered_after) = (false, self.numbered);
         if self.outstanding.get(&number).is_some_and(|ask| ask.donor == donor) {
+            conduct.late_since = None;
             self.close(number, ReplicaSet::NONE.with(donor), wants);
         }
+    }
+
+    /// The donors that have answered nothing in time for so long.
+    pub fn late_for(&self, cx: &Context, span: Duration) -> ReplicaSet {
+        let is_late = |it: Conduct| it.is_shunned(cx) && it.late_since.is_some_and(|at| cx.now - at >= span);
+        cx.peers().iter().filter(|peer| is_late(self.donors[peer.index()])).collect()
     }
 
     /// How many donors have let a request run out since then.
@@ -149,14 +163,25 @@ impl Asks {
         let is_over = |ask: &Outstanding| cx.now >= ask.until || !in_touch.contains(ask.donor);
         while let Some((&number, ask)) = self.outstanding.iter().find(|(_, ask)| is_over(ask)) {
             let conduct = &mut self.donors[ask.donor.index()];
+            conduct.late_since = conduct.late_since.filter(|_| conduct.is_shunned(cx)).or(Some(cx.now));
             conduct.failed_at = Some(cx.now);
             conduct.mute |= number > conduct.answered_after;
             self.close(number, ReplicaSet::NONE, wants);
         }
     }
 
+    /// A long wait is for a slow donor. A lost message must not cost as much, if the answer is a small one.
+    pub fn repeat(&mut self, cx: &mut Context) {
+        for Outstanding { donor, urgent, ask, sent_at, .. } in self.outstanding.values_mut() {
+            if *urgent && ask.ancestors <= FEW_ANCESTORS && cx.now - *sent_at >= cx.tuning.gossip_period() {
+                *sent_at = cx.now;
+                cx.send(*donor, Body::Ask(ask.clone()));
+            }
+        }
+    }
+
     fn close(&mut self, number: u64, denied: ReplicaSet, wants: &mut BTreeMap<BlockRef, Want>) {
-        for block in self.outstanding.remove(&number).map(|ask| ask.blocks).unwrap_or_default() {
+        for block in self.outstanding.remove(&number).map(|it| it.ask.blocks).unwrap_or_default() {
             if let Some(want) = wants.get_mut(&block)
                 && let Stage::Asked(pass, asked) = want.stage
                 && asked == number
@@ -196,8 +221,9 @@ impl Asks {
     fn ask(&mut self, cx: &mut Context, donor: ReplicaId, kind: Kind, blocks: Vec<BlockRef>, until: Instant) {
         self.numbered += 1;
         let (number, remains) = (self.numbered, kind.pass == Pass::Remains);
-        let ask = Ask { asker: cx.boot, number, blocks: blocks.clone(), ancestors: kind.ancestors, remains };
-        cx.send(donor, Body::Ask(ask));
-        self.outstanding.insert(number, Outstanding { donor, urgent: kind.urgent, blocks, until });
+        let ask = Ask { asker: cx.boot, number, blocks, ancestors: kind.ancestors, remains };
+        cx.send(donor, Body::Ask(ask.clone()));
+        self.outstanding
+            .insert(number, Outstanding { donor, urgent: kind.urgent, ask, sent_at: cx.now, until });
     }
 }

@@ -172,9 +172,11 @@ impl Mender {
         let is_standing = self.wants.values().any(|want| want.cause == Cause::Candidacy);
         let in_touch = if is_standing { peers.lately_heard(cx) } else { peers.in_touch(cx) };
         self.asks.expire(cx, in_touch, &mut self.wants);
+        self.asks.repeat(cx);
         self.cannot_recompute = peers.told().full || peers.gossip(cx).any(|(_, gossip)| gossip.alarms.lost);
+        let tardy = self.asks.late_for(cx, cx.tuning.timeout * want::DERIVED_PATIENCE);
         for (&block, want) in &mut self.wants {
-            want.advance(cx, block, in_touch);
+            want.advance(cx, block, in_touch, tardy);
             if matches!(want.stage, Stage::ToExamine) && self.examining < EXAMINING {
                 want.stage = Stage::Examining;
                 self.examining += 1;

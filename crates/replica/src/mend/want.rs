@@ -10,7 +10,7 @@ use crate::context::Context;
 /// After this many timeouts, a peer that is in touch but never answers is taken to have said no. To call
 /// an entry lost halts the cluster, whereas a derived block is then merely made again.
 const LOG_PATIENCE: u32 = 28;
-const DERIVED_PATIENCE: u32 = 8;
+pub(super) const DERIVED_PATIENCE: u32 = 8;
 /// How many earlier blocks' remains are gathered in each try at splicing, while those might help.
 /// Each try adds the furthest [`ROW_BLOCKS`] of them, or fewer, to what the last had.
 const REACHES: [u16; 11] = [0, 2, 24, 500, 1000, 1500, 2000, 2500, 3000, 3500, 4000];
@@ -123,8 +123,9 @@ impl Want {
         self.denied.len() + 1 >= cx.quorums.majority()
     }
 
-    /// Moves on from a pass in which nobody is left to ask, or from a rest that is over.
-    pub fn advance(&mut self, cx: &mut Context, block: BlockRef, in_touch: ReplicaSet) {
+    /// Moves on from a pass in which nobody is left to ask, or from a rest that is over. The `tardy`
+    /// have used up, over other blocks, the patience that a derived one has.
+    pub fn advance(&mut self, cx: &mut Context, block: BlockRef, in_touch: ReplicaSet, tardy: ReplicaSet) {
         if !matches!(self.stage, Stage::ToExamine | Stage::Examining) {
             self.unhindered_at = cx.now;
         } else if self.lost_at.is_some() && cx.now - self.unhindered_at > cx.tuning.timeout * 8 {
@@ -144,7 +145,8 @@ impl Want {
                     self.stage = Stage::ToExamine;
                     self.reach = reach;
                 }
-                None => self.end_round(cx, block, in_touch),
+                None if matches!(block.address, Address::Log(_)) => self.end_round(cx, block, in_touch),
+                None => self.end_round(cx, block, in_touch.minus(tardy)),
             },
             _ => {}
         }

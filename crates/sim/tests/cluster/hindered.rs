@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
-use mendlog_base::ReplicaId;
-use mendlog_ledger::Operation;
+use mendlog_base::{Position, ReplicaId};
+use mendlog_books::Query;
+use mendlog_ledger::{Caller, Operation};
 use mendlog_replica::{Call, Lane, Note, Refusal};
 use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, replicas, seconds, transfer};
-use mendlog_store::{FileName, VolumeKind};
+use mendlog_store::{Address, FileName, VolumeKind};
 
 use crate::cast::*;
 use crate::found::volumes;
@@ -285,4 +286,77 @@ fn a_primary_that_is_more_than_a_timeout_away_from_the_rest_gives_way() {
         cluster.run_for(millis(30)).submit(A, transfer(1, 2, 1));
     }
     assert_ne!(cluster.primary(), A);
+}
+
+#[test]
+fn a_lost_request_for_a_lost_entry_does_not_keep_the_cluster_halted_for_long() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().settle().damage(ALL, x.position).scrub(F);
+    cluster.run_for(seconds(3)).hold(Messages::of("ask").from([F])).run_until_held(Messages::all());
+
+    let gossip_period = cluster.world.setup.tuning.heartbeat * 4;
+    cluster.heal().put_back(A..=E, x.position).run_for(gossip_period * 2);
+    assert_eq!(cluster.status(F).damaged_blocks, 0);
+}
+
+#[test]
+fn a_primary_whose_acks_come_in_bursts_between_long_stalls_gives_way() {
+    let mut setup = Setup::of(6);
+    setup.tuning.patience = seconds(1);
+    let mut cluster = Cluster::led_by(A, setup);
+    let pay_for = |cluster: &mut Cluster, tenths| {
+        (0..tenths).for_each(|_| _ = cluster.run_for(millis(100)).submit(A, transfer(1, 2, 1)));
+    };
+
+    for _ in 0..12 {
+        pay_for(cluster.lose(Messages::of("prepare")).lose(Messages::of("pull")), 6);
+        pay_for(cluster.heal(), 4);
+    }
+    assert_ne!(cluster.primary(), A);
+}
+
+#[test]
+fn a_mute_donor_is_not_waited_for_all_over_again_for_each_derived_block_that_is_lost() {
+    let mut cluster = with_checkpoints();
+    let snapshots = volumes(&cluster, VolumeKind::Snapshot);
+    cluster.crash(ALL).tamper(ALL, |drive| snapshots.iter().for_each(|&file| drive.medium.lose_file(file)));
+    cluster.lose(Messages::of("give").from([F])).stall([F], Lane::Background).start(ALL);
+    cluster.run_until("one goes back", |it| it.noted(|note| matches!(note, Note::Recomputing(_))));
+
+    let began = cluster.world.now();
+    cluster.run_until("it goes further", |it| it.noted(|note| *note == Note::Recomputing(Position(0))));
+    assert!(cluster.world.now() - began < cluster.world.setup.tuning.timeout * 4);
+}
+
+#[test]
+fn a_backup_that_is_far_behind_does_not_spend_the_primarys_patience_on_donors_that_give_nothing() {
+    for duds in [[B, C], [B, D], [B, E], [C, D], [C, E], [D, E]] {
+        let mut setup = Setup::of(6);
+        setup.tuning.window_blocks = 16;
+        let mut cluster = Cluster::led_by(A, setup);
+        cluster
+            .crash([F])
+            .pass_blocks(8)
+            .lose(Messages::of("pulled").from(duds))
+            .lose(Messages::of("lead").to([F]));
+        let timeout = cluster.start([F]).run_for(millis(200)).world.setup.tuning.timeout;
+
+        cluster.lift("lead").run_for(timeout * 3);
+        assert_eq!(cluster.status(F).durable, cluster.status(A).durable, "{duds:?}");
+    }
+}
+
+#[test]
+fn a_long_row_with_no_header_is_given_in_time_by_disks_that_are_slow() {
+    let mut cluster = Cluster::led_by(A, Setup { disk_latency: millis(4), ..Setup::of(6) });
+    let last = cluster.pass_blocks(50).commit_all(pair()).first;
+    cluster.run_for(seconds(1)).damage([F], last).damage(A..=E, last + 1).tamper(ALL, |drive| {
+        (0..=51).for_each(|index| drive.medium.edit((FileName::Segment(0), index), |it| it[..64].fill(0)));
+    });
+
+    let began = cluster.world.now();
+    cluster.call(F, Call::Read(Caller::Operator, Query::Log { after: Position(last.0 - 1), limit: 1 }));
+    cluster.run_until_noted(F, "splices it", |note| *note == Note::Spliced(Address::Log(51)));
+    assert!(cluster.world.now() - began < cluster.world.setup.tuning.timeout * 2);
 }
