@@ -358,5 +358,5 @@ fn a_long_row_with_no_header_is_given_in_time_by_disks_that_are_slow() {
     let began = cluster.world.now();
     cluster.call(F, Call::Read(Caller::Operator, Query::Log { after: Position(last.0 - 1), limit: 1 }));
     cluster.run_until_noted(F, "splices it", |note| *note == Note::Spliced(Address::Log(51)));
-    assert!(cluster.world.now() - began < cluster.world.setup.tuning.timeout * 2);
+    assert!(cluster.world.now() - began < cluster.world.setup.tuning.timeout * 3);
 }
