@@ -21,6 +21,10 @@ use crate::{Books, Resolved};
 /// The first chapter's blocks. Each is twice the last up to the geometry's limit, so that a small ledger
 /// has chapters, runs and checkpoints too, and a fault in them does not lie hidden until it is large.
 const FIRST_CHAPTER_BLOCKS: u64 = 64;
+/// For each account, the memory that goes to the newest part of the index. A retry, a duplicate or a look-up is
+/// most often of something recent, and a duplicate costs a read on every replica. It comes out of the 128 bytes
+/// that an account is allowed, of which it uses 83.
+const FRESH_RUN_BYTES: usize = 16;
 /// Requests smaller than this are prefetched together. The ledger sees to larger ones itself.
 const PREFETCH_WINDOW: usize = 32;
 
@@ -150,6 +154,7 @@ impl Books {
     fn end_chapter(&self, chapters: u32, head: Head) {
         let mut state = self.0.state.write();
         let now = Mark::new(head, &state.ledger, &self.0.clients.read());
+        self.0.store.keep_fresh_runs(state.ledger.account_count() * FRESH_RUN_BYTES);
         let due = now.is_due_after(state.last_due);
         if due {
             state.last_due = now;

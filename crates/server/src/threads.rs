@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{future, io, thread};
 
+use rustix::process::{getpid, getpriority_process};
 use tokio::runtime::{Builder, Handle};
 
 use crate::FileDisk;
@@ -19,24 +20,35 @@ pub enum Urgency {
 }
 
 impl Urgency {
-    /// Tells the scheduler, for the calling thread. Asking for short turns gets no more of the processor
-    /// and needs no privilege, but the thread is run sooner when it wakes. Linux before 6.12 ignores it.
+    /// Tells the scheduler, for the calling thread. A payment wakes a thread some twenty times, and on a busy
+    /// machine each of those may wait behind other work. So live threads take a higher priority if they may,
+    /// and in any case ask for short turns, which has Linux run them sooner when they wake (since 6.12).
     pub fn declare(self) {
         const SHORT_TURN_NANOS: u64 = 300_000;
-        let Ok(nice) = rustix::process::getpriority_process(None) else { return };
-        let attributes = libc::sched_attr {
-            size: size_of::<libc::sched_attr>() as u32,
-            sched_policy: 0,
-            sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
-            sched_nice: nice,
-            sched_priority: 0,
-            sched_runtime: if self == Self::Live { SHORT_TURN_NANOS } else { 0 },
-            sched_deadline: 0,
-            sched_period: 0,
-        };
-        // SAFETY: The kernel only reads the structure, whose size it is told. A refusal changes nothing.
-        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+        const PRECEDENCE: i32 = 10;
+        // The main thread's, since a new thread begins with that of the one that made it.
+        let Ok(usual) = getpriority_process(Some(getpid())) else { return };
+        match self {
+            Self::Live => _ = [usual - PRECEDENCE, usual].iter().any(|&nice| schedule(nice, SHORT_TURN_NANOS)),
+            Self::Background => _ = schedule(usual, 0),
+        }
     }
+}
+
+/// False if it was refused, which changes nothing.
+fn schedule(nice: i32, turn_nanos: u64) -> bool {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: nice,
+        sched_priority: 0,
+        sched_runtime: turn_nanos,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: The kernel only reads the structure, whose size it is told.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) == 0 }
 }
 
 /// Starts a thread that runs whatever is spawned on it, for as long as the process lives.

@@ -1,6 +1,7 @@
 //! Verified blocks in memory, by hash. A hash never changes its meaning, so nothing is ever invalidated.
 
 use std::hash::{BuildHasherDefault, Hasher};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use mendlog_base::Hash;
 use parking_lot::Mutex;
@@ -39,12 +40,18 @@ struct Shard {
 
 pub(crate) struct Cache {
     shards: [Mutex<Shard>; SHARDS],
-    generation: usize,
+    generation: AtomicUsize,
 }
 
 impl Cache {
     pub(crate) fn new(blocks: usize) -> Self {
-        Self { shards: Default::default(), generation: blocks / SHARDS / 2 }
+        let cache = Self { shards: Default::default(), generation: 0.into() };
+        cache.resize(blocks);
+        cache
+    }
+
+    pub(crate) fn resize(&self, blocks: usize) {
+        self.generation.store(blocks / SHARDS / 2, Relaxed);
     }
 
     fn shard(&self, hash: Hash) -> &Mutex<Shard> {
@@ -67,12 +74,13 @@ impl Cache {
     }
 
     pub(crate) fn insert(&self, block: Block) {
-        if self.generation == 0 {
+        let generation = self.generation.load(Relaxed);
+        if generation == 0 {
             return;
         }
         let mut shard = self.shard(block.hash()).lock();
         shard.young.insert(block.hash().short(), block);
-        if shard.young.len() >= self.generation {
+        if shard.young.len() >= generation {
             let young = std::mem::take(&mut shard.young);
             let evicted = std::mem::replace(&mut shard.old, young);
             drop(shard); // Freeing them need not keep others waiting.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 
 use crate::cache::Cache;
-use crate::{Address, BLOCK_SIZE, Block, BlockRef, ClusterId, Damage, Disk, Flaw, Geometry};
+use crate::{Address, BLOCK_SIZE, Block, BlockRef, ClusterId, Damage, Disk, Flaw, Geometry, VolumeKind, VolumeName};
 
 /// The most blocks in one call to the disk.
 const STRIDE: usize = 256;
@@ -21,13 +21,20 @@ struct Shared {
     cluster: ClusterId,
     geometry: Geometry,
     cache: Cache,
+    /// The newest runs of the index, as they were written. In `cache`, the log would crowd them out in seconds.
+    fresh_runs: Cache,
     written: AtomicU64,
 }
 
 impl Store {
     pub fn new(disk: Arc<dyn Disk>, cluster: ClusterId, geometry: Geometry, cache_blocks: usize) -> Self {
         let (cache, written) = (Cache::new(cache_blocks), AtomicU64::new(0));
-        Self(Arc::new(Shared { disk, cluster, geometry, cache, written }))
+        Self(Arc::new(Shared { disk, cluster, geometry, cache, fresh_runs: Cache::new(0), written }))
+    }
+
+    /// Keeps up to so many bytes of the index's newest runs in memory, from now on.
+    pub fn keep_fresh_runs(&self, bytes: usize) {
+        self.0.fresh_runs.resize(bytes / BLOCK_SIZE);
     }
 
     pub fn disk(&self) -> &dyn Disk {
@@ -159,7 +166,11 @@ impl Store {
         self.write_unflushed(blocks)?;
         let mut files: Vec<_> = blocks.iter().map(|block| self.0.geometry.place(block.address()).0).collect();
         files.dedup();
-        files.into_iter().try_for_each(|file| self.0.disk.flush(file))
+        files.into_iter().try_for_each(|file| self.0.disk.flush(file))?;
+        for block in blocks.iter().filter(|block| self.is_in_short_run(block.address())) {
+            self.0.fresh_runs.insert(block.clone());
+        }
+        Ok(())
     }
 
     fn write_unflushed(&self, blocks: &[Block]) -> io::Result<()> {
@@ -179,7 +190,14 @@ impl Store {
     }
 
     pub fn cached(&self, name: BlockRef) -> Option<Block> {
-        self.0.cache.get(name.hash).filter(|block| block.name() == name)
+        let fresh = || self.is_in_short_run(name.address).then(|| self.0.fresh_runs.get(name.hash))?;
+        self.0.cache.get(name.hash).or_else(fresh).filter(|block| block.name() == name)
+    }
+
+    /// Longer runs are made of IDs that are no longer new.
+    fn is_in_short_run(&self, address: Address) -> bool {
+        let Address::Volume(VolumeName { kind: VolumeKind::Run, first, end }, _) = address else { return false };
+        end.saturating_sub(first) <= self.0.geometry.merge_width.into()
     }
 
     /// Lets a block be read before it has reached the disk, until it is unpinned.
