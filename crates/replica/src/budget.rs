@@ -25,8 +25,8 @@ const LONGEST_REST_PER_ITEM: Duration = Duration::from_micros(40);
 const CHORE_BYTES: f64 = 200.0;
 const CHORE_FLOOR: f64 = 24.0 * MB;
 /// Likewise for a snapshot, whose size is not the log's. Entries that arrive while it is being written must
-/// be replayed after a crash: at this pace, 3.5 million of them for 40 million accounts.
-const SNAPSHOT_BYTES: f64 = 300.0;
+/// be replayed after a crash: at this pace, 6 million of them for 40 million accounts.
+const SNAPSHOT_BYTES: f64 = 180.0;
 
 /// A rate, spent in lumps. The default is no limit.
 #[derive(Clone, Copy, Default)]

@@ -29,7 +29,9 @@ impl Urgency {
         // The main thread's, since a new thread begins with that of the one that made it.
         let Ok(usual) = getpriority_process(Some(getpid())) else { return };
         match self {
-            Self::Live => _ = [usual - PRECEDENCE, usual].iter().any(|&nice| schedule(nice, SHORT_TURN_NANOS)),
+            Self::Live => {
+                _ = [usual - PRECEDENCE, usual].iter().any(|&nice| schedule(nice, SHORT_TURN_NANOS))
+            }
             Self::Background => _ = schedule(usual, 0),
         }
     }

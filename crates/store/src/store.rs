@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 
 use crate::cache::Cache;
-use crate::{Address, BLOCK_SIZE, Block, BlockRef, ClusterId, Damage, Disk, Flaw, Geometry, VolumeKind, VolumeName};
+use crate::{
+    Address, BLOCK_SIZE, Block, BlockRef, ClusterId, Damage, Disk, Flaw, Geometry, VolumeKind, VolumeName,
+};
 
 /// The most blocks in one call to the disk.
 const STRIDE: usize = 256;
@@ -196,7 +198,9 @@ impl Store {
 
     /// Longer runs are made of IDs that are no longer new.
     fn is_in_short_run(&self, address: Address) -> bool {
-        let Address::Volume(VolumeName { kind: VolumeKind::Run, first, end }, _) = address else { return false };
+        let Address::Volume(VolumeName { kind: VolumeKind::Run, first, end }, _) = address else {
+            return false;
+        };
         end.saturating_sub(first) <= self.0.geometry.merge_width.into()
     }
 

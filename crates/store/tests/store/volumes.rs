@@ -1,7 +1,9 @@
 //! One hash vouches for every block of a volume, whatever its size.
 
 use mendlog_base::Hash;
-use mendlog_store::{Address, BLOCK_SIZE, Block, Damage, FileName, Flaw, Volume, VolumeKind, VolumeName, VolumeWriter};
+use mendlog_store::{
+    Address, BLOCK_SIZE, Block, Damage, FileName, Flaw, Volume, VolumeKind, VolumeName, VolumeWriter,
+};
 
 use crate::{Bench, CLUSTER, SNAPSHOT};
 
@@ -84,7 +86,8 @@ fn the_newest_short_runs_are_read_from_memory_but_checked_on_the_disk() {
     let bench = Bench::with_cache(0);
     bench.store.keep_fresh_runs(640 * BLOCK_SIZE);
     let run = |first, end| VolumeName { kind: VolumeKind::Run, first, end };
-    let [old, _, new] = [(0, 10), (1, 2000), (2, 10)].map(|(nth, leaves)| bench.volume(run(nth, nth + 1), leaves));
+    let [old, _, new] =
+        [(0, 10), (1, 2000), (2, 10)].map(|(nth, leaves)| bench.volume(run(nth, nth + 1), leaves));
     let [long, other] = [run(0, 64), SNAPSHOT].map(|name| bench.volume(name, 10));
     for volume in [old, new, long, other] {
         bench.disk.memory.edit(FileName::Volume(volume.name), |bytes| bytes.fill(0));
