@@ -19,6 +19,8 @@ pub struct Node {
     /// The owner's clock when we last looked.
     ticked_at: Instant,
     retired: bool,
+    /// Whether it was far from a majority when it last resigned as primary.
+    was_remote: bool,
 }
 
 enum Role {
@@ -62,7 +64,15 @@ impl Node {
         let seat =
             Seat { me, boot, quorums, timing, now, oath, confirmed: false, seen, setbacks: 0, effects };
         let watch = Watch::lapsed(&seat);
-        Self { seat, role: Role::Idle, watch, reads: Reads::default(), ticked_at: now, retired: false }
+        Self {
+            seat,
+            role: Role::Idle,
+            watch,
+            reads: Reads::default(),
+            ticked_at: now,
+            retired: false,
+            was_remote: false,
+        }
     }
 
     /// What the record should say.
@@ -111,9 +121,11 @@ impl Node {
         matches!(&self.role, Role::Primary(primary) if primary.distance.is_far(&self.seat))
     }
 
-    /// For a primary, whether it has long been more than a timeout away from a majority.
+    /// For a primary, whether it has long been more than a timeout away from a majority. If it was last time
+    /// too, and the lead has come back to it, then nobody is nearer.
     pub fn is_remote(&self) -> bool {
-        matches!(&self.role, Role::Primary(primary) if primary.distance.is_remote(&self.seat))
+        !self.was_remote
+            && matches!(&self.role, Role::Primary(primary) if primary.distance.is_remote(&self.seat))
     }
 
     /// Call when a read arrives, and answer it once [`read_point`](Self::read_point) has been applied.
@@ -258,8 +270,11 @@ impl Node {
     /// Gives up leading or standing, and tells the others so.
     pub fn resign(&mut self, why: &'static str) {
         let view = self.seat.oath.view;
-        match self.role {
-            Role::Primary(_) => self.seat.effects.push(Effect::Resigned { view, why }),
+        match &self.role {
+            Role::Primary(primary) => {
+                self.was_remote = primary.distance.is_remote(&self.seat);
+                self.seat.effects.push(Effect::Resigned { view, why });
+            }
             Role::Candidate(_) => {}
             _ => return,
         }

@@ -44,6 +44,8 @@ pub(super) struct Want {
     /// In this try at splicing: how far back it looks, and what it has found.
     pub reach: u16,
     lineage: Option<Lineage>,
+    /// What it has tried to write. If that failed, its ancestors may look whole and not be, and only we know.
+    chain: Vec<Block>,
     /// When it last had nothing to wait for from our own disk.
     unhindered_at: Instant,
 }
@@ -105,6 +107,7 @@ impl Want {
             spliced: false,
             reach: 0,
             lineage: None,
+            chain: Vec::new(),
             unhindered_at: Instant(0),
         }
     }
@@ -204,8 +207,11 @@ impl Want {
             return Vec::new();
         }
         self.stage = Stage::Writing;
-        blocks.reverse();
-        blocks
+        if blocks.len() > self.chain.len() {
+            blocks.reverse();
+            self.chain = blocks;
+        }
+        self.chain.clone()
     }
 
     pub fn count_bytes(&self, cx: &mut Context, bytes: usize) {

@@ -4,7 +4,7 @@ use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::Operation;
 use mendlog_replica::{Call, Lane, Note, Refusal};
 use mendlog_sim::{
-    Cluster, Ending, Fault, Files, Harm, Messages, Setup, micros, millis, replicas, seconds, transfer,
+    Cluster, Ending, Fault, Files, Harm, Lie, Messages, Setup, micros, millis, replicas, seconds, transfer,
 };
 use mendlog_store::{FileName, VolumeKind};
 
@@ -431,4 +431,19 @@ fn a_candidate_asks_the_one_witness_for_its_block_even_if_told_that_it_has_disco
     assert_ne!(first_asked, ReplicaId(3));
     cluster.world.hint_disconnected(ReplicaId(1), ReplicaId(3));
     cluster.lift("ask").release(Messages::all()).run_until_leading(1).assert_holds(paid);
+}
+
+#[test]
+fn the_ancestors_that_came_with_a_block_are_written_again_with_it_if_the_flush_failed() {
+    let mut cluster = Cluster::of(6);
+    let blocks = |range: std::ops::Range<u64>| range.map(|index| (FileName::Segment(0), index));
+    cluster.pass_blocks(30).run_for(millis(200)).crash([5]).world.setup.tuning.cache_blocks = 8192;
+    blocks(4..25).for_each(|spot| _ = cluster.damage_block([5], spot, Harm::Zero));
+
+    // One block comes, then 4, and then 16, whose flush fails. By the next try, no peer has the ancestors.
+    cluster
+        .tamper([5], |drive| drive.lies.push(Lie { fault: Fault::FailedFlush, after: 2, files: Files::Log }));
+    cluster.start([5]).run_until_noted(5, "fails to write", |note| matches!(note, Note::WriteFailed(_)));
+    blocks(4..19).for_each(|spot| _ = cluster.damage_block(0..5, spot, Harm::Zero));
+    cluster.run_until_confirmed(5).crash([5]).assert_verifies(5);
 }

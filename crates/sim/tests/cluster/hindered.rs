@@ -360,3 +360,12 @@ fn a_long_row_with_no_header_is_given_in_time_by_disks_that_are_slow() {
     cluster.run_until_noted(F, "splices it", |note| *note == Note::Spliced(Address::Log(51)));
     assert!(cluster.world.now() - began < cluster.world.setup.tuning.timeout * 3);
 }
+
+#[test]
+fn if_every_link_is_that_slow_each_replica_gives_way_only_once() {
+    let mut cluster = six();
+    cluster.world.network.change(replicas(ALL), replicas(ALL), |link| link.delay = millis(70));
+
+    let view = cluster.run_for(seconds(40)).status(A).view;
+    assert_eq!(cluster.run_for(seconds(10)).status(A).view, view);
+}
