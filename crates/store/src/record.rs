@@ -102,6 +102,8 @@ pub struct Reading {
     pub damaged: Vec<(FileName, u64)>,
     /// Whether some twins hold different records. A crash does that harmlessly, and so does a lost write.
     pub uneven: bool,
+    /// The number of the newest record in the spare file.
+    pub spare: Option<u64>,
 }
 
 impl Reading {
@@ -120,7 +122,8 @@ pub fn read(disk: &dyn Disk) -> Reading {
     let damaged = SLOTS.iter().zip(&slots).filter(|(_, copies)| copies.len() < BLOCK_SIZE / SECTOR_SIZE);
     let sequence = |copies: &[Copy]| copies.iter().map(|copy| copy.sequence).max();
     let uneven = slots.chunks(2).any(|twins| sequence(&twins[0]) != sequence(&twins[1]));
-    Reading { newest, doubt, uneven, damaged: damaged.map(|(&place, _)| place).collect() }
+    let spare = SPARES.iter().filter_map(|&slot| sequence(&slots[slot])).max();
+    Reading { newest, doubt, uneven, spare, damaged: damaged.map(|(&place, _)| place).collect() }
 }
 
 fn read_slot(disk: &dyn Disk, slot: usize) -> Vec<Copy> {

@@ -22,6 +22,8 @@ const CHECK_PERIOD: Duration = Duration::from_secs(5);
 pub(crate) struct Recorder {
     durable: Record,
     sequence: u64,
+    /// The number of the last record that went to the spare file too.
+    spare: Option<u64>,
     /// Being written, or to be tried again.
     attempt: Option<(State, Change)>,
     busy: bool,
@@ -43,6 +45,7 @@ impl Recorder {
         Self {
             durable: found,
             sequence,
+            spare: None,
             attempt: None,
             busy: false,
             not_before: now,
@@ -123,8 +126,10 @@ impl Recorder {
             self.not_before = cx.write_failed(&error);
             return;
         }
-        self.durable.state = self.attempt.take().expect("a record was being written").0;
+        let (state, change) = self.attempt.take().expect("a record was being written");
+        self.durable.state = state;
         self.sequence += 1;
+        self.spare = (change == Change::Other).then_some(self.sequence).or(self.spare);
         self.booted = true;
         self.hints_at = cx.now + cx.tuning.heartbeat * 2;
         self.renewals = self.renewals.saturating_sub(1);
@@ -135,7 +140,8 @@ impl Recorder {
         self.busy = false;
         self.checking = false;
         self.note_damage(cx, reading);
-        let stale = reading.newest.as_ref().is_none_or(|copy| copy.sequence != self.sequence);
+        let stale = reading.newest.as_ref().is_none_or(|copy| copy.sequence != self.sequence)
+            || reading.spare != self.spare;
         self.renewals = if stale || reading.uneven || !reading.damaged.is_empty() { 2 } else { 0 };
         self.conclude_check(cx);
     }

@@ -124,12 +124,14 @@ impl Replica {
         self.mender
             .retain(|block, _| !matches!(block.address, Address::Volume(name, _) if !shelf.keeps(name)));
 
-        let primary = cx.quorums.owner(self.node.oath().view);
-        let remedy = Remedies::for_divergence(cx, &self.peers, shelf)
-            .or_else(|| self.remedies.for_loss(cx, &self.peers, &self.keeper, &self.mender, primary));
+        let (primary, has_working_books) =
+            (cx.quorums.owner(self.node.oath().view), self.has_working_books());
+        let remedy = Remedies::for_divergence(cx, &self.peers, shelf).or_else(|| {
+            self.remedies.for_loss(cx, &self.peers, &self.keeper, &self.mender, primary, has_working_books)
+        });
         let held = self.log.commit().min(self.log.flushed());
         // Books that still answer most reads are not put away when there is no room to make new ones.
-        let has_room = !self.alarms.full || !self.has_working_books();
+        let has_room = !self.alarms.full || !has_working_books;
         let can_be_done = |remedy: &Remedy| {
             remedy.head().blocks <= held.blocks && (has_room || !matches!(remedy, Remedy::Recompute(_)))
         };

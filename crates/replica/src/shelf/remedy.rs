@@ -114,6 +114,7 @@ impl Remedies {
         keeper: &Keeper,
         mender: &Mender,
         primary: ReplicaId,
+        has_working_books: bool,
     ) -> Option<Remedy> {
         let shelf = &keeper.shelf;
         if peers.gossip(cx).any(|(_, gossip)| gossip.alarms.recomputing) {
@@ -140,7 +141,9 @@ impl Remedies {
         }
         // In turn, the primary last, and with time to fetch from one that has just finished.
         let turn = u32::from(cx.quorums.turn(primary, cx.me));
-        let at = since.max(self.peer_recomputed_at) + cx.tuning.gossip_period() * (6 + 3 * turn);
+        // Books that do not work are no loss, and the cluster may need this replica sooner than that peer is done.
+        let longest = if has_working_books { Instant(u64::MAX) } else { since + cx.tuning.timeout * 4 };
+        let at = self.peer_recomputed_at.clamp(since, longest) + cx.tuning.gossip_period() * (6 + 3 * turn);
         (cx.now >= at).then(|| Remedy::Recompute(before(shelf, name)))
     }
 }

@@ -369,3 +369,31 @@ fn if_every_link_is_that_slow_each_replica_gives_way_only_once() {
     let view = cluster.run_for(seconds(40)).status(A).view;
     assert_eq!(cluster.run_for(seconds(10)).status(A).view, view);
 }
+
+#[test]
+fn a_spare_record_whose_twins_both_missed_a_write_is_written_anew() {
+    let mut cluster = six();
+    let before = cluster.snapshot(F);
+    cluster.stop([A]).pass_blocks(2).assert_converges().run_for(seconds(1));
+
+    cluster
+        .tamper([F], |drive| drive.medium.roll_back(&before.medium, |file| file == FileName::SpareRecord))
+        .scrub(F);
+    assert!(cluster.world.drive(ReplicaId(F)).medium.record_is_whole());
+}
+
+#[test]
+fn a_replica_with_no_books_does_not_wait_long_for_a_peer_that_is_slow_to_recompute() {
+    let mut cluster = with_checkpoints();
+    let manifests = volumes(cluster.pass_blocks(100).run_for(seconds(1)), VolumeKind::Manifest);
+    cluster.crash(ALL).tamper(ALL, |drive| manifests.iter().for_each(|&file| drive.medium.lose_file(file)));
+    cluster
+        .start(ALL)
+        .run_until("one recomputes", |it| it.noted(|note| matches!(note, Note::Recomputing(_))));
+    let first = cluster.world.notes.last().unwrap().0.0;
+
+    let began = cluster.world.now();
+    let others = cluster.all_but([first]);
+    cluster.slow_disk([first], 500).assert_served_by(others);
+    assert!(cluster.world.now() - began < seconds(4));
+}
