@@ -207,7 +207,10 @@ impl World {
     /// The block in which a replica has written an entry, committed or not, and the entry's own bytes in it.
     pub fn find_entry(&self, replica: ReplicaId, position: Position) -> Option<(Spot, Range<usize>)> {
         let only = ReplicaSet::NONE.with(replica);
-        let committed = self.truth.committed.iter().filter(|block| !self.holders(block, only).is_empty());
+        // A lost write or an old image can leave the right block in a place where another was last written.
+        let has =
+            |block: &&LogBlock| !self.holders(block, only).is_empty() || !self.intact(block, only).is_empty();
+        let committed = self.truth.committed.iter().filter(has);
         let blocks = self.uncommitted(only);
         let mut blocks = committed.chain(&blocks).filter(|block| block.last() >= position);
         blocks.find_map(|block| {
