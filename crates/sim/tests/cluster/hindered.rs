@@ -384,8 +384,8 @@ fn a_spare_record_whose_twins_both_missed_a_write_is_written_anew() {
 
 #[test]
 fn a_replica_with_no_books_does_not_wait_long_for_a_peer_that_is_slow_to_recompute() {
-    let mut cluster = with_checkpoints();
-    let manifests = volumes(cluster.pass_blocks(100).run_for(seconds(1)), VolumeKind::Manifest);
+    let mut cluster = six_tiny();
+    let manifests = volumes(cluster.pass_blocks(124).run_for(seconds(1)), VolumeKind::Manifest);
     cluster.crash(ALL).tamper(ALL, |drive| manifests.iter().for_each(|&file| drive.medium.lose_file(file)));
     cluster
         .start(ALL)
@@ -394,6 +394,6 @@ fn a_replica_with_no_books_does_not_wait_long_for_a_peer_that_is_slow_to_recompu
 
     let began = cluster.world.now();
     let others = cluster.all_but([first]);
-    cluster.slow_disk([first], 500).assert_served_by(others);
-    assert!(cluster.world.now() - began < seconds(4));
+    cluster.slow_disk([first], 100).assert_served_by(others);
+    assert!(cluster.world.now() - began < seconds(2));
 }
