@@ -116,13 +116,14 @@ impl State {
     /// |---|---|---|
     /// | only that the log grew | ends cleanly | take the head from the log |
     /// | only that the log grew | ends in damage | we may have acknowledged that too: report where it ends |
+    /// | only that the log grew | is gone, and our head's block with it | any amount may be gone: count as empty |
     /// | anything | | we may have promised anything: count as empty |
     ///
     /// A replica that counts as empty keeps its blocks, and serves them to anyone who knows their hashes.
     pub fn resolve(&mut self, doubt: Doubt, store: &Store) {
         let ceiling = match doubt {
             Doubt::None => return,
-            Doubt::Growth => self.regrow(store),
+            Doubt::Growth => self.regrow(store).filter(|_| !self.is_cut_short(store)),
             Doubt::Anything => None,
         };
         // An empty replica acknowledges nothing, so what it was unsure of before is still all.
@@ -146,6 +147,12 @@ impl State {
             files.into_iter().try_for_each(|file| store.disk().flush(file)).map(|()| state)
         };
         (1..FLUSH_ATTEMPTS).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)
+    }
+
+    /// If the log has been cut off before our head, it proves nothing that there is none beyond.
+    fn is_cut_short(&self, store: &Store) -> bool {
+        let last = self.head.blocks.checked_sub(1).map(|index| store.survey(Address::Log(index), 1));
+        matches!(last.as_deref(), Some([Err(Flaw::Absent)]))
     }
 
     /// Moves the head to the last batch of the log view, and gives the most blocks that the log can have

@@ -6,7 +6,7 @@ use mendlog_replica::{Call, Lane, Note, Refusal};
 use mendlog_sim::{
     Cluster, Ending, Fault, Files, Harm, Lie, Messages, Setup, micros, millis, replicas, seconds, transfer,
 };
-use mendlog_store::{FileName, VolumeKind};
+use mendlog_store::{FileName, VolumeKind, record};
 
 /// Six replicas that have made a dozen checkpoints.
 fn with_history() -> Cluster {
@@ -446,4 +446,19 @@ fn the_ancestors_that_came_with_a_block_are_written_again_with_it_if_the_flush_f
     cluster.start([5]).run_until_noted(5, "fails to write", |note| matches!(note, Note::WriteFailed(_)));
     blocks(4..19).for_each(|spot| _ = cluster.damage_block(0..5, spot, Harm::Zero));
     cluster.run_until_confirmed(5).crash([5]).assert_verifies(5);
+}
+
+#[test]
+fn a_disk_that_has_lost_its_newest_record_and_its_log_is_not_taken_for_one_with_a_shorter_log() {
+    let mut cluster = Cluster::led_by(0, Setup::of(6));
+    let image = cluster.run_for(millis(200)).snapshot(0);
+    let paid = cluster.crash([4, 5]).commit_and_crash(0, transfer(1, 2, 100));
+    cluster.crash(0..4).roll_back(0, &image).may_be_empty([1]);
+    let newest = record::read(&*cluster.world.machines[1].disk).newest.unwrap().sequence % 2;
+    for twin in [newest, newest + 256] {
+        cluster.damage_block([1], (FileName::Record, twin), Harm::Zero);
+    }
+
+    cluster.tamper([1], |drive| drive.medium.lose_file(FileName::Segment(0)));
+    cluster.start([0, 1, 4, 5]).assert_refuses_writes().start([2]).assert_holds(paid);
 }
