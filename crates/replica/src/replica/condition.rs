@@ -41,6 +41,7 @@ impl Replica {
         self.health.poll(&mut self.cx, commit, self.recorder.durable().head, applied);
         if self.working.0 != self.node.working_view() {
             self.working = (self.node.working_view(), self.cx.now);
+            self.fetch_hung &= self.working.0.is_none();
         }
         let cx = &self.cx;
         let full = self.health.is_full(cx);

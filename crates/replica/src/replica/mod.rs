@@ -52,6 +52,8 @@ pub struct Replica {
     /// When the working view, or the lack of one, last changed.
     working: (Option<View>, Instant),
     retiring: bool,
+    /// Whether its own disk or links have failed it as a candidate, since a view last worked.
+    fetch_hung: bool,
 }
 
 impl Replica {
@@ -141,6 +143,7 @@ impl Replica {
             cramped_since: None,
             working: (None, cx.now),
             retiring: false,
+            fetch_hung: false,
             cx,
         }
     }
@@ -214,6 +217,7 @@ impl Replica {
             .is_some_and(|fetch| fetch.is_hung(&self.cx, &self.mender, self.node.patience() * 2))
         {
             self.node.give_up();
+            self.fetch_hung = true;
         }
         loop {
             if let Some((head, intact)) =
@@ -239,7 +243,7 @@ impl Replica {
             commit: self.log.commit(),
             matched: self.log.matched().filter(|_| booted),
             checked: self.keeper.shelf.is_checked(),
-            reluctant: self.defers(),
+            reluctant: self.defers() || self.fetch_hung,
             halted: self.halt.is_some(),
         }
     }
