@@ -401,7 +401,7 @@ fn a_replica_with_no_books_does_not_wait_long_for_a_peer_that_is_slow_to_recompu
 #[test]
 fn two_candidates_with_bad_links_do_not_hand_the_view_change_back_and_forth() {
     let mut cluster = six();
-    cluster.strand(A, [D], transfer(1, 2, 7));
+    cluster.strand(A, [D, E], transfer(1, 2, 7));
     // Each hears at once that the other has given up, and so is ahead of those who must wait out the silence.
     cluster.lose(Messages::of("ask").from([B, C])).lose(Messages::of("resign").to([D, E, F])).stop([A]);
 
