@@ -11,6 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 import wire
 from cluster import MIB, Cluster, latency, main, tell, timed, until
 
+# A large ledger makes a checkpoint after so many entries.
+LONG_REPLAY = 10_000_000
+
 
 def tell_memory(what, cluster):
     """A load's holds are closed at once, so the limit makes no allowance for them."""
@@ -75,15 +78,17 @@ def restart(accounts=40_000_000, rate=150_000, batch=100, rounds=3, replicas=6):
 
 
 def await_end_of_snapshot(replica):
-    def snapshots():
-        files = replica.data.glob("snapshot-*")
-        return sorted((int(file.name.split("-")[-1]), file.stat().st_size) for file in files)
+    """Sees how far behind a checkpoint is when the next one counts, and waits until it is nearly so again."""
 
-    checkpoint = replica.status()["checkpointPosition"]
-    until(lambda: replica.status()["checkpointPosition"] > checkpoint)
-    time.sleep(2)
-    last, size = snapshots()[-1]
-    until(lambda: (newest := snapshots()[-1])[0] > last and newest[1] > 0.97 * size)
+    def checkpoint_and_lag():
+        status = replica.status()
+        return status["checkpointPosition"], status["commitPosition"] - status["checkpointPosition"]
+
+    first, most = checkpoint_and_lag()
+    while (now := checkpoint_and_lag())[0] == first or most < LONG_REPLAY:
+        first, most = now
+        time.sleep(0.02)
+    until(lambda: checkpoint_and_lag()[1] > 0.97 * most)
 
 
 def rebuild(accounts=1_000_000, entries=30_000_000, rate=60_000, seconds=60, fill_rate=700_000):
