@@ -161,7 +161,8 @@ impl Books {
         }
         drop(state);
 
-        let scan = (due && self.0.agenda.lock().admit_checkpoint()).then(|| Scan::begin(&self.0));
+        let scan =
+            (due && self.0.agenda.lock().admit_checkpoint(head.position)).then(|| Scan::begin(&self.0));
         let next = Draft::new(chapters, head, self.0.seed);
         self.0.agenda.lock().open_chapter(next, scan);
     }

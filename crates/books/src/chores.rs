@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use mendlog_base::Position;
 use mendlog_store::{Geometry, Volume, VolumeKind, VolumeName};
 
 use crate::catalog::Catalog;
@@ -53,6 +54,8 @@ pub(crate) struct Agenda {
     checkpointed: u32,
     /// The one that is being made.
     checkpoint: Option<Making>,
+    /// The next checkpoint is skipped if it falls due before this.
+    hurry_to: Position,
 }
 
 #[derive(Default)]
@@ -82,6 +85,12 @@ impl Books {
         self.chapter_chore(agenda)
             .or_else(|| self.checkpoint_chore(agenda))
             .or_else(|| self.merge_chore(agenda))
+    }
+
+    /// Skips the next checkpoint, if it falls due before this position. An open scan halves the speed of a
+    /// replay. It is never more than one, so that crash after crash cannot make replays ever longer.
+    pub fn hurry_to(&self, position: Position) {
+        self.0.agenda.lock().hurry_to = position;
     }
 
     /// Quick. How far behind the chores are, in chapters: 0 while they keep up. From 1 the replica
@@ -238,12 +247,14 @@ impl Agenda {
             halves: BTreeMap::new(),
             merging: Vec::new(),
             checkpoint: None,
+            hurry_to: Position(0),
         }
     }
 
     /// Whether a checkpoint that has fallen due can be begun. If the last is unfinished, this one is skipped.
-    pub fn admit_checkpoint(&mut self) -> bool {
-        self.checkpoint.as_mut().map(|making| making.late = true).is_none()
+    pub fn admit_checkpoint(&mut self, position: Position) -> bool {
+        let in_a_hurry = position < std::mem::take(&mut self.hurry_to);
+        self.checkpoint.as_mut().map(|making| making.late = true).is_none() && !in_a_hurry
     }
 
     /// Finishes the open chapter. The scan is for a checkpoint at its end.

@@ -46,6 +46,20 @@ fn a_replica_that_lags_and_skips_checkpoints_makes_the_same_ones() {
 }
 
 #[test]
+fn a_replay_in_a_hurry_skips_one_checkpoint_and_no_more() {
+    let mut rig = Rig::after(&mut Traffic::new(4), 30);
+    let mut all = std::mem::take(&mut rig.checkpoints);
+    let batches = rig.reopen(None, 1).unwrap();
+    rig.books.hurry_to(rig.head().position);
+    for batch in batches {
+        rig.replay(&batch).unwrap();
+        rig.finish_chores();
+    }
+    all.pop_first();
+    assert!(all.len() > 1 && rig.checkpoints == all);
+}
+
+#[test]
 fn a_large_ledger_checkpoints_once_the_log_has_grown_by_its_size_while_payments_go_on() {
     let mut rig = Rig::new(Geometry { chapter_blocks: 16, ..TINY });
     for first in (0..60_000).step_by(10_000) {

@@ -21,6 +21,9 @@ use crate::mend::{Cause, Mender, StepId, Swept};
 use crate::record::Terms;
 use crate::{CatchUp, Effect, Lane, Note, Reply, Ticket};
 
+/// So many entries are replayed in a moment, even beside a snapshot.
+const SHORT_REPLAY: u64 = 1_000_000;
+
 pub(crate) struct Keeper {
     pub shelf: Shelf,
     edition: Edition,
@@ -203,7 +206,7 @@ impl Keeper {
             }
             (BooksFinished::Opening(stepped), Stage::Opening(opening)) => {
                 if let Some(books) = opening.on_stepped(cx, stepped, shelf, mender) {
-                    self.open(books);
+                    self.open(books, log.commit());
                 }
             }
             (BooksFinished::Pipeline(progress), Stage::Open(open)) => {
@@ -277,7 +280,10 @@ impl Keeper {
         });
     }
 
-    fn open(&mut self, books: Books) {
+    fn open(&mut self, books: Books, commit: Head) {
+        if !self.is_recomputing() {
+            books.hurry_to(Position(commit.position.0.saturating_sub(SHORT_REPLAY)));
+        }
         let applied = self.shelf.current.map_or(Head::GENESIS, |checkpoint| checkpoint.head);
         let (pipeline, mut chores) = (Pipeline::new(books.clone(), self.edition, applied), Chores::default());
         chores.collect(&books);
