@@ -1,24 +1,26 @@
 #!/usr/bin/env python3
 """What a replica costs in memory, disk and time, at size. docs/capacity.md has the figures."""
 
+import mmap
 import os
 import shutil
 import subprocess
+import tempfile
 import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import wire
-from cluster import MIB, Cluster, latency, main, tell, timed, until
+from cluster import DATA, MIB, Cluster, latency, main, tell, timed, until
 
 # A large ledger makes a checkpoint after so many entries.
 LONG_REPLAY = 10_000_000
 
 
-def tell_memory(what, cluster):
-    """A load's holds are closed at once, so the limit makes no allowance for them."""
+def tell_memory(what, cluster, holds=0):
+    """A load's holds are closed at once, so the limit makes no allowance for those."""
     entries = cluster.entries()
-    limit = 512 + (128 * cluster.accounts + 2 * entries) // MIB
+    limit = 512 + (128 * (cluster.accounts + holds) + 2 * entries) // MIB
     peaks = [replica.memory_mib() for replica in cluster.replicas]
     now = [replica.memory_mib("VmRSS") for replica in cluster.replicas]
     tell(what, accounts=cluster.accounts, entries=entries, peak_mib=peaks, now_mib=now, limit_mib=limit)
@@ -56,6 +58,52 @@ def costs(accounts=1_000_000, batch=1, rate=60_000, seconds=60, holds=0.0, repli
         each = {kind: round((after[kind] - before.get(kind, 0)) / report["answered"], 1) for kind in after}
         lasting = sum(each.get(kind, 0) for kind in ("log", "chapter", "run"))
         tell("disk", batch=batch, rate=report["rate"], wait_ms=report["wait_ms"], bytes_each=lasting, by_kind=each)
+
+
+def holds(holds=20_000_000, replicas=1):
+    """Memory with many holds left open: as they come, with full batches on top, and after a restart."""
+    with Cluster(replicas) as cluster:
+        cluster.open_accounts()
+        replica = cluster.replicas[0]
+        accounts = [{"id": id, "bank": 1, "currency": "GBP", "overdraftLimit": holds} for id in wire.HOLDERS]
+        request = {"clientId": str(uuid.uuid4()), "requestNumber": 1, "accounts": accounts}
+        wire.ask(replica.address, "LedgerService/CreateAccounts", request)
+        with ProcessPoolExecutor(4) as pool:
+            for quarter in range(1, 5):
+                list(pool.map(open_holds, [replica.address] * (holds // 40_000)))
+                tell_memory(f"{holds * quarter // 4} holds", cluster, holds * quarter // 4)
+        (state,) = wire.ask(replica.address, "LedgerService/GetAccounts", {"ids": wire.HOLDERS[:1]})["accounts"]
+        assert int(state["held"]) == holds
+        cluster.bulk(25_000_000, 1_000_000)
+        tell_memory("and full batches", cluster, holds)
+        replica.kill()
+        replica.start()
+        tell_memory(f"and serving again after {timed(replica.is_serving):.1f} s", cluster, holds)
+
+
+def open_holds(address):
+    request = wire.holds(10_000)
+    until(lambda: wire.attempt(address, "CreateTransfers", request) == "ok")
+
+
+def ceiling(seconds=30, writers=6):
+    """What the disk takes, in each three seconds, from writers that append a MiB and flush it. At most 8 GiB each."""
+    buffer, began = mmap.mmap(-1, MIB), time.monotonic()
+    buffer.write(os.urandom(MIB))
+
+    def append(path):
+        file, times = os.open(path, os.O_CREAT | os.O_WRONLY | os.O_DIRECT), []
+        while len(times) < 8192 and time.monotonic() - began < seconds:
+            os.write(file, buffer)
+            os.fdatasync(file)
+            times.append(time.monotonic() - began)
+        os.close(file)
+        return times
+
+    with tempfile.TemporaryDirectory(dir=DATA) as folder, ThreadPoolExecutor(writers) as pool:
+        times = sum(pool.map(append, [f"{folder}/{nth}" for nth in range(writers)]), [])
+    steps = [sum(it // 3 == step for it in times) * MIB // 3_000_000 for step in range(int(max(times)) // 3)]
+    tell("the disk's ceiling", mb_a_second=len(times) * MIB / 1e6 / max(times), in_turn=steps)
 
 
 def restart(accounts=40_000_000, rate=150_000, batch=100, rounds=3, replicas=6):
@@ -206,4 +254,4 @@ def probe(cluster, victim):
 
 
 if __name__ == "__main__":
-    main(__doc__, idle, costs, restart, rebuild, history, full_disk)
+    main(__doc__, idle, costs, holds, ceiling, restart, rebuild, history, full_disk)

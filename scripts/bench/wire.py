@@ -2,8 +2,11 @@
 
 import http.client
 import json
+import random
 import uuid
 from collections import defaultdict
+
+HOLDERS = [2 * 10**9, 2 * 10**9 + 1]
 
 
 def varint(number):
@@ -36,6 +39,13 @@ transfer_ids = account_ids
 def transfers(ids):
     """The first request of a new client. It moves money back and forth, and an even count leaves none moved."""
     items = (message((1, id), (3, 1 + nth % 2), (4, 2 - nth % 2), (5, 1)) for nth, id in enumerate(ids))
+    return message((1, *new_ids(1)), (2, 1), *((3, item) for item in items))
+
+
+def holds(count):
+    """Likewise, of holds that last for one to two days, from the first of the HOLDERS to the second."""
+    rest = message((2, 1), (3, HOLDERS[0]), (4, HOLDERS[1]), (5, 1))
+    items = (message((1, id), (7, random.randrange(86_400, 172_800))) + rest for id in new_ids(count))
     return message((1, *new_ids(1)), (2, 1), *((3, item) for item in items))
 
 

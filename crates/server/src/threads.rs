@@ -78,11 +78,11 @@ pub fn spawn_warmers() -> io::Result<()> {
     Ok(())
 }
 
-/// Starts the thread that sees to it that spent files never fill the disk.
+/// Starts the thread that sees to it that spent files never fill the disk, and that the ballast is whole.
 pub fn spawn_janitor(disk: Arc<FileDisk>, reserve_bytes: u64) -> io::Result<()> {
     let sweep = move || {
         loop {
-            disk.shed_spent(reserve_bytes);
+            disk.tend_space(reserve_bytes);
             thread::sleep(Duration::from_millis(250));
         }
     };

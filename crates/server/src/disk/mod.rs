@@ -4,6 +4,7 @@
 //! the cache checks nothing. Files may be deleted or replaced while the replica runs, by an accident or by
 //! an operator putting bytes back, so every call first makes sure that its handle still has the name.
 
+mod ballast;
 mod directory;
 mod file;
 pub(crate) mod gait;
@@ -18,9 +19,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use mendlog_store::{Disk, FileName, VolumeName};
+use mendlog_store::{BLOCK_SIZE, Disk, FileName, VolumeName};
 use parking_lot::Mutex;
 
+use ballast::Ballast;
 use directory::Directory;
 pub use directory::DirectoryError;
 use file::{Access, OpenFile};
@@ -37,6 +39,7 @@ pub struct FileDisk {
     handles: Mutex<BTreeMap<FileName, (Arc<OpenFile>, Instant)>>,
     unflushed: Unflushed,
     spent: Spent,
+    ballast: Ballast,
 }
 
 impl FileDisk {
@@ -70,6 +73,7 @@ impl FileDisk {
             handles: Mutex::default(),
             unflushed: Unflushed::default(),
             spent: Spent::default(),
+            ballast: Ballast::default(),
         }
     }
 
@@ -78,9 +82,11 @@ impl FileDisk {
         !self.spent.is_empty()
     }
 
-    /// Gives back the space of spent files, as far as the disk needs it to keep well clear of its reserve.
-    pub(crate) fn shed_spent(&self, reserve_bytes: u64) {
+    /// Keeps the ballast whole, and gives back the space of spent files as far as the disk needs it to keep
+    /// well clear of its reserve.
+    pub(crate) fn tend_space(&self, reserve_bytes: u64) {
         let free = self.directory.free_bytes().unwrap_or(0);
+        self.ballast.top_up(&self.directory, free, reserve_bytes).ok();
         self.spent.shed(&self.directory, free.saturating_sub(reserve_bytes));
     }
 
@@ -132,6 +138,15 @@ impl FileDisk {
         drop(evicted);
     }
 
+    fn write_file(&self, name: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+        let file = self.handle(name, Access::Create)?.ok_or(io::ErrorKind::NotFound)?;
+        // Before, so that a loss during the write counts against it. After, in case a flush came between.
+        self.unflushed.note_write(name);
+        file.write(first_block, blocks)?;
+        self.unflushed.note_write(name);
+        Ok(())
+    }
+
     fn check_writable(&self) -> io::Result<()> {
         if self.access == Access::Read { Err(io::ErrorKind::ReadOnlyFilesystem.into()) } else { Ok(()) }
     }
@@ -148,12 +163,11 @@ impl Disk for FileDisk {
         if let (FileName::Volume(volume), 0) = (name, first_block) {
             self.spent.reuse(&self.directory, volume);
         }
-        let file = self.handle(name, Access::Create)?.ok_or(io::ErrorKind::NotFound)?;
-        // Before, so that a loss during the write counts against it. After, in case a flush came between.
-        self.unflushed.note_write(name);
-        file.write(first_block, blocks)?;
-        self.unflushed.note_write(name);
-        Ok(())
+        let write = || self.write_file(name, first_block, blocks);
+        match name {
+            FileName::Volume(_) => write(),
+            _ => self.ballast.make_way_for(blocks.len() * BLOCK_SIZE, write),
+        }
     }
 
     fn flush(&self, name: FileName) -> io::Result<()> {

@@ -158,9 +158,9 @@ fn a_spent_volumes_space_goes_to_the_next_of_its_size_even_after_a_restart() {
 #[test]
 fn a_spent_volume_is_given_back_only_when_room_is_short() {
     let (directory, disk) = disk_with_a_spent_volume(|_| {});
-    disk.shed_spent(0);
+    disk.tend_space(0);
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
-    disk.shed_spent(u64::MAX);
+    disk.tend_space(u64::MAX);
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
