@@ -123,8 +123,9 @@ impl Desk {
             let is_small = is_small(&request);
             self.small_seen_at = is_small.then_some(cx.now).or(self.small_seen_at);
             let queue = if is_small { &mut self.small } else { &mut self.large };
-            let sluggish =
-                queue.waiting.front().is_some_and(|&(_, _, since)| cx.now - since > cx.tuning.timeout * 2);
+            // Large requests are not in a hurry, and a few of them are enough to wait that long for a slow disk.
+            let wait = cx.tuning.timeout * if is_small { 2 } else { 8 };
+            let sluggish = queue.waiting.front().is_some_and(|&(_, _, since)| cx.now - since > wait);
             if sluggish || queue.weight > cx.tuning.queue_bytes {
                 answers.add(origin, Err(halt.unwrap_or(Refusal::Overloaded)));
             } else {
