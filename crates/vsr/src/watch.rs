@@ -90,7 +90,10 @@ impl Watch {
 
     fn turn_at(&self, seat: &Seat, local: &Local) -> Instant {
         let turn = seat.quorums.turn(seat.quorums.owner(seat.oath.view), seat.me);
-        let reluctance = if local.reluctant && !seat.peers().is_empty() { RELUCTANCE } else { 0 };
+        // Until its own disk has caught up it could make no promise to itself, and that disk may have hung.
+        let is_unready = !local.quiet || local.durable.oath.view != seat.oath.view;
+        let reluctance =
+            if (local.reluctant || is_unready) && !seat.peers().is_empty() { RELUCTANCE } else { 0 };
         let from = self.lapses_at.max(self.stands_back_until);
         from + seat.timing.heartbeat * u32::from(turn) + seat.timing.timeout * reluctance
     }

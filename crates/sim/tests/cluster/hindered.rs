@@ -408,3 +408,13 @@ fn two_candidates_with_bad_links_do_not_hand_the_view_change_back_and_forth() {
     let began = cluster.world.now();
     assert!(cluster.primary() >= D && cluster.world.now() - began < seconds(2));
 }
+
+#[test]
+fn two_candidates_whose_records_hang_do_not_hand_the_view_change_back_and_forth() {
+    let mut cluster = six();
+    cluster.stall([B, C], Lane::Record).lose(Messages::of("resign").to([A, D, E, F])).reboot([A]);
+    cluster.lose(Messages::of("canvass").from([A]));
+
+    let began = cluster.world.now();
+    assert!(cluster.primary() >= D && cluster.world.now() - began < seconds(2));
+}
