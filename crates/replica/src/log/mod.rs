@@ -32,6 +32,7 @@ pub(crate) use follower::Follower;
 pub(crate) use relay::{Audience, Router, pass_on};
 pub(crate) use serve::{Donor, Served};
 pub(crate) use tail::Tail;
+use walk::walk_durably;
 pub(crate) use walk::{Walked, last_block, walk_back};
 
 use crate::context::Context;
@@ -90,9 +91,7 @@ impl Log {
         let mut tail = Tail::unknown(found.terms.checkpoint.map_or(0, |checkpoint| checkpoint.head.blocks));
         tail.learn_head(commit);
         cx.run(Lane::Log, "check uncommitted blocks", move |store| {
-            Finished::TailChecked(walk_back(store, last_block(head), head.blocks - commit.blocks, |block| {
-                block.hash()
-            }))
+            Finished::TailChecked(walk_durably(store, last_block(head), head.blocks - commit.blocks))
         });
         Self {
             head,

@@ -1,7 +1,7 @@
 //! Reading the log backward. Each block holds its parent's hash, so one trusted hash vouches for every
 //! block before it; reading forward would accept whatever an abandoned view had left behind.
 
-use mendlog_base::Head;
+use mendlog_base::{Hash, Head};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store};
 
 /// Reads begin small, in case more damage is near, and grow to this.
@@ -57,6 +57,19 @@ pub(crate) fn walk_back<T>(
         }
     }
     walked
+}
+
+/// [`walk_back`], for blocks that a process may have written into a hole and been killed before it flushed
+/// them. They are flushed now. If that fails nothing is known of them, so the first counts as damaged.
+pub(crate) fn walk_durably(store: &Store, from: BlockRef, count: u64) -> Walked<Hash> {
+    let walked = walk_back(store, from, count, |block| block.hash());
+    let file_of = |nth| store.geometry().place(Address::Log(walked.from - nth)).0;
+    let mut files: Vec<_> = (0..walked.found.len() as u64).map(file_of).collect();
+    files.dedup();
+    match files.into_iter().try_for_each(|file| store.disk().flush(file)) {
+        Ok(()) => walked,
+        Err(_) => Walked { found: Vec::new(), next: from, flaw: Some(Flaw::Unreadable), ..walked },
+    }
 }
 
 /// How many of a damaged block's ancestors to ask for with it. None at first, so that one bad block

@@ -462,3 +462,20 @@ fn a_disk_that_has_lost_its_newest_record_and_its_log_is_not_taken_for_one_with_
     cluster.tamper([1], |drive| drive.medium.lose_file(FileName::Segment(0)));
     cluster.start([0, 1, 4, 5]).assert_refuses_writes().start([2]).assert_holds(paid);
 }
+
+#[test]
+fn blocks_that_a_killed_process_wrote_into_a_hole_are_flushed_before_they_are_acknowledged() {
+    let mut cluster = Cluster::led_by(0, Setup::of(6));
+    let paid = cluster.strand(0, [1, 5], transfer(1, 2, 7));
+    cluster.crash(0..6).heal().damage_with([5], paid.position, Harm::Zero);
+    cluster.nominate(1).start(0..5).assert_converges().hold(Messages::of("pulled")).start([5]);
+    cluster.run_for(millis(100));
+
+    cluster.crash_after([5], 1).world.machines[5].doom = Ending::Kill;
+    cluster
+        .heal()
+        .release(Messages::all())
+        .run_until("it dies", |cluster| !cluster.world.machines[5].is_up());
+    cluster.start([5]).assert_converges();
+    assert!(cluster.world.drive(ReplicaId(5)).medium.is_whole(FileName::Segment(0)));
+}
