@@ -350,15 +350,15 @@ fn a_backup_that_is_far_behind_does_not_spend_the_primarys_patience_on_donors_th
 #[test]
 fn a_long_row_with_no_header_is_given_in_time_by_disks_that_are_slow() {
     let mut cluster = Cluster::led_by(A, Setup { disk_latency: millis(4), ..Setup::of(6) });
-    let last = cluster.pass_blocks(50).commit_all(pair()).first;
+    let last = cluster.pass_blocks(180).commit_all(pair()).first;
     cluster.run_for(seconds(1)).damage([F], last).damage(A..=E, last + 1).tamper(ALL, |drive| {
-        (0..=51).for_each(|index| drive.medium.edit((FileName::Segment(0), index), |it| it[..64].fill(0)));
+        (0..=181).for_each(|index| drive.medium.edit((FileName::Segment(0), index), |it| it[..64].fill(0)));
     });
 
     let began = cluster.world.now();
     cluster.call(F, Call::Read(Caller::Operator, Query::Log { after: Position(last.0 - 1), limit: 1 }));
-    cluster.run_until_noted(F, "splices it", |note| *note == Note::Spliced(Address::Log(51)));
-    assert!(cluster.world.now() - began < cluster.world.setup.tuning.timeout * 3);
+    cluster.run_until_noted(F, "splices it", |note| *note == Note::Spliced(Address::Log(181)));
+    assert!(cluster.world.now() - began < cluster.world.setup.tuning.timeout * 8);
 }
 
 #[test]
