@@ -2,7 +2,7 @@
 
 ## In random runs
 
-None of these gave a wrong answer or lost an acknowledged entry. Most stopped a cluster that the contract
+None of these first ones gave a wrong answer or lost an acknowledged entry. Most stopped a cluster that the contract
 says must serve. Each has a test in `crates/sim/tests/cluster/found.rs`, named below, that fails without its fix.
 Where a rate is given, it is of six-replica seeds at the time.
 
@@ -10,7 +10,7 @@ Where a rate is given, it is of six-replica seeds at the time.
 With the header gone from every copy, that was guessed from the replica's own copy of the block before, and
 if that needed splicing too, a log whose every entry was intact somewhere was called lost. Peers now give the
 remains of earlier blocks as well, further back each time, and the row is spliced forward (`store/src/lineage.rs`).
-The limit is a row of about 500 blocks with no header on any replica, or 4,000 if one replica has all their entries.
+The limit is a row of 4,000 blocks with no header on any replica.
 The first fix kept sixteen guesses in the
 order they came, and an abandoned view's blocks beside the row doubled the wrong ones at each step; a parent
 of the same view now goes first.
@@ -129,8 +129,8 @@ fix took any entry followed by zeros for the last, and so believed a damaged len
 
 ## Three in a hundred thousand
 
-The first run of 100,000 seeds, at f0b3f09, had three failures. None was a wrong answer. Each is replayed by a test in
-`seeds::rare`, which will stop telling its story if the simulator's draws change.
+The first run of 100,000 seeds, at f0b3f09, had three failures. None was a wrong answer. Each is told by a story in
+`hindered.rs`. They were first replayed by their seeds, which tell another story as soon as any timing changes.
 
 **A checkpoint went backward.** Two were finished close together, and their jobs reported in the wrong order. The older
 became the current one after its manifest had been removed as spent. Only a newer one is now kept.
@@ -145,12 +145,102 @@ start, the one peer with an intact copy was not yet in touch, so the others' rem
 its first 200 ms a replica now waits for the rest.
 `a_replica_that_has_just_started_waits_a_moment_for_an_intact_copy_before_it_splices`
 
+## One in a hundred thousand, and rarer
+
+The second 100,000 seeds had three more failures, so we ran some two million, on separate machines, mending as we went.
+Much of what follows never failed a seed: it came from reading the slowest recoveries of those that passed, which
+is where the next failure comes from. The tests are in `hindered.rs` and `found.rs`, and each was seen to fail without its fix.
+
+### Two that lost an acknowledged entry
+
+**A candidate set the one witness aside without asking it.** Three disks of six had been rolled back in a power cut, which the
+contract covers. A late hint that the fourth holder's *old* connection had closed made it look out of touch for a few
+milliseconds, just as the candidate went round for its block. Hints were meant to bear on nothing that is safe. A candidate now
+asks all that it has lately heard.
+`a_candidate_asks_the_one_witness_for_its_block_even_if_told_that_it_has_disconnected`
+
+**A disk that had lost its newest record and its whole log counted as one with a shorter log.** Nothing lay beyond the older
+record's head, so the log seemed to end there. With one other disk rolled back, that was two old disks, which `protocol.md` owned up to.
+But this one could tell: the head's own block was gone too. It now counts as empty. A log cut off exactly beyond that head still cannot be told.
+`a_disk_that_has_lost_its_newest_record_and_its_log_is_not_taken_for_one_with_a_shorter_log`
+
+### Three that left a disk worse than it said
+
+**Blocks were acknowledged that had never been flushed.** Those that fill a hole lie within the record's head before they are written. Killed between the
+write and the flush, a replica found them sound at its next start. It now flushes the uncommitted blocks that it finds.
+`blocks_that_a_killed_process_wrote_into_a_hole_are_flushed_before_they_are_acknowledged`
+
+**Blocks that came with another were not written again** when their flush failed, if the next donor did not give them too. They were still in the cache, so nothing missed them.
+`the_ancestors_that_came_with_a_block_are_written_again_with_it_if_the_flush_failed`
+
+**A spare record that missed a write in both twins was never renewed.** They agreed with each other. They are now compared with what was written.
+`a_spare_record_whose_twins_both_missed_a_write_is_written_anew`
+
+### A donor that is heard but gives nothing
+
+This was the cause of all three open seeds. A replica whose reads hang, or which cannot hear us, still gossips.
+
+**Every round waited for it,** in each pass, for each block, and twice as long each time. Once a majority has said no, such a *mute* donor is still
+asked but is not waited for. Only a candidate waits for it once more, before it sets a report aside. The first fix let an entry be called lost within a second, and
+an older test objected; that patience is now counted in time, not in rounds.
+`a_mute_donor_costs_one_timeout_and_not_one_in_each_pass_for_each_block`,
+`a_mute_donor_does_not_put_off_for_long_the_recomputing_of_a_checkpoint`,
+`a_mute_donor_is_not_waited_for_all_over_again_for_each_derived_block_that_is_lost`,
+`a_candidate_waits_for_a_donor_that_was_mute_before_it_sets_a_report_aside`
+
+**Five replicas chased its checkpoints for ever.** It was the only one with books, so it always had a newer one to offer. Its offers are now ignored.
+`nobody_chases_the_checkpoints_of_a_peer_that_gives_nothing`
+
+**One lost request cost up to 32 timeouts,** which was most of the slowest recoveries. None gets more than eight, one whose donor falls out of touch is over, and small ones are repeated.
+`a_request_for_history_that_a_partition_swallowed_is_not_waited_for_when_it_is_over`,
+`a_lost_request_for_a_lost_entry_does_not_keep_the_cluster_halted_for_long`
+
+**Two such donors used up a primary's patience** with a backup that it needed, and each new view tried them in the same order. The primary is now asked second.
+`a_backup_that_is_far_behind_does_not_spend_the_primarys_patience_on_donors_that_give_nothing`
+
+### A leader that is half alive
+
+**A primary whose reads hung stayed,** as it still committed, though it could answer no retry. Measuring free space is a read, and now serves as a probe.
+`a_primary_whose_reads_hang_gives_way_though_it_still_commits`
+
+**A new primary that had lost an entry stayed,** as a halt is no lack of progress. But the backups needed that entry to join it, and could have spliced it among themselves.
+A halt now excuses only a view that is established.
+`a_new_primary_that_has_lost_what_the_backups_need_of_its_log_gives_way`
+
+**Primaries on slow or flapping links, or with stopped books, stayed too long.** The rule for slow links first made a cluster whose links are all slow change view for ever.
+`a_primary_that_is_more_than_a_timeout_away_from_the_rest_gives_way`, `if_every_link_is_that_slow_each_replica_gives_way_only_once`,
+`a_primary_whose_acks_come_in_bursts_between_long_stalls_gives_way`, `a_new_primary_whose_books_do_not_move_at_all_is_given_no_long_trial`
+
+**A candidate on bad links kept the voters** through its whole fetch, and two of them could hand the view change back and forth. One that three peers leave unanswered
+now gives up, and lets others stand first. That rule then caught sound candidates, whose donors took too long to read a long row block by block. A row is now one read.
+`a_candidate_whose_requests_go_astray_soon_leaves_the_view_change_to_another`,
+`two_candidates_with_bad_links_do_not_hand_the_view_change_back_and_forth`, `a_long_row_with_no_header_is_given_in_time_by_disks_that_are_slow`
+
+**So could two whose records hung,** while the one replica that could lead heard of each failure a little later. One whose disk is behind now stands last.
+`two_candidates_whose_records_hang_do_not_hand_the_view_change_back_and_forth`
+
+**Everyone waited for a recomputer that got nowhere,** since it still resolved new batches; or for one that was merely slow, though their own books were closed and they had nothing to lose.
+`nobody_waits_for_a_replica_that_goes_on_resolving_but_never_applies_what_it_recomputes`,
+`a_replica_with_no_books_does_not_wait_long_for_a_peer_that_is_slow_to_recompute`
+
+### The rest
+
+**A rush of writes used up the reserve** between two looks at the free space. It is now measured again after each eighth of the reserve is written.
+`a_rush_of_writes_does_not_use_up_the_reserve_between_two_looks_at_it`
+
+**Full replicas kept books that had stopped** at a lost block, for the sake of reads that those could no longer answer.
+`a_full_replica_whose_books_wait_for_a_lost_block_recomputes_it`
+
+**A scrub passed over blocks that a catch-up had just fetched.** It now lets the catch-up end first, if that can.
+`a_scrub_during_a_catch_up_reads_what_has_been_fetched`
+
+**A row of 600 blocks with no header was called lost.** Donors now give a row in parts, up to 4,000 blocks. And one entry that was really lost
+took with it all the later blocks of such a row, though its block's hash was known.
+`a_row_with_no_header_is_spliced_though_it_is_longer_than_a_donor_gives_at_once`,
+`a_lost_entry_does_not_take_with_it_the_later_blocks_that_have_no_header`
+
 ## Still open
 
-A second 100,000 seeds, at ef2d973, had three other failures. In each, four healthy replicas gave no answer in the time allowed; none
-was a wrong answer or a lost entry. They have been glanced at and not diagnosed. They pass at f0b3f09, which may only mean that the runs part ways early.
-
-| `mendlog simulate --clusters 1 --trace --seed` | What the trace shows |
-|---|---|
-| 2865559588008340 | Five replicas keep taking the primary's newest checkpoint, and never finish fetching one. The primary is outside the healthy four |
-| 2865559588039509, 2865559588050215 | After a cold start with damage, no view forms, and rounds of asking take many seconds. A faulty replica outside the four may be holding each round up |
+**A primary on flapping links can starve one client.** Seed 7708008790, at 8ae4ed5, is the only failure that was diagnosed and not mended. The
+cluster served 750 writes in 27 s, but slowly enough to keep each door's queue of 2 KiB full, so one patient client was told for 30 s that it was overloaded.
+Nothing tells such a primary from a busy one. It came up once in the two million.

@@ -65,6 +65,11 @@ A release build ran 120 seeds at 108 times real time on each core, about 170 ms 
 32-core machine shared with other work, at a load of about 50; it has not been measured on a quiet one. Sieges
 made a seed about half as long again, and were worth it.
 
+On 24 machines of eight cores, with a thread on each, 4421df0 ran at 107 to 142 times real time, with a median of 118. Walking sets of
+replicas by their bits, a one-word key for the queue, and fewer copies and comparisons then gave a tenth more with the same digest (27abd05).
+What is left is the replica's own hashing (21%) and allocation (13%). Remembering which bytes have been verified would
+save the most, but the simulator would no longer run the server's own code, so it was not done.
+
 Panics unwind in release builds, so that one failed seed does not end a run of 100,000. Every other command
 aborts from a panic hook, as the profile used to have it do.
 
@@ -79,7 +84,10 @@ Each of these failed a seed whose cluster had done nothing wrong.
   **if most disks run out altogether while writes are under way, reads stop too** until there is room.
 - Its patient client retried every 600 ms, and kept step with a link that flapped every 150 (26042cb).
 - A trial asked a bare quorum to serve without first seeing to it that they held every entry (8b48dae).
-- It began the last scrub while a volume that a lie had just struck was still being written (26042cb).
+- It began the last scrub while a volume that a lie had just struck was still being written (26042cb). Half a second
+  was then too short for a failed write's retry (b104f44).
+- It had a witness scrub an entry that it had applied but not yet finished writing (b1017e8).
+- Twice it did not know that a disk had a block, since a rollback had put it there and not a write (edf4d03, fe65f21).
 
 ## Changes to the checks, and who looked at them
 
