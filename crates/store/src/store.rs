@@ -144,7 +144,7 @@ impl Store {
     /// those are more than `most`, only the earliest.
     pub fn remains_before(&self, index: u64, reach: u64, most: u64) -> impl Iterator<Item = (u64, Bytes)> {
         let (mut next, mut found) = (index.saturating_sub(reach), Vec::new());
-        let end = (index + 1).min(next + most);
+        let end = index.saturating_add(1).min(next.saturating_add(most));
         while next < end {
             let (file, offset) = self.0.geometry.place(Address::Log(next));
             let stride = (end - next).min(self.stride_from(Address::Log(next)) as u64);

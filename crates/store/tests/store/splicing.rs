@@ -178,3 +178,9 @@ fn only_so_many_different_copies_of_a_block_are_kept() {
     let junk: Vec<u8> = (0..16).collect();
     assert!(splices_after(&junk[..15].repeat(2)) && !splices_after(&junk));
 }
+
+#[test]
+fn remains_may_be_asked_for_at_the_last_index_that_a_senseless_record_could_name() {
+    let bench = Bench::with_cache(0);
+    assert!(bench.store.remains_before(u64::MAX, 2, 64).all(|(_, copy)| copy.iter().all(|&byte| byte == 0)));
+}
