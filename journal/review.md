@@ -84,8 +84,10 @@ the simulator's disk has no spent files. These were left:
 - **A reused file is never shortened.** A volume that is smaller than the last of its kind keeps the difference until it is removed
   in its turn, so the claim that reuse never needs more room was too strong, and is gone. How much this comes to was not measured.
 - **A stream can take 6 s to report a refusal:** four at the door, and two for its other requests. The contract's 5 s exempts streams.
-- **If every link takes longer than the timeout, there and back, primaries take turns for ever** (since b599132). In 30 simulated seconds
-  at 70 to 200 ms each way there were 12 to 15 views, against one before. All 300 writes were answered. The cure is a longer `--timeout`.
+
+Two more came in with later fixes. If every link took longer than the timeout, primaries took turns for ever (b599132): 12 to 15 views
+in 30 simulated seconds at 70 to 200 ms each way, against one before. Each now gives way only once (1f4687c). And the overflow at index
+2^64 - 1, in the table below, came back with 8ae4ed5, unnoticed by the input that had been kept for it. It now has a test of its own.
 
 ## Fuzzing
 
