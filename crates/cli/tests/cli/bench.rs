@@ -43,6 +43,17 @@ async fn a_closed_loop_counts_just_what_is_in_the_log_and_can_use_its_accounts_a
 }
 
 #[tokio::test]
+async fn a_stream_with_more_under_way_than_a_replica_takes_at_once_has_each_answered_and_logged_once() {
+    let cluster = Cluster::of(1).await;
+    let line = "bench --duration 200ms --clients 1 --in-flight 6000 --accounts 100 --first-account 1";
+
+    let answered = json_of(&cluster, line)["answered"].as_u64().unwrap();
+
+    assert!(answered >= 6000);
+    assert_eq!(cluster.run("log").assert_ok().matches("  pay ").count() as u64, answered);
+}
+
+#[tokio::test]
 async fn a_stall_is_charged_to_all_that_fell_due_in_it_and_a_fail_over_loses_nothing() {
     let mut cluster = Cluster::of(3).await;
     let primary = cluster.settle().await;

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::sync::{Notify, mpsc, oneshot};
 
+use super::crowd::Crowd;
 use super::ration::Charge;
 use super::{House, Visitor};
 use crate::driver::Input;
@@ -22,6 +23,14 @@ use crate::monitor::CallKind;
 
 /// Roughly what a call holds besides its items, here and in the replica.
 const OVERHEAD: usize = 512;
+
+/// A call that has been charged for, and whose clock has started.
+pub struct Accepted {
+    call: Call,
+    kind: CallKind,
+    pub since: Instant,
+    pub charge: Charge,
+}
 
 /// A reply, which stays charged to its connection until it has been encoded.
 pub struct Answered {
@@ -66,12 +75,15 @@ pub struct Dispatcher {
     house: Arc<House>,
     calls: Mutex<Vec<(Call, Waiter)>>,
     called: Notify,
+    pub(super) crowd: Mutex<Crowd>,
 }
 
 impl Dispatcher {
     pub fn open(house: &Arc<House>, runtime: &runtime::Handle, replies: &mut Replies) -> Arc<Self> {
         let (thread, house) = (replies.0.len(), house.clone());
-        let dispatcher = Arc::new(Self { thread, house, calls: Mutex::default(), called: Notify::new() });
+        let crowd = Mutex::new(Crowd::new(house.config.tuning.timeout / 2));
+        let dispatcher =
+            Arc::new(Self { thread, house, calls: Mutex::default(), called: Notify::new(), crowd });
         let (sender, turns) = mpsc::unbounded_channel();
         replies.0.push((Turn::new(), sender));
         runtime.spawn(dispatcher.clone().send_calls());
@@ -81,22 +93,27 @@ impl Dispatcher {
 
     pub(super) async fn call(&self, visitor: &Visitor, call: Call) -> Result<Reply, Refusal> {
         let (sender, answered) = oneshot::channel();
-        self.submit(visitor, call, ReplyTo::Call(sender))?;
+        self.submit(self.accept(visitor, call)?, ReplyTo::Call(sender));
         answered.await.map_err(|_| Refusal::Unavailable)?.reply
     }
 
-    /// Gives the bytes that the call was charged.
-    pub(super) fn submit(&self, visitor: &Visitor, call: Call, to: ReplyTo) -> Result<usize, Refusal> {
+    pub(super) fn accept(&self, visitor: &Visitor, call: Call) -> Result<Accepted, Refusal> {
         let (kind, bytes) = size_up(&call);
         let Some(charge) = visitor.ration.charge(OVERHEAD + bytes) else {
             self.house.monitor.calls.answered(kind, Duration::ZERO, &Err(Refusal::Overloaded));
             return Err(Refusal::Overloaded);
         };
-        self.calls
-            .lock()
-            .push((call, Waiter { thread: self.thread, to, kind, since: Instant::now(), charge }));
+        Ok(Accepted { call, kind, since: Instant::now(), charge })
+    }
+
+    pub(super) fn submit(&self, Accepted { call, kind, since, charge }: Accepted, to: ReplyTo) {
+        self.calls.lock().push((call, Waiter { thread: self.thread, to, kind, since, charge }));
         self.called.notify_one();
-        Ok(OVERHEAD + bytes)
+    }
+
+    /// For a call that will not be submitted after all.
+    pub(super) fn shed(&self, call: &Accepted) {
+        self.house.monitor.calls.answered(call.kind, call.since.elapsed(), &Err(Refusal::Overloaded));
     }
 
     /// A woken task joins the back of its thread's queue, so this runs after all that were ready.
@@ -113,6 +130,8 @@ impl Dispatcher {
     async fn deliver_replies(self: Arc<Self>, mut turns: mpsc::UnboundedReceiver<Turn>) {
         while let Some(turn) = turns.recv().await {
             let now = Instant::now();
+            let streamed = turn.iter().filter(|(waiter, _)| matches!(waiter.to, ReplyTo::Stream(..)));
+            self.crowd.lock().on_answered(now, streamed.count());
             for (Waiter { to, kind, since, charge, .. }, reply) in turn {
                 self.house.monitor.calls.answered(kind, now - since, &reply);
                 // The caller may have gone.

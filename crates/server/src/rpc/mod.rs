@@ -5,6 +5,7 @@
 //! Only what would keep the others waiting goes to its [`BackRoom`].
 
 mod back_room;
+mod crowd;
 mod decode;
 mod dispatch;
 mod encode;

@@ -1,9 +1,12 @@
 //! `StreamTransfers`: many requests under way at once, each answered as soon as it can be.
 //!
-//! A stream that has its fill under way is not read, so HTTP/2 holds its sender back. An error ends the
-//! stream, but first the other requests get a moment to be answered: each one that is not will be sent again.
+//! Requests for which the [`Crowd`](super::crowd::Crowd) has no room wait in line, and are shed if that takes too
+//! long. A stream that has its fill under way is not read, so HTTP/2 holds its sender back.
+//!
+//! An error ends the stream, but first the other requests get a moment to be answered: each one that is not will be sent again.
 //! Under overload they get as long as they need, since copies of them are the last thing that the cluster needs.
 
+use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -13,11 +16,11 @@ use connectrpc::{ConnectError, ErrorCode};
 use futures::{Stream, StreamExt};
 use mendlog_api as api;
 use mendlog_ledger::{Request, RequestId};
-use mendlog_replica::Call;
+use mendlog_replica::{Call, Refusal};
 use tokio::sync::mpsc;
 use tokio::time::Sleep;
 
-use super::dispatch::{Answered, Dispatcher, ReplyTo};
+use super::dispatch::{Accepted, Answered, Dispatcher, ReplyTo};
 use super::{Visitor, encode};
 
 /// In the ration's bytes: about 15,000 single transfers, or 16 full requests.
@@ -25,6 +28,9 @@ const MAX_UNDER_WAY: usize = 8 << 20;
 
 /// After taking this much, a stream lets the other connections of its thread have a turn.
 const TURN: usize = 128 << 10;
+
+/// A line that has grown this long will not be worked off soon.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 const GRACE: Duration = Duration::from_millis(100);
 const LONG_GRACE: Duration = Duration::from_secs(2);
@@ -34,7 +40,10 @@ pub struct Pipeline<Requests> {
     visitor: Visitor,
     /// `None` once no more will be read.
     requests: Option<Requests>,
+    /// The bytes of those in line, and of those submitted.
     under_way: usize,
+    line: VecDeque<(RequestId, Accepted)>,
+    submitted: usize,
     sender: mpsc::UnboundedSender<(RequestId, Answered)>,
     answers: mpsc::UnboundedReceiver<(RequestId, Answered)>,
     /// The first error, and the end of the others' grace.
@@ -44,17 +53,28 @@ pub struct Pipeline<Requests> {
 impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Requests> {
     pub(super) fn new(dispatcher: Arc<Dispatcher>, visitor: Visitor, requests: Requests) -> Self {
         let (sender, answers) = mpsc::unbounded_channel();
-        Self { dispatcher, visitor, requests: Some(requests), under_way: 0, sender, answers, failure: None }
+        Self {
+            dispatcher,
+            visitor,
+            requests: Some(requests),
+            under_way: 0,
+            line: VecDeque::new(),
+            submitted: 0,
+            sender,
+            answers,
+            failure: None,
+        }
     }
 
     fn take_requests(&mut self, context: &mut Context) {
+        self.advance_line();
         let turn_ends = self.under_way + TURN;
         while self.under_way < MAX_UNDER_WAY
             && let Some(requests) = &mut self.requests
             && let Poll::Ready(next) = requests.poll_next_unpin(context)
         {
-            match next.map(|request| self.submit(request?)) {
-                Some(Ok(bytes)) => self.under_way += bytes,
+            match next.map(|request| self.line_up(request?)) {
+                Some(Ok(())) => self.advance_line(),
                 Some(Err(error)) => self.fail(error),
                 None => self.requests = None,
             }
@@ -64,13 +84,40 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Re
         }
     }
 
-    fn submit(&self, request: Request) -> Result<usize, ConnectError> {
-        let to = ReplyTo::Stream(request.id(), self.sender.clone());
-        self.dispatcher.submit(&self.visitor, Call::Write(request), to).map_err(encode::refusal)
+    fn line_up(&mut self, request: Request) -> Result<(), ConnectError> {
+        let id = request.id();
+        let call = self.dispatcher.accept(&self.visitor, Call::Write(request)).map_err(encode::refusal)?;
+        self.under_way += call.charge.bytes();
+        self.line.push_back((id, call));
+        Ok(())
+    }
+
+    fn advance_line(&mut self) {
+        while let Some((id, call)) =
+            self.line.pop_front_if(|_| self.dispatcher.crowd.lock().admit(self.submitted))
+        {
+            self.submitted += 1;
+            self.dispatcher.submit(call, ReplyTo::Stream(id, self.sender.clone()));
+        }
+        if let Some((id, _)) = self.line.front().filter(|(_, call)| call.since.elapsed() > LONGEST_WAIT) {
+            self.fail(naming(*id, encode::refusal(Refusal::Overloaded)));
+        }
+    }
+
+    fn on_answered(&mut self, answered: &Answered) {
+        self.under_way -= answered.charge.bytes();
+        self.submitted -= 1;
+        if self.submitted == 0 {
+            self.dispatcher.crowd.lock().leave();
+        }
     }
 
     fn fail(&mut self, error: ConnectError) {
         self.requests = None;
+        for (_, call) in self.line.drain(..) {
+            self.under_way -= call.charge.bytes();
+            self.dispatcher.shed(&call);
+        }
         let grace = if error.code == ErrorCode::ResourceExhausted { LONG_GRACE } else { GRACE };
         self.failure.get_or_insert_with(|| (error, Box::pin(tokio::time::sleep(grace))));
     }
@@ -81,7 +128,7 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream for 
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         while let Poll::Ready(Some((id, answered))) = self.answers.poll_recv(context) {
-            self.under_way -= answered.charge.bytes();
+            self.on_answered(&answered);
             match encode::written(id, answered.reply) {
                 Ok(response) => return Poll::Ready(Some(Ok(response))),
                 Err(error) => self.fail(naming(id, error)),
@@ -93,6 +140,14 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream for 
             ready!(grace.as_mut().poll(context));
         }
         Poll::Ready(self.failure.take().map(|(error, _)| Err(error)))
+    }
+}
+
+impl<Requests> Drop for Pipeline<Requests> {
+    fn drop(&mut self) {
+        if self.submitted > 0 {
+            self.dispatcher.crowd.lock().leave();
+        }
     }
 }
 
