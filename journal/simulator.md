@@ -118,7 +118,7 @@ The reader's first try excused only disks with no block free and no accepted wri
 at half their reserve, and a dropped checkpoint can make room for a moment. The second passed 7,623, of which 4,333 owed the read.
 
 A second reader, who had written none of them, went through the later changes and the witness's corrections to its own checks.
-None hid a wrong answer or a lost entry. Three were looser than they had to be, and are strict again. One bound was widened, and stays.
+None hid a wrong answer or a lost entry. Three were looser than they had to be, and are strict again. One bound was widened twice.
 
 | Change | Verdict |
 |---|---|
@@ -132,7 +132,8 @@ None hid a wrong answer or a lost entry. Three were looser than they had to be, 
 | Three rare seeds are retold as stories (68ddd39) | Stricter, as any change of timing undid the seeds. Each story was seen to fail with its fix taken out, and so was the one about waiting before a splice (ef2d973) |
 | An entry is lost only once the witness has recorded it (b1017e8) | Right: a scrub reads what is on the disk. Nothing that is checked afterwards has changed |
 | A block that an old image brings back counts as flushed (edf4d03) | Right, and narrow: it is on that disk, and only a rollback can put it there |
-| The long row's bound goes from 260 ms to 390, after failing (195389a) | **Looser, and left so.** The first was a guess that no promise calls for and no commit ever met. Measured again: 342 ms with the fix, and 471 without, which fails |
+| The long row's bound goes from 260 ms to 390, after failing (195389a); it failed again, and the row and the bound both grew (5d33b7c) | **The first widening was no good test:** over twelve seeds that story takes 313 to 482 ms, before the later changes and after, so it passed by luck. The second is sound: 578 ms with the fix and 2,272 without, against 1,040. No promise sets any of these bounds |
+| Two candidates with bad links: the stranded entry has a second holder, after failing (07fcd4c) | Right: with one, a candidate rightly won in 29 ms with nothing to fetch. The new form fails without its fix |
 | The slow recomputer has 2 s for 4, and a disk less slow (518feec) | Stricter: without the fix it takes 5.5 s, where the first form took 3.8 and passed |
 | An entry is found on any disk that has its block intact (fe65f21) | Right: it only finds more places, and `inspect` must still give exactly that one |
 | Ruined tails (c2d0989); a faster queue and comparisons (27abd05); two more kinds of message to fuzz (1911550) | More faults, and the same checks |
