@@ -4,6 +4,8 @@
 use mendlog_base::{Hash, Head};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store};
 
+use crate::record::FLUSH_ATTEMPTS;
+
 /// Reads begin small, in case more damage is near, and grow to this.
 const STRIDE: u64 = 256;
 
@@ -60,16 +62,18 @@ pub(crate) fn walk_back<T>(
 }
 
 /// [`walk_back`], for blocks that a process may have written into a hole and been killed before it flushed
-/// them. They are flushed now. If that fails nothing is known of them, so the first counts as damaged.
+/// them. They are flushed now. A flush that fails may have dropped them, so then they are read again.
 pub(crate) fn walk_durably(store: &Store, from: BlockRef, count: u64) -> Walked<Hash> {
-    let walked = walk_back(store, from, count, |block| block.hash());
-    let file_of = |nth| store.geometry().place(Address::Log(walked.from - nth)).0;
-    let mut files: Vec<_> = (0..walked.found.len() as u64).map(file_of).collect();
-    files.dedup();
-    match files.into_iter().try_for_each(|file| store.disk().flush(file)) {
-        Ok(()) => walked,
-        Err(_) => Walked { found: Vec::new(), next: from, flaw: Some(Flaw::Unreadable), ..walked },
-    }
+    let attempt = |_| {
+        let walked = walk_back(store, from, count, |block| block.hash());
+        let file_of = |nth| store.geometry().place(Address::Log(walked.from - nth)).0;
+        let mut files: Vec<_> = (0..walked.found.len() as u64).map(file_of).collect();
+        files.dedup();
+        files.into_iter().all(|file| store.disk().flush(file).is_ok()).then_some(walked)
+    };
+    let unknown =
+        Walked { from: from.address.index(), found: Vec::new(), next: from, flaw: Some(Flaw::Unreadable) };
+    (0..FLUSH_ATTEMPTS).find_map(attempt).unwrap_or(unknown)
 }
 
 /// How many of a damaged block's ancestors to ask for with it. None at first, so that one bad block

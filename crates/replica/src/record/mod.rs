@@ -21,7 +21,7 @@ use crate::Cluster;
 use crate::shelf::Gap;
 
 /// A start gives up on a disk whose flushes fail this many times in a row.
-const FLUSH_ATTEMPTS: u32 = 5;
+pub(crate) const FLUSH_ATTEMPTS: u32 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Record {

@@ -362,7 +362,9 @@ impl Replica {
 
     fn poll_background(&mut self) {
         let (cx, keeper) = (&mut self.cx, &mut self.keeper);
-        if !self.health.must_not_grow(cx) {
+        // History goes where our own log was, so a catch-up waits until the record has admitted the leap.
+        let has_leapt = keeper.shelf.gap.is_some() && self.recorder.state().terms.cuts != self.log.cuts();
+        if !self.health.must_not_grow(cx) && !has_leapt {
             keeper.poll_growth(cx, &self.mender, &mut self.budget);
         }
         keeper.poll_tidy(cx, self.recorder.terms());

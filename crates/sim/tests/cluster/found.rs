@@ -479,3 +479,24 @@ fn blocks_that_a_killed_process_wrote_into_a_hole_are_flushed_before_they_are_ac
     cluster.start([5]).assert_converges();
     assert!(cluster.world.drive(ReplicaId(5)).medium.is_whole(FileName::Segment(0)));
 }
+
+#[test]
+fn one_failed_flush_at_a_start_makes_no_hole_of_sound_blocks() {
+    let mut cluster = Cluster::led_by(0, Setup::of(6));
+    cluster.strand(0, [5], transfer(1, 2, 7));
+
+    cluster.stop([5]).lie([5], Fault::FailedFlush, Files::Log).start([5]).settle();
+    assert_eq!(cluster.world.tally.injected(Fault::FailedFlush), 1);
+    assert_eq!(cluster.status(5).counters.found_damaged_blocks, 0);
+}
+
+#[test]
+fn a_catch_up_overwrites_nothing_that_the_record_still_speaks_of() {
+    let mut cluster = Cluster::led_by(0, Setup::of(6).tiny());
+    cluster.strand(0, [5], transfer(1, 2, 7));
+    cluster.crash([0, 5]).heal().pass_blocks(24).run_for(seconds(1)).lose(Messages::of("pulled").to([5]));
+
+    cluster.stall([5], Lane::Record).start([5]);
+    cluster.run_until_noted(5, "takes a checkpoint", |note| matches!(note, Note::Adopting(_)));
+    cluster.run_for(seconds(1)).crash([5]).assert_verifies(5);
+}
