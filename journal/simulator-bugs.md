@@ -164,11 +164,14 @@ record's head, so the log seemed to end there. With one other disk rolled back, 
 But this one could tell: the head's own block was gone too. It now counts as empty. A log cut off exactly beyond that head still cannot be told.
 `a_disk_that_has_lost_its_newest_record_and_its_log_is_not_taken_for_one_with_a_shorter_log`
 
-### Three that left a disk worse than it said
+### Four that left a disk worse than it said
 
 **Blocks were acknowledged that had never been flushed.** Those that fill a hole lie within the record's head before they are written. Killed between the
-write and the flush, a replica found them sound at its next start. It now flushes the uncommitted blocks that it finds.
-`blocks_that_a_killed_process_wrote_into_a_hole_are_flushed_before_they_are_acknowledged`
+write and the flush, a replica found them sound at its next start. It now flushes the uncommitted blocks that it finds. The first fix made a hole of them all if that flush failed once.
+`blocks_that_a_killed_process_wrote_into_a_hole_are_flushed_before_they_are_acknowledged`, `one_failed_flush_at_a_start_makes_no_hole_of_sound_blocks`
+
+**A catch-up wrote history over dead blocks that the record still spoke of,** if the record was slow, so a crash just then left what looked like damage. It now waits for the record.
+`a_catch_up_overwrites_nothing_that_the_record_still_speaks_of`
 
 **Blocks that came with another were not written again** when their flush failed, if the next donor did not give them too. They were still in the cache, so nothing missed them.
 `the_ancestors_that_came_with_a_block_are_written_again_with_it_if_the_flush_failed`
