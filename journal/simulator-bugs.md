@@ -147,7 +147,8 @@ its first 200 ms a replica now waits for the rest.
 
 ## One in a hundred thousand, and rarer
 
-The second 100,000 seeds had three more failures, so we ran some two million, on separate machines, mending as we went.
+The second 100,000 seeds had three more failures, so we ran 2.6 million, on separate machines, mending as we went. The first 336,000 had seven
+failures. The last 238,000 had none, with every fix below; nearly every run between them had found something new, so more is surely there.
 Much of what follows never failed a seed: it came from reading the slowest recoveries of those that passed, which
 is where the next failure comes from. The tests are in `hindered.rs` and `found.rs`, and each was seen to fail without its fix.
 
@@ -246,4 +247,4 @@ took with it all the later blocks of such a row, though its block's hash was kno
 
 **A primary on flapping links can starve one client.** Seed 7708008790, at 8ae4ed5, is the only failure that was diagnosed and not mended. The
 cluster served 750 writes in 27 s, but slowly enough to keep each door's queue of 2 KiB full, so one patient client was told for 30 s that it was overloaded.
-Nothing tells such a primary from a busy one. It came up once in the two million.
+Nothing tells such a primary from a busy one. It came up once.
