@@ -34,15 +34,30 @@ room. And 10,000 items were decoded or encoded on the thread that serves everyon
 | | Memory | 5 | 1,991,000 | **87%** | 0 | 441 |
 | Batches, with a small bank paying too (0a278b7) | Memory | 20 | 2,438,000 alone | 57% | 0 | 453 |
 
-**On a quiet machine, 90% is missed.** Batches come near it, and the generator dropped much of their excess before sending it. Singles do not: the 99% was on a machine so busy
-that the best rate was low. In three runs of three at the full rate, throughput collapsed; in the two that we let finish, half a million outcomes were still unknown 20 s after the offer ended, so
-the balances went unchecked. The replicas stayed responsive: from the third second on, a new client was answered in 6 to 100 ms. But each spent most of a core while almost nothing
-was logged. A refusal ends a whole stream, so our guess is that the clients were working slowly through thousands of requests that had already run. We have not confirmed it.
-Holding a congested stream back by not reading it, instead of ending it, is what we would try next.
+**Singles collapsed,** in three runs of three. The 99% was on a machine so busy that the best rate was low. We guessed that the clients were
+working through requests that had already run, and that was half of it. There were three causes.
+
+1. Each repeat of a small request cost every replica a read, in turn ([who-answers.md](who-answers.md#the-fail-over)).
+2. A refusal ended its stream after 100 ms, when the stream's other requests needed a second, so they all came again. They now get their time.
+3. Doors took all that they were offered until they had been late for half a second. By then hundreds of clients had taken the delay for silence, and moved.
+   Now a client thread gives the replica about as many requests as it has answered in half a timeout, with an equal share for each stream, and keeps
+   the rest in line. A line that is a second long is shed (`rpc/crowd.rs`). Simply not reading the stream was the plan, but HTTP/2 would then
+   have held up to 2 MiB for each, charged to nobody.
+
+| Singles, on disk, single runs | Clients | Best, a second | Kept | Moves |
+|---|---|---|---|---|
+| With the first two mended (cb6ae14 and later) | 48 | 752,000; 818,000; 825,000 | 86%; 73%; 38% | 716 in the last |
+| The same, with the replicas on five cores | 48 | 352,000 | 81% | 182 |
+| | 600 | 272,000 | 55% | 17,823 |
+| With all three (f5dec38), on five cores | 48 | 338,000 | 86% | 169 |
+| | 600 | 253,000 | 87% | 5,926 |
+
+The replicas were put on five cores because at 1.6 million a second it is the generator that is overloaded: its threads were full, and the primary's loop half idle.
+In one more run with 48 clients the backlog outlasted the generator's deadlines, and it could not check the balances. [docs/performance.md](../docs/performance.md) has the last figures.
 
 In the other runs the clients went on sending what had been refused for 1 to 6 s after the offer ended (14 s in the first row). A small bank's p99 was
 within twice its usual at once after that, but for stray quarter-seconds at 2 and 4 s in the two quiet runs of batches. The last row is by design: while small requests are about, only one large
-batch is under way at a time. Under an overload of *singles* a small bank is shed like anyone else, and waited 1 to 2 s. There is no fair queue among banks.
+batch is under way at a time. Under an overload of *singles* a small bank used to be shed like anyone else, and waited 1 to 2 s. It now has its stream's share, but a bank can open more streams.
 
 ## Floods
 

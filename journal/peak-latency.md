@@ -27,7 +27,7 @@ stall: the file system discards freed space at once, and the device does nothing
 | **1 MiB, resting between** | 1.2 ms | 7.9 ms | 7.1 ms |
 | Never (the floor) | | 4.3 to 5.7 ms | 4.3 to 7.0 ms |
 
-Reusing spent files would reach the floor, but holds space that the budget for a transfer does not have. Not built.
+I passed over reusing spent files, for the space. That was wrong, and it is what is done now: see [sharing-a-disk.md](sharing-a-disk.md).
 
 **Chores ran as fast as latency allowed**, on all six at the same moment, since chapters end together. They gain nothing by
 it. They now go at a pace set by the rate of entries, in writes of 256 KiB. Writes of 64 KiB were no clearly better
@@ -47,7 +47,7 @@ Kept, for small appends only, so full batches do not pay for it.
 against 1.0, in neighbouring runs. Reads of it still bypass the cache.
 
 **Short turns from the scheduler** cut the time that disk and apply threads spent waiting to run by a quarter to a third.
-Raising their priority as well showed nothing more, and needs privileges. Not kept.
+Raising their priority as well showed nothing more, in runs too noisy to show it: see [below](#waiting-for-a-processor).
 
 ## How long to wait for a batch
 
@@ -71,10 +71,44 @@ flag (`--linger`) and not a commit. An idle cluster never waits.
 - **Four client threads** rather than two: a quarter more processor, and the same latency.
 - **io_uring** was not built. The disk threads use about a tenth of the replicas' processor time, and a flush's time is the device's.
 
+## Comparing on a noisy machine
+
+The rest was measured later, on another such machine (Intel Xeon), where other work often took six cores. Two runs of one build
+differed by more than any change. So I built the variants into one binary, had all six replicas switch between them together every
+120 or 200 ms by the wall clock, and sorted each payment's wait by the variant that it met. Each then sees the same chores and the
+same neighbours. *In turns* means that. It cannot compare what lasts longer than a turn, and its p99 still moves by 2 or 3 ms.
+
+## Waiting for a processor
+
+A payment wakes a thread some twenty times, and the replicas' threads spent a third as long waiting to run as running, with ten cores idle.
+
+| In turns, as the client saw it | p50 | p90 | p97 | p99, ms |
+|---|---|---|---|---|
+| Short turns only | 5.2 | 7.2 | 9.3 | 11.3 |
+| Real-time priority for the loop and the disk, resolve and apply threads (7b49059) | 5.4 | 8.2 | 11.0 | 15.4 |
+| *On a busier day:* short turns only | 8.2, 10.6 | 12.9, 16.6 | 17.0, 20.9 | 20.8, 29.4 |
+| **Those and the client threads ten nicer** | 7.1, 8.9 | 11.3, 13.8 | 15.3, 16.7 | 19.9, 19.2 |
+
+Real time fooled me. Timed inside the replica it took p50 from 5.1 ms to 3.8, and I built it, with a guard against hogging. But a
+real-time thread takes the processor from whoever is there, and that was often a client thread or the load, where I was not looking. It was
+removed in 86c4e4a. A lower nice value needs privilege too, and without it a replica runs as before.
+
+**The primary's loop was 72% busy,** so every step queued for it. A fifth of that was the allocator, for requests and outcomes of a few
+bytes that are made on one thread and freed on another. Keeping them in place (`base/src/few.rs`), and not asking the books about each request
+a second time, brought it to 55%, and applying from 22% to 18%.
+
+Lingers of 1.1 and 2 ms could not be told from 1.5 in turns. Doors now forward three times in a linger and not twice, for perhaps 0.1 ms.
+
 ## What bounds it
 
-In the quietest runs a payment's 7 ms were about: 1.4 in the two flushes, 0.4 applying, 1.5 in eight hand-overs between
-threads and processes, 1 waiting for a batch, and 3 in the client threads and the load generator. By processor time, the client
-threads are 45% (half of it in the kernel, for a read and a write with each request), the replica's loop 23%, applying 15% and
-resolving 11%; no function of ours is above 4%. Halving p99 from here needs fewer wake-ups, or processors that the load does not share:
-a thread that goes from append to record to ack without returning to the loop is the next design to try.
+The stages of a batch on the primary, in ms, with a million accounts:
+
+| Batches at the | Since the last | To the fourth backup | Append | Record | Ack | Apply |
+|---|---|---|---|---|---|---|
+| Median | 1.6 | 0.3 | 0.9 | 0.7 | 0.3 | 0.5 |
+| 98th centile | 2.1 | 0.6 | 1.5 | 1.2 | 0.9 | 1.5 |
+
+The client threads and the load add 1.5 ms at the median and about 3.5 at p99. No stage makes the tail: they all stretch together when the
+machine is busy, and it is two-thirds busy. The load takes ten cores, and the replicas ten, of which four are the client threads. Those spend two-fifths of their
+time in the kernel, on a read and a write for nearly every request, and no function of ours or of a library is above 3%. What is left to try is
+an HTTP/2 server that does less, and a thread that goes from append to record without returning to the loop, which would save two wake-ups of the twenty.

@@ -27,6 +27,11 @@ lock, and pacing it by the replay gave it the most turns just when they were dea
 That has a price, in the last row: the slow snapshot can make a replaying replica skip the next one. We accepted it, since it
 takes two crashes within minutes.
 
+**Slower snapshots, and a faster replay.** At 300 bytes an entry, snapshots made the worst seconds of the peak ([sharing-a-disk.md](sharing-a-disk.md)), so they
+now have 180, and the longest replay is 16 million entries. That took 25.7 s in one run. Watching it second by second, it went at 3 to 4 million
+a second until the checkpoint fell due, and then at 1.4. I had blamed the lock, but it is putting aside the old figures of nearly every account touched. So a long replay
+now skips one checkpoint. With 15 million to replay, one run each: 16.5 s before, and 13.0 s after (df0ac2c). A second crash within the next 16 million entries then replays up to 26 million.
+
 **Not done.** Checkpoints every 5 million entries would save about 4 s and double what snapshots write. Loading is one thread that reads,
 verifies and inserts by turns; reading ahead on another might save 2 s. A replay is bound by the applying thread, at 430 ns an entry when the machine was busy.
 

@@ -38,7 +38,7 @@ a page of the log waits for its consumer. A stream with 8 MiB under way is simpl
 is RESOURCE_EXHAUSTED, and the last quarter is kept for small calls. The replies to unary reads are not charged once
 they have been handed to HTTP/2.
 
-An error ends a stream, as the API says, but the other requests on it get 100 ms to be answered first. Otherwise
-shedding one request would make the client send all of them again.
+An error ends a stream, as the API says, but the other requests on it get 100 ms to be answered first. Under overload they get 2 s, or
+shedding one request would make the client send all of them again ([overload.md](overload.md)).
 
 A stream that has taken 128 KiB yields, so that one bank's run of full batches does not keep the client thread for all of them.
