@@ -3,8 +3,10 @@
 **The problem.** A late replica should be whole soon, a wiped one should rebuild at 200 MB/s, and the banks' p99 should no more than
 double meanwhile. On one machine all three pull on the same disk.
 
-**How it works.** Ten times a second the primary tells everyone its slowest commit. While that is near the usual, the rate climbs by a
-step; when it is half as much again, and 3 ms more, the rate is cut. The floor is 64 MB/s.
+## The first design
+
+Ten times a second the primary tells everyone its slowest commit. While that was near the usual, the rate climbed by a
+step; when it was half as much again, and 3 ms more, the rate was cut. The floor is 64 MB/s.
 
 **The first full-size run** (101 million entries, on a quiet machine whose disk gave 450 to 800 MB/s) was whole in 34.5 s of the 180 allowed, but
 its worst p99 went from 13 ms to 37. The harm was in the four seconds after the checkpoint had been fetched. We changed two things at once:
@@ -25,9 +27,38 @@ its worst p99 went from 13 ms to 37. The harm was in the four seconds after the 
 | | 64 | Off | 15.8 s | | 156 | 86 |
 
 So on the quiet machine the budget kept the p99 within twice its usual, which running flat out just failed to do, and took three times as long.
-**It misses 200 MB/s.** The last three rows say nothing about latency, which other work had ruined already.
+**It missed 200 MB/s.** The last three rows say nothing about latency, which other work had ruined already.
 
-**What they do show** is the weakness of the design. The budget cannot tell whether it is the cause of a slow commit, so on a noisy machine it sinks to its
-floor and helps nobody. One slowest commit in a tenth of a second is also a jumpy signal. A better one would compare periods with and without
-fetching, and yield only by the difference. Until then, an operator who wants the redundancy back more than the milliseconds can start the
-rebuilding replica with `--no-budget`.
+## The second (a9a02da)
+
+One slowest commit in a tenth of a second is a jumpy signal. And the *usual* fell sixteen times faster than it rose, so it settled near the best of those
+reports, against which ordinary ones looked like strain. Three things changed (`replica/src/throttle.rs`):
+
+- **The middle of the last five reports** is judged, with 5 ms of headroom. The ceiling came down to 320 MB/s, since it is now reached.
+- **The usual rises only while the work is idle or at its floor.** If slowing down did not help, the work is not the cause, and it goes on at full speed. If it did, its
+  harm never comes to be taken for usual. We had meant to pause now and then and compare; this tells the same apart with no pauses.
+- **Steps of 252 KiB,** four times as many, while there is live traffic. In one run each, the p99 went from 7.3 to 9.0 ms with those, and from 6.3 to 10.8 with steps of 1 MiB.
+
+Old (4421df0) and new in turn, on a 32-core machine (AMD EPYC) that ran nothing else. A wiped replica, with 2.5 to 2.6 GB to fetch:
+
+| | MB/s | Median second's p99 before, ms | Meanwhile |
+|---|---|---|---|
+| Old | 160, 181, 120 | 5.9, 6.0, 8.6 | 10.0, 10.5, 14.7 |
+| **New** | **237, 237, 240** | 6.0, 6.6, 5.8 | 9.5, 11.1, 9.4 |
+
+Those include starting, and a second or two of learning what is usual. The audit's `late-replica`, 101 million behind, stopped before its closing checks:
+
+| Budget | Whole after | Worst ten seconds' p99 before, ms | Meanwhile | Cores that the host took |
+|---|---|---|---|---|
+| On | 40.1 s | 24 | **12.9** | 0.8 |
+| | 45.3 s | 41 | 20 | 3.8 |
+| | 43.4 s | 78 | 25 | 4.0 |
+| Off | 27.8 s | 17 | **68** | 0.3 |
+
+A fourth run with the budget on was cut off by the time limit of its sitting, and gave no figures.
+
+**The "before" flatters us,** since chores left from the filling run for its first ten seconds. In the first and last rows the p99 had settled at 7 ms by the
+time that the replica came back. Against that, the budget is just within twice, and running flat out is nearly ten times.
+
+**What is still weak.** A replica that has just started learns what is usual from five reports, while it is already fetching at the floor. If those
+happen to be slow, it is too bold until quicker ones come.

@@ -9,6 +9,8 @@ The rule uses only what books opened from a checkpoint can work out again. A rep
 skips the next, but counts it as having fallen due; otherwise one slow disk would put that replica's checkpoints out
 of step with the others' for good.
 
+Later, all but small snapshots came to wait for eight times their size ([bulk-rate.md](bulk-rate.md)).
+
 *A wrong guess.* The first rule (de99c6b) compared the log with the snapshot's size *now*. A test that opened 60,000
 accounts and expected a checkpoint found none: an account was reckoned to take more room in a snapshot than in the log, so
 while accounts were being opened the log never caught up. The rule now takes the lesser of the sizes now and last time.

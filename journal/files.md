@@ -29,3 +29,17 @@ counts as such a failure. To notice that, each call asks the directory for the n
 
 Large files are removed in steps of 16 MiB, so that freeing one does not hold up other flushes. That was a precaution, and
 when it was measured the steps proved sixteen times too large ([peak-latency.md](peak-latency.md)).
+
+## Ballast
+
+When another program takes the last block of every disk, a batch can be left on a minority. The next view can neither drop it nor copy it, so reads stop too. A replica
+now holds a sixteenth of its reserve in a nameless file, and lets go of it as writes to the log need it (e6dacd3). We filled six small ext4 file systems at a stroke under 10,000
+transfers a second, and then froze the primary; five times each, in turn, with a temporary switch:
+
+| | Replicas that answered reads, of six | And of five, with the primary frozen |
+|---|---|---|
+| Without | 6, 6, 6, 5, 4 | **0, 0, 0**, 5, 5 |
+| With | 5, 4, 5, 4, 4 | 5, 5, 5, 5, 5 |
+
+One or two now stop answering, we think because the others commit a little more after they have seen that they are full; clients go elsewhere. A program that is still writing can take what is let go
+before the log does, and a replica that restarts on a full disk has no ballast. Space allotted to the log's own files would be safe from both, but needs the next file to exist before its time.

@@ -61,21 +61,26 @@ batch is under way at a time. Under an overload of *singles* a small bank used t
 
 ## Floods
 
-A small bank's p99 at 2,000 a second, as a multiple of its usual 3 to 4 ms, beside 48 connections that ask again as soon as they are answered. At f0b3f09, with little else running.
+A small bank's p99 at 2,000 a second, in the median second, as a multiple of its usual 4 to 6 ms. Beside it, 48 connections ask again as soon as they are answered. On a 32-core
+machine (AMD EPYC) that ran nothing else, one run before and three after, but for the first two rows, which are of f0b3f09 on another machine.
 
-| | Calls a second, on disk | On disk | In memory |
-|---|---|---|---|
-| Look-ups of one ID | 7,900 | 1.1 | |
-| Retries of 2 transfers | 10,800 | 1.9 | |
-| Look-ups of 10,000 accounts | 4,300 | 1.2 | 1.5 |
-| Look-ups of 10,000 old IDs | 190 | **4.5** | 1.6 |
-| Retries of 10,000 old transfers | 3,100 | **25** | 1.9 |
-| New batches of 10,000 | 85 | **6.3** | **4.2** |
+| | Before (4421df0) | Calls a second | After | Calls a second |
+|---|---|---|---|---|
+| Look-ups of one ID | 1.1 | 7,900 | | |
+| Retries of 2 transfers | 1.9 | 10,800 | | |
+| Look-ups of 10,000 accounts | **2.5** | 3,000 | 1.5, 1.6, 1.5 | 580 to 660 |
+| Look-ups of 10,000 old IDs | **2.6** | 250 | 1.9, 1.7, 2.0 | 44 to 50 |
+| Retries of 10,000 old transfers | **9.6** | 3,700 | 1.4, 1.4, 1.4 | 710 to 880 |
+| New batches of 10,000 | **6.1** | 84 | **4.5, 5.2, 4.7** | 80 to 83 |
 
-**Three miss.** Two are the disk's: heavy errands are limited to three at once on each replica, but not in bytes a second, and eighteen of them read
-some 1.5 GB/s from the one disk that all six logs flush to. They should be paced as a catch-up is. The third is built in: a request is atomic, so a small one
-that comes just after 10,000 transfers waits until they have been written, resolved and applied. The floods of small calls were bound by their Python senders,
-and so prove less. On a busy machine the ratios were up to 12.
+Heavy errands were limited to three at once on each replica, but not in bytes a second, and eighteen of them read some 1.5 GB/s from the one disk that all six logs flush to.
+Now each is followed by a rest, which the same kind of throttle sets as [paces a catch-up](catch-up-budget.md) (a9a02da). The rest goes by the time that the errand took, since
+an item's cost is not known beforehand: an old ID can take three reads, and a retried transfer a hundredth of one. But it is never more than 40 µs an item, so that a statement, which is slow because
+its reads follow one another, is hardly held up. The throttle takes most of a second to bite, and the worst second of a flood of retries still had a p99 of 16 to 28 ms.
+Old IDs are on the line, because that cap binds.
+
+**New batches still miss,** and that is built in: a request is atomic, so a small one that comes just after 10,000 transfers waits until they have been written, resolved and applied.
+Pacing could make that rarer than one time in a hundred only by allowing about one batch a second. The floods of small calls were bound by their Python senders, and so prove less.
 
 ## Slow replicas
 
