@@ -243,8 +243,10 @@ took with it all the later blocks of such a row, though its block's hash was kno
 `a_row_with_no_header_is_spliced_though_it_is_longer_than_a_donor_gives_at_once`,
 `a_lost_entry_does_not_take_with_it_the_later_blocks_that_have_no_header`
 
-## Still open
+## A primary that looked busy
 
-**A primary on flapping links can starve one client.** Seed 7708008790, at 8ae4ed5, is the only failure that was diagnosed and not mended. The
-cluster served 750 writes in 27 s, but slowly enough to keep each door's queue of 2 KiB full, so one patient client was told for 30 s that it was overloaded.
-Nothing tells such a primary from a busy one. It came up once.
+Seed 7708008790, at 8ae4ed5, came up once in two million. The primary's links went and came every 56 ms, far faster than a timeout. The cluster served 750
+writes in 27 s, but slowly enough to keep each door's queue of 2 KiB full, so one patient client was told for 30 s that it was overloaded. At first nothing
+seemed to tell such a primary from a busy one. But a busy primary's batches arrive, and this one's had to be pulled. A primary from which three backups
+keep pulling now gives way, and waits four times as long before it does so again, in case all links are as bad (`replica/src/log/misses.rs`).
+The test is `a_primary_whose_batches_must_all_be_pulled_gives_way`.

@@ -13,6 +13,7 @@
 mod check;
 mod fetch;
 mod follower;
+mod misses;
 mod relay;
 mod serve;
 mod tail;
@@ -29,6 +30,7 @@ use mendlog_vsr::Matched;
 pub(crate) use check::Check;
 pub(crate) use fetch::Fetch;
 pub(crate) use follower::Follower;
+pub(crate) use misses::Misses;
 pub(crate) use relay::{Audience, Router, pass_on};
 pub(crate) use serve::{Donor, Served};
 pub(crate) use tail::Tail;

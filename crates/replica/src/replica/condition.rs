@@ -62,6 +62,7 @@ impl Replica {
                 || behind
                 || self.retiring
                 || self.node.is_remote()
+                || self.misses.are_chronic()
                 || self.health.is_slow(cx),
         };
         self.halt = self.reason_to_halt();
@@ -97,6 +98,7 @@ impl Replica {
         let shelf = &self.keeper.shelf;
         let whole = shelf.manifest().filter(|_| shelf.has_whole_checkpoint());
         let own_latency = self.desk.as_mut().map(|desk| desk.take_worst_latency());
+        self.misses.end_period(&self.cx);
         self.health.observe_latency(&self.cx, own_latency);
         let gossip = Gossip {
             view: self.node.oath().view,

@@ -160,6 +160,9 @@ impl Replica {
                 self.follower.offer(cx, batch);
             }
             Body::Pull { view, from: start } => {
+                if self.desk.is_some() {
+                    self.misses.on_pull(from);
+                }
                 let (ours, manifest) = (self.node.oath().view, self.keeper.shelf.manifest());
                 self.donor.on_pull(from, view, start, ours, &self.log, manifest);
             }

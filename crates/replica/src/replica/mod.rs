@@ -14,7 +14,7 @@ use mendlog_vsr::{self as vsr, BootId, Local, Node, Office, Quorums, Timing};
 use crate::budget::Budget;
 use crate::context::Context;
 use crate::health::Health;
-use crate::log::{Audience, Donor, Fetch, Follower, Log, Router};
+use crate::log::{Audience, Donor, Fetch, Follower, Log, Misses, Router};
 use crate::mend::{Cause, Mender, Scrubber};
 use crate::message::Body;
 use crate::peers::{Alarms, Peers};
@@ -30,6 +30,7 @@ pub struct Replica {
     recorder: Recorder,
     log: Log,
     router: Router,
+    misses: Misses,
     follower: Follower,
     fetch: Option<Fetch>,
     donor: Donor,
@@ -126,6 +127,7 @@ impl Replica {
             keeper: Keeper::new(&state.terms, &log, cx.boot.0.rotate_left(29)),
             log,
             router: Router::default(),
+            misses: Misses::default(),
             follower: Follower::default(),
             fetch: None,
             donor: Donor::default(),

@@ -418,3 +418,28 @@ fn two_candidates_whose_records_hang_do_not_hand_the_view_change_back_and_forth(
     let began = cluster.world.now();
     assert!(cluster.primary() >= D && cluster.world.now() - began < seconds(2));
 }
+
+/// Six under steady payments for so long, with every batch that some of them push lost on the way.
+fn paying_while_pushes_are_lost(from: impl IntoIterator<Item = u8>, span_seconds: u64) -> Cluster {
+    let mut cluster = six();
+    cluster.lose(Messages::of("prepare").from(from));
+    for _ in 0..span_seconds * 25 {
+        cluster.submit(F, transfer(1, 2, 1));
+        cluster.run_for(millis(40));
+    }
+    cluster
+}
+
+#[test]
+fn a_primary_whose_batches_must_all_be_pulled_gives_way() {
+    let mut cluster = paying_while_pushes_are_lost([A], 8);
+    assert_ne!(cluster.primary(), A);
+    cluster.assert_serves();
+}
+
+#[test]
+fn if_every_primarys_batches_must_be_pulled_they_give_way_ever_more_slowly() {
+    let cluster = paying_while_pushes_are_lost(ALL, 40);
+    let views = cluster.status(F).counters.views;
+    assert!((2..=12).contains(&views), "{views} views");
+}
