@@ -1,5 +1,5 @@
 // A bad network, for kernels without netem: packets that are routed into a TUN device come out of it again
-// late, out of order, twice or never.
+// late, out of order, twice or never. Or just a long one, in which they all come out equally late.
 
 package main
 
@@ -17,32 +17,57 @@ func blurCommand(flags *flag.FlagSet) func() error {
 	delay := flags.Duration("delay", 10*time.Millisecond, "the least delay; each packet gets up to twice as much again")
 	loss := flags.Float64("loss", 0.03, "the share of packets that are lost; as many are repeated")
 	return func() error {
-		tun, err := unix.Open("/dev/net/tun", unix.O_RDWR, 0)
-		if err != nil {
-			return err
-		}
-		request, err := unix.NewIfreq(*device)
-		if err != nil {
-			return err
-		}
-		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-		if err := unix.IoctlIfreq(tun, unix.TUNSETIFF, request); err != nil {
-			return err
-		}
-		for buffer := make([]byte, 1<<16); ; {
-			length, err := unix.Read(tun, buffer)
-			if err != nil {
-				return err
-			}
-			packet, copies := slices.Clone(buffer[:length]), 1
+		return takePackets(*device, func(release func()) {
+			copies := 1
 			if draw := rand.Float64(); draw < *loss {
 				copies = 0
 			} else if draw > 1-*loss {
 				copies = 2
 			}
 			for range copies {
-				time.AfterFunc(*delay+rand.N(2**delay+1), func() { unix.Write(tun, packet) })
+				time.AfterFunc(*delay+rand.N(2**delay+1), release)
 			}
+		})
+	}
+}
+
+func distanceCommand(flags *flag.FlagSet) func() error {
+	device := flags.String("device", "", "the TUN device")
+	roundTrip := flags.Duration("round-trip", 10*time.Millisecond, "each packet is held for half of this")
+	return func() error {
+		wire := make(chan func(), 1<<16)
+		go func() {
+			for arrive := range wire {
+				arrive()
+			}
+		}()
+		return takePackets(*device, func(release func()) {
+			due := time.Now().Add(*roundTrip / 2)
+			wire <- func() { time.Sleep(time.Until(due)); release() }
+		})
+	}
+}
+
+// takePackets hands over, for each packet that enters the device, a way to send it on.
+func takePackets(device string, take func(release func())) error {
+	tun, err := unix.Open("/dev/net/tun", unix.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	request, err := unix.NewIfreq(device)
+	if err != nil {
+		return err
+	}
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	if err := unix.IoctlIfreq(tun, unix.TUNSETIFF, request); err != nil {
+		return err
+	}
+	for buffer := make([]byte, 1<<16); ; {
+		length, err := unix.Read(tun, buffer)
+		if err != nil {
+			return err
 		}
+		packet := slices.Clone(buffer[:length])
+		take(func() { unix.Write(tun, packet) })
 	}
 }

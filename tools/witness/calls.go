@@ -17,13 +17,19 @@ const (
 	answerLimit = 5 * time.Second
 	// Statuses that are answered further apart than this leave room for a fault between them.
 	probeSlack = 3 * probeGap
+	// A read that begins this soon after an answer can outrun the news of it between sites.
+	onTheHeels = 2 * time.Millisecond
 )
 
 // checkOrder wants each call to come after all that had been shown to anyone when it began.
 func checkOrder(h *History, v *Verdict) {
 	for _, read := range h.reads {
-		if floor := h.ShownBefore(read.Sent); read.position < floor {
-			v.Break(Ordered, "%v answers at %d, but %d had been shown", read.Call, read.position, floor)
+		floor := h.lastSighting(read.Sent)
+		if read.position < floor.position {
+			v.Break(Ordered, "%v answers at %d, but %d had been shown", read.Call, read.position, floor.position)
+		}
+		if floor.replica != read.Replica && time.Duration(read.Sent-floor.at) < onTheHeels {
+			v.Count("reads begun on the heels of another replica's answer", 1)
 		}
 	}
 	for _, call := range h.calls {

@@ -27,6 +27,7 @@ type Read struct {
 type sighting struct {
 	at       int64
 	position uint64
+	replica  int // which showed it
 }
 
 type History struct {
@@ -45,7 +46,7 @@ func NewHistory(calls []*Call) *History {
 		h.replicas = max(h.replicas, call.Replica+1)
 		position := shown(call)
 		if position > h.End() {
-			h.sightings = append(h.sightings, sighting{call.Done, position})
+			h.sightings = append(h.sightings, sighting{call.Done, position, call.Replica})
 		}
 		if call.Name != (Name{}) && !call.Conflict {
 			h.addAttempt(call)
@@ -102,12 +103,14 @@ func (h *History) End() uint64 {
 }
 
 // ShownBefore is the highest position that any call had shown before a moment.
-func (h *History) ShownBefore(at int64) uint64 {
+func (h *History) ShownBefore(at int64) uint64 { return h.lastSighting(at).position }
+
+func (h *History) lastSighting(at int64) sighting {
 	later := sort.Search(len(h.sightings), func(i int) bool { return h.sightings[i].at >= at })
 	if later == 0 {
-		return 0
+		return sighting{}
 	}
-	return h.sightings[later-1].position
+	return h.sightings[later-1]
 }
 
 // FirstShown is a moment by which a position, no higher than End, was surely committed.

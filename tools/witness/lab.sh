@@ -8,7 +8,7 @@ here=$(cd "$(dirname "$0")" && pwd)
 MENDLOG=$(realpath "${1:-$here/../../target/release/mendlog}")
 seconds=${DURATION:-120} rate=${RATE:-10000} singles=${SINGLES:-0} seed=${SEED:-$RANDOM}
 machine_faults=${MACHINE-power power power kill freeze stall crawl fill skew wipe old damage}
-network_faults=${NETWORK-isolate deafen mute link choke blur}
+network_faults=${NETWORK-isolate deafen mute link muffle choke blur}
 home=$(mktemp -d -t witness.XXXXXX)
 export MENDLOG WITNESS=${WITNESS:-$here/witness} MENDLOG_CLUSTER=witness MENDLOG_PEERS
 [ -x "$WITNESS" ] || { echo "error: run \`go build\` in $here first" >&2 && exit 2; }
@@ -60,11 +60,22 @@ cut_power() {
 # route "0 1" "2 3" ACTION...: what becomes of all that the first send to the second.
 route() {
     for from in $1; do for to in $2; do
-        echo "rule add from 10.0.$from.2 to 10.0.$to.2 iif to-$from priority 9 ${*:3}"
+        echo "rule add from 10.0.$from.2 to 10.0.$to.2 iif to-$from priority ${priority:-9} ${*:3}"
     done; done | ip -batch -
 }
 
 both_ways() { route "$@" && { [ "$1" = "$2" ] || route "$2" "$1" "${@:3}"; }; }
+
+# A primary that misses three backups can have a read vouched for but cannot commit, while the others can. Each
+# spell is shorter than the timeout, so it stays in office.
+muffle() {
+    for _ in $(seq $(($3 * 3))); do route "$2" "$1" blackhole && sleep 0.07 && ip rule flush priority 9 && sleep 0.25 || return; done
+}
+
+# detour DEVICE TABLE: a TUN device, into which that routing table sends everything.
+detour() {
+    ip tuntap add name "$1" mode tun && ip link set "$1" mtu 9000 txqueuelen 10000 up && ip route add default dev "$1" table "$2"
+}
 
 choke() { tc qdisc add dev "to-$1" root tbf rate 8mbit burst 64k latency 100ms; }
 unchoke() { tc qdisc del dev "to-$1" root; }
@@ -96,6 +107,7 @@ fault() {
     deafen) route "$others" "$who" blackhole && sleep "$time" ;;
     mute) route "$who" "$others" blackhole && sleep "$time" ;;
     link) route "$who" "${others:0:3}" blackhole && sleep "$time" ;;
+    muffle) muffle "$who" "$(shuf -n 3 -e $others)" "$time" ;;
     blur) both_ways "$who" "$others" table 9 && sleep "$time" ;;
     choke) each "$who" choke && sleep "$time" && each "$who" unchoke ;;
     stall | crawl) each "$who" "$kind" "$time" ;;
@@ -150,9 +162,13 @@ trap clean_up EXIT
 echo "seed $seed" && RANDOM=$seed
 ip link set lo up && echo 1 >/proc/sys/net/ipv4/ip_forward
 echo 0 | tee /proc/sys/net/ipv4/conf/{all,default}/rp_filter >/dev/null
-ip tuntap add name fog mode tun && ip link set fog mtu 9000 txqueuelen 10000 up && ip route add default dev fog table 9 || exit 2
+detour fog 9 && detour miles 20 || exit 2
 "$WITNESS" blur --device fog &
 for replica in $all; do build "$replica" || exit 2; done
+if [ -n "${APART:-}" ]; then
+    "$WITNESS" distance --device miles --round-trip "$APART" &
+    priority=20 both_ways "0 1" "2 3 4 5" table 20 && priority=20 both_ways "2 3" "4 5" table 20 || exit 2
+fi
 each "$all" act found 6 && sync -f "$home"/disk-? || exit 2
 
 "$WITNESS" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \

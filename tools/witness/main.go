@@ -18,6 +18,7 @@ const usage = `usage: witness COMMAND [FLAGS]
   damage   spoil sectors in a replica's directory
   unplug   cut the power of a file system in an image
   blur     delay, reorder, repeat and lose the packets of a TUN device
+  distance delay them all alike
 
 Each takes -h. It exits 0 if all held, 1 if a promise broke, and 2 if it could not tell.`
 
@@ -26,7 +27,7 @@ var errBroken = errors.New("a promise broke")
 func main() {
 	commands := map[string]func(*flag.FlagSet) func() error{
 		"record": recordCommand, "check": checkCommand, "tamper": tamperCommand, "damage": damageCommand,
-		"unplug": unplugCommand, "blur": blurCommand,
+		"unplug": unplugCommand, "blur": blurCommand, "distance": distanceCommand,
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)
