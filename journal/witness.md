@@ -20,6 +20,12 @@ and refuse writes.
 **One machine or many?** Separate machines could not be had at first, so `lab.sh` makes power cuts by shutting down ext4 images,
 and partitions with routing rules. It stays, since anyone can run it.
 
+**Would a stale read show, when backups answer first?** Not at first. With sites 10 ms apart, the planted bug
+`rule-12-a-read-forgets-the-shared-ack` passed 7,000 reads that followed straight on another replica's answer, under one-way cuts too. A read
+waits a round trip for its vouchers anyway, and by then the primary has its acks. The window opens only when the primary hears two
+backups, which is enough to vouch, and misses three, which count acks among themselves; and it must close before the timeout. So we made that
+very fault, `muffle`, and the bug then gave about 200 stale reads in each of four runs. Distance and partitions alone would have checked nothing here.
+
 ## Where the witness itself was wrong
 
 - It called an `EXPIRE` that is refused with `HOLD_NOT_OPEN` a fault. That is a void that a post has beaten to the log, and no
