@@ -101,6 +101,8 @@ Lingers of 1.1 and 2 ms could not be told from 1.5 in turns. Doors now forward t
 
 ## What bounds it
 
+The best whole run of `peak` has a worst p99 of 15 ms, and its undisturbed seconds 7 to 10. What spoils ten seconds is a snapshot, or one stall of the disk or the load of 50 ms, which is already half of that hundredth.
+
 The stages of a batch on the primary, in ms, with a million accounts:
 
 | Batches at the | Since the last | To the fourth backup | Append | Record | Ack | Apply |

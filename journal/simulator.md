@@ -68,6 +68,7 @@ made a seed about half as long again, and were worth it.
 On 24 machines of eight cores, with a thread on each, 4421df0 ran at 107 to 142 times real time, with a median of 118. Walking sets of
 replicas by their bits, a one-word key for the queue, and fewer copies and comparisons then gave a tenth more with the same digest (27abd05).
 The last run, on 18 such machines, went at 108 to 168, with a median of 130.
+At f659242, 100,000 fresh seeds from 2414425040000000 all passed, at 77 times beside much other work; 4,000 more, with the machine to themselves, went at 115.
 What is left is the replica's own hashing (21%) and allocation (13%). Remembering which bytes have been verified would
 save the most, but the simulator would no longer run the server's own code, so it was not done.
 

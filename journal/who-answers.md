@@ -21,6 +21,8 @@ follows, so a slow door is no slower than before.
 | Only the primary counts (until 1911550) | 26.1 | 36.4 | 34.3 | 2.65 |
 | **Backups count too** | 16.4 | 22.5 | 31.2 | 2.99 |
 
+Three whole runs of the last code had a worst p99 of 30, 46 and 36 ms, each for the sake of two bad seconds ([performance.md](../docs/performance.md#the-other-targets)).
+
 It makes six times as many acks, which is why replicas that are close do not do it: there it would save one hop of 0.2 ms.
 
 The danger is to reads, since a client may now know of an entry before the primary does. I first meant to have a read wait for all that the
