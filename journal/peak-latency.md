@@ -87,7 +87,7 @@ A payment wakes a thread some twenty times, and the replicas' threads spent a th
 | Short turns only | 5.2 | 7.2 | 9.3 | 11.3 |
 | Real-time priority for the loop and the disk, resolve and apply threads (7b49059) | 5.4 | 8.2 | 11.0 | 15.4 |
 | *On a busier day:* short turns only | 8.2, 10.6 | 12.9, 16.6 | 17.0, 20.9 | 20.8, 29.4 |
-| **Those and the client threads ten nicer** | 7.1, 8.9 | 11.3, 13.8 | 15.3, 16.7 | 19.9, 19.2 |
+| **Those and the client threads at nice -10** | 7.1, 8.9 | 11.3, 13.8 | 15.3, 16.7 | 19.9, 19.2 |
 
 Real time fooled me. Timed inside the replica it took p50 from 5.1 ms to 3.8, and I built it, with a guard against hogging. But a
 real-time thread takes the processor from whoever is there, and that was often a client thread or the load, where I was not looking. It was

@@ -30,7 +30,7 @@ small steps had made them rarer and no shorter.
 |---|---|
 | Cut back a megabyte at a time (until 54fa93b) | The above |
 | Renamed, zeroed with `FALLOC_FL_ZERO_RANGE`, and reused | No better, with seconds of 40 to 55 ms. I had expected zeroing to change only the file's map. On this kernel it discards |
-| **Renamed, and written over** | The slowest request in 11 s of checkpointing took 1.6 ms |
+| **Renamed, and written over** | The slowest request in 11 s of checkpointing took 1.6 ms. Two other traces still had a burst, of up to 19 and 14 ms, with no large discard |
 
 Old bytes are harmless, as every block names its place. But a volume that is fetched out of order would find them in its gaps, and
 read each twice to be sure, so only one that is begun at its first block takes a spent file. The price is space: spent files
