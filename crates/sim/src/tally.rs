@@ -34,6 +34,7 @@ pub enum Fault {
     TornWrite,
     DroppedWrite,
     UndoneDirectoryChange,
+    ReusedFile,
     WipedDisk,
     RolledBackDisk,
     RolledBackFiles,

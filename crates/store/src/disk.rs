@@ -21,7 +21,7 @@ pub trait Disk: Send + Sync {
     /// writes that it covered must be made again.
     fn flush(&self, file: FileName) -> io::Result<()>;
 
-    /// Removes a file if it is there. A crash may bring it back.
+    /// Removes a file if it is there. A crash may bring it back, and a volume perhaps with another's blocks in it.
     fn remove(&self, file: FileName) -> io::Result<()>;
 
     /// The files whose names are mendlog's, in order.

@@ -124,6 +124,9 @@ impl Disk for SimulatedDisk {
 
     fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
         let drive = &mut *self.begin(blocks.len(), true)?;
+        if first_block == 0 && drive.capacity == Self::ROOMY {
+            drive.medium.reuse(file);
+        }
         let fails_at = drive.lies(Fault::FailedWrite, file).then(|| drive.dice.below(blocks.len().max(1)));
         let misdirected = drive.lies(Fault::MisdirectedWrite, file);
         let astray = if misdirected { drive.astray((file, first_block)) } else { None };

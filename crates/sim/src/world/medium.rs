@@ -3,13 +3,14 @@
 //! Every block is kept twice: as an honest disk would hold it, and as this one does. The difference is
 //! the damage, so the simulator never has to guess which copies are intact, and can put bytes back.
 //! Until a flush, the earlier contents of a block are kept as well, for a power cut to choose from.
+//! As in the server, a new volume may be written over the file of one that was removed.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use mendlog_store::{BLOCK_SIZE, FileName};
+use mendlog_store::{BLOCK_SIZE, FileName, VolumeKind};
 
 use crate::{Dice, Fault};
 
@@ -57,6 +58,16 @@ struct File {
     name_is_durable: bool,
     /// A fault has taken it out of the directory.
     missing: bool,
+    /// The name of the removed volume whose file this was.
+    was: Option<FileName>,
+}
+
+impl File {
+    /// The same bytes, as they are to a volume that wrote none of them.
+    fn into_leftovers(mut self) -> Self {
+        self.slots.values_mut().for_each(|slot| slot.intended = Bytes::from_static(&ZEROS));
+        Self { slots: self.slots, length: self.length, durable_length: self.length, ..Self::default() }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -64,6 +75,8 @@ pub struct Medium {
     files: BTreeMap<FileName, File>,
     /// Removed since the directory was last flushed.
     removed: BTreeMap<FileName, File>,
+    /// The last volume of each kind to be removed. It takes no room, as the server gives such space back.
+    spent: BTreeMap<VolumeKind, (FileName, File)>,
     /// Whether any damage has ever been done, even if it has since been mended.
     pub(crate) tampered: bool,
     /// Blocks of the log that have become durable, and faults that have struck, since the world last looked.
@@ -124,8 +137,23 @@ impl Medium {
     }
 
     pub(crate) fn remove(&mut self, name: FileName) {
-        if let Some(file) = self.files.remove(&name).filter(|file| file.name_is_durable) {
+        let Some(file) = self.files.remove(&name) else { return };
+        if let FileName::Volume(volume) = name {
+            self.spent.insert(volume.kind, (name, file.clone()));
+        }
+        if file.name_is_durable {
             self.removed.insert(name, file);
+        }
+    }
+
+    /// Gives a volume that has no file a spent one, with all that is in it.
+    pub(crate) fn reuse(&mut self, name: FileName) {
+        if let FileName::Volume(volume) = name
+            && !self.files.contains_key(&name)
+            && let Some((was, file)) = self.spent.remove(&volume.kind)
+        {
+            self.files.insert(name, File { was: Some(was), ..file.into_leftovers() });
+            self.struck.push((Fault::ReusedFile, name));
         }
     }
 
@@ -143,7 +171,11 @@ impl Medium {
     pub(crate) fn lose_power(&mut self, dice: &mut Dice) {
         let unnamed = self.files.iter().filter(|(_, file)| !file.name_is_durable).map(|(&name, _)| name);
         for name in unnamed.filter(|_| dice.one_in(2)).collect::<Vec<_>>() {
-            self.files.remove(&name);
+            let file = self.files.remove(&name).expect("it was just listed");
+            // If the removal is undone too, the old name comes back with the new volume's bytes.
+            if let Some(old) = file.was.and_then(|was| self.removed.get_mut(&was)) {
+                *old = File { name_is_durable: true, ..file.into_leftovers() };
+            }
             self.struck.push((Fault::UndoneDirectoryChange, name));
         }
         for (name, file) in std::mem::take(&mut self.removed) {
@@ -311,6 +343,8 @@ pub fn is_record(file: FileName) -> bool {
 mod tests {
     use std::collections::BTreeSet;
 
+    use mendlog_store::VolumeName;
+
     use super::*;
 
     const FILE: FileName = FileName::Segment(0);
@@ -353,6 +387,25 @@ mod tests {
             })
             .collect();
         assert_eq!(listings.len(), 4);
+    }
+
+    #[test]
+    fn a_volume_is_written_over_a_spent_one_which_a_power_cut_may_then_bring_back() {
+        let run = |first| FileName::Volume(VolumeName { kind: VolumeKind::Run, first, end: first + 1 });
+        let mut medium = Medium::default();
+        (0..2).for_each(|index| medium.write((run(0), index), &filled(1), true));
+        medium.flush(run(0));
+        medium.remove(run(0));
+        medium.reuse(run(1));
+        medium.write((run(1), 0), &filled(2), true);
+
+        let mixture = [filled(2), filled(1)].concat();
+        assert_eq!(medium.read(run(1), 0, 9).unwrap(), mixture);
+        assert!((0..50).any(|seed| {
+            let mut medium = medium.clone();
+            medium.lose_power(&mut Dice::new(seed));
+            medium.read(run(0), 0, 9).unwrap() == mixture
+        }));
     }
 
     #[test]
