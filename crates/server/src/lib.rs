@@ -21,12 +21,12 @@ mod driver;
 mod heap;
 mod lobby;
 mod monitor;
+mod muffler;
 mod peers;
 mod rpc;
 mod security;
 mod server;
 mod threads;
-mod throttle;
 
 pub use disk::{DirectoryError, FileDisk};
 pub use driver::Handle;

@@ -14,7 +14,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::throttle::Throttle;
+use crate::muffler::Muffler;
 
 /// How long a connection has to say who it is.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -44,7 +44,7 @@ pub struct Lobby {
     taken: VecDeque<oneshot::Sender<()>>,
     /// One that is thrown out holds its descriptor until its thread gets round to it.
     vacant: Arc<Semaphore>,
-    complaints: Throttle<()>,
+    complaints: Muffler<()>,
 }
 
 /// A place in the lobby.
@@ -62,7 +62,7 @@ impl Lobby {
             seats,
             taken: VecDeque::new(),
             vacant: Arc::new(Semaphore::new(seats)),
-            complaints: Throttle::new(1, Duration::from_secs(10)),
+            complaints: Muffler::new(1, Duration::from_secs(10)),
         }
     }
 

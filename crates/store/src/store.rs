@@ -175,6 +175,13 @@ impl Store {
         Ok(())
     }
 
+    /// Flushes the files of some log blocks, which an earlier process may have written and not flushed.
+    pub fn flush_log(&self, indexes: impl Iterator<Item = u64>) -> io::Result<()> {
+        let mut files: Vec<_> = indexes.map(|index| self.0.geometry.place(Address::Log(index)).0).collect();
+        files.dedup();
+        files.into_iter().try_for_each(|segment| self.0.disk.flush(segment))
+    }
+
     fn write_unflushed(&self, blocks: &[Block]) -> io::Result<()> {
         for mut run in blocks.chunk_by(|a, b| is_next(a.address(), b.address())) {
             while let Some(first) = run.first() {

@@ -66,10 +66,7 @@ pub(crate) fn walk_back<T>(
 pub(crate) fn walk_durably(store: &Store, from: BlockRef, count: u64) -> Walked<Hash> {
     let attempt = |_| {
         let walked = walk_back(store, from, count, |block| block.hash());
-        let file_of = |nth| store.geometry().place(Address::Log(walked.from - nth)).0;
-        let mut files: Vec<_> = (0..walked.found.len() as u64).map(file_of).collect();
-        files.dedup();
-        files.into_iter().all(|file| store.disk().flush(file).is_ok()).then_some(walked)
+        store.flush_log((0..=walked.from).rev().take(walked.found.len())).is_ok().then_some(walked)
     };
     let unknown =
         Walked { from: from.address.index(), found: Vec::new(), next: from, flaw: Some(Flaw::Unreadable) };

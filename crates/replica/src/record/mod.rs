@@ -140,11 +140,7 @@ impl State {
         let attempt = || {
             let mut state = self;
             state.resolve(doubt, store);
-            let regrown = self.head.blocks..state.head.blocks;
-            let mut files: Vec<_> =
-                regrown.map(|index| store.geometry().place(Address::Log(index)).0).collect();
-            files.dedup();
-            files.into_iter().try_for_each(|file| store.disk().flush(file)).map(|()| state)
+            store.flush_log(self.head.blocks..state.head.blocks).map(|()| state)
         };
         (1..FLUSH_ATTEMPTS).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)
     }

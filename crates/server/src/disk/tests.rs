@@ -156,6 +156,18 @@ fn a_spent_volumes_space_goes_to_the_next_of_its_size_even_after_a_restart() {
 }
 
 #[test]
+fn a_spent_file_may_be_deleted_by_hand() {
+    let (directory, disk) = disk_with_a_spent_volume(|_| {});
+    fs::remove_file(directory.path().join(format!("spent-{VOLUME}"))).unwrap();
+
+    disk.write(NEXT, 0, &[block(4)]).unwrap();
+    disk.flush(NEXT).unwrap();
+
+    assert_eq!(disk.read(NEXT, 0, 9).unwrap(), block(4));
+    assert!(!disk.has_spent_files());
+}
+
+#[test]
 fn a_spent_volume_is_given_back_only_when_room_is_short() {
     let (directory, disk) = disk_with_a_spent_volume(|_| {});
     disk.tend_space(0);

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use mendlog_replica::Note;
 
-use crate::throttle::Throttle;
+use crate::muffler::Muffler;
 
-pub struct Notes(Throttle<Discriminant<Note>>);
+pub struct Notes(Muffler<Discriminant<Note>>);
 
 impl Default for Notes {
     fn default() -> Self {
-        Self(Throttle::new(20, Duration::from_secs(1)))
+        Self(Muffler::new(20, Duration::from_secs(1)))
     }
 }
 

@@ -23,8 +23,8 @@ use tokio::time::sleep;
 
 use crate::Security;
 use crate::driver::Handle;
+use crate::muffler::Muffler;
 use crate::rpc::Guests;
-use crate::throttle::Throttle;
 use board::Board;
 pub use calls::CallKind;
 use calls::Calls;
@@ -49,7 +49,7 @@ pub struct Monitor {
     security: Security,
     guests: Arc<Guests>,
     refused_connections: AtomicU64,
-    complaints: Mutex<Throttle<usize>>,
+    complaints: Mutex<Muffler<usize>>,
     growth: Mutex<Growth>,
     board: Mutex<Board>,
 }
@@ -80,7 +80,7 @@ impl Monitor {
             security,
             guests,
             refused_connections: AtomicU64::new(0),
-            complaints: Mutex::new(Throttle::new(2, 30 * SECOND)),
+            complaints: Mutex::new(Muffler::new(2, 30 * SECOND)),
             growth: Mutex::default(),
         })
     }

@@ -19,8 +19,8 @@ use super::hello::{self, Mismatch};
 use super::{Class, LENGTH_SIZE, MESSAGE, Mesh, Runtimes, VITALS, watch_for_death};
 use crate::driver::{Handle, Input};
 use crate::lobby::{Lobby, Seat};
+use crate::muffler::Muffler;
 use crate::security::{Pass, Wire};
-use crate::throttle::Throttle;
 
 const LOBBY_SEATS: usize = 256;
 const READ_BUFFER: usize = 128 << 10;
@@ -34,11 +34,11 @@ struct Listener {
     inbox: Handle,
     /// The newest connection of each link. Dropping one's sender closes it.
     newest: Mutex<BTreeMap<(ReplicaId, Class), oneshot::Sender<()>>>,
-    complaints: Mutex<Throttle<Discriminant<Mismatch>>>,
+    complaints: Mutex<Muffler<Discriminant<Mismatch>>>,
 }
 
 pub async fn accept(mesh: Arc<Mesh>, socket: TcpListener, runtimes: Runtimes, inbox: Handle) {
-    let complaints = Mutex::new(Throttle::new(2, Duration::from_secs(30)));
+    let complaints = Mutex::new(Muffler::new(2, Duration::from_secs(30)));
     let listener = Arc::new(Listener { mesh, runtimes, inbox, newest: Mutex::default(), complaints });
     let mut lobby = Lobby::new(socket, LOBBY_SEATS);
     loop {

@@ -1,4 +1,4 @@
-//! Hints about memory, which change nothing but speed.
+//! Asking the kernel for large pages, and for having them ready before they are written.
 
 use std::collections::VecDeque;
 use std::mem::MaybeUninit;
@@ -7,65 +7,7 @@ use std::sync::{Condvar, Mutex, PoisonError};
 
 pub const HUGE_PAGE: usize = 2 << 20;
 
-/// Cache lines that will soon be needed.
-///
-/// A prefetch that misses the TLB holds the processor up until the page tables have been walked, and walks overlap
-/// only if their instructions are close together. So addresses are worked out first, and fetched in one burst.
-pub struct Burst {
-    addresses: [*const i8; Self::SIZE],
-    len: usize,
-}
-
-impl Burst {
-    const SIZE: usize = 64;
-
-    /// Starts fetching all that `gather` adds.
-    #[inline(always)]
-    pub fn of(gather: impl FnOnce(&mut Self)) {
-        let mut burst = Self { addresses: [std::ptr::null(); _], len: 0 };
-        gather(&mut burst);
-        burst.fetch();
-    }
-
-    #[inline(always)]
-    pub fn add<T>(&mut self, value: &T) {
-        if self.len == Self::SIZE {
-            self.fetch();
-        }
-        self.addresses[self.len] = std::ptr::from_ref(value).cast();
-        self.len += 1;
-    }
-
-    #[inline(never)]
-    fn fetch(&mut self) {
-        self.addresses[..std::mem::take(&mut self.len)].iter().copied().for_each(prefetch_address);
-    }
-}
-
-/// Starts bringing `value` into the cache, so that several misses can be waited for at once.
-#[inline]
-pub fn prefetch<T>(value: &T) {
-    prefetch_address(std::ptr::from_ref(value).cast());
-}
-
-#[inline(always)]
-fn prefetch_address(address: *const i8) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: Every x86-64 processor has the instruction, and it has no effect that a program can see.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(address, std::arch::x86_64::_MM_HINT_T0);
-    }
-    #[cfg(target_arch = "aarch64")]
-    // SAFETY: As above, for every AArch64 processor.
-    unsafe {
-        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
-    }
-    #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
-    let _ = address;
-}
-
 /// Asks for huge pages. With small ones, nearly every look-up in a large table also misses the TLB.
-#[cfg(target_os = "linux")]
 pub fn prefer_huge_pages<T>(memory: &mut [MaybeUninit<T>]) {
     let start = memory.as_mut_ptr().cast::<u8>();
     let skipped = start.align_offset(HUGE_PAGE);
@@ -78,9 +20,6 @@ pub fn prefer_huge_pages<T>(memory: &mut [MaybeUninit<T>]) {
         };
     }
 }
-
-#[cfg(not(target_os = "linux"))]
-pub fn prefer_huge_pages<T>(_: &mut [MaybeUninit<T>]) {}
 
 /// The addresses of huge pages that are about to be written for the first time.
 static COLD: Mutex<VecDeque<usize>> = Mutex::new(VecDeque::new());
@@ -112,7 +51,6 @@ pub fn warm_forever() -> ! {
     }
 }
 
-#[cfg(target_os = "linux")]
 fn populate(page: usize) {
     // SAFETY: This advice neither reads nor writes what is at the address, so it does no harm even if the memory
     // has been freed meanwhile, or is in use. If nothing is mapped there, or the kernel is too old, it is refused.
@@ -120,6 +58,3 @@ fn populate(page: usize) {
         rustix::mm::madvise(std::ptr::without_provenance_mut(page), 1, rustix::mm::Advice::LinuxPopulateWrite)
     };
 }
-
-#[cfg(not(target_os = "linux"))]
-fn populate(_: usize) {}

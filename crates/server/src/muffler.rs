@@ -5,7 +5,7 @@ use std::hash::Hash;
 use std::time::{Duration, Instant};
 
 /// Lets a burst of lines of each kind through, and then one to an interval.
-pub struct Throttle<Kind> {
+pub struct Muffler<Kind> {
     burst: u32,
     interval: Duration,
     kinds: HashMap<Kind, Bucket>,
@@ -17,7 +17,7 @@ struct Bucket {
     skipped: u64,
 }
 
-impl<Kind: Hash + Eq> Throttle<Kind> {
+impl<Kind: Hash + Eq> Muffler<Kind> {
     pub fn new(burst: u32, interval: Duration) -> Self {
         Self { burst, interval, kinds: HashMap::new() }
     }
@@ -42,11 +42,11 @@ mod tests {
     #[test]
     fn a_flood_is_cut_short_and_counted_and_does_not_hide_other_kinds() {
         let (second, now) = (Duration::from_secs(1), Instant::now());
-        let mut throttle = Throttle::new(3, second);
+        let mut muffler = Muffler::new(3, second);
 
-        assert_eq!((0..100).filter_map(|_| throttle.admit("damage", now)).count(), 3);
-        assert_eq!(throttle.admit("view", now), Some(None));
-        assert_eq!(throttle.admit("damage", now + second), Some(Some(97)));
-        assert_eq!(throttle.admit("damage", now + second), None);
+        assert_eq!((0..100).filter_map(|_| muffler.admit("damage", now)).count(), 3);
+        assert_eq!(muffler.admit("view", now), Some(None));
+        assert_eq!(muffler.admit("damage", now + second), Some(Some(97)));
+        assert_eq!(muffler.admit("damage", now + second), None);
     }
 }

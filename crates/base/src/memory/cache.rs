@@ -1,0 +1,58 @@
+//! Asking the processor for memory ahead of time, so that its misses overlap.
+
+/// Cache lines that will soon be needed.
+///
+/// A prefetch that misses the TLB holds the processor up until the page tables have been walked, and walks overlap
+/// only if their instructions are close together. So addresses are worked out first, and fetched in one burst.
+pub struct Burst {
+    addresses: [*const i8; Self::SIZE],
+    len: usize,
+}
+
+impl Burst {
+    const SIZE: usize = 64;
+
+    /// Starts fetching all that `gather` adds.
+    #[inline(always)]
+    pub fn of(gather: impl FnOnce(&mut Self)) {
+        let mut burst = Self { addresses: [std::ptr::null(); _], len: 0 };
+        gather(&mut burst);
+        burst.fetch();
+    }
+
+    #[inline(always)]
+    pub fn add<T>(&mut self, value: &T) {
+        if self.len == Self::SIZE {
+            self.fetch();
+        }
+        self.addresses[self.len] = std::ptr::from_ref(value).cast();
+        self.len += 1;
+    }
+
+    #[inline(never)]
+    fn fetch(&mut self) {
+        self.addresses[..std::mem::take(&mut self.len)].iter().copied().for_each(prefetch_address);
+    }
+}
+
+/// Starts bringing `value` into the cache, so that several misses can be waited for at once.
+#[inline]
+pub fn prefetch<T>(value: &T) {
+    prefetch_address(std::ptr::from_ref(value).cast());
+}
+
+#[inline(always)]
+fn prefetch_address(address: *const i8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: Every x86-64 processor has the instruction, and it has no effect that a program can see.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address, std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: As above, for every AArch64 processor.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+    #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+    let _ = address;
+}
