@@ -4,6 +4,8 @@ use std::any::Any;
 use std::fmt::Display;
 use std::process::ExitCode;
 
+use crate::hints;
+
 /// What a command returns.
 pub type Result<T = (), E = Error> = std::result::Result<T, E>;
 
@@ -47,6 +49,12 @@ impl Error {
         self
     }
 
+    /// Adds a line on what to do, if a library has said something that we know the likely cause of.
+    pub fn hint(mut self, said: &str) -> Self {
+        self.help.extend(hints::for_message(said).map(String::from));
+        self
+    }
+
     pub fn exit(mut self, exit: Exit) -> Self {
         self.exit = exit;
         self
@@ -68,8 +76,9 @@ impl Error {
             Unknown(_) => self.exit(Exit::NoAnswer),
             Invalid(_) => self.exit(Exit::Usage),
             NotFound(_) => self.exit(Exit::NotFound),
-            Denied(_) => self.help("check that --tls-cert is a caller who may do this, and that it and --tls-ca are this cluster's"),
-            Unavailable(_) => self
+            Denied(why) => self.hint(why).help("check that --tls-cert is a caller who may do this, and that it and --tls-ca are this cluster's"),
+            Unavailable(why) => self
+                .hint(why)
                 .help("check --addresses, and --tls-ca if the cluster uses TLS; `mendlog status` shows what is up")
                 .help("`mendlog dev` starts a cluster on this machine")
                 .exit(Exit::NoAnswer),

@@ -168,7 +168,9 @@ impl LocalCluster {
     pub fn last_words(&self, replica: usize) -> Error {
         let log = fs::read_to_string(self.log(replica)).unwrap_or_default();
         let error = log.lines().rev().take(3).find_map(|line| line.strip_prefix("error: "));
-        Error::new(format!("replica {replica} stopped: {}", error.unwrap_or("it gave no reason")))
-            .help(format!("its log is {}", self.log(replica).display()))
+        let advice = log.lines().rev().map_while(|line| line.strip_prefix("help: "));
+        let error =
+            Error::new(format!("replica {replica} stopped: {}", error.unwrap_or("it gave no reason")));
+        advice.fold(error, Error::help).help(format!("its log is {}", self.log(replica).display()))
     }
 }

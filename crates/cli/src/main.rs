@@ -7,6 +7,7 @@ mod commands;
 mod connect;
 mod data;
 mod error;
+mod hints;
 mod local;
 mod logging;
 mod once;

@@ -12,10 +12,10 @@ use crate::output::Format;
 #[derive(clap::Args)]
 pub struct Movement {
     /// The account to debit
-    #[arg(long, value_name = "ACCOUNT")]
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_account)]
     pub from: AccountId,
     /// The account to credit
-    #[arg(long, value_name = "ACCOUNT")]
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_account)]
     pub to: AccountId,
     /// In minor units, such as pence
     #[arg(long, value_parser = parse_amount, allow_negative_numbers = true)]
@@ -24,6 +24,10 @@ pub struct Movement {
 
 pub fn parse_amount(text: &str) -> Result<u64, &'static str> {
     text.parse().map_err(|_| "an amount is a positive whole number of minor units, such as 1250 for 12.50")
+}
+
+pub fn parse_account(text: &str) -> Result<AccountId, &'static str> {
+    text.parse().map_err(|_| "an account is named by a whole number, from 1")
 }
 
 pub fn parse_id(text: &str) -> Result<Uuid, &'static str> {

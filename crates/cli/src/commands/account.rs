@@ -7,7 +7,7 @@ use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::once::{self, Verdict};
 use crate::output::{self, Format};
-use crate::payment::parse_amount;
+use crate::payment::{parse_account, parse_amount};
 
 /// Open accounts, or show their balances
 #[derive(clap::Args)]
@@ -33,7 +33,7 @@ Examples:
   mendlog account create 2 3 4 --bank 2 --currency GBP")]
 struct Create {
     /// The new accounts' numbers
-    #[arg(required = true, value_name = "ACCOUNT")]
+    #[arg(required = true, value_name = "ACCOUNT", value_parser = parse_account)]
     ids: Vec<AccountId>,
     /// The number of the member bank that owns them
     #[arg(long)]
@@ -43,6 +43,7 @@ struct Create {
     currency: String,
     /// How far below zero each may go, in minor units
     #[arg(long, value_name = "AMOUNT", default_value_t = 0, value_parser = parse_amount)]
+    #[arg(allow_negative_numbers = true)]
     overdraft_limit: u64,
     #[command(flatten)]
     format: Format,
@@ -57,7 +58,7 @@ Examples:
   mendlog account show 1 2
   mendlog account show 1 --json | jq .balance")]
 struct Show {
-    #[arg(required = true, value_name = "ACCOUNT")]
+    #[arg(required = true, value_name = "ACCOUNT", value_parser = parse_account)]
     ids: Vec<AccountId>,
     #[command(flatten)]
     format: Format,

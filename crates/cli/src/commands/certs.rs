@@ -91,6 +91,7 @@ pub fn run(args: Args) -> Result {
             .help("give the names or IP addresses that clients dial, as in --hosts ledger-0,10.0.1.5")
             .exit(Exit::Usage));
     }
+    args.check_cluster()?;
     let ca = if args.issue.is_empty() { args.found_ca()? } else { args.open_ca()? };
     let mut rows = Vec::new();
     for holder in holders {
@@ -111,6 +112,17 @@ impl Args {
         let replicas = (0..replicas).map(ReplicaId).map(Identity::Replica);
         let banks = self.banks.iter().cloned().flatten().map(BankId).map(Identity::Bank);
         replicas.chain(banks).chain([Identity::Operator]).collect()
+    }
+
+    /// A slip in the name would replace a good certificate with one that no replica takes.
+    fn check_cluster(&self) -> Result {
+        let path = self.dir.join(format!("{}.pem", Identity::Operator));
+        let Ok(earlier) = CertificateDer::from_pem_file(&path) else { return Ok(()) };
+        Claim::read(&earlier, &self.cluster).map(drop).map_err(|why| {
+            Error::new(format!("{} does not go with --cluster: {why}", path.display()))
+                .help("check --cluster; another cluster needs a --dir of its own")
+                .exit(Exit::Usage)
+        })
     }
 
     fn found_ca(&self) -> Result<Issuer<'static, KeyPair>> {

@@ -1,6 +1,7 @@
 //! `mendlog dev`: a cluster on this machine, to try things against.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -35,8 +36,13 @@ pub struct Args {
     data: PathBuf,
     /// Where the first listens for clients. The rest take the next ports, peers those 100 higher, and
     /// consoles those 200 higher
-    #[arg(long, value_name = "IP:PORT", default_value = DEFAULT_LISTEN)]
+    #[arg(long, value_name = "IP:PORT", default_value = DEFAULT_LISTEN, value_parser = listen)]
     listen: SocketAddr,
+}
+
+fn listen(text: &str) -> Result<SocketAddr, &'static str> {
+    let address = text.parse::<SocketAddr>().ok().filter(|address| address.port() > 0);
+    address.ok_or("it must be an IP address and a port from 1, such as 127.0.0.1:8400")
 }
 
 pub async fn run(args: Args) -> Result {
@@ -58,11 +64,11 @@ impl Args {
         let founded = self.data.join("replicas");
         let last_time = fs::read_to_string(&founded).ok().and_then(|text| text.trim().parse().ok());
         let replicas = self.replicas.or(last_time).unwrap_or(DEFAULT_REPLICAS);
-        let another =
-            format!("delete {} to start afresh, or give --data another directory", self.data.display());
         if let Some(last_time) = last_time.filter(|&last_time| last_time != replicas) {
             let error = format!("{} holds a cluster of {last_time}, not {replicas}", self.data.display());
-            return Err(Error::new(error).help(another));
+            let help =
+                format!("delete {} to start afresh, or give --data another directory", self.data.display());
+            return Err(Error::new(error).help(help));
         }
         let ports = (0..replicas.into()).map(|replica| {
             Ok(Ports {
@@ -73,7 +79,7 @@ impl Args {
         });
         let cluster = LocalCluster::new("dev", self.data.clone(), ports.collect::<Result<_>>()?)?;
         if last_time.is_none() {
-            cluster.format().map_err(|error| error.help(another))?;
+            cluster.format().map_err(|error| error.help("or give --data another directory"))?;
             fs::write(&founded, format!("{replicas}\n"))
                 .context(format!("cannot write {}", founded.display()))?;
         }
@@ -84,8 +90,13 @@ impl Args {
         let port =
             self.listen.port().checked_add(above).ok_or_else(|| Error::new("--listen's port is too high"))?;
         let address = SocketAddr::new(self.listen.ip(), port);
-        TcpListener::bind(address).context(format!("cannot listen on {address}")).map_err(|error| {
-            error.help("if `mendlog dev` is already running, use that one; or give --listen another port")
+        TcpListener::bind(address).map_err(|error| {
+            Error::new(format!("cannot listen on {address}: {error}")).help(match error.kind() {
+                ErrorKind::AddrInUse => {
+                    "if `mendlog dev` is already running, use that one; or give --listen another port"
+                }
+                _ => "give --listen an address of this machine, and a port from 1024",
+            })
         })?;
         Ok(address)
     }

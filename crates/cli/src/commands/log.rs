@@ -47,6 +47,7 @@ pub async fn run(args: Args) -> Result {
             Err(error @ mendlog_client::Error::Unavailable(_)) if args.follow => {
                 eprintln!("warning: {error}; still trying, after position {}", feed.position());
             }
+            Err(error) if feed.position() == args.after => return Err(error.into()),
             Err(error) => {
                 return Err(Error::from(error).help(format!("go on with --after {}", feed.position())));
             }

@@ -86,11 +86,17 @@ pub async fn run(args: Args) -> Result {
 impl Args {
     fn options(&self) -> Result<Options> {
         let (cluster, me) = (self.member.cluster(self.peers.len(), "--peers")?, self.member.id());
+        let peer_listen = self.peer_listen.as_ref().unwrap_or(&self.peers[me.index()]).clone();
+        if peer_listen == self.listen && !peer_listen.ends_with(":0") {
+            return Err(Error::new(format!("{peer_listen} is given both for peers and for clients"))
+                .help("each needs a port of its own, such as 7500 in --peers and 7400 in --listen")
+                .exit(Exit::Usage));
+        }
         Ok(Options {
             config: Config { cluster, me, tuning: self.tuning.tuning() },
             data: self.member.data.clone(),
             peers: self.peers.clone(),
-            peer_listen: self.peer_listen.as_ref().unwrap_or(&self.peers[me.index()]).clone(),
+            peer_listen,
             listen: self.listen.clone(),
             http: self.http.clone(),
             client_threads: self.tuning.client_threads,
@@ -106,7 +112,8 @@ impl SecurityFlags {
             (Some(ca), Some(cert), Some(key), false) => {
                 let files = TlsFiles { ca, cert, key, shut_out };
                 return Security::tls(files, &member.cluster, member.id()).map_err(|error| {
-                    Error::new(error)
+                    Error::new(&error)
+                        .hint(&error.to_string())
                         .help("`mendlog certs` issues certificates; docs/security.md has the rules")
                 });
             }

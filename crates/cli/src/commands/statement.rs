@@ -5,6 +5,7 @@ use mendlog_client::{AccountId, Entry, Statement, TransferKind};
 use crate::connect::Cluster;
 use crate::error::Result;
 use crate::output::{self, Format};
+use crate::payment::parse_account;
 
 /// Show an account and its accepted transfers, newest first
 #[derive(clap::Args)]
@@ -15,6 +16,7 @@ Examples:
   mendlog statement 2
   mendlog statement 2 --limit 100 --before 48211")]
 pub struct Args {
+    #[arg(value_parser = parse_account)]
     account: AccountId,
     /// The most transfers to show
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=10_000))]

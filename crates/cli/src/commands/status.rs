@@ -45,11 +45,16 @@ pub async fn run(args: Args) -> Result {
     args.format.print(&reports, describe)?;
     let mut statuses = reports.iter().flat_map(|report| &report.status).peekable();
     let error = if statuses.peek().is_none() {
+        let said: String = reports.iter().filter_map(|report| report.error.as_deref()).collect();
         Error::new("no replica answered")
+            .hint(&said)
             .help("check --addresses, or start a local cluster with `mendlog dev`")
     } else if !statuses.any(|status| status.role == Role::ROLE_PRIMARY) {
-        Error::new("none of these replicas is the primary")
-            .help("if that is all of them, start those that are down")
+        let help = match reports.iter().flat_map(|report| &report.status).any(|it| !it.trouble.is_empty()) {
+            true => "they say why above; docs/operations.md has more, under \"When writes are refused\"",
+            false => "if --addresses gives all of them, they are choosing one: ask again in a moment",
+        };
+        Error::new("none of these replicas is the primary").help(help)
     } else {
         return Ok(());
     };

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use mendlog_client::api::Role;
 
 use crate::cluster::{Cluster, Ran, eventually};
+use crate::curl;
 
 fn contents(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let files = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
@@ -67,6 +69,10 @@ fn a_directory_with_only_spent_files_left_is_not_formatted_again() {
 fn a_mistyped_payment_is_explained_before_any_replica_is_asked() {
     let cluster = Cluster::formatted(1);
     cluster.run("pay --from 1 --to 2 --amount -5").assert_fails(2, "a positive whole number");
+    cluster
+        .run("account create 1 --bank 1 --currency GBP --overdraft-limit -5")
+        .assert_fails(2, "a positive");
+    cluster.run("statement alice").assert_fails(2, "named by a whole number");
     for command in ["pay --from 1 --to 2 --amount 5 --id 12", "post 12", "void 12", "lookup 12"] {
         cluster.run(command).assert_fails(2, "ID is a UUID, such as");
     }
@@ -86,8 +92,47 @@ async fn a_directory_or_a_port_in_use_is_refused() {
     start(&cluster, "--insecure --data new --cluster test --replica 0", 3)
         .assert_fails(1, "give --listen another");
 
+    let both = cluster.address(51);
+    cluster
+        .run(&format!(
+            "start --insecure --data new --cluster test --replica 0 --peers {both} --listen {both}"
+        ))
+        .assert_fails(2, "a port of its own");
+
     assert!(!cluster.root().join("new").exists());
     cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_call_that_is_made_in_the_wrong_way_is_told_what_to_change() {
+    let (plain, secure) = (Cluster::of(1).await, Cluster::secure(1).await);
+    secure.certs("--dir foreign --replicas 1");
+    let status = |address: String, tls: Option<(&str, &str)>, saying| {
+        let tls = tls.map(|(ca, own)| {
+            format!("--tls-ca {ca}/ca.pem --tls-cert {own}/operator.pem --tls-key {own}/operator.key")
+        });
+        secure
+            .run(&format!("status --addresses {address} {}", tls.unwrap_or_default()))
+            .assert_fails(5, saying);
+    };
+    status(secure.address(0), None, "help: it seems to want TLS");
+    status(plain.address(0), Some(("certs", "certs")), "help: it does not speak TLS");
+    status(secure.address(0), Some(("foreign", "certs")), "help: --tls-ca is not the CA");
+    status(plain.peer_address(0), None, "not that of --peers");
+
+    let url = format!("http://{}/mendlog.v1.LedgerService/GetAccounts", plain.address(0));
+    let (code, body) = curl::fetch(Command::new("curl").args(["--data", "{}", &url]), &[]).unwrap();
+    assert!(code == 415 && String::from_utf8(body).unwrap().contains("application/json"));
+}
+
+#[tokio::test]
+async fn a_replica_that_was_never_formatted_says_so_in_its_log() {
+    let mut cluster = Cluster::formatted(1);
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    cluster.start([0]);
+    let says_so = || cluster.log(0).contains("were they all formatted");
+    eventually(async || says_so().then_some(()).ok_or(cluster.log(0))).await;
+    cluster.run("status").assert_fails(5, "they say why above");
 }
 
 #[tokio::test]

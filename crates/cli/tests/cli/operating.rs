@@ -128,6 +128,7 @@ fn certs_keeps_keys_secret_and_never_overwrites_a_ca() {
     cluster.run("certs --dir certs --cluster test --replicas 1 --hosts a").assert_fails(1, "use --issue");
     cluster.run("certs --dir certs --cluster test --issue replica-0").assert_fails(2, "needs --hosts");
     cluster.run("certs --dir absent --cluster test --issue bank-4").assert_fails(1, "cannot use ca.pem");
+    cluster.run("certs --dir certs --cluster tset --issue bank-1").assert_fails(2, "check --cluster");
     assert_eq!(fs::read(cluster.root().join("certs/ca.key")).unwrap(), ca);
     Ran::of(cluster.start_command(0).arg("--insecure")).assert_fails(2, "cannot go with certificates");
 }

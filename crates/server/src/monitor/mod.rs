@@ -65,6 +65,16 @@ pub fn readiness(status: &Status) -> Result<(), String> {
     }
 }
 
+/// Whoever has only the log to go by should learn from it too why writes are refused.
+fn log_change(logged: &mut String, trouble: &str) {
+    match trouble {
+        _ if trouble == logged => return,
+        "" => tracing::info!(event = "TroubleOver", "the trouble is over"),
+        _ => tracing::warn!(event = "Trouble", "{trouble}"),
+    }
+    trouble.clone_into(logged);
+}
+
 /// An error's words without its numbers, such as the time at which a certificate was found expired.
 fn gist(error: &std::io::Error) -> String {
     error.to_string().replace(|c: char| c.is_ascii_digit(), "")
@@ -88,10 +98,12 @@ impl Monitor {
     /// Takes this replica's vitals on each whole second and tells its peers. Theirs are taken at about the
     /// same moment, so half a second later all have come, and the second can be plotted.
     pub async fn keep_watch(self: Arc<Self>, tell_peers: impl Fn(&[u8])) {
+        let mut trouble = String::new();
         loop {
             let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
             sleep(SECOND - Duration::from_nanos(wall.subsec_nanos().into())).await;
             let (waits, status) = (self.calls.take_waits(), self.replica.status().await);
+            log_change(&mut trouble, &status.trouble);
             let steady = readiness(&status).is_ok() && status.catch_up.is_none();
             self.growth.lock().observe(Instant::now(), steady.then_some(status.stored_bytes));
             let vitals = Vitals::new(&status, self.disk_seconds_left(&status), waits);

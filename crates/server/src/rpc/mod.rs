@@ -28,6 +28,7 @@ use std::time::Duration;
 use connectrpc::{ConnectError, ConnectRpcBody, ConnectRpcService, Limits, RequestContext, Router};
 use connectrpc_reflection::Reflector;
 use http_body_util::Either;
+use hyper::StatusCode;
 use hyper::body::Incoming;
 use hyper::header::{CONTENT_TYPE, HeaderMap};
 use hyper::service::service_fn;
@@ -206,6 +207,13 @@ impl ClientThread {
         if meter.is_overdrawn() {
             let protocol = HeaderMap::from_iter(content_type.map(|value| (CONTENT_TYPE, value)));
             response = encode::refusal(Refusal::Overloaded).into_http_response(&protocol);
+        }
+        // The library gives no body, and `curl` then shows nothing at all.
+        if response.status() == StatusCode::UNSUPPORTED_MEDIA_TYPE {
+            let why =
+                "content-type must be application/grpc or, for a call that is no stream, application/json";
+            let mut explained = ConnectError::invalid_argument(why).into_http_response(&HeaderMap::new());
+            std::mem::swap(response.body_mut(), explained.body_mut());
         }
         Ok(response.map(Either::Right))
     }

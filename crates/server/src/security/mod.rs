@@ -17,7 +17,7 @@ use std::sync::Arc;
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Caller;
 use rustls::pki_types::ServerName;
-use rustls::{CertificateError, ServerConfig};
+use rustls::{CertificateError, InvalidMessage, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -149,6 +149,9 @@ fn explain(error: io::Error) -> io::Error {
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         Some(rustls::Error::InvalidCertificate(CertificateError::Other(why))) => {
             refusal(format!("invalid peer certificate: {why}"))
+        }
+        Some(rustls::Error::InvalidMessage(InvalidMessage::InvalidContentType)) => {
+            refusal("it does not speak TLS, and this replica does".into())
         }
         _ => error,
     }
