@@ -85,8 +85,9 @@ async fn without_a_good_certificate_no_call_gets_through() {
     issue("--valid-for 0s", "expired");
     cluster.shut_out(&format!("bank-1\n{}\n", issue("", "stolen")));
     cluster.certs("--dir foreign --replicas 1");
-    cluster.run("certs --dir certs --cluster other --issue operator").assert_ok();
-    cluster.copy("certs/operator", "other-cluster");
+    cluster.copy("certs/ca", "same-ca/ca");
+    cluster.run("certs --dir same-ca --cluster other --issue operator").assert_ok();
+    cluster.copy("same-ca/operator", "other-cluster");
     issue("", "good");
     eventually(async || {
         match ["expired", "stolen"].map(|who| cluster.curl(who, "ReplicaService/GetStatus", &json!({}))) {
