@@ -36,6 +36,8 @@ pub(crate) struct Desk {
     echoes: Echoes,
     seal_at: Instant,
     expiries: Expiries,
+    /// Books with fewer blocks may not know that a hold has closed. They go back when they are recomputed.
+    seek_from: u64,
     /// Never goes back, so that no expiry is stamped earlier than it was found due.
     time: Timestamp,
     worst_latency: Duration,
@@ -68,7 +70,7 @@ struct Flight {
 
 /// One lot at a time, each sought afresh in books that have applied the last.
 enum Expiries {
-    NotBefore(Instant, u64),
+    NotBefore(Instant),
     Seeking,
     Found(Vec<Transfer>),
 }
@@ -84,7 +86,8 @@ impl Desk {
             pace: Pace::default(),
             echoes: Echoes::default(),
             seal_at: Instant(0),
-            expiries: Expiries::NotBefore(Instant(0), 0),
+            expiries: Expiries::NotBefore(Instant(0)),
+            seek_from: 0,
             time: Timestamp(0),
             worst_latency: Duration::ZERO,
         }
@@ -171,8 +174,8 @@ impl Desk {
         let batch = seal(cx.store.cluster(), lead.head, self.view, self.time, &requests, &expiries);
         if !expiries.is_empty() {
             let more = expiries.len() == mendlog_books::MAX_EXPIRIES;
-            self.expiries =
-                Expiries::NotBefore(if more { cx.now } else { cx.now + EXPIRY_GAP }, batch.head().blocks);
+            self.expiries = Expiries::NotBefore(if more { cx.now } else { cx.now + EXPIRY_GAP });
+            self.seek_from = batch.head().blocks;
         }
         self.flights.push_back(Flight { head: batch.head(), sealed_at: cx.now, origins, requests, large });
         cx.counters.batches += 1;
@@ -220,11 +223,8 @@ impl Desk {
     }
 
     pub fn on_expiries(&mut self, cx: &Context, found: Vec<Transfer>) {
-        self.expiries = if found.is_empty() {
-            Expiries::NotBefore(cx.now + EXPIRY_GAP, 0)
-        } else {
-            Expiries::Found(found)
-        };
+        self.expiries =
+            if found.is_empty() { Expiries::NotBefore(cx.now + EXPIRY_GAP) } else { Expiries::Found(found) };
     }
 
     /// While small requests are about, each of them waits behind one large batch at most.
@@ -235,8 +235,9 @@ impl Desk {
     }
 
     fn seek_expiries(&mut self, cx: &mut Context, lead: &Lead) {
-        let Expiries::NotBefore(at, blocks) = self.expiries else { return };
-        let caught_up = lead.applied.blocks >= blocks.max(lead.start.blocks);
+        self.seek_from = self.seek_from.max(lead.start.blocks).max(lead.applied.blocks);
+        let Expiries::NotBefore(at) = self.expiries else { return };
+        let caught_up = lead.applied.blocks == self.seek_from;
         if caught_up && lead.books.next_deadline().is_some_and(|deadline| deadline <= self.time) && cx.due(at)
         {
             let (books, view, time) = (lead.books.clone(), self.view, self.time);

@@ -1,10 +1,12 @@
 //! What reading the code against the contract found. `journal/review.md` tells each story.
 
 use mendlog_books::Query;
-use mendlog_ledger::Caller;
+use mendlog_ledger::{Caller, Transfer, TransferKind};
 use mendlog_replica::{Call, Note};
-use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
-use mendlog_store::FileName;
+use mendlog_sim::{Cluster, Messages, hold, millis, seconds, transfer};
+use mendlog_store::{FileName, VolumeKind};
+
+use crate::found::volumes;
 
 #[test]
 fn a_backup_refuses_a_rolled_back_primary_that_stands_for_the_same_view_again() {
@@ -90,4 +92,19 @@ fn reads_do_not_wait_for_a_write_to_end_a_view_that_has_too_few_confirmed_replic
 
     cluster.stop(backups[..3].to_vec()).start(backups[..2].to_vec());
     assert_eq!(cluster.balance(2), paid.transfer.amount as i64 + 1);
+}
+
+#[test]
+fn a_primary_that_replays_its_log_does_not_expire_a_hold_that_it_has_yet_to_see_closed() {
+    let mut cluster = Cluster::of(1);
+    let held = cluster.commit(hold(1, 2, 100, 5)).transfer;
+    cluster.pass_blocks(600);
+    cluster.commit(Transfer { kind: TransferKind::Void { hold: held.id }, ..transfer(1, 2, 100) });
+    let entries = cluster.run_for(seconds(6)).read_log().len();
+
+    let chapter = volumes(&cluster, VolumeKind::Chapter)[0];
+    cluster.tamper([0], |drive| drive.medium.lose_file(chapter)).scrub(0);
+
+    assert!(cluster.noted(|note| matches!(note, Note::Recomputing(_))));
+    assert_eq!(cluster.run_for(seconds(1)).assert_converges().read_log().len(), entries);
 }
