@@ -27,6 +27,7 @@ machine that was shared with other work, so compare them within a table only.
 | At size, and under strain | |
 |---|---|
 | [restart.md](restart.md) | Restarting with 40 million accounts, and staying within memory |
+| [rosters.md](rosters.md) | Not writing 40 million accounts' terms again at every checkpoint |
 | [bulk-rate.md](bulk-rate.md) | What bounds full batches, and the bytes that each transfer costs |
 | [catch-up-budget.md](catch-up-budget.md) | How fast a late replica may fetch |
 | [overload.md](overload.md) | Too much work, greedy neighbours and slow replicas |

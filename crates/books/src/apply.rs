@@ -16,7 +16,7 @@ use crate::index::Key;
 use crate::outcome::OutcomeRecord;
 use crate::resolve::{Decoded, Findings, Group};
 use crate::snapshot::{Mark, Scan};
-use crate::{Books, Resolved};
+use crate::{Books, Resolved, roster};
 
 /// The first chapter's blocks. Each is twice the last up to the geometry's limit, so that a small ledger
 /// has chapters, runs and checkpoints too, and a fault in them does not lie hidden until it is large.
@@ -69,12 +69,14 @@ impl Books {
         self.0.watches.tell(&decoded.operations);
         state.position = head.position;
         let next_deadline = state.ledger.next_deadline();
+        let rosters = roster::count(&state.ledger, self.0.store.geometry());
         drop(state);
 
         *self.0.next_deadline.lock() = next_deadline;
+        self.0.agenda.lock().rosters_full = rosters;
         let limit = u64::from(self.0.store.geometry().chapter_blocks);
         if head.blocks - open.start.blocks >= limit.min(FIRST_CHAPTER_BLOCKS << open.number.min(32)) {
-            self.end_chapter(open.number + 1, head);
+            self.end_chapter(open.number + 1, head, rosters);
         }
         Ok(results.verdicts)
     }
@@ -151,7 +153,7 @@ impl Books {
     }
 
     /// Opens the next chapter, and begins a checkpoint if one is due.
-    fn end_chapter(&self, chapters: u32, head: Head) {
+    fn end_chapter(&self, chapters: u32, head: Head, rosters: u32) {
         let mut state = self.0.state.write();
         let now = Mark::new(head, &state.ledger, &self.0.clients.read());
         self.0.store.keep_fresh_runs(state.ledger.account_count() * FRESH_RUN_BYTES);
@@ -161,8 +163,8 @@ impl Books {
         }
         drop(state);
 
-        let scan =
-            (due && self.0.agenda.lock().admit_checkpoint(head.position)).then(|| Scan::begin(&self.0));
+        let scan = (due && self.0.agenda.lock().admit_checkpoint(head.position))
+            .then(|| Scan::begin(&self.0, rosters));
         let next = Draft::new(chapters, head, self.0.seed);
         self.0.agenda.lock().open_chapter(next, scan);
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Position, Timestamp};
 use mendlog_ledger::{Clients, Ledger, RequestId, Seen, Transfer};
-use mendlog_store::{Damage, Store};
+use mendlog_store::{Damage, Store, Volume};
 use parking_lot::{Mutex, RwLock};
 
 use crate::balances::Watches;
@@ -47,7 +47,7 @@ impl Books {
     /// Loads a checkpoint, or with `None` starts from an empty log. `seed` keys the tables in memory
     /// against hostile IDs, and has no effect on any result.
     ///
-    /// It reads only the snapshot and the runs' filters. The manifest's other blocks need not be here yet.
+    /// It reads only the rosters, the snapshot and the runs' filters. The manifest's other blocks need not be here yet.
     pub fn open(store: &Store, manifest: Option<Manifest>, seed: u64) -> BoxedWork<Self> {
         let store = store.clone();
         let Some(manifest) = manifest else {
@@ -60,13 +60,14 @@ impl Books {
                     clients,
                     Arc::default(),
                     Vec::new(),
+                    Vec::new(),
                 )))
             });
         };
         let runs = work::each(manifest.runs.iter().map(|&volume| Run::open(&store, volume)).collect());
         let loading = work::both(runs, snapshot::load(&store, &manifest, seed));
         work::map(loading, move |(runs, (ledger, clients))| {
-            Self::new(store, seed, ledger, clients, manifest.chapters.into(), runs)
+            Self::new(store, seed, ledger, clients, manifest.chapters.into(), runs, manifest.rosters)
         })
     }
 
@@ -77,12 +78,13 @@ impl Books {
         clients: Clients,
         chapters: Arc<[Chapter]>,
         runs: Vec<Run>,
+        rosters: Vec<Volume>,
     ) -> Self {
         let head = chapters.last().map_or(Head::GENESIS, |chapter| chapter.end);
         let last_due = Mark::new(head, &ledger, &clients);
         let drafts = vec![Arc::new(Draft::new(chapters.len() as u32, head, seed))];
         Self(Arc::new(Shared {
-            agenda: Mutex::new(Agenda::new(store.geometry(), Catalog { chapters, runs, drafts })),
+            agenda: Mutex::new(Agenda::new(store.geometry(), Catalog { chapters, runs, drafts }, rosters)),
             next_deadline: Mutex::new(ledger.next_deadline()),
             state: Arc::new(RwLock::new(State { ledger, position: head.position, last_due })),
             clients: RwLock::new(clients),
@@ -107,9 +109,9 @@ impl Books {
         self.with_ledger(|ledger| ledger.due(now, MAX_EXPIRIES)).1
     }
 
-    /// Hashes the accounts, holds and clients as they stand when its first step is made.
+    /// Hashes the accounts with all their terms, the holds and clients as they stand when its first step is made.
     pub fn state_hash(&self) -> BoxedWork<(Position, Hash)> {
-        self.lazily(|books| Scan::begin(&books.0).hash())
+        self.lazily(|books| Scan::begin(&books.0, 0).hash())
     }
 
     pub(crate) fn position(&self) -> Position {

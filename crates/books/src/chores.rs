@@ -17,7 +17,7 @@ use crate::index::schedule::{self, Span};
 use crate::manifest::Listing;
 use crate::snapshot::Scan;
 use crate::work::{self, BoxedWork};
-use crate::{Books, Chapter, Manifest};
+use crate::{Books, Chapter, Manifest, roster};
 
 /// Each has a sorted copy of its keys meanwhile.
 const CHAPTERS_AT_ONCE: usize = 2;
@@ -27,6 +27,7 @@ pub enum ChoreKind {
     /// Writing a finished chapter's volume, or its run.
     Chapter,
     Merge,
+    Roster,
     Checkpoint,
 }
 
@@ -50,6 +51,10 @@ pub(crate) struct Agenda {
     merging: Vec<Span>,
     /// The most chapters for which no merge is overdue.
     merged_through: u32,
+    /// The rosters that are on disk, how many the accounts fill, and whether the next is being written.
+    rosters: Vec<Volume>,
+    pub rosters_full: u32,
+    enrolling: bool,
     /// How many chapters the newest whole checkpoint has.
     checkpointed: u32,
     /// The one that is being made.
@@ -66,6 +71,7 @@ struct Halves {
 
 struct Making {
     chapters: u32,
+    rosters: u32,
     stage: Stage,
     /// Another has fallen due since this one, and was skipped.
     late: bool,
@@ -74,7 +80,7 @@ struct Making {
 enum Stage {
     Begun(Scan),
     HandedOut,
-    /// The snapshot is on disk, and the manifest waits for the chapters and runs that it lists.
+    /// The snapshot is on disk, and the manifest waits for the chapters, runs and rosters that it lists.
     Scanned(Volume),
 }
 
@@ -83,6 +89,7 @@ impl Books {
     pub fn next_chore(&self) -> Option<Chore> {
         let agenda = &mut *self.0.agenda.lock();
         self.chapter_chore(agenda)
+            .or_else(|| self.roster_chore(agenda))
             .or_else(|| self.checkpoint_chore(agenda))
             .or_else(|| self.merge_chore(agenda))
     }
@@ -97,18 +104,20 @@ impl Books {
     /// hurries them, and from 2 it stops applying, which bounds memory. So chores never wait for `apply`.
     pub fn backlog(&self) -> usize {
         let agenda = self.0.agenda.lock();
-        // Late merges and checkpoints are worth hurrying, but hold too little memory to stop payments for.
+        // Late merges, rosters and checkpoints are worth hurrying, but hold too little memory to stop payments for.
         let late = agenda.merged_through < agenda.catalog.written()
+            || agenda.rosters.len() + 1 < agenda.rosters_full as usize
             || agenda.checkpoint.as_ref().is_some_and(|making| making.late);
         agenda.catalog.finished().len().saturating_sub(1).max(usize::from(late))
     }
 
-    /// Quick. The chapters and runs that are whole on disk and in use, for the scrubber.
+    /// Quick. The chapters, and the runs and rosters, that are whole on disk and in use, for the scrubber.
     pub fn volumes(&self) -> (Vec<Chapter>, Vec<Volume>) {
         let agenda = self.0.agenda.lock();
-        let (chapters, runs) = (agenda.catalog.chapters.clone(), agenda.runs().collect());
+        let chapters = agenda.catalog.chapters.clone();
+        let others = agenda.runs().chain(agenda.rosters.iter().copied()).collect();
         drop(agenda);
-        (chapters.to_vec(), runs)
+        (chapters.to_vec(), others)
     }
 
     /// Quick. Whether a file is in use, or being written, or yet to be. The replica removes those that are
@@ -116,10 +125,16 @@ impl Books {
     pub fn needs(&self, name: VolumeName) -> bool {
         let agenda = self.0.agenda.lock();
         match name.kind {
-            VolumeKind::Chapter => true,
+            VolumeKind::Chapter | VolumeKind::Roster => true,
             VolumeKind::Run => agenda.needs_run(name),
             VolumeKind::Snapshot | VolumeKind::Manifest => name.end >= agenda.checkpointed,
         }
+    }
+
+    /// Quick. A chore that writes a roster once more, from the accounts in memory, if it is one that they have.
+    pub fn write_again(&self, roster: VolumeName) -> Option<Chore> {
+        let is_written = self.0.agenda.lock().rosters.iter().any(|it| it.name == roster);
+        is_written.then(|| self.chore(ChoreKind::Roster, roster::write(&self.0, roster.first), |_, _| None))
     }
 
     /// A chore waits for the disk at every step, so one at a time could not keep up with full batches. A
@@ -173,15 +188,31 @@ impl Books {
         }))
     }
 
+    fn roster_chore(&self, agenda: &mut Agenda) -> Option<Chore> {
+        let number = agenda.rosters.len() as u32;
+        if number >= agenda.rosters_full || std::mem::replace(&mut agenda.enrolling, true) {
+            return None;
+        }
+        Some(self.chore(ChoreKind::Roster, roster::write(&self.0, number), |books, roster| {
+            let mut agenda = books.0.agenda.lock();
+            agenda.rosters.push(roster);
+            agenda.enrolling = false;
+            None
+        }))
+    }
+
     fn checkpoint_chore(&self, agenda: &mut Agenda) -> Option<Chore> {
-        let chapters =
-            agenda.checkpoint.as_ref().filter(|it| !matches!(it.stage, Stage::HandedOut))?.chapters;
+        let &Making { chapters, rosters, .. } =
+            agenda.checkpoint.as_ref().filter(|it| !matches!(it.stage, Stage::HandedOut))?;
         let listed = schedule::runs(chapters, agenda.merge_width);
         let runs: Option<Vec<Volume>> = listed.iter().map(|span| agenda.run(span)).collect();
+        let rosters = agenda.rosters.get(..rosters as usize);
         let stage = &mut agenda.checkpoint.as_mut()?.stage;
-        match (std::mem::replace(stage, Stage::HandedOut), runs) {
+        match (std::mem::replace(stage, Stage::HandedOut), runs.zip(rosters)) {
             (Stage::Begun(scan), _) => Some(self.snapshot_chore(chapters, scan)),
-            (Stage::Scanned(snapshot), Some(runs)) => Some(self.manifest_chore(chapters, runs, snapshot)),
+            (Stage::Scanned(snapshot), Some((runs, rosters))) => {
+                Some(self.manifest_chore(chapters, runs, rosters.to_vec(), snapshot))
+            }
             (waiting, _) => {
                 *stage = waiting;
                 None
@@ -196,11 +227,11 @@ impl Books {
         })
     }
 
-    fn manifest_chore(&self, count: u32, runs: Vec<Volume>, snapshot: Volume) -> Chore {
+    fn manifest_chore(&self, count: u32, runs: Vec<Volume>, rosters: Vec<Volume>, snapshot: Volume) -> Chore {
         let writing = self.lazily(move |books| {
             let chapters =
                 books.catalog().chapters[..count as usize].iter().map(|it| (it.end, it.volume)).collect();
-            Listing { chapters, runs, snapshot }.write(&books.0.store)
+            Listing { chapters, runs, rosters, snapshot }.write(&books.0.store)
         });
         self.chore(ChoreKind::Checkpoint, writing, move |books, manifest| {
             let mut agenda = books.0.agenda.lock();
@@ -236,7 +267,7 @@ impl Books {
 
 impl Agenda {
     /// For books that stand at a checkpoint, or at the start of the log.
-    pub fn new(geometry: Geometry, catalog: Catalog) -> Self {
+    pub fn new(geometry: Geometry, catalog: Catalog, rosters: Vec<Volume>) -> Self {
         Self {
             checkpointed: catalog.written(),
             merged_through: catalog.written(),
@@ -246,6 +277,9 @@ impl Agenda {
             retired: Vec::new(),
             halves: BTreeMap::new(),
             merging: Vec::new(),
+            rosters_full: rosters.len() as u32,
+            rosters,
+            enrolling: false,
             checkpoint: None,
             hurry_to: Position(0),
         }
@@ -260,7 +294,8 @@ impl Agenda {
     /// Finishes the open chapter. The scan is for a checkpoint at its end.
     pub fn open_chapter(&mut self, next: Draft, scan: Option<Scan>) {
         if let Some(scan) = scan {
-            self.checkpoint = Some(Making { chapters: next.number, stage: Stage::Begun(scan), late: false });
+            let (chapters, rosters) = (next.number, self.rosters_full);
+            self.checkpoint = Some(Making { chapters, rosters, stage: Stage::Begun(scan), late: false });
         }
         self.revise_catalog(|catalog| catalog.drafts.push(Arc::new(next)));
     }

@@ -6,7 +6,7 @@
 //!
 //! A request is [`seal`]ed into a batch, which is [resolved](Books::resolve) against what is on disk and
 //! then [applied](Books::apply) in memory. What comes of it goes in the *draft* of a [`Chapter`].
-//! [`Chore`]s write finished drafts out, merge the index's runs, and make [`Checkpoint`]s.
+//! [`Chore`]s write finished drafts and full rosters out, merge the index's runs, and make [`Checkpoint`]s.
 
 mod apply;
 mod balances;
@@ -23,6 +23,7 @@ mod query;
 mod reader;
 mod recall;
 mod resolve;
+mod roster;
 mod snapshot;
 mod statement;
 mod work;

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::Head;
 use mendlog_store::{BODY_SIZE, Damage, Store, Volume, VolumeKind, VolumeName};
 
-use crate::Chapter;
 use crate::work::{self, BoxedWork, STEP_BLOCKS, nonsense};
+use crate::{Chapter, roster};
 
 /// The books as they stood at the end of a chapter. Identical on every replica that makes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +26,8 @@ pub struct Manifest {
     pub chapters: Vec<Chapter>,
     /// Oldest first.
     pub runs: Vec<Volume>,
+    /// All that the accounts fill, from the first.
+    pub rosters: Vec<Volume>,
     pub snapshot: Volume,
 }
 
@@ -35,6 +37,7 @@ pub(crate) struct Listing {
     /// Each one's end, and its volume.
     pub chapters: Vec<(Head, Volume)>,
     pub runs: Vec<Volume>,
+    pub rosters: Vec<Volume>,
     pub snapshot: Volume,
 }
 
@@ -49,7 +52,13 @@ impl Manifest {
         manifest.filter(|it| it.checkpoint == checkpoint && it.is_whole()).ok_or_else(|| nonsense(volume))
     }
 
-    /// Whether the chapters follow one another, and the runs cover exactly them.
+    /// About how many blocks the ledger is loaded from. A roster's last leaf is left out, as it may be nearly empty.
+    pub fn load_blocks(&self) -> u64 {
+        self.snapshot.blocks()
+            + self.rosters.iter().map(|roster| u64::from(roster.leaves.saturating_sub(1))).sum::<u64>()
+    }
+
+    /// Whether the chapters follow one another, as do the rosters, and the runs cover exactly the chapters.
     fn is_whole(&self) -> bool {
         let advances = |it: &Chapter| it.start.blocks < it.end.blocks && it.start.position < it.end.position;
         let covered =
@@ -58,6 +67,7 @@ impl Manifest {
         self.chapters.iter().all(advances)
             && self.chapters.len() == chapters as usize
             && covered == Some(chapters)
+            && self.rosters.iter().zip(0..).all(|(it, number)| it.name == roster::name(number))
     }
 }
 
@@ -85,6 +95,7 @@ impl Listing {
             checkpoint: Checkpoint { head, manifest },
             chapters,
             runs: self.runs,
+            rosters: self.rosters,
             snapshot: self.snapshot,
         }
     }

@@ -3,6 +3,9 @@
 //! A scan visits the ledger in short slices while batches go on being applied; the ledger keeps the old
 //! figures of whatever changes ahead of it. Where the slices end depends on timing, so the bytes are cut
 //! into leaves by their count alone.
+//!
+//! A step is so many slices, and a slice so many accounts, however few bytes they come to. So the replica's pace
+//! spreads a snapshot over the same stretch of the log whether the accounts are busy or untouched.
 
 use std::sync::Arc;
 
@@ -13,9 +16,9 @@ use mendlog_ledger::{
 use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Block, Store, Volume, VolumeKind, VolumeName};
 use parking_lot::{RwLock, RwLockWriteGuard};
 
-use crate::Manifest;
 use crate::books::{Shared, State};
 use crate::work::{self, BoxedWork, STEP_BLOCKS, nonsense};
+use crate::{Manifest, roster};
 
 /// The first byte of a leaf says which of the two streams it carries on.
 const LEDGER: u8 = 0;
@@ -25,14 +28,14 @@ const CLIENTS: u8 = 1;
 const SLICE_BYTES: usize = 48 << 10;
 const SLICES_PER_STEP: usize = STEP_BLOCKS * BLOCK_SIZE / SLICE_BYTES;
 
-/// How many times a snapshot's size the log grows by before the next.
+/// How many times a snapshot's weight the log grows by before the next.
 const LOG_PER_SNAPSHOT: u64 = 8;
 /// One smaller than this is worth making as soon as the log has grown by as much.
 const CHEAP_SNAPSHOT: u64 = 4 << 20;
 /// About as many entries as are replayed in five seconds.
 const LONG_REPLAY: u64 = 10_000_000;
 
-/// A chapter's end, and about how large a snapshot would be there. Books that start from a checkpoint
+/// A chapter's end, and about how much work a snapshot would be there, in bytes. Books that start from a checkpoint
 /// can work its mark out again, so they agree with all others on when the next is due.
 #[derive(Clone, Copy)]
 pub(crate) struct Mark {
@@ -74,9 +77,11 @@ pub(crate) struct Scan {
 }
 
 impl Scan {
-    pub fn begin(books: &Shared) -> Self {
+    /// It leaves out the terms that are in so many rosters.
+    pub fn begin(books: &Shared, rosters: u32) -> Self {
+        let rostered = rosters * books.store.geometry().roster_accounts;
         let mut state = books.state.write();
-        let (ledger, clients) = (Some(state.ledger.begin_scan()), books.clients.read().begin_scan());
+        let (ledger, clients) = (Some(state.ledger.begin_scan(rostered)), books.clients.read().begin_scan());
         Self { state: books.state.clone(), position: state.position, ledger, clients, bytes: Vec::new() }
     }
 
@@ -133,21 +138,35 @@ impl Drop for Scan {
     }
 }
 
+/// Reads a checkpoint's rosters, and then its snapshot.
 pub(crate) fn load(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<(Ledger, Clients)> {
-    let (volume, position) = (manifest.snapshot, manifest.checkpoint.head.position);
+    let (rosters, snapshot) = (manifest.rosters.clone(), manifest.snapshot);
+    let (position, geometry) = (manifest.checkpoint.head.position, store.geometry());
     // Gone for good if the bytes make no sense, since reading them again would not help.
     let mut loader = Some((Restore::new(seed), ClientsRestore::new(seed, client_limits(store))));
-    let (store, mut next) = (store.clone(), 0);
+    let (store, mut done, mut next) = (store.clone(), 0, 0);
     work::steps(move || {
+        let roster = rosters.get(done).copied();
+        let volume = roster.unwrap_or(snapshot);
         let leaves = volume.read_leaves(&store, next..next + STEP_BLOCKS as u64)?;
         next += leaves.len() as u64;
         let mut streams = loader.take().ok_or(nonsense(volume))?;
-        leaves.iter().try_for_each(|leaf| feed(&mut streams, leaf)).map_err(|_| nonsense(volume))?;
-        if next < u64::from(volume.leaves) {
+        let read = |leaf: &Block| match roster {
+            Some(_) => streams.0.enroll(leaf.body()),
+            None => feed(&mut streams, leaf),
+        };
+        leaves.iter().try_for_each(read).map_err(|_| nonsense(volume))?;
+        if next >= u64::from(volume.leaves) {
+            (done, next) = (done + 1, 0);
+        }
+        if done <= rosters.len() {
             loader = Some(streams);
             return Ok(None);
         }
-        let ledger = streams.0.finish().ok().filter(|ledger| ledger.applied() <= position);
+        let fits = |ledger: &Ledger| {
+            ledger.applied() <= position && roster::count(ledger, geometry) as usize == rosters.len()
+        };
+        let ledger = streams.0.finish().ok().filter(fits);
         Ok(Some(ledger.zip(streams.1.finish().ok()).ok_or(nonsense(volume))?))
     })
 }

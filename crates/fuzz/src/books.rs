@@ -42,12 +42,13 @@ pub fn volumes(input: &mut Input) {
     let mut manifest = rig.manifest.take().expect("a checkpoint was due");
     let Checkpoint { manifest: listing, .. } = &mut manifest.checkpoint;
     let (chapter, run) = (input.below(manifest.chapters.len()), input.below(manifest.runs.len()));
-    let kind = input.below(4);
+    let kind = input.below(5);
     let volume = match kind {
         0 => listing,
         1 => &mut manifest.snapshot,
         2 => &mut manifest.runs[run],
-        _ => &mut manifest.chapters[chapter].volume,
+        3 => &mut manifest.chapters[chapter].volume,
+        _ => &mut manifest.rosters[0],
     };
     *volume = rewrite(input, &rig.store, *volume);
     let name = format!("{:?}", volume.name.kind);

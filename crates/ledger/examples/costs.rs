@@ -12,6 +12,7 @@ use mendlog_ledger::*;
 
 const BATCH: usize = 1000;
 const SLICE: usize = 32 << 10;
+const ROSTER: u32 = 1 << 18;
 
 fn main() {
     let mut arguments = std::env::args().skip(1).map(|number| number.parse::<u64>().expect("a number"));
@@ -22,9 +23,16 @@ fn main() {
     let ledger = Ledger::new(1);
     let mut bench = Bench { ledger, accounts, rng: Rng::with_seed(1), next: Position(1), out: Vec::new() };
     bench.open_accounts();
+    bench.scan_and_restore("none used");
+    (0..1000).for_each(|_| {
+        let batch = bench.batch(TransferKind::Immediate, false);
+        bench.apply(&batch);
+    });
+    bench.scan_and_restore("after a million transfers");
     bench.transfers();
     bench.scan_under_load();
-    bench.scan_and_restore();
+    bench.use_every_account();
+    bench.scan_and_restore("all used");
     bench.holds();
     clients();
 }
@@ -78,8 +86,9 @@ impl Bench {
     /// A slice for each 100 uniform transfers: at 150,000 a second, a snapshot written at 50 MB/s.
     fn scan_under_load(&mut self) {
         let [mut begin, mut slices, mut transfers] = <[Timer; 3]>::default();
+        let rostered = self.rostered();
         let (before, mut bytes, mut done) = (resident(), Vec::new(), false);
-        let (scan, mut peak) = (begin.time(1, || self.ledger.begin_scan()), before);
+        let (scan, mut peak) = (begin.time(1, || self.ledger.begin_scan(rostered)), before);
         while !done {
             let batch = self.batch(TransferKind::Immediate, false);
             transfers.time(BATCH, || self.apply(&batch));
@@ -96,9 +105,27 @@ impl Bench {
         println!("  {:.1} bytes more an account at the peak", (peak - before) / self.accounts as f64);
     }
 
-    fn scan_and_restore(&mut self) {
+    fn rostered(&self) -> u32 {
+        self.accounts as u32 / ROSTER * ROSTER
+    }
+
+    /// Four more uniform transfers for each account, which leave one in thousands unnamed.
+    fn use_every_account(&mut self) {
+        for _ in 0..self.accounts as usize * 4 / BATCH {
+            let batch = self.batch(TransferKind::Immediate, false);
+            self.apply(&batch);
+        }
+    }
+
+    fn scan_and_restore(&mut self, which: &str) {
         let (mut scanning, mut restoring) = (Timer::default(), Timer::default());
-        let (scan, mut restore) = (self.ledger.begin_scan(), Restore::new(2));
+        let (scan, mut restore) = (self.ledger.begin_scan(self.rostered()), Restore::new(2));
+        let (mut listing, mut places, mut listed) = (Timer::default(), 0..self.rostered(), 0);
+        while !places.is_empty() {
+            let page = listing.time(1, || self.ledger.roster_page(&mut places, SLICE));
+            restoring.time(1, || restore.enroll(&page)).unwrap();
+            listed += page.len();
+        }
         let (mut bytes, mut size, mut done) = (Vec::new(), 0, false);
         while !done {
             bytes.clear();
@@ -108,9 +135,10 @@ impl Bench {
         }
         self.ledger.end_scan(scan);
         restoring.time(1, || restore.finish()).unwrap();
+        listing.report("32 KiB of a roster");
         scanning.report("slices of 32 KiB when idle");
-        restoring.report("restore those slices");
-        println!("  {:.1} bytes of snapshot an account", size as f64 / self.accounts as f64);
+        restoring.report("restore them all");
+        println!("  {which}: {size} bytes of snapshot, and {listed} of rosters");
     }
 
     fn holds(&mut self) {
@@ -223,6 +251,9 @@ impl Timer {
     }
 
     fn report(mut self, what: &str) {
+        if self.calls.is_empty() {
+            return;
+        }
         self.calls.sort();
         let total: Duration = self.calls.iter().sum();
         let each = total.as_nanos() / self.items.max(1) as u128;

@@ -139,6 +139,8 @@ pub enum Note {
     Adopting(Position),
     #[error("recomputing the books from position {0}")]
     Recomputing(Position),
+    #[error("writing {0} again, from the accounts in memory")]
+    Rewriting(FileName),
     #[error("the checkpoint at position {0} differs from the other replicas'; rebuilding")]
     Diverged(Position),
     #[error("all history has been fetched, after {0:.1?}")]

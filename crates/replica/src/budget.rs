@@ -24,8 +24,8 @@ const LONGEST_REST_PER_ITEM: Duration = Duration::from_micros(40);
 /// What chores read and write for each entry, with some to spare, and the least that they are given.
 const CHORE_BYTES: f64 = 200.0;
 const CHORE_FLOOR: f64 = 24.0 * MB;
-/// Likewise for a snapshot, whose size is not the log's. Entries that arrive while it is being written must
-/// be replayed after a crash: at this pace, 6 million of them for 40 million accounts.
+/// Likewise for a snapshot, whose steps are charged for the accounts that they walk as if each were 26 bytes. Entries
+/// that arrive meanwhile must be replayed after a crash: at this pace, 6 million of them for 40 million accounts.
 const SNAPSHOT_BYTES: f64 = 180.0;
 
 /// A rate, spent in lumps. The default is no limit.
@@ -84,7 +84,7 @@ impl Duty {
 pub(crate) struct Budget {
     /// For catch-up and scrubbing.
     pub sweeps: Allowance,
-    /// For chapters and merges.
+    /// For chapters, merges and rosters.
     pub chores: Allowance,
     pub snapshots: Allowance,
     pub heavy_reads: Duty,

@@ -24,9 +24,9 @@ pub(crate) struct Gossip {
     /// In blocks.
     pub commit: u64,
     pub applied: Position,
-    /// The checkpoints that it holds whole, newest first, and the size of the newest's snapshot.
+    /// The checkpoints that it holds whole, newest first, and how much must be read to load the newest.
     pub checkpoints: [Option<Checkpoint>; 2],
-    pub snapshot_blocks: u64,
+    pub load_blocks: u64,
     pub damaged_blocks: u64,
     pub missing_blocks: u64,
     pub wall: Timestamp,

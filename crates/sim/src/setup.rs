@@ -47,6 +47,7 @@ impl Setup {
             milestone_gap: 2,
             clients: 3,
             client_ranges: 2,
+            roster_accounts: 3,
         };
         self.tuning = Tuning { window_blocks: 4, stride_blocks: 2, ..self.tuning };
         self
@@ -61,6 +62,8 @@ impl Setup {
             milestone_gap: dice.of(&[1, 2, 5, 64]),
             clients: dice.of(&[1, 3, 500_000]),
             client_ranges: dice.of(&[1, 2, 1024]),
+            // Not drawn from the dice, so that seeds which once found a bug keep their other choices.
+            roster_accounts: [3, 8, 8, 40, 1 << 18][(seed % 5) as usize],
         };
         let heartbeat = millis(dice.of(&[25, 50, 50, 100]));
         let tuning = Tuning {
@@ -69,7 +72,7 @@ impl Setup {
             grace: heartbeat * dice.of(&[10, 20]),
             patience: seconds(dice.of(&[1, 2, 4])),
             linger: micros(dice.of(&[0, 700, 5_000])),
-            // Not drawn from the dice, so that seeds which once found a bug keep their other choices.
+            // Nor is this.
             relay_blocks: [1, 2, 16][(seed % 3) as usize],
             window_blocks: dice.of(&[4, 16, 4096]),
             queue_bytes: dice.of(&[2 << 10, 64 << 10, 16 << 20]),

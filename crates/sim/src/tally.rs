@@ -3,7 +3,7 @@
 
 use mendlog_ledger::Outcome;
 use mendlog_replica::{Note, Refusal};
-use mendlog_store::Address;
+use mendlog_store::{Address, VolumeKind};
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
 
 /// Something that the world does to a cluster.
@@ -68,6 +68,8 @@ pub enum Mark {
     RecordDamageFound,
     LogBlockMended,
     VolumeBlockMended,
+    RosterBlockMended,
+    RosterRewritten,
     BlockSpliced,
     RecordRebuilt,
     BooksRecomputed,
@@ -83,6 +85,7 @@ pub enum Mark {
     StartedEmpty,
     CheckpointMade,
     CheckpointAdopted,
+    AdoptedLackingRosters,
     HistoryFetched,
     WriteFailureSeen,
     FullDiskSeen,
@@ -116,6 +119,10 @@ impl Mark {
                 Address::Volume(..) => Self::VolumeDamageFound,
             },
             Note::Mended(Address::Log(_)) => Self::LogBlockMended,
+            Note::Mended(Address::Volume(name, _)) if name.kind == VolumeKind::Roster => {
+                Self::RosterBlockMended
+            }
+            Note::Rewriting(_) => Self::RosterRewritten,
             Note::Mended(Address::Volume(..)) => Self::VolumeBlockMended,
             Note::Spliced(_) => Self::BlockSpliced,
             Note::Lost(_) => Self::NoIntactCopy,

@@ -12,14 +12,17 @@ pub enum VolumeKind {
     Chapter = 1,
     /// A sorted part of the index.
     Run = 2,
-    /// Accounts, holds and clients.
+    /// The accounts' figures, the holds and the clients.
     Snapshot = 3,
     /// The list of the volumes that make up a checkpoint.
     Manifest = 4,
+    /// The terms of a series of accounts, which never change.
+    Roster = 5,
 }
 
 impl VolumeKind {
-    pub(crate) const ALL: [Self; 4] = [Self::Chapter, Self::Run, Self::Snapshot, Self::Manifest];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Chapter, Self::Run, Self::Snapshot, Self::Manifest, Self::Roster];
 
     fn word(self) -> &'static str {
         match self {
@@ -27,11 +30,13 @@ impl VolumeKind {
             Self::Run => "run",
             Self::Snapshot => "snapshot",
             Self::Manifest => "manifest",
+            Self::Roster => "roster",
         }
     }
 }
 
 /// A volume is a function of the log, so its kind and the chapters `first..end` that it covers name it.
+/// A roster counts rosters instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct VolumeName {
     pub kind: VolumeKind,

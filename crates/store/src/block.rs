@@ -11,7 +11,7 @@ use mendlog_base::Hash;
 
 use crate::{Address, ClusterId, VolumeKind, VolumeName};
 
-pub const FORMAT_VERSION: u8 = 1;
+pub const FORMAT_VERSION: u8 = 2;
 pub const BLOCK_SIZE: usize = 4096;
 pub const BODY_SIZE: usize = BLOCK_SIZE - HEADER_SIZE;
 pub(crate) const HEADER_SIZE: usize = 64;

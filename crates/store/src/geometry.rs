@@ -19,6 +19,8 @@ pub struct Geometry {
     /// The most clients, and the most ranges of one client's request numbers, that are kept in memory.
     pub clients: u32,
     pub client_ranges: u16,
+    /// Accounts in one roster.
+    pub roster_accounts: u32,
 }
 
 impl Default for Geometry {
@@ -30,6 +32,7 @@ impl Default for Geometry {
             milestone_gap: 64,
             clients: 500_000,
             client_ranges: 1024,
+            roster_accounts: 1 << 18,
         }
     }
 }
@@ -37,7 +40,9 @@ impl Default for Geometry {
 impl Geometry {
     /// Whether it can be worked with. One that was read from a disk may not be.
     pub fn is_sane(&self) -> bool {
-        self.segment_blocks > 0 && self.chapter_blocks > 0 && self.merge_width > 1 && self.milestone_gap > 0
+        let sizes =
+            [self.segment_blocks, self.chapter_blocks, self.milestone_gap.into(), self.roster_accounts];
+        !sizes.contains(&0) && self.merge_width > 1
     }
 
     /// The file that a block belongs in, and its number there.

@@ -61,7 +61,7 @@ fn a_replay_in_a_hurry_skips_one_checkpoint_and_no_more() {
 
 #[test]
 fn a_large_ledger_checkpoints_once_the_log_has_grown_by_its_size_while_payments_go_on() {
-    let mut rig = Rig::new(Geometry { chapter_blocks: 16, ..TINY });
+    let mut rig = Rig::new(Geometry { chapter_blocks: 16, roster_accounts: 7000, ..TINY });
     for first in (0..60_000).step_by(10_000) {
         rig.commit(&[request(1, first + 1, (first + 1..=first + 10_000).map(account))]);
         rig.finish_chores();
@@ -98,11 +98,12 @@ fn only_the_last_checkpoint_is_kept_and_it_is_whole() {
     rig.remove_unneeded_files();
     let checkpoint = *rig.checkpoints.values().last().unwrap();
     let manifest = Manifest::read(&rig.store, checkpoint).unwrap();
-    let (chapters, runs) = rig.books.volumes();
-    assert!(chapters == manifest.chapters && manifest.runs.iter().all(|run| runs.contains(run)));
+    let (chapters, others) = rig.books.volumes();
+    assert!(chapters == manifest.chapters && manifest.rosters.len() > 1);
+    assert!(manifest.runs.iter().chain(&manifest.rosters).all(|volume| others.contains(volume)));
 
     let volumes =
-        chapters.iter().map(|it| it.volume).chain(runs).chain([manifest.snapshot, checkpoint.manifest]);
+        chapters.iter().map(|it| it.volume).chain(others).chain([manifest.snapshot, checkpoint.manifest]);
     let mut expected: Vec<_> = volumes.map(|volume| FileName::Volume(volume.name)).collect();
     expected.sort();
     let files = rig.disk.list().unwrap().into_iter();
@@ -120,7 +121,7 @@ fn only_the_last_checkpoint_is_kept_and_it_is_whole() {
 
 #[test]
 fn the_backlog_counts_unwritten_chapters_and_clears_without_more_batches() {
-    let mut rig = Rig::new(Geometry { chapter_blocks: 1, ..TINY });
+    let mut rig = Rig::new(Geometry { chapter_blocks: 1, roster_accounts: 5, ..TINY });
     let backlogs = [1, 2, 3, 4].map(|number| {
         rig.commit(&[request(1, number, [account(number)])]);
         rig.books.backlog()

@@ -85,7 +85,13 @@ fn with_every_block_damaged_each_call_names_one_until_it_can_give_the_right_answ
             Ok(rig.check_query(Caller::Operator, &query).and(rig.check_recall(retry))?)
         });
     }
-    let kinds = [VolumeKind::Chapter, VolumeKind::Run, VolumeKind::Snapshot, VolumeKind::Manifest];
+    let kinds = [
+        VolumeKind::Chapter,
+        VolumeKind::Run,
+        VolumeKind::Snapshot,
+        VolumeKind::Manifest,
+        VolumeKind::Roster,
+    ];
     assert!(mended.contains(&None) && kinds.iter().all(|&kind| mended.contains(&Some(kind))));
 
     // Nothing that was written meanwhile differs from what healthy books write.

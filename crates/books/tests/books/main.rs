@@ -6,4 +6,5 @@ mod checkpoints;
 mod faults;
 mod model;
 mod rig;
+mod rosters;
 mod traffic;

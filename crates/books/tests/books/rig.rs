@@ -20,6 +20,7 @@ pub const TINY: Geometry = Geometry {
     milestone_gap: 2,
     clients: 3,
     client_ranges: 2,
+    roster_accounts: 3,
 };
 
 pub struct Rig {

@@ -41,7 +41,7 @@ fn any_log_can_be_applied_and_checkpointed() {
 
 #[test]
 fn a_senseless_checkpoint_panics_nothing() {
-    fuzz("volumes", 2_000, &["Manifest", "Snapshot", "Run", "Chapter"]);
+    fuzz("volumes", 2_000, &["Manifest", "Snapshot", "Run", "Chapter", "Roster"]);
 }
 
 #[test]

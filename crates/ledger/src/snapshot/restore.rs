@@ -1,19 +1,20 @@
-//! Building a ledger from a snapshot.
+//! Building a ledger from rosters and a snapshot.
 //!
 //! Whatever the rules of money take for granted is checked here: that no account is beyond its limit, and that
 //! what an account says it holds is the sum of its holds. A ledger that comes out is safe to apply entries to.
 
 use super::feed::{BadSnapshot, Feed, require};
-use super::records::{Counts, take_account, take_hold};
-use crate::accounts::Record;
+use super::records::{Counts, Digest, take_figures, take_hold};
+use crate::accounts::{Figures, PackedLink, Record};
 use crate::holds::Turn;
 use crate::table::{Burst, Slot};
-use crate::{Ledger, MAX_AMOUNT, TransferId};
+use crate::{Account, Ledger, MAX_AMOUNT, TransferId};
 
 /// How many accounts wait to be added, while their places in the index are fetched.
 const WINDOW: usize = 64;
 
-/// Takes the bytes of [`Ledger::scan`], cut anywhere and with nothing after them.
+/// Takes the pages of [`Ledger::roster_page`], and then the bytes of [`Ledger::scan`], cut anywhere and with
+/// nothing after them.
 pub struct Restore {
     feed: Feed,
     reader: Reader,
@@ -24,12 +25,24 @@ impl Restore {
         let reader = Reader {
             ledger: Ledger::new(seed),
             left: None,
+            next_account: 0,
+            last_newest: PackedLink::default(),
             waiting: Vec::new(),
             held: Vec::new(),
             held_in_all: 0,
             last_hold: Turn::default(),
         };
         Self { feed: Feed::default(), reader }
+    }
+
+    /// Opens the accounts on the next page of a roster.
+    pub fn enroll(&mut self, mut page: &[u8]) -> Result<(), BadSnapshot> {
+        assert!(self.reader.left.is_none(), "rosters come before the snapshot");
+        while !page.is_empty() {
+            let account = take_terms(&mut page)?;
+            self.reader.add(Record { account, figures: Figures::default() }, page.is_empty())?;
+        }
+        Ok(())
     }
 
     /// A flaw may be reported only by a later call, and is then reported by all that follow.
@@ -47,6 +60,8 @@ struct Reader {
     ledger: Ledger,
     /// `None` until the counts have been read.
     left: Option<Counts>,
+    next_account: Slot,
+    last_newest: PackedLink,
     waiting: Vec<Record>,
     /// What accounts say they hold. Their own figures start at 0, and are added up from the holds.
     held: Vec<(Slot, u64)>,
@@ -59,14 +74,23 @@ impl Reader {
     fn read(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
         match &mut self.left {
             None => {
-                self.left = Some(Counts::take(bytes).ok_or(BadSnapshot::UNREADABLE)?);
-                Ok(())
+                let counts = Counts::take(bytes).ok_or(BadSnapshot::UNREADABLE)?;
+                self.left = Some(counts);
+                let fits = counts.rostered == self.ledger.accounts.records.len()
+                    && counts.rostered <= counts.accounts;
+                require(fits, "it does not begin where the rosters end")
+            }
+            Some(Counts { rostered: left @ 1.., accounts, .. }) => {
+                (*left, *accounts) = (*left - 1, *accounts - 1);
+                let last = *left == 0;
+                self.read_rostered(bytes)?;
+                if last { Digest::skip(bytes).ok_or(BadSnapshot::UNREADABLE) } else { Ok(()) }
             }
             Some(Counts { accounts: left @ 1.., .. }) => {
                 *left -= 1;
-                let last = *left == 0;
-                self.read_account(bytes)?;
-                if last || self.waiting.len() == WINDOW { self.add_waiting() } else { Ok(()) }
+                let (last, account) = (*left == 0, take_terms(bytes)?);
+                let figures = self.read_figures(bytes, account)?;
+                self.add(Record { account, figures }, last)
             }
             Some(Counts { holds: left @ 1.., .. }) => {
                 *left -= 1;
@@ -77,22 +101,33 @@ impl Reader {
     }
 
     #[inline]
-    fn read_account(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
-        let mut record = take_account(bytes).ok_or(BadSnapshot::UNREADABLE)?;
-        require(record.account.flaw().is_none(), "an account could never have been opened")?;
-        require(record.available() >= 0, "an account is beyond its overdraft limit")?;
-        let figures = &mut record.figures;
+    fn read_rostered(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
+        let slot = self.next_account;
+        let figures = self.read_figures(bytes, self.ledger.accounts.records[slot].account)?;
+        self.ledger.accounts.records[slot].figures = figures;
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn read_figures(&mut self, bytes: &mut &[u8], account: Account) -> Result<Figures, BadSnapshot> {
+        let mut figures = take_figures(bytes, &mut self.last_newest).ok_or(BadSnapshot::UNREADABLE)?;
+        require(Record { account, figures }.available() >= 0, "an account is beyond its overdraft limit")?;
         let newest = figures.newest.position();
-        let agree = if figures.count == 0 { figures.newest.0 == 0 } else { figures.count <= newest.0 };
-        require(agree, "an account's count of transfers does not fit its newest one")?;
+        require(figures.count <= newest.0, "an account's count of transfers does not fit its newest one")?;
 
         self.ledger.applied = self.ledger.applied.max(newest);
         if figures.held > 0 {
-            let slot = self.ledger.accounts.records.len() + self.waiting.len() as Slot;
-            self.held.push((slot, std::mem::take(&mut figures.held)));
+            self.held.push((self.next_account, std::mem::take(&mut figures.held)));
         }
+        self.next_account += 1;
+        Ok(figures)
+    }
+
+    /// The account may wait for others, unless it is the `last` for now.
+    #[inline]
+    fn add(&mut self, record: Record, last: bool) -> Result<(), BadSnapshot> {
         self.waiting.push(record);
-        Ok(())
+        if last || self.waiting.len() == WINDOW { self.add_waiting() } else { Ok(()) }
     }
 
     fn add_waiting(&mut self) -> Result<(), BadSnapshot> {
@@ -126,7 +161,7 @@ impl Reader {
     }
 
     fn finish(self) -> Result<Ledger, BadSnapshot> {
-        let Some(Counts { accounts: 0, holds: 0 }) = self.left else {
+        let Some(Counts { accounts: 0, holds: 0, .. }) = self.left else {
             return Err(BadSnapshot::TOO_SHORT);
         };
         let each =
@@ -135,4 +170,11 @@ impl Reader {
         require(each && no_other, "what an account holds is not the sum of its holds")?;
         Ok(self.ledger)
     }
+}
+
+#[inline]
+fn take_terms(bytes: &mut &[u8]) -> Result<Account, BadSnapshot> {
+    let account = Account::take(bytes).ok_or(BadSnapshot::UNREADABLE)?;
+    require(account.flaw().is_none(), "an account could never have been opened")?;
+    Ok(account)
 }

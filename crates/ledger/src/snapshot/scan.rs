@@ -10,9 +10,9 @@ use std::ops::Bound;
 
 use mendlog_base::Position;
 
-use super::records::{Counts, USUAL_ACCOUNT_SIZE, USUAL_HOLD_SIZE, put_account, put_hold};
+use super::records::{ACCOUNT_WEIGHT, Counts, Digest, USUAL_HOLD_SIZE, put_figures, put_hold};
 use crate::Ledger;
-use crate::accounts::{Accounts, Figures};
+use crate::accounts::{Accounts, Figures, PackedLink};
 use crate::holds::{Hold, Holds, Turn};
 use crate::rules::Change;
 use crate::table::Slot;
@@ -41,10 +41,14 @@ impl Scans {
 
 impl Ledger {
     /// Freezes a view of the ledger as it is now. Any number may be open; end each with [`Self::end_scan`].
-    pub fn begin_scan(&mut self) -> ScanId {
+    ///
+    /// It leaves out the terms of the first `rostered` accounts.
+    pub fn begin_scan(&mut self, rostered: u32) -> ScanId {
+        assert!(rostered <= self.accounts.records.len());
         self.scans.begun += 1;
         let id = ScanId(self.scans.begun);
-        let counts = Counts { accounts: self.accounts.records.len(), holds: self.holds.len() as u32 };
+        let counts =
+            Counts { accounts: self.accounts.records.len(), rostered, holds: self.holds.len() as u32 };
         self.scans.open.push(Scan {
             id,
             frozen: self.applied,
@@ -53,6 +57,8 @@ impl Ledger {
             started: false,
             next_account: 0,
             old_figures: vec![Vec::new(); counts.accounts.div_ceil(PILE) as usize],
+            last_newest: PackedLink::default(),
+            digest: Digest::default(),
             last_hold: Turn::default(),
             last_written: Turn::default(),
             holds_left: counts.holds,
@@ -63,19 +69,23 @@ impl Ledger {
 
     /// Appends more of the view's snapshot, and says whether that was the end.
     ///
-    /// It appends at most `budget` bytes rounded up to a whole record, and among holds may append fewer or none.
+    /// The `budget` is in bytes, and is rounded up to a whole record. It bounds the time taken: an account is
+    /// charged a fixed weight, and holds that are passed over are charged too, so it may append far less, or nothing.
     pub fn scan(&mut self, id: ScanId, out: &mut Vec<u8>, budget: usize) -> bool {
         let scan = self.scans.open.iter_mut().find(|scan| scan.id == id).expect("the scan is open");
-        let end = out.len().saturating_add(budget.max(1));
         if !std::mem::replace(&mut scan.started, true) {
             scan.counts.put(out);
         }
-        while scan.next_account < scan.counts.accounts && out.len() < end {
-            scan.write_accounts(&self.accounts, out, end);
+        let (budget, left) = (budget.max(1) as u64, scan.counts.accounts - scan.next_account);
+        let walk = budget.div_ceil(ACCOUNT_WEIGHT).min(left.into());
+        let until = scan.next_account + walk as Slot;
+        while scan.next_account < until {
+            scan.write_accounts(&self.accounts, out, until);
         }
+        let end = out.len().saturating_add(budget.saturating_sub(walk * ACCOUNT_WEIGHT) as usize);
         // Passing over newer holds takes time too, so it has a bound: one that outruns their arrival.
         let arrived = self.applied - std::mem::replace(&mut scan.last_slice, self.applied);
-        scan.write_holds(&self.holds, out, end, arrived + budget as u64 / USUAL_HOLD_SIZE + 1);
+        scan.write_holds(&self.holds, out, end, arrived + budget / USUAL_HOLD_SIZE + 1);
         scan.next_account == scan.counts.accounts && scan.holds_left == 0
     }
 
@@ -84,9 +94,9 @@ impl Ledger {
         self.scans.open.retain(|scan| scan.id != id);
     }
 
-    /// Roughly how long a snapshot would be. The same on every replica.
+    /// Roughly how much of a budget a whole scan would take. The same on every replica.
     pub fn scan_size_hint(&self) -> u64 {
-        self.account_count() as u64 * USUAL_ACCOUNT_SIZE + self.hold_count() as u64 * USUAL_HOLD_SIZE
+        self.account_count() as u64 * ACCOUNT_WEIGHT + self.hold_count() as u64 * USUAL_HOLD_SIZE
     }
 }
 
@@ -100,6 +110,9 @@ struct Scan {
     started: bool,
     next_account: Slot,
     old_figures: Vec<Vec<(Slot, Figures)>>,
+    /// The last link that was written, and the rostered terms that have been passed.
+    last_newest: PackedLink,
+    digest: Digest,
     /// The last hold that the walk has passed, and the last that it wrote.
     last_hold: Turn,
     last_written: Turn,
@@ -124,19 +137,27 @@ impl Scan {
         }
     }
 
-    /// Writes accounts until `out` reaches `end` or the current pile's run is over.
-    fn write_accounts(&mut self, accounts: &Accounts, out: &mut Vec<u8>, end: usize) {
+    /// Writes accounts up to `until`, or to the end of the current pile's run.
+    fn write_accounts(&mut self, accounts: &Accounts, out: &mut Vec<u8>, until: Slot) {
         let run = self.next_account / PILE;
-        let run_end = self.counts.accounts.min((run + 1) * PILE);
+        let run_end = until.min((run + 1) * PILE);
         let pile = &mut self.old_figures[run as usize];
         pile.sort_unstable_by_key(|&(slot, _)| Reverse(slot));
-        while self.next_account < run_end && out.len() < end {
+        while self.next_account < run_end {
             let record = &accounts.records[self.next_account];
             let old = pile.pop_if(|(slot, _)| *slot == self.next_account);
             let figures = old.as_ref().map_or(&record.figures, |(_, figures)| figures);
             assert!(figures.newest.position() <= self.frozen, "an account changed and was not put aside");
-            put_account(out, &record.account, figures);
+            if self.next_account < self.counts.rostered {
+                self.digest.add(&record.account);
+            } else {
+                record.account.encode(out);
+            }
+            put_figures(out, figures, &mut self.last_newest);
             self.next_account += 1;
+            if self.next_account == self.counts.rostered {
+                self.digest.put(out);
+            }
         }
         if pile.is_empty() {
             *pile = Vec::new();

@@ -61,16 +61,22 @@ impl Run {
     }
 
     fn step(&mut self) {
+        let rostered = self.rng.u32(..=self.busy.ledger.account_count() as u32);
         match self.rng.u8(..100) {
             0..3 => self.open_account(),
             3..45 => self.request(),
             45..50 => self.expire(),
             50..57 if self.scans.len() < 3 => {
-                self.scans.push((self.busy.ledger.begin_scan(), Vec::new(), self.calm.snapshot()));
+                self.scans.push((
+                    self.busy.ledger.begin_scan(rostered),
+                    Vec::new(),
+                    self.calm.snapshot_after(rostered),
+                ));
             }
             57 => {
+                let (roster, snapshot) = (self.busy.roster(rostered), self.busy.snapshot_after(rostered));
                 self.busy.ledger =
-                    restore(&self.busy.snapshot(), self.rng.usize(1..300), self.rng.u64(..)).unwrap();
+                    restore_after(&roster, &snapshot, self.rng.usize(1..300), self.rng.u64(..)).unwrap();
                 self.scans.clear();
             }
             _ => self.scan(),

@@ -16,16 +16,58 @@ fn small_world() -> World {
 #[test]
 fn the_bytes_are_as_documented() {
     let expected: &[&[u8]] = &[
-        &[2, 1],
+        &[2, 0, 1],
         b"\x01\0\0\0\0\0\0\0GBP",
-        &[1, 100, 5, 9, 2, 8],
+        &[1, 100, 2 * 4 + 2 + 1, 5, 9, 16],
         b"\x02\0\0\0\0\0\0\0GBP",
-        &[2, 0, 6, 0, 2, 9],
+        &[2, 0, 2 * 4 + 1, 6, 2],
         &0xab_u128.to_be_bytes(),
         &[0, 1, 9, 0x80, 0x94, 0xeb, 0xdc, 0x03, 4],
     ];
     assert_eq!(small_world().snapshot(), expected.concat());
-    assert_eq!(World::new(1).snapshot(), [0, 0]);
+    assert_eq!(World::new(1).snapshot(), [0, 0, 0]);
+}
+
+#[test]
+fn a_roster_takes_the_terms_out_of_a_snapshot_and_leaves_a_digest() {
+    let mut world = small_world();
+    assert_eq!(world.roster(2), [b"\x01\0\0\0\0\0\0\0GBP\x01\x64\x02\0\0\0\0\0\0\0GBP\x02\0"]);
+    let words = [1, 0x1_0050_4247, 100].into_iter();
+    let digest =
+        words.fold(0, |sum: u64, word| (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32));
+    let whole = world.snapshot();
+    let expected: &[&[u8]] = &[&[2, 1, 1], &whole[16..20], &digest.to_le_bytes(), &whole[20..]];
+    assert_eq!(world.snapshot_after(1), expected.concat());
+}
+
+#[test]
+fn an_untouched_account_takes_one_byte_and_as_much_of_the_budget_as_any_other() {
+    let mut world = World::with_limits([5; 10_000]);
+    assert_eq!(world.snapshot_after(10_000).len(), 5 + 10_000 + 8);
+    let slices = |world: &mut World| {
+        let scan = world.ledger.begin_scan(10_000);
+        (1..).find(|_| world.ledger.scan(scan, &mut Vec::new(), 2600))
+    };
+    assert_eq!(slices(&mut world), Some(100));
+    world.request((1..10_000).map(|id| pay(id, id + 1, 1 + id % 5)));
+    assert_eq!(slices(&mut world), Some(100));
+}
+
+#[test]
+fn a_snapshot_is_refused_after_rosters_that_are_not_its_own() {
+    let mut world = small_world();
+    let (one, snapshot) = (world.roster(1).concat(), world.snapshot_after(1));
+    for (roster, why) in [
+        (vec![], "does not begin where the rosters end"),
+        (world.roster(2), "does not begin where the rosters end"),
+        (vec![one.clone(), one.clone()], "two accounts have one ID"),
+        (vec![one[..12].to_vec()], "cut short"),
+        (vec![[&one[..12], &[11]].concat()], "beyond its overdraft limit"),
+        (vec![[&one[..8], b"gbp", &one[11..]].concat()], "could never have been opened"),
+    ] {
+        let error = restore_after(&roster, &snapshot, 5, 1).err().unwrap().to_string();
+        assert!(error.contains(why), "{roster:?}: {error}");
+    }
 }
 
 #[test]
@@ -40,7 +82,7 @@ fn a_large_ledger_is_scanned_in_small_slices_while_it_grows_and_changes() {
     let (expected, hint) = (world.snapshot(), world.ledger.scan_size_hint());
     assert!((hint / 2..hint * 2).contains(&(expected.len() as u64)));
 
-    let (scan, mut bytes, mut written) = (world.ledger.begin_scan(), Vec::new(), 0);
+    let (scan, mut bytes, mut written) = (world.ledger.begin_scan(0), Vec::new(), 0);
     while !world.ledger.scan(scan, &mut bytes, 200) {
         assert!(bytes.len() - std::mem::replace(&mut written, bytes.len()) < 200 + 64);
         let (a, b) = pair();
@@ -60,7 +102,7 @@ fn a_scan_ends_however_fast_new_holds_arrive_ahead_of_it() {
     world.accept(hold(1, 2, 1, MAX_TIMEOUT_SECONDS));
     let expected = world.snapshot();
 
-    let (scan, mut bytes) = (world.ledger.begin_scan(), Vec::new());
+    let (scan, mut bytes) = (world.ledger.begin_scan(0), Vec::new());
     let done = (0..200).any(|_| {
         world.request([(); 20].map(|()| hold(1, 2, 1, 60)));
         world.ledger.scan(scan, &mut bytes, 1)
@@ -80,12 +122,13 @@ fn a_snapshot_that_is_cut_short_or_runs_on_is_refused() {
 #[test]
 fn a_snapshot_of_a_ledger_that_cannot_be_is_refused() {
     for (offset, byte, why) in [
-        (19, 1, "two accounts have one ID"),
-        (10, b'g', "an account could never have been opened"),
-        (14, 11, "an account is beyond its overdraft limit"),
-        (17, 5, "count of transfers does not fit"),
-        (16, 8, "not the sum of its holds"),
-        (16, 0, "not the sum of its holds"),
+        (20, 1, "two accounts have one ID"),
+        (11, b'g', "an account could never have been opened"),
+        (15, 11, "an account is beyond its overdraft limit"),
+        (16, 5 * 4 + 3, "count of transfers does not fit"),
+        (18, 8, "not the sum of its holds"),
+        (18, 0, "garbled"),
+        (17, 0, "garbled"),
         (51, 0, "a hold could never have been opened"),
         (54, 0, "a hold could never have been opened"),
         (53, 0, "a hold could never have been opened"),
@@ -100,9 +143,17 @@ fn a_snapshot_of_a_ledger_that_cannot_be_is_refused() {
 }
 
 #[test]
+fn a_snapshot_with_a_hold_on_an_account_that_holds_nothing_is_refused() {
+    let mut bytes = small_world().snapshot();
+    bytes[16] -= 2;
+    bytes.remove(18);
+    assert!(restore(&bytes, 5, 1).err().unwrap().to_string().contains("not the sum of its holds"));
+}
+
+#[test]
 fn a_snapshot_with_a_hold_in_it_twice_is_refused() {
     let mut good = small_world().snapshot();
-    good[1] = 2;
+    good[2] = 2;
     for (id, later, why) in [(0xab_u128, 1, "two holds have one ID"), (0xcd, 0, "out of order")] {
         let bytes = [&good[..], &id.to_be_bytes(), &[0, 1, 9, later, 4]].concat();
         assert!(restore(&bytes, 5, 1).err().unwrap().to_string().contains(why));

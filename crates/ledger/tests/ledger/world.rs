@@ -73,7 +73,19 @@ impl World {
     }
 
     pub fn snapshot(&mut self) -> Vec<u8> {
-        let (scan, mut bytes) = (self.ledger.begin_scan(), Vec::new());
+        self.snapshot_after(0)
+    }
+
+    /// The pages of a roster of the first so many accounts.
+    pub fn roster(&self, accounts: u32) -> Vec<Vec<u8>> {
+        let mut places = 0..accounts;
+        std::iter::from_fn(|| (!places.is_empty()).then(|| self.ledger.roster_page(&mut places, 64)))
+            .collect()
+    }
+
+    /// A snapshot to go with that.
+    pub fn snapshot_after(&mut self, rostered: u32) -> Vec<u8> {
+        let (scan, mut bytes) = (self.ledger.begin_scan(rostered), Vec::new());
         assert!(self.ledger.scan(scan, &mut bytes, usize::MAX));
         self.ledger.end_scan(scan);
         bytes
@@ -81,7 +93,17 @@ impl World {
 }
 
 pub fn restore(bytes: &[u8], chunk: usize, seed: u64) -> Result<Ledger, BadSnapshot> {
+    restore_after(&[], bytes, chunk, seed)
+}
+
+pub fn restore_after(
+    roster: &[Vec<u8>],
+    bytes: &[u8],
+    chunk: usize,
+    seed: u64,
+) -> Result<Ledger, BadSnapshot> {
     let mut restore = Restore::new(seed);
+    roster.iter().try_for_each(|page| restore.enroll(page))?;
     bytes.chunks(chunk).try_for_each(|chunk| restore.feed(chunk))?;
     restore.finish()
 }

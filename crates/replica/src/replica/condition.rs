@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use mendlog_base::{Head, Position};
+use mendlog_books::Manifest;
 use mendlog_store::{Address, BLOCK_SIZE};
 use mendlog_vsr::Office;
 
@@ -108,7 +109,7 @@ impl Replica {
             commit: self.log.commit().blocks,
             applied: self.applied().position,
             checkpoints: whole.map_or([None; 2], |_| [shelf.current, shelf.previous]),
-            snapshot_blocks: whole.map_or(0, |manifest| manifest.snapshot.blocks()),
+            load_blocks: whole.map_or(0, Manifest::load_blocks),
             damaged_blocks: self.damaged_blocks(),
             missing_blocks: self.missing_blocks(),
             wall: self.wall,
@@ -123,6 +124,11 @@ impl Replica {
 
     /// The decisions that can wait for the next gossip.
     fn take_stock(&mut self) {
+        if self.has_working_books()
+            && let Some(roster) = self.remedies.for_lost_roster(&self.cx, &self.mender)
+        {
+            self.keeper.write_again(&mut self.cx, roster);
+        }
         let (cx, shelf) = (&self.cx, &self.keeper.shelf);
         self.mender
             .retain(|block, _| !matches!(block.address, Address::Volume(name, _) if !shelf.keeps(name)));

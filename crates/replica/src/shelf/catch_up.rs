@@ -2,7 +2,7 @@
 
 use mendlog_base::Instant;
 use mendlog_books::Manifest;
-use mendlog_store::Volume;
+use mendlog_store::{Volume, VolumeKind};
 
 use super::{Gap, Shelf, volumes_of};
 use crate::budget::Allowance;
@@ -68,7 +68,7 @@ impl Filler {
         self.sweep = None;
         cx.wake = cx.now;
         if gap.checkpoint {
-            self.whole.extend(self.volumes.pop());
+            self.whole.extend(self.volumes.drain(self.unplanned()..));
             shelf.gap = Some(Gap { checkpoint: !self.volumes.is_empty(), ..gap });
         } else {
             cx.note(Note::CaughtUp(cx.now - began));
@@ -90,7 +90,7 @@ impl Filler {
         }
     }
 
-    /// One sweep for each volume of the checkpoint, and then one for all the history.
+    /// One sweep for each volume of the checkpoint, one for all its rosters, and then one for all the history.
     fn plan(&mut self, gap: Gap, manifest: &Manifest) {
         let history = manifest
             .chapters
@@ -108,8 +108,14 @@ impl Filler {
             self.volumes = volumes_of(manifest).filter(|volume| !self.whole.contains(volume)).collect();
             self.volumes.reverse();
         }
-        let later = self.volumes.iter().rev().skip(1).map(Volume::blocks).sum::<u64>();
-        self.unswept = history.blocks_left() + later;
-        self.sweep = Some(Sweep::over(self.volumes.last().copied().map(Piece::Volume)).insisting());
+        let (later, now) = self.volumes.split_at(self.unplanned());
+        self.unswept = history.blocks_left() + later.iter().map(Volume::blocks).sum::<u64>();
+        self.sweep = Some(Sweep::over(now.iter().rev().copied().map(Piece::Volume)).insisting());
+    }
+
+    /// How many of the volumes are left for later sweeps. Rosters are many, and too small to keep the donors busy.
+    fn unplanned(&self) -> usize {
+        let is_next_alone = self.volumes.last().is_some_and(|next| next.name.kind != VolumeKind::Roster);
+        if is_next_alone { self.volumes.len() - 1 } else { 0 }
     }
 }

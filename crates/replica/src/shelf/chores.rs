@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use mendlog_books::{Books, ChoreKind, Manifest};
+use mendlog_books::{Books, Chore, ChoreKind, Manifest};
 use mendlog_store::BLOCK_SIZE;
 
 use super::stepper::Stepper;
@@ -30,9 +30,13 @@ impl Chores {
 
     pub fn collect(&mut self, books: &Books) {
         while let Some(chore) = books.next_chore() {
-            self.numbered += 1;
-            self.running.insert(self.numbered, (chore.kind, Stepper::new(chore.work)));
+            self.add(chore);
         }
+    }
+
+    pub fn add(&mut self, chore: Chore) {
+        self.numbered += 1;
+        self.running.insert(self.numbered, (chore.kind, Stepper::new(chore.work)));
     }
 
     pub fn poll(
@@ -61,6 +65,7 @@ impl Chores {
                 let name = match kind {
                     ChoreKind::Chapter => "write chapter",
                     ChoreKind::Merge => "merge",
+                    ChoreKind::Roster => "write roster",
                     ChoreKind::Checkpoint => "checkpoint",
                 };
                 self.last = number;

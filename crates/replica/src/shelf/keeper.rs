@@ -5,7 +5,7 @@ use std::io;
 
 use mendlog_base::{Hash, Head, Instant, Position};
 use mendlog_books::{Books, Manifest};
-use mendlog_store::{Address, BlockRef, FileName};
+use mendlog_store::{Address, BlockRef, FileName, VolumeName};
 
 use super::catch_up::Filler;
 use super::chores::Chores;
@@ -254,6 +254,17 @@ impl Keeper {
 
     pub fn on_removed(&mut self) {
         self.tidy.removing = false;
+    }
+
+    /// The mender finds what this writes when it next reads our own disk.
+    pub fn write_again(&mut self, cx: &mut Context, roster: VolumeName) {
+        if let Stage::Open(open) = &mut self.stage
+            && let Some(chore) = open.books.write_again(roster)
+        {
+            cx.note(Note::Rewriting(FileName::Volume(roster)));
+            open.chores.add(chore);
+            cx.wake = cx.now;
+        }
     }
 
     /// Puts the books away, and begins again from a checkpoint that the log has reached.

@@ -29,7 +29,7 @@ use crate::mend::{Cause, Mender, Piece};
 /// What a replica that took a peer's checkpoint has yet to fetch. It is never called damaged, nor absent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Gap {
-    /// The checkpoint's own manifest, snapshot and runs.
+    /// The checkpoint's own manifest, snapshot, runs and rosters.
     pub checkpoint: bool,
     /// Chapters `from..until`, and their log.
     pub from: u32,
@@ -65,7 +65,8 @@ impl Manifests {
 
 /// A checkpoint's volumes, chapters aside. Those that peers will drop soonest come first.
 pub(crate) fn volumes_of(manifest: &Manifest) -> impl Iterator<Item = Volume> {
-    [manifest.checkpoint.manifest, manifest.snapshot].into_iter().chain(manifest.runs.iter().rev().copied())
+    let older = manifest.runs.iter().rev().chain(&manifest.rosters).copied();
+    [manifest.checkpoint.manifest, manifest.snapshot].into_iter().chain(older)
 }
 
 fn lists(manifest: &Manifest, name: VolumeName) -> bool {
@@ -199,9 +200,9 @@ impl Shelf {
     fn other_volumes(&self) -> Vec<Volume> {
         let whole = self.manifest().filter(|_| self.has_whole_checkpoint());
         let mut volumes: Vec<Volume> = whole.into_iter().flat_map(volumes_of).collect();
-        if let Some((chapters, runs)) = self.books().map(Books::volumes) {
+        if let Some((chapters, others)) = self.books().map(Books::volumes) {
             volumes.extend(chapters.iter().skip(self.chapters() as usize).map(|chapter| chapter.volume));
-            volumes.extend(runs);
+            volumes.extend(others);
         }
         volumes.sort_by_key(|volume| volume.name);
         volumes.dedup();

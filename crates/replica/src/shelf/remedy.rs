@@ -5,6 +5,7 @@
 //! | The log is so far behind that a snapshot is the shorter way | take a peer's checkpoint |
 //! | Our checkpoint differs from a majority's | take theirs, and check all history against it |
 //! | Nobody has a block of a snapshot or run, and peers have moved on | take a peer's checkpoint |
+//! | Nobody has a block of a roster, and our books work | keep them, and write it again from memory |
 //! | Nobody has a derived block at all | replay the log from before it was made |
 //!
 //! Replaying writes the same files again, so it needs no code of its own. It takes this replica's books
@@ -80,17 +81,16 @@ pub(crate) struct Remedies {
     peer_recomputed_at: Instant,
     /// A lost block that we took a newer checkpoint to be rid of, and the chapters that we had then.
     adopted_for: Option<(BlockRef, u32)>,
+    /// The roster that was last written again, and when.
+    rewrote: Option<(VolumeName, Instant)>,
 }
 
 impl Remedies {
     /// For a backup. A peer that has seen a later view may have committed what is not in this one's log.
     pub fn for_lag(cx: &Context, peers: &Peers, view: View, log: &Log, starved: bool) -> Option<Remedy> {
         let offers = peers.gossip(cx).filter(|(_, gossip)| gossip.view <= view).filter_map(|(_, gossip)| {
-            let worth = if starved {
-                0
-            } else {
-                cx.tuning.window_blocks.max(gossip.snapshot_blocks.saturating_mul(2))
-            };
+            let worth =
+                if starved { 0 } else { cx.tuning.window_blocks.max(gossip.load_blocks.saturating_mul(2)) };
             gossip.checkpoints[0].filter(|offer| offer.head.blocks > log.head().blocks.saturating_add(worth))
         });
         offers.max_by_key(|offer| offer.head.blocks).map(Remedy::Adopt)
@@ -105,6 +105,24 @@ impl Remedies {
         let agreed =
             |other: &Checkpoint| theirs.clone().filter(|it| it == other).count() >= cx.quorums.majority();
         theirs.clone().filter(rivals).find(agreed).map(Remedy::Conform)
+    }
+
+    /// A roster is usually older than both checkpoints, so a replay would have to begin at the start of the log.
+    /// Each loss gets one try at sparing that, in case it is our memory that is wrong.
+    pub fn for_lost_roster(&mut self, cx: &Context, mender: &Mender) -> Option<VolumeName> {
+        let (name, since) = match mender.summary().lost_derived? {
+            (BlockRef { address: Address::Volume(name, _), .. }, since)
+                if name.kind == VolumeKind::Roster =>
+            {
+                (name, since)
+            }
+            _ => return None,
+        };
+        if self.rewrote.is_some_and(|(last, at)| last == name && at >= since) {
+            return None;
+        }
+        self.rewrote = Some((name, cx.now));
+        Some(name)
     }
 
     pub fn for_loss(
@@ -135,10 +153,13 @@ impl Remedies {
         let donors = peers.gossip(cx).filter(|&(peer, _)| !mender.mute(cx).contains(peer));
         let newest = donors.filter_map(|(_, gossip)| gossip.checkpoints[0]).max_by_key(|it| it.head.blocks);
         let newer = newest.filter(|&newest| chapters_in(Some(newest)) > shelf.chapters());
-        if let Some(newer) = newer.filter(|_| name.kind != VolumeKind::Chapter && !tried) {
+        let is_permanent = matches!(name.kind, VolumeKind::Chapter | VolumeKind::Roster);
+        if let Some(newer) = newer.filter(|_| !is_permanent && !tried) {
             self.adopted_for = Some((block, shelf.chapters()));
             return Some(Remedy::Adopt(newer));
         }
+        let rewrote = self.rewrote.filter(|&(last, _)| last == name);
+        let since = rewrote.map_or(since, |(_, at)| since.max(at + cx.tuning.timeout * 4));
         // In turn, the primary last, and with time to fetch from one that has just finished.
         let turn = u32::from(cx.quorums.turn(primary, cx.me));
         // Books that do not work are no loss, and the cluster may need this replica sooner than that peer is done.

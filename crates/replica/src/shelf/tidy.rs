@@ -66,7 +66,7 @@ fn is_spent(cx: &Context, shelf: &Shelf, name: VolumeName) -> bool {
     let previous = shelf.manifests.as_ref().and_then(|manifests| manifests.previous.as_ref());
     // A checkpoint that has been written, but not yet reported, may list what the books have let go.
     let may_be_listed = match name.kind {
-        VolumeKind::Chapter => true,
+        VolumeKind::Chapter | VolumeKind::Roster => true,
         VolumeKind::Run => {
             schedule::is_needed(&(name.first..name.end), shelf.chapters(), cx.store.geometry().merge_width)
         }

@@ -21,7 +21,7 @@ pub use machine::{Clock, Condition, Ending, Image, Machine};
 pub use medium::{Medium, SECTOR_SIZE, Spot, is_record};
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::{Call, Done, Effect, Job, Lane, Message, Note, Refusal, Reply, Role, Ticket};
-use mendlog_store::ClusterId;
+use mendlog_store::{ClusterId, FileName, VolumeKind};
 pub use network::{Fate, Link, Messages, Network, Packet, Weather};
 use story::Story;
 pub use story::Trace;
@@ -297,9 +297,20 @@ impl World {
         self.responses.insert(ticket, response);
     }
 
+    fn rosters(&self, replica: ReplicaId) -> usize {
+        let is_roster =
+            |file: &&FileName| matches!(file, FileName::Volume(name) if name.kind == VolumeKind::Roster);
+        self.drive(replica).medium.list().iter().filter(is_roster).count()
+    }
+
     fn note(&mut self, me: ReplicaId, note: Note) {
         self.tell(format_args!("r{me}: {note}"));
         Mark::of_note(&note).into_iter().for_each(|mark| self.tally.reach(mark));
+        if matches!(note, Note::Adopting(_))
+            && self.setup.everyone().iter().all(|peer| peer == me || self.rosters(peer) > self.rosters(me))
+        {
+            self.tally.reach(Mark::AdoptedLackingRosters);
+        }
         let some_disk_is_old = !self.those(|machine| machine.is_up() && machine.condition.old).is_empty();
         let machine = &mut self.machines[me.index()];
         match note {

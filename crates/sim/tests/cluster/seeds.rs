@@ -22,8 +22,14 @@ fn clusters_of_six_keep_every_promise_through_every_kind_of_fault() {
     let tally = run(0..200, 6);
     let missed: Vec<_> = tally.faults().filter(|&(_, count)| count == 0).collect();
     assert!(missed.is_empty(), "never injected: {missed:?}");
-    for mark in [Mark::ReportSetAside, Mark::BlockSpliced, Mark::ColdStartWithOldDisk, Mark::BooksRecomputed]
-    {
+    for mark in [
+        Mark::ReportSetAside,
+        Mark::BlockSpliced,
+        Mark::ColdStartWithOldDisk,
+        Mark::BooksRecomputed,
+        Mark::RosterBlockMended,
+        Mark::AdoptedLackingRosters,
+    ] {
         assert!(tally.reached(mark) > 0, "never reached: {mark:?}");
     }
     assert!(tally.outcomes().all(|(_, count)| count > 0), "some outcome never came up");

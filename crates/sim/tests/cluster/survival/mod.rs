@@ -7,6 +7,7 @@ mod floods;
 mod network;
 mod pacing;
 mod reckoning;
+mod rosters;
 mod upkeep;
 
 use mendlog_sim::{Cluster, Paid, transfer};
