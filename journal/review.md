@@ -79,7 +79,7 @@ block. It came to light because the test of 7 still failed after 7 was mended. T
 
 Spent volumes held against readers, writers and the mender that are still at a file, and against a power cut at each rename:
 a volume that comes back with another's bytes is in no checkpoint, and every block is checked by its hash. That was reasoned, since
-the simulator's disk has no spent files. These were left:
+the simulator's disk had no spent files then. These were left:
 
 - **A reused file is never shortened.** A volume that is smaller than the last of its kind keeps the difference until it is removed
   in its turn, so the claim that reuse never needs more room was too strong, and is gone. How much this comes to was not measured.
@@ -88,6 +88,21 @@ the simulator's disk has no spent files. These were left:
 Two more came in with later fixes. If every link took longer than the timeout, primaries took turns for ever (b599132): 12 to 15 views
 in 30 simulated seconds at 70 to 200 ms each way, against one before. Each now gives way only once (1f4687c). And the overflow at index
 2^64 - 1, in the table below, came back with 8ae4ed5, unnoticed by the input that had been kept for it. It now has a test of its own.
+
+## A third reading
+
+`vsr`, and the replica's log, record and service, were read against the rules once more, and so were spent files, the ballast and the zeros
+ahead of the log. No way was found to lose an entry, give a wrong or stale answer, or wedge a replica.
+
+**10. A primary that was recomputing its books expired holds that had long been closed.** Its replay passed through times at which they were
+open, and by today's clock they were overdue. The ledger refused each such expiry, so no money moved, but they stayed in the log. A primary now seeks
+none until its books are as far as it has ever seen them (c5c1969). The test failed without that once the replay was 600 blocks long; 100 were too few.
+
+**11. `certs --issue` under a mistyped `--cluster` replaced a good certificate and its key,** with one that no replica takes, and said nothing (7305787).
+
+That came from making a newcomer's mistakes on purpose, about ninety of them. Most were already explained. These were not: TLS on one end only
+("frame with invalid size"), the wrong CA, a peer port given for a client's, `curl` with no content type (no output at all), and replicas that
+had never been formatted, whose logs did not say why nothing worked.
 
 ## Fuzzing
 

@@ -141,3 +141,22 @@ None hid a wrong answer or a lost entry. Three were looser than they had to be, 
 | Ruined tails (c2d0989); a faster queue and comparisons (27abd05); two more kinds of message to fuzz (1911550) | More faults, and the same checks |
 | A chapter is two chores (58b67b3) | In step with the design, and it now checks their order too |
 | Two stories of three sites were given a real transfer ID before they landed (1911550) | Right: one looked up the nil ID, and the other could not make a request with it. The story of the read fails with each of three planted bugs |
+
+A third reader went through the second's own three tightenings, and what else nobody had read.
+
+| Change | Verdict |
+|---|---|
+| A hold may not expire twice (058ce42) | Stricter: it refuses all that it did, and a second expiry too. The product itself could log a needless expiry, which is now mended ([review.md](review.md#a-third-reading)) |
+| Convergence is checked before the wait for volumes (a0f7134) | As strict as before b104f44: it is checked at the same moment, with the same deadline, and again afterwards |
+| Both forms of the story of late acks (fcc1ae9) | Stricter than either. The first has its original timeout, 130 ms, and its 200 steps |
+| Two tests of operations, edited before they first landed (0741a68) | **They cannot be compared with what they replaced,** since the first forms were never committed, nor was it noted which two they were. So all of `operating.rs` and `certificates.rs` was read against the documents, and nothing was found excused. With a dialler that takes any certificate, a listener that takes any claim, and a pass that never expires, each one's test failed |
+| Streams wait in line (f5dec38) | Sound. Each request is counted in and out once, a stream in line always has an answer to wake it, and what is shed was never sent on. A request may stay in line for over its second if nothing wakes the stream, and a cluster that is down may be called overloaded. Both are safe to retry |
+| A primary whose batches must be pulled gives way (f659242) | Sound: it changes who leads, and nothing that a view holds. Its patience grows fourfold each time and comes back only with a restart, so after a few such spells a replica is in effect without it |
+| A certificate for another cluster is made in a directory of its own (2112a4a) | Changed by this reader, after it failed: `certs` now refuses to mix clusters in one. It is the same certificate from the same CA, and the checks are the same |
+
+## Spent files
+
+The server writes a new volume over a removed one's file, and for a while only real power cuts had tried that. Now the simulated
+disk does it too (d30aa57). It does so more often than the server, since any size will do, and a power cut may bring the old name back with
+the new bytes. 16,000 fresh seeds, from 9100000000 and 9200000000, reused 3.6 million files and all passed. Left out are the space that spent
+files take, the ballast, the zeros ahead of the log, and races between threads over one file: those have been read, and have tests on real files.
