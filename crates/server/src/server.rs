@@ -15,6 +15,7 @@ use tokio::runtime;
 use crate::driver::{Clock, Driver, Handle};
 use crate::monitor::Monitor;
 use crate::peers::{Links, Runtimes};
+use crate::threads::home::{self, Room};
 use crate::threads::{Urgency, spawn_janitor, spawn_runtime, spawn_warmers, usual_client_threads};
 use crate::{DirectoryError, FileDisk, Security, lobby, monitor, rpc};
 
@@ -39,6 +40,8 @@ pub struct Options {
     pub security: Security,
     /// How many threads serve clients, if not as many as suit this machine.
     pub client_threads: Option<NonZero<u8>>,
+    /// Leaves it to the scheduler alone where threads run.
+    pub roam: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -62,11 +65,12 @@ pub struct Server {
 
 impl Server {
     pub async fn start(options: Options) -> Result<Self, StartError> {
-        let Options { config, data, peers, peer_listen, listen, http, security, client_threads } = options;
+        let Options { config, data, peers, peer_listen, listen, http, security, client_threads, roam } =
+            options;
         assert_eq!(peers.len(), usize::from(config.cluster.replicas));
         let open_files = raise_open_file_limit();
         let runtimes = Runtimes {
-            live: spawn_runtime("live".into(), Urgency::Live)?,
+            live: spawn_runtime("live".into(), Urgency::Commit(Room::Sockets))?,
             bulk: spawn_runtime("bulk".into(), Urgency::Background)?,
         };
         let peer_listener = bind(&runtimes.live, "peers", peer_listen).await?;
@@ -95,6 +99,9 @@ impl Server {
         watcher.spawn(monitor.clone().keep_watch(links.herald()));
         if let Some(listener) = http_listener {
             watcher.spawn(monitor::serve(monitor, listener));
+        }
+        if !roam {
+            home::spawn_watcher(&config, client_threads)?;
         }
         spawn_warmers()?;
         spawn_janitor(disk, config.tuning.reserve_bytes)?;

@@ -100,6 +100,7 @@ impl Args {
             listen: self.listen.clone(),
             http: self.http.clone(),
             client_threads: self.tuning.client_threads,
+            roam: self.tuning.roam,
             security: self.security.open(&self.member)?,
         })
     }

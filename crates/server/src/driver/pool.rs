@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use super::{Handle, Input};
 use crate::disk::gait;
 use crate::threads::Urgency;
+use crate::threads::home::Room;
 
 fn width(lane: Lane) -> usize {
     match lane {
@@ -21,6 +22,14 @@ fn width(lane: Lane) -> usize {
         Lane::Resolve => 8,
         Lane::Read => 16,
         Lane::Background => 12,
+    }
+}
+
+fn urgency(lane: Lane) -> Urgency {
+    match lane {
+        Lane::Log | Lane::Record | Lane::Apply => Urgency::Commit(Room::Jobs),
+        Lane::Resolve | Lane::Read => Urgency::Live,
+        Lane::Background => Urgency::Background,
     }
 }
 
@@ -68,7 +77,7 @@ impl Pools {
 }
 
 fn work(lane: Lane, queue: &Mutex<Queue>, inbox: &Handle) {
-    if lane == Lane::Background { Urgency::Background } else { Urgency::Live }.declare();
+    urgency(lane).declare();
     let me = thread::current();
     let mut done = None;
     loop {

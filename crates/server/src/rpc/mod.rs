@@ -40,11 +40,13 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime;
 use tower_service::Service;
 
+use crate::Security;
 use crate::driver::Handle;
 use crate::lobby::{Lobby, Seat};
 use crate::monitor::Monitor;
 use crate::security::Wire;
-use crate::{Security, threads};
+use crate::threads::home::Room;
+use crate::threads::{self, Urgency};
 use back_room::BackRoom;
 use dispatch::Dispatcher;
 pub use dispatch::{Replies, Waiter};
@@ -124,7 +126,7 @@ pub fn start(
 ) -> io::Result<Replies> {
     let mut replies = Replies::default();
     let open = |number| {
-        let runtime = threads::spawn_runtime(format!("clients-{number}"), threads::Urgency::Live)?;
+        let runtime = threads::spawn_runtime(format!("clients-{number}"), Urgency::Commit(Room::Sockets))?;
         let dispatcher = Dispatcher::open(&house, &runtime, &mut replies);
         let (service, back_room) = (service(&house, dispatcher.clone()), BackRoom::open(number)?);
         Ok(Arc::new(ClientThread { house: house.clone(), runtime, service, dispatcher, back_room }))

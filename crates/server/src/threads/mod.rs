@@ -3,6 +3,8 @@
 //! A socket thread runs a runtime of its own rather than sharing one that steals work. The tasks of one
 //! connection then wake each other without leaving the thread, and a batch from the driver costs one wake-up.
 
+pub mod home;
+
 use std::sync::Arc;
 use std::time::Duration;
 use std::{future, io, thread};
@@ -11,10 +13,13 @@ use rustix::process::{getpid, getpriority_process};
 use tokio::runtime::{Builder, Handle};
 
 use crate::FileDisk;
+use home::Room;
 
 /// Whether a payment waits for a thread.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
+    /// Every payment does, and there is just one of its kind or two. It has a place in the [`home`].
+    Commit(Room),
     Live,
     Background,
 }
@@ -26,10 +31,11 @@ impl Urgency {
     pub fn declare(self) {
         const SHORT_TURN_NANOS: u64 = 300_000;
         const PRECEDENCE: i32 = 10;
+        home::register(if let Self::Commit(room) = self { Some(room) } else { None });
         // The main thread's, since a new thread begins with that of the one that made it.
         let Ok(usual) = getpriority_process(Some(getpid())) else { return };
         match self {
-            Self::Live => {
+            Self::Commit(_) | Self::Live => {
                 _ = [usual - PRECEDENCE, usual].iter().any(|&nice| schedule(nice, SHORT_TURN_NANOS))
             }
             Self::Background => _ = schedule(usual, 0),
