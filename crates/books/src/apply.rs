@@ -10,6 +10,7 @@ use mendlog_base::{Few, Head, Position};
 use mendlog_ledger::{Caller, Ledger, Noted, Operation, Outcome, Posting};
 use mendlog_store::Damage;
 
+use crate::books::Glance;
 use crate::catalog::Catalog;
 use crate::draft::Draft;
 use crate::index::Key;
@@ -68,11 +69,11 @@ impl Books {
         open.append(&decoded.batch, &results.records);
         self.0.watches.tell(&decoded.operations);
         state.position = head.position;
-        let next_deadline = state.ledger.next_deadline();
+        let glance = Glance::at(&state.ledger);
         let rosters = roster::count(&state.ledger, self.0.store.geometry());
         drop(state);
 
-        *self.0.next_deadline.lock() = next_deadline;
+        *self.0.glance.lock() = glance;
         self.0.agenda.lock().rosters_full = rosters;
         let limit = u64::from(self.0.store.geometry().chapter_blocks);
         if head.blocks - open.start.blocks >= limit.min(FIRST_CHAPTER_BLOCKS << open.number.min(32)) {

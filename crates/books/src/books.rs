@@ -33,7 +33,23 @@ pub(crate) struct Shared {
     pub clients: RwLock<Clients>,
     pub watches: Watches,
     pub agenda: Mutex<Agenda>,
-    pub next_deadline: Mutex<Option<Timestamp>>,
+    pub glance: Mutex<Glance>,
+}
+
+/// What can be learned of the ledger without waiting for its lock, as of the last batch applied.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Glance {
+    pub accounts: u64,
+    pub open_holds: u64,
+    /// The earliest of any open hold.
+    pub next_deadline: Option<Timestamp>,
+}
+
+impl Glance {
+    pub(crate) fn at(ledger: &Ledger) -> Self {
+        let (accounts, open_holds) = (ledger.account_count() as u64, ledger.hold_count() as u64);
+        Self { accounts, open_holds, next_deadline: ledger.next_deadline() }
+    }
 }
 
 pub(crate) struct State {
@@ -85,7 +101,7 @@ impl Books {
         let drafts = vec![Arc::new(Draft::new(chapters.len() as u32, head, seed))];
         Self(Arc::new(Shared {
             agenda: Mutex::new(Agenda::new(store.geometry(), Catalog { chapters, runs, drafts }, rosters)),
-            next_deadline: Mutex::new(ledger.next_deadline()),
+            glance: Mutex::new(Glance::at(&ledger)),
             state: Arc::new(RwLock::new(State { ledger, position: head.position, last_due })),
             clients: RwLock::new(clients),
             watches: Watches::default(),
@@ -99,9 +115,9 @@ impl Books {
         self.0.clients.try_read().is_some_and(|clients| clients.check(id) == Seen::Used)
     }
 
-    /// Quick. The earliest deadline of any open hold, as of the last batch applied.
-    pub fn next_deadline(&self) -> Option<Timestamp> {
-        *self.0.next_deadline.lock()
+    /// Quick.
+    pub fn glance(&self) -> Glance {
+        *self.0.glance.lock()
     }
 
     /// Expiries for the `MAX_EXPIRIES` holds that are longest overdue, or fewer. Seal them at `now` or later.

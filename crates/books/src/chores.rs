@@ -21,6 +21,8 @@ use crate::{Books, Chapter, Manifest, roster};
 
 /// Each has a sorted copy of its keys meanwhile.
 const CHAPTERS_AT_ONCE: usize = 2;
+/// The filter that a merge of so many chapters builds takes more memory than a chapter does.
+const LARGE_MERGE: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChoreKind {
@@ -108,7 +110,9 @@ impl Books {
         let late = agenda.merged_through < agenda.catalog.written()
             || agenda.rosters.len() + 1 < agenda.rosters_full as usize
             || agenda.checkpoint.as_ref().is_some_and(|making| making.late);
-        agenda.catalog.finished().len().saturating_sub(1).max(usize::from(late))
+        let waiting = agenda.catalog.finished().len().saturating_sub(1);
+        let is_crowded = waiting > 0 && agenda.merging.iter().any(|output| output.len() >= LARGE_MERGE);
+        (waiting + usize::from(is_crowded)).max(usize::from(late))
     }
 
     /// Quick. The chapters, and the runs and rosters, that are whole on disk and in use, for the scrubber.

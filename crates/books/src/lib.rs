@@ -29,7 +29,7 @@ mod statement;
 mod work;
 
 pub use apply::{Receipt, Verdict};
-pub use books::Books;
+pub use books::{Books, Glance};
 pub use chapter::Chapter;
 pub use chores::{Chore, ChoreKind};
 pub use manifest::{Checkpoint, Manifest};

@@ -22,6 +22,9 @@ pub struct Status {
     pub commit: Position,
     pub applied: Position,
     pub checkpoint: Position,
+    /// Both are zero while the books are being opened.
+    pub accounts: u64,
+    pub open_holds: u64,
     pub damaged_blocks: u64,
     pub missing_blocks: u64,
     /// Why writes are refused and what would end that. Empty in good health.

@@ -1,34 +1,54 @@
 //! Giving freed memory back to the system.
 //!
 //! glibc keeps a heap for each thread, and each stays as large as it has ever been. Jobs move among some
-//! forty threads, so that came to a fifth of a busy replica's memory. Trimming locks each heap in turn,
-//! and what is trimmed must be faulted in again, so it is done only when there has been growth to undo.
+//! forty threads, so that came to a fifth of a busy replica's memory. But trimming locks each heap in turn, for some
+//! 50 ms in all, and what is trimmed must be faulted in again. So a replica that has room is left alone, and one
+//! that is near what `docs/capacity.md` allows it is trimmed often.
 
 use std::time::Duration;
 use std::{fs, io, thread};
 
-/// Below this, a replica is well within what `docs/capacity.md` promises, whatever its size.
-const HARMLESS_BYTES: usize = 420 << 20;
-const PERIOD: Duration = Duration::from_millis(200);
+use futures::executor::block_on;
+use mendlog_replica::Status;
 
-pub fn spawn_trimmer() -> io::Result<()> {
-    let watch = || {
-        let mut limit = HARMLESS_BYTES;
+use crate::Handle;
+
+/// The allowance: so much, and more for each account or open hold, and for each entry.
+const BASE_BYTES: u64 = 512 << 20;
+const RECORD_BYTES: u64 = 128;
+const ENTRY_BYTES: u64 = 2;
+/// About what full batches can allocate in a calm period.
+const MARGIN_BYTES: u64 = 180 << 20;
+/// Less growth than this since the last trim is not worth another.
+const SLACK_BYTES: u64 = 16 << 20;
+
+const CALM_PERIOD: Duration = Duration::from_millis(200);
+const TIGHT_PERIOD: Duration = Duration::from_millis(40);
+
+pub fn spawn_trimmer(replica: Handle) -> io::Result<()> {
+    let watch = move || {
+        let mut trimmed_to = 0;
         while let Some(resident) = resident_bytes() {
-            if resident > limit {
+            let exceeds = |allowed| resident + MARGIN_BYTES > allowed;
+            let tight = exceeds(BASE_BYTES) && exceeds(allowance(&block_on(replica.status())));
+            trimmed_to = resident.min(trimmed_to);
+            if tight && resident > trimmed_to + SLACK_BYTES {
                 trim();
-                let left = resident_bytes().unwrap_or(resident);
-                limit = HARMLESS_BYTES.max(left + left / 20);
+                trimmed_to = resident_bytes().unwrap_or(resident);
             }
-            thread::sleep(PERIOD);
+            thread::sleep(if tight { TIGHT_PERIOD } else { CALM_PERIOD });
         }
     };
     thread::Builder::new().name("trimmer".into()).spawn(watch).map(drop)
 }
 
-fn resident_bytes() -> Option<usize> {
-    let pages: usize = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * rustix::param::page_size())
+fn allowance(status: &Status) -> u64 {
+    BASE_BYTES + (status.accounts + status.open_holds) * RECORD_BYTES + status.applied.0 * ENTRY_BYTES
+}
+
+fn resident_bytes() -> Option<u64> {
+    let pages: u64 = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
 }
 
 fn trim() {

@@ -105,7 +105,7 @@ impl Server {
         }
         spawn_warmers()?;
         spawn_janitor(disk, config.tuning.reserve_bytes)?;
-        crate::heap::spawn_trimmer()?;
+        crate::heap::spawn_trimmer(handle.clone())?;
         Driver::new(replica, clock, handle.clone(), links, replies).spawn(&live)?;
         Ok(Self { handle, address })
     }

@@ -143,7 +143,7 @@ fn a_hold_is_expired_once_and_not_before_its_time() {
     let hold = Transfer { kind: TransferKind::Hold { timeout_seconds: 5 }, ..transfer(1, 1, 2) };
     rig.commit(&[request(1, 1, [account(1), account(2)]), request(1, 2, [Operation::Transfer(hold)])]);
     let deadline = rig.head().time + Duration::from_secs(5);
-    assert_eq!(rig.books.next_deadline(), Some(deadline));
+    assert_eq!(rig.books.glance().next_deadline, Some(deadline));
     let due =
         [deadline.0 - 1, deadline.0, deadline.0 + 1].map(|now| rig.books.expiries(Timestamp(now)).len());
     assert_eq!(due, [0, 1, 1]);
@@ -152,7 +152,7 @@ fn a_hold_is_expired_once_and_not_before_its_time() {
         let number = rig.log.len() as u64 + 2;
         rig.commit(&[request(1, number, [account(number)])]);
     }
-    assert_eq!((rig.books.next_deadline(), rig.books.expiries(deadline)), (None, Vec::new()));
+    assert_eq!((rig.books.glance().next_deadline, rig.books.expiries(deadline)), (None, Vec::new()));
 }
 
 #[test]

@@ -15,6 +15,7 @@ use crate::{Refusal, Role, Status};
 impl Replica {
     pub fn status(&self) -> Status {
         let shelf = &self.keeper.shelf;
+        let ledger = shelf.books().map(|books| books.glance()).unwrap_or_default();
         Status {
             view: self.node.oath().view,
             role: self.role(),
@@ -22,6 +23,8 @@ impl Replica {
             commit: self.log.commit().position,
             applied: self.applied().position,
             checkpoint: shelf.current.map_or(Position(0), |checkpoint| checkpoint.head.position),
+            accounts: ledger.accounts,
+            open_holds: ledger.open_holds,
             damaged_blocks: self.damaged_blocks(),
             missing_blocks: self.missing_blocks(),
             trouble: self.trouble().unwrap_or_default(),

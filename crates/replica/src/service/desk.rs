@@ -238,7 +238,9 @@ impl Desk {
         self.seek_from = self.seek_from.max(lead.start.blocks).max(lead.applied.blocks);
         let Expiries::NotBefore(at) = self.expiries else { return };
         let caught_up = lead.applied.blocks == self.seek_from;
-        if caught_up && lead.books.next_deadline().is_some_and(|deadline| deadline <= self.time) && cx.due(at)
+        if caught_up
+            && lead.books.glance().next_deadline.is_some_and(|deadline| deadline <= self.time)
+            && cx.due(at)
         {
             let (books, view, time) = (lead.books.clone(), self.view, self.time);
             self.expiries = Expiries::Seeking;

@@ -96,6 +96,8 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
     page.gauge("catch_up_progress_ratio", "How much of a gap has been filled; 1 if there is none", caught_up);
     page.counter("scrubbed_blocks", "Blocks read back and checked", counters.scrubbed_blocks);
     page.gauge("scrub_progress_ratio", "How far the scrubber is through its round", status.scrub_progress);
+    page.level("accounts", "Accounts in the ledger", status.accounts);
+    page.level("open_holds", "Holds that are neither posted, voided nor expired", status.open_holds);
     page.level("stored_bytes", "Bytes kept on the disk", status.stored_bytes);
     page.level("free_bytes", "Bytes free on the disk", status.free_bytes);
     page.level(
