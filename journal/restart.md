@@ -1,7 +1,7 @@
 # Restarting within 20 s, and staying within memory
 
 **The problem.** With 40 million accounts, a killed replica must serve again within 20 s. It loads a snapshot of 1.1 GB, and replays
-from there. Checkpoints fall due every 10 million entries, so on paper the replay is about that long.
+from there. (Most of those bytes have since moved to [rosters](rosters.md), which are read instead.) Checkpoints fall due every 10 million entries, so on paper the replay is about that long.
 
 Figures are single runs of `scripts/bench/capacity.py restart --replicas 3`, with the data in memory, under 150,000 a second, on
 a 32-core machine that was shared. The kill comes as a snapshot is finished, before its checkpoint counts.
