@@ -1,7 +1,7 @@
 //! Which payments go in which request, which requests are unanswered, and who waits for each.
 //!
-//! A payment is sent at once if the window has room, so a quiet client adds no delay. Payments that find it
-//! full wait, and leave together: batches grow by themselves just when the load calls for it. A caller's
+//! A payment may be sent at once if the window has room, so a quiet client adds no delay. Payments that find
+//! it full wait, and leave together: batches grow by themselves just when the load calls for it. A caller's
 //! transfers are never split, and never end in a link, so merging can neither cut a chain nor join two.
 //!
 //! A payment is *waiting* until it is put in a request, and if it fails then, nothing ran. From that moment
@@ -24,6 +24,9 @@ use crate::{Error, Options, Receipts, Result, Transfer};
 const MAX_ITEMS_IN_FLIGHT: usize = 4 * MAX_ITEMS;
 /// The window after a failure. A cluster that was too busy to answer is not helped by hearing it all again.
 const WINDOW_AFTER_FAILURE: usize = 32;
+/// What each answer adds to the window, unless the last failure was overload. A busy bank has thousands of
+/// payments waiting after a fail-over, and doubling would take eight round trips to let them go.
+const BRISK_GROWTH: usize = 7;
 
 pub(crate) struct Caller {
     deadline: Instant,
@@ -81,8 +84,9 @@ pub(crate) struct Batcher {
     /// Flights on the present stream, by request number.
     flying: BTreeMap<u64, Flight>,
     items_flying: usize,
-    /// How many may fly: halved by overload, cut by any other failure, and one more for each answer.
+    /// How many may fly: halved by overload, cut by any other failure, and grown by each answer.
     window: usize,
+    growth: usize,
     max_window: usize,
     /// No caller has to be told of its deadline before this.
     next_deadline: Option<Instant>,
@@ -99,6 +103,7 @@ impl Batcher {
             flying: BTreeMap::new(),
             items_flying: 0,
             window,
+            growth: BRISK_GROWTH,
             max_window: window,
             next_deadline: None,
         }
@@ -113,6 +118,16 @@ impl Batcher {
         self.flying.first_key_value().map(|(_, flight)| flight.request.len())
     }
 
+    /// Whether all that is ready to leave comes to fewer than so many transfers, none of them sent before.
+    pub fn has_fewer_than(&self, items: usize) -> bool {
+        let mut left = items;
+        let fits = |payment: &Payment| {
+            left = left.saturating_sub(payment.transfers.len());
+            left > 0
+        };
+        self.grounded.is_empty() && self.waiting.iter().all(fits)
+    }
+
     pub fn next_deadline(&self) -> Option<Instant> {
         self.next_deadline
     }
@@ -123,9 +138,15 @@ impl Batcher {
         self.waiting.push_back(payment);
     }
 
-    /// The next request to put on the stream, if there is one and the window has room.
+    /// Whether there is something to send, and room for it in the window.
+    pub fn can_take_off(&self) -> bool {
+        let has_room = self.flying.len() < self.window && self.items_flying < MAX_ITEMS_IN_FLIGHT;
+        has_room && !(self.grounded.is_empty() && self.waiting.is_empty())
+    }
+
+    /// The next request to put on the stream.
     pub fn take_off(&mut self) -> Option<Arc<Request>> {
-        if self.flying.len() >= self.window || self.items_flying >= MAX_ITEMS_IN_FLIGHT {
+        if !self.can_take_off() {
             return None;
         }
         let flight = self.grounded.pop_front().or_else(|| self.board())?;
@@ -153,16 +174,16 @@ impl Batcher {
         let flight = self.flying.get(&wire.request_number).ok_or_else(Failure::nonsense)?;
         let receipts = Receipts::from_wire(wire, flight.request.len()).ok_or_else(Failure::nonsense)?;
         self.items_flying -= receipts.outcomes.len();
-        self.window = self.max_window.min(self.window + 1);
+        self.window = self.max_window.min(self.window + self.growth);
         self.flying.remove(&wire.request_number).expect("it was just seen").land(Ok(receipts));
         Ok(())
     }
 
     /// The stream has ended, so all that flew on it must be sent again.
     pub fn ground(&mut self, overloaded: bool) {
-        self.window = match overloaded {
-            true => (self.flying.len() / 2).max(1),
-            false => self.window.min(WINDOW_AFTER_FAILURE),
+        (self.window, self.growth) = match overloaded {
+            true => ((self.flying.len() / 2).max(1), 1),
+            false => (self.window.min(WINDOW_AFTER_FAILURE), BRISK_GROWTH),
         };
         for flight in std::mem::take(&mut self.flying).into_values().rev() {
             self.grounded.push_front(flight);
@@ -196,5 +217,46 @@ impl Batcher {
 
         let in_flights = self.grounded.iter().chain(self.flying.values()).filter_map(Flight::deadline);
         self.next_deadline = in_flights.chain(self.waiting.iter().map(|one| one.caller.latest)).min();
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+    use crate::AccountId;
+
+    pub fn unmerged() -> Batcher {
+        let options = Options { merge: false, max_in_flight: 100_000, ..Options::default() };
+        Batcher::new(Arc::new(Numbering::new()), &options)
+    }
+
+    pub fn payment(transfers: usize) -> Payment {
+        let caller = Caller::new(Duration::from_secs(60), oneshot::channel().0);
+        Payment { transfers: vec![Transfer::new(AccountId(1), AccountId(2), 3); transfers], caller }
+    }
+
+    pub fn answer(batcher: &mut Batcher, request_number: u64) {
+        let outcomes = vec![mendlog_api::Outcome::Accepted.into()].into();
+        let wire = WriteResponseView { request_number, first_position: 1, outcomes, ..Default::default() };
+        batcher.answer(&wire).unwrap();
+    }
+
+    /// How many of a backlog leave in each of four round trips, after a failure with 100 in flight.
+    fn rounds_after(overloaded: bool) -> [usize; 4] {
+        let mut batcher = unmerged();
+        (0..20_000).for_each(|_| batcher.push(payment(1)));
+        (0..100).for_each(|_| drop(batcher.take_off()));
+        batcher.ground(overloaded);
+        [(); 4].map(|()| {
+            let sent: Vec<_> = std::iter::from_fn(|| batcher.take_off()).collect();
+            sent.iter().for_each(|request| answer(&mut batcher, request.number));
+            sent.len()
+        })
+    }
+
+    #[test]
+    fn a_backlog_leaves_briskly_after_a_fail_over_and_warily_after_overload() {
+        assert_eq!(rounds_after(false), [32, 256, 2048, 16_384]);
+        assert_eq!(rounds_after(true), [50, 100, 200, 400]);
     }
 }

@@ -20,7 +20,7 @@ use hyper::body::Incoming;
 use hyper::client::conn::http2;
 use hyper::http::uri::Authority;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use mendlog_api::{GetStatusRequest, GetTransfersRequest, LedgerServiceClient, ReplicaServiceClient};
+use mendlog_api::{GetStatusRequest, GetTransfersRequest, LedgerServiceClient, ReplicaServiceClient, Role};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -216,6 +216,12 @@ impl Services {
             Ok(Arc::new(services))
         });
         timeout(limit, dial).await.unwrap_or(Err(Failure::Silent(limit)))
+    }
+
+    /// Whether the replica answers, and is not still finding its place after a start.
+    pub async fn is_up(&self) -> bool {
+        let status = self.replica.get_status(GetStatusRequest::default()).await;
+        status.is_ok_and(|status| status.view().role != Role::Recovering)
     }
 
     async fn greet(&self) -> Result<(), Failure> {

@@ -16,7 +16,8 @@ pub struct Options {
     /// How long a call may take, with all its retries. The default is 10 s.
     pub deadline: Duration,
     /// How long a silent replica is waited for before another is tried. The client waits longer by itself
-    /// for large requests, and where answers are usually slow. The default is 200 ms.
+    /// for large requests, where answers are usually slow, and for payments at a replica that shows that it is
+    /// up. The default is 200 ms.
     pub patience: Duration,
     /// For about how long its first replica must be healthy before a client that has left goes back, which
     /// evens the load out again after a fail-over. The default is 30 s.

@@ -7,10 +7,12 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Fuse, FusedFuture, FutureExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use crate::batcher::{Batcher, Flight, Payment};
+use crate::cadence::Cadence;
 use crate::link::{Failure, Link};
 use crate::outbox;
 use crate::request::Numbering;
@@ -94,39 +96,48 @@ impl Pipeline {
     }
 
     /// Opens a stream over `link`, and serves it until it fails, or the client has gone home again.
-    async fn stream(&mut self, link: &Link, returns: u64) -> Result<(), Stop> {
-        let patience = self.patience(0);
-        let opened = self.attend(timeout(patience, link.open())).await?;
+    async fn stream(&mut self, link: &Arc<Link>, returns: u64) -> Result<(), Stop> {
+        let (patience, route) = (self.patience(0), self.route.clone());
+        let opened = self.attend(timeout(patience, route.open(link))).await?;
         let services = opened.map_err(|_| Failure::Silent(patience))??;
         let (outbox, mut answers) = outbox::open(&services).await?;
 
-        let mut silent_since = Instant::now();
+        let (mut silent_since, mut cadence) = (Instant::now(), Cadence::default());
+        let mut vigil = pin!(Fuse::terminated());
         loop {
+            let (now, mut held_until) = (Instant::now(), None);
             if self.batcher.oldest_flying().is_none() {
-                silent_since = Instant::now();
+                silent_since = now;
             }
             if self.route.returns() == returns {
-                outbox.send(std::iter::from_fn(|| self.batcher.take_off()));
+                held_until = cadence.holds(&self.batcher, now);
+                if held_until.is_none() {
+                    outbox.send(std::iter::from_fn(|| cadence.take_off(&mut self.batcher, now)));
+                }
             } else if self.batcher.oldest_flying().is_none() {
                 // All that was sent here is answered, so nothing is sent twice.
                 return Ok(());
             }
-            let give_up = self.batcher.oldest_flying().map(|items| silent_since + self.patience(items));
-            self.set_alarm(give_up);
+            let oldest = self.batcher.oldest_flying().filter(|_| vigil.is_terminated());
+            let half_patience = oldest.map(|items| self.patience(items) / 2);
+            self.set_alarm(half_patience.map(|half| silent_since + half).into_iter().chain(held_until).min());
 
             tokio::select! {
                 biased;
                 answer = answers.message() => {
                     let ended = || Failure::Unreachable("it ended the stream".to_owned());
-                    self.batcher.answer(answer?.ok_or_else(ended)?.view())?;
-                    let now = Instant::now();
+                    let (answer, now) = (answer?.ok_or_else(ended)?, Instant::now());
+                    self.batcher.answer(answer.view())?;
+                    cadence.on_answer(answer.view().request_number, now);
                     self.pace.record(now - std::mem::replace(&mut silent_since, now));
                     self.retries = Retries::default();
+                    vigil.set(Fuse::terminated());
                 }
+                () = &mut vigil => return Err(Failure::Silent(silent_since.elapsed()).into()),
                 () = &mut self.alarm => {
                     let now = self.expire();
-                    if give_up.is_some_and(|limit| now >= limit) {
-                        return Err(Failure::Silent(now - silent_since).into());
+                    if let Some(half) = half_patience.filter(|&half| now >= silent_since + half) {
+                        vigil.set(Box::pin(route.sit_out(&services, half)).fuse());
                     }
                 }
                 payment = self.payments.recv() => self.take_in(payment)?,
@@ -161,9 +172,9 @@ impl Pipeline {
         self.retries.patience(&self.route, &self.pace, items)
     }
 
-    fn set_alarm(&mut self, give_up: Option<Instant>) {
+    fn set_alarm(&mut self, event: Option<Instant>) {
         let deadline = self.batcher.next_deadline().map(|next| next.max(self.expired_at + DEADLINE_GRAIN));
-        if let Some(due) = deadline.into_iter().chain(give_up).min()
+        if let Some(due) = deadline.into_iter().chain(event).min()
             && due < self.alarm.deadline()
         {
             self.alarm.as_mut().reset(due);

@@ -1,8 +1,9 @@
 //! Which replica a client talks to, how long it waits there, and when it moves on.
 //!
 //! Any replica takes any call, so a client never looks for the primary. It stays where it is until an
-//! error or a silence, and then takes the next address. Moving needlessly is cheap and safe, since a write
-//! that is sent twice runs once; so patience starts short, and grows while moving does not help.
+//! error or a silence, and then takes the next address. Moving needlessly is safe, since a write that is
+//! sent twice runs once; so patience starts short, and grows while moving does not help. But it is not free
+//! when every client does it at once, so a replica that shows that it is up is given longer.
 //!
 //! Its first replica is its *home*. While it is away it looks in there now and then, and goes back once all
 //! has been well for a while. Otherwise each restart would leave one replica idle, and the others busier.
@@ -16,7 +17,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::error::require;
 use crate::link::{Address, Failure, Link, Services};
@@ -31,6 +32,10 @@ const MAX_PAUSE: Duration = Duration::from_millis(250);
 const OVERLOADS_BEFORE_MOVING: u32 = 4;
 /// After an outage every caller has a write to resolve. All at once, they would make another outage.
 const WRITES_AT_ONCE: usize = 32;
+/// A greeting needs no primary, so it is slow after this part of the patience that allows for a fail-over.
+const GREETING_PART: u32 = 4;
+/// How many times `Options::patience` a stream waits further at a replica that is up.
+const REPRIEVE: u32 = 2;
 const HOME: usize = 0;
 /// How many probes in a row its home must answer before a client goes back.
 const PROBES: u32 = 3;
@@ -67,6 +72,10 @@ struct Place {
 }
 
 impl Place {
+    fn next(&self) -> usize {
+        (self.current + 1) % self.links.len()
+    }
+
     fn renew(&mut self, replica: usize) -> Arc<Link> {
         self.links[replica] = Arc::new(self.links[replica].again());
         self.links[replica].clone()
@@ -112,12 +121,48 @@ impl Route {
         self.returns.load(Relaxed)
     }
 
+    /// Waits until `link` is open. Replicas are lost by the site, so if one that the client has moved to is slow
+    /// to greet it, the next is greeted too. Should that answer first, this one counts as silent.
+    pub async fn open(&self, link: &Arc<Link>) -> Result<Arc<Services>, Failure> {
+        let overtaken = async {
+            let began = Instant::now();
+            sleep(self.options.patience / GREETING_PART).await;
+            match self.beyond(link) {
+                Some(next) if next.open().await.is_ok() => Err(Failure::Silent(began.elapsed())),
+                _ => pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            opened = link.open() => opened,
+            silent = overtaken => silent,
+        }
+    }
+
+    /// Not from home: when many clients start together all greetings are slow, and more would not help.
+    fn beyond(&self, link: &Arc<Link>) -> Option<Arc<Link>> {
+        let place = self.place.lock();
+        (place.current != HOME && Arc::ptr_eq(&place.links[place.current], link))
+            .then(|| place.links[place.next()].clone())
+    }
+
+    /// Ends when a stream whose patience has so long `left` should give up, if it is still silent then.
+    ///
+    /// If the replica is up, the silence is most likely a change of primary, and the same everywhere. Its door
+    /// will send everything again by itself, sooner than the client could do so elsewhere.
+    pub async fn sit_out(&self, services: &Services, left: Duration) {
+        let end = Instant::now() + left;
+        let is_up = timeout_at(end, services.is_up()).await.unwrap_or(false);
+        sleep_until(if is_up { end + self.options.patience * REPRIEVE } else { end }).await;
+    }
+
     /// Many calls see one link fail, and only the first of them moves the client.
     fn leave(&self, failed: &Arc<Link>) {
         let place = &mut *self.place.lock();
         if Arc::ptr_eq(&place.links[place.current], failed) {
             place.stats.moves += 1;
-            place.current = (place.current + 1) % place.links.len();
+            place.current = place.next();
+            place.renew(place.next());
             place.renew(place.current);
             if !std::mem::replace(&mut place.watching, true) {
                 tokio::spawn(Self::watch_home(self.itself.clone(), self.options.return_after / PROBES));
@@ -181,7 +226,7 @@ impl Route {
             let (link, began) = (self.link(), Instant::now());
             let limit = deadline.min(began + retries.patience(self, &self.pace, items));
             let silence = Failure::Silent(limit.saturating_duration_since(began));
-            let failure = match wait(link.open(), limit, &mut overdue).await {
+            let failure = match wait(self.open(&link), limit, &mut overdue).await {
                 Waited::Overtaken(answer) => return Ok(answer),
                 Waited::InVain => silence,
                 Waited::Done(Err(failure)) => failure,

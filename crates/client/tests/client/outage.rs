@@ -28,6 +28,29 @@ async fn going_round_and_round_the_replicas_takes_one_connection_to_each() {
 }
 
 #[tokio::test]
+async fn a_change_of_primary_is_waited_out_at_a_replica_that_is_up() {
+    let patience = 3 * SOON;
+    let fake = Fake::start(&[&[Cue::AnswerAfter(patience + SOON)], &[]]).await;
+    let client = fake.client(Options { patience, ..Options::default() });
+
+    client.pay(of(5)).await.unwrap();
+
+    assert_eq!(fake.heard(), [(0, 1)]);
+}
+
+#[tokio::test]
+async fn a_second_dead_replica_does_not_take_a_second_patience() {
+    let fake = Fake::start(&[&[Cue::Fail(Unavailable)], &[], &[]]).await;
+    fake.set_frozen(1, true);
+    let patience = 12 * SOON;
+    let client = fake.client(Options { patience, deadline: patience, ..Options::default() });
+
+    client.pay(of(5)).await.unwrap();
+
+    assert_eq!(fake.heard(), [(0, 1), (2, 1)]);
+}
+
+#[tokio::test]
 async fn callers_that_give_up_on_a_frozen_replica_do_not_each_dial_it() {
     let fake = Fake::start(&[&[]]).await;
     fake.set_frozen(0, true);
