@@ -17,8 +17,10 @@ use mendlog_client::{
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand_distr::Exp1;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 
 use super::Args;
@@ -55,7 +57,9 @@ pub fn run(args: &Args, books: &Books) -> Result<Tally> {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let threads = args.threads.map_or((cores / 2).clamp(1, 4), usize::from).min(args.clients.into());
+    // Four are nearly full at 150,000 single transfers a second, and then much of each wait is theirs.
+    let usual_threads = (cores / 2).clamp(1, 8);
+    let threads = args.threads.map_or(usual_threads, usize::from).min(args.clients.into());
     let mut options = args.cluster.options()?;
     if !args.merge {
         (options.merge, options.max_in_flight) = (false, MAX_IN_FLIGHT);
@@ -145,10 +149,13 @@ impl<'a> Driver<'a> {
             start: shared.begin(),
         };
         if shared.failed_to_connect.get().is_none() {
+            let worked_before = thread_time();
             match args.rate {
                 Some(rate) => driver.open_loop(&senders, rate, &shared.beats[index]).await,
                 None => driver.closed_loop(&senders).await,
             }
+            driver.tally.borrow_mut().busy =
+                (thread_time() - worked_before).div_duration_f64(driver.start.elapsed());
             join_all(senders.iter().map(|sender| driver.finish(sender))).await;
         }
         driver.tally.into_inner()
@@ -277,6 +284,11 @@ impl<'a> Driver<'a> {
     }
 }
 
+/// For how long the calling thread has had a processor.
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+}
+
 /// Makes this thread's clients, and has each connect before the clock starts.
 async fn connect(shared: &Shared<'_>, thread: usize) -> mendlog_client::Result<Vec<Sender>> {
     let args = shared.args;
@@ -284,9 +296,11 @@ async fn connect(shared: &Shared<'_>, thread: usize) -> mendlog_client::Result<V
     let total: f64 = (1..=args.clients).map(weight).sum();
     let ranks = (1..=args.clients).skip(thread).step_by(shared.beats.len());
     try_join_all(ranks.map(async |rank| {
-        // In turn rather than at random, so that runs load the replicas alike and can be compared.
+        // Homes go in turn, so that runs load the replicas alike and can be compared. The rest is drawn, as a
+        // client's order usually is, or all who lose a replica would arrive at the same one.
         let mut addresses = args.cluster.addresses.clone();
         addresses.rotate_left(usize::from(rank) % args.cluster.addresses.len());
+        addresses[1..].shuffle(&mut rand::rng());
         let client = Client::new(addresses, Options { in_order: true, ..shared.options.clone() })?;
         client.account(AccountId(shared.books.first_account)).await?;
         let stats_at_start = client.stats();

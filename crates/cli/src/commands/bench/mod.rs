@@ -69,7 +69,7 @@ pub struct Args {
     /// The share of payments, from 0 to 1, that are a hold and then its post or void
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = up_to(1.0))]
     holds: f64,
-    /// Threads that make the load [default: half the cores, and at most 4]
+    /// Threads that make the load [default: half the cores, and at most 8]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
     /// The step of the timeline in --json

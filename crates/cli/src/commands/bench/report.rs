@@ -11,6 +11,8 @@ use super::books::Books;
 use super::tally::{Step, Tally, Waits, no_waits};
 
 const WINDOW: Duration = Duration::from_secs(10);
+/// In percent of a thread's time.
+const TOO_BUSY: u8 = 80;
 
 /// Counts are of transfers, not of requests.
 #[derive(Serialize)]
@@ -32,6 +34,7 @@ pub struct Report {
     overloads: u64,
     moves: u64,
     own_delay_ms: Percentiles,
+    own_busy_percent: u8,
     checked: bool,
     looked_up: usize,
     wrong: u64,
@@ -102,6 +105,7 @@ impl Report {
             overloads: tally.overloads,
             moves: tally.moves,
             own_delay_ms: Percentiles::of(&tally.lateness),
+            own_busy_percent: (100.0 * tally.busy).round() as u8,
             checked,
             looked_up: tally.sample.len(),
             wrong: tally.wrong,
@@ -162,6 +166,16 @@ impl fmt::Display for Report {
             "clients        changed replica {moves} times, were told to slow down {overloads} times"
         )?;
         writeln!(f, "own delay      p99 {:.2} ms of the wait was this program's", self.own_delay_ms.p99)?;
+        let advice = if self.own_busy_percent >= TOO_BUSY {
+            ", which adds to the waits: try more --threads"
+        } else {
+            ""
+        };
+        writeln!(
+            f,
+            "own load       its busiest thread worked {}% of the time{advice}",
+            self.own_busy_percent
+        )?;
         match self.checked {
             true => {
                 write!(f, "checked        every outcome and balance, and {looked_up} look-ups: {wrong} wrong")

@@ -42,6 +42,8 @@ pub struct Tally {
     moments: Vec<Moment>,
     /// How long after it was due each request was handed to its client: the benchmark's own delay.
     pub lateness: Waits,
+    /// The share of the run for which the busiest thread worked. Near 1, answers wait to be read.
+    pub busy: f64,
     pub shed: u64,
     pub failed: u64,
     /// Those of the failed that may have run.
@@ -64,6 +66,7 @@ impl Tally {
             steps: Vec::new(),
             moments: Vec::new(),
             lateness: no_waits(),
+            busy: 0.0,
             shed: 0,
             failed: 0,
             unknown: 0,
@@ -152,6 +155,7 @@ impl Tally {
             ours.answered |= theirs.answered;
         }
         self.lateness += other.lateness;
+        self.busy = self.busy.max(other.busy);
         self.shed += other.shed;
         self.failed += other.failed;
         self.unknown += other.unknown;
