@@ -48,14 +48,15 @@ A snapshot's real slices are half as large again. A roster's are this size, and 
 
 ## Restart
 
-`scripts/bench/capacity.py restart --replicas 3`, with the data in memory. The machine was saturated, and these ran at the lowest priority, so
-**none of them is within the 20 s** that a quiet machine met with 12. The first two ran at the same time on the same ten cores, and are the comparison.
+`scripts/bench/capacity.py restart --replicas 3`, with the data in memory. The machine was busy, and these ran at the lowest priority, so
+**only the last is within the 20 s** that a quiet machine met with 12 before rosters. The first two ran at the same time on the same ten cores, and are the comparison.
 
 | | Load average | To replay | Loaded | Serving | Peak memory, MiB |
 |---|---|---|---|---|---|
 | Before | 43 | 16.0 million | 10.8 s | 25.6 s | 4,148 to 4,223 |
 | With rosters | 43 | 15.8 million | 10.7 s | 25.6 s | 4,123 to 4,181 |
 | With rosters, by itself | 36 | 15.9 million | 8.6 s | 21.3 s | |
+| The same | 30 | 15.9 million | 8.0 s | 17.1 s | 4,119 to 4,144 |
 
 Loading reads fewer bytes, but passes over the accounts twice.
 
