@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, getrlimit};
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -22,11 +23,17 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// Enough for every bank to come at once from a replica that has died.
 const BACKLOG: u32 = 4096;
 
+/// Where packets may be huge, as on loopback and in tunnels, a young connection's window can be smaller than
+/// one of them. A sender with a backlog then waits 200 ms for room that never comes (`journal/packets.md`).
+const LARGEST_SEGMENT: u32 = 16 << 10;
+
 /// Listens on the first of a name's addresses that will have it.
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let bind = |address: SocketAddr| {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
+        // Only speed depends on it.
+        SockRef::from(&socket).set_tcp_mss(LARGEST_SEGMENT).ok();
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
@@ -113,6 +120,14 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_caller_is_told_to_send_segments_that_fit_a_small_window() {
+        let listener = listen("127.0.0.1:0").await.unwrap();
+        let caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+
+        assert!(SockRef::from(&caller).tcp_mss().unwrap() <= LARGEST_SEGMENT);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn the_silent_make_way_for_newcomers_and_then_time_out() {
