@@ -43,7 +43,7 @@ async fn a_second_dead_replica_does_not_take_a_second_patience() {
     let fake = Fake::start(&[&[Cue::Fail(Unavailable)], &[], &[]]).await;
     fake.set_frozen(1, true);
     let patience = 12 * SOON;
-    let client = fake.client(Options { patience, deadline: patience, ..Options::default() });
+    let client = fake.client(Options { patience, deadline: 9 * SOON, ..Options::default() });
 
     client.pay(of(5)).await.unwrap();
 
