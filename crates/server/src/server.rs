@@ -15,8 +15,7 @@ use tokio::runtime;
 use crate::driver::{Clock, Driver, Handle};
 use crate::monitor::Monitor;
 use crate::peers::{Links, Runtimes};
-use crate::threads::home::{self, Room};
-use crate::threads::{Urgency, spawn_janitor, spawn_runtime, spawn_warmers, usual_client_threads};
+use crate::threads::{Urgency, home, spawn_janitor, spawn_runtime, spawn_warmers, usual_client_threads};
 use crate::{DirectoryError, FileDisk, Security, lobby, monitor, rpc};
 
 /// How long a replica that is told to stop waits for another to take over.
@@ -70,7 +69,7 @@ impl Server {
         assert_eq!(peers.len(), usize::from(config.cluster.replicas));
         let open_files = raise_open_file_limit();
         let runtimes = Runtimes {
-            live: spawn_runtime("live".into(), Urgency::Commit(Room::Sockets))?,
+            live: spawn_runtime("live".into(), Urgency::Commit)?,
             bulk: spawn_runtime("bulk".into(), Urgency::Background)?,
         };
         let peer_listener = bind(&runtimes.live, "peers", peer_listen).await?;

@@ -5,10 +5,10 @@
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 
-use crate::context::Context;
-
 /// How many more gossip periods must have been bad than good, the first time.
 const PERIODS: u32 = 16;
+/// After so many good periods in a row, earlier troubles are forgotten.
+const PERIODS_TO_FORGET: u32 = 1024;
 
 #[derive(Default)]
 pub(crate) struct Misses {
@@ -18,6 +18,7 @@ pub(crate) struct Misses {
     chronic: bool,
     /// If everyone's links are as bad, giving way only adds view changes, so each time it takes longer.
     times: u32,
+    good_in_a_row: u32,
 }
 
 impl Misses {
@@ -25,10 +26,14 @@ impl Misses {
         self.pulling.insert(from);
     }
 
-    pub fn end_period(&mut self, cx: &Context) {
-        // Fewer would leave a majority that needs no pull.
-        let is_bad = std::mem::take(&mut self.pulling).len() >= cx.quorums.witnesses();
+    /// It takes as many pullers as `witnesses` to make a period bad. Fewer leave a majority that needs no pull.
+    pub fn end_period(&mut self, witnesses: usize) {
+        let is_bad = std::mem::take(&mut self.pulling).len() >= witnesses;
         self.bad_periods = if is_bad { self.bad_periods + 1 } else { self.bad_periods.saturating_sub(1) };
+        self.good_in_a_row = if is_bad { 0 } else { self.good_in_a_row + 1 };
+        if self.good_in_a_row == PERIODS_TO_FORGET {
+            *self = Self::default();
+        }
         if !self.chronic && self.bad_periods >= PERIODS << (2 * self.times).min(16) {
             self.chronic = true;
             self.times += 1;
@@ -41,5 +46,30 @@ impl Misses {
 
     pub fn are_chronic(&self) -> bool {
         self.chronic
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Counts the bad periods that it takes, and then lets so many good ones pass.
+    fn spell(misses: &mut Misses, good_after: u32) -> u32 {
+        let mut bad = 0;
+        while !misses.are_chronic() {
+            misses.on_pull(ReplicaId(1));
+            misses.end_period(1);
+            bad += 1;
+        }
+        (0..good_after).for_each(|_| misses.end_period(1));
+        bad
+    }
+
+    #[test]
+    fn each_spell_takes_longer_to_tell_unless_there_has_been_a_long_calm() {
+        let mut misses = Misses::default();
+        let spells = [PERIODS, PERIODS, PERIODS_TO_FORGET, 0].map(|good| spell(&mut misses, good));
+
+        assert_eq!(spells, [PERIODS, 4 * PERIODS, 16 * PERIODS, PERIODS]);
     }
 }

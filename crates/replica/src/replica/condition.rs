@@ -102,7 +102,7 @@ impl Replica {
         let shelf = &self.keeper.shelf;
         let whole = shelf.manifest().filter(|_| shelf.has_whole_checkpoint());
         let own_latency = self.desk.as_mut().map(|desk| desk.take_worst_latency());
-        self.misses.end_period(&self.cx);
+        self.misses.end_period(self.cx.quorums.witnesses());
         self.health.observe_latency(&self.cx, own_latency);
         let gossip = Gossip {
             view: self.node.oath().view,

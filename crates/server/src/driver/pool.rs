@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use super::{Handle, Input};
 use crate::disk::gait;
 use crate::threads::Urgency;
-use crate::threads::home::Room;
 
 fn width(lane: Lane) -> usize {
     match lane {
@@ -27,7 +26,7 @@ fn width(lane: Lane) -> usize {
 
 fn urgency(lane: Lane) -> Urgency {
     match lane {
-        Lane::Log | Lane::Record | Lane::Apply => Urgency::Commit(Room::Jobs),
+        Lane::Log | Lane::Record | Lane::Apply => Urgency::Commit,
         Lane::Resolve | Lane::Read => Urgency::Live,
         Lane::Background => Urgency::Background,
     }

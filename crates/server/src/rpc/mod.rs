@@ -45,7 +45,6 @@ use crate::driver::Handle;
 use crate::lobby::{Lobby, Seat};
 use crate::monitor::Monitor;
 use crate::security::Wire;
-use crate::threads::home::Room;
 use crate::threads::{self, Urgency};
 use back_room::BackRoom;
 use dispatch::Dispatcher;
@@ -126,7 +125,7 @@ pub fn start(
 ) -> io::Result<Replies> {
     let mut replies = Replies::default();
     let open = |number| {
-        let runtime = threads::spawn_runtime(format!("clients-{number}"), Urgency::Commit(Room::Sockets))?;
+        let runtime = threads::spawn_runtime(format!("clients-{number}"), Urgency::Commit)?;
         let dispatcher = Dispatcher::open(&house, &runtime, &mut replies);
         let (service, back_room) = (service(&house, dispatcher.clone()), BackRoom::open(number)?);
         Ok(Arc::new(ClientThread { house: house.clone(), runtime, service, dispatcher, back_room }))

@@ -1,13 +1,12 @@
 //! Keeping the threads of a commit on a few cores, while that is good for them.
 //!
 //! On a large machine the scheduler wakes each of them wherever there is room, which is seldom where it last ran.
-//! It then finds the caches cold, or waits behind a stranger. Kept to a *home* of about four cores they take a
-//! fifth off the tail of latency (`journal/home-cores.md`). Replicas that share a machine have homes side by side.
+//! It then finds the caches cold, or waits behind a stranger. Kept to a *home* of about four cores they take an
+//! eighth or more off the tail of latency (`journal/home-cores.md`). Replicas that share a machine have homes side by side.
 //!
 //! But a thread that is kept somewhere cannot get away from a greedy neighbour. So they are watched, and as soon
 //! as one seems short of room all may run anywhere again, and try their home later.
 
-use std::ops::Range;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -25,25 +24,16 @@ const FIRST_ABSENCE: Duration = Duration::from_secs(1);
 const LONGEST_ABSENCE: Duration = Duration::from_secs(32);
 const GOOD_STAY: Duration = Duration::from_secs(5);
 
-/// A part of the home.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Room {
-    /// The driver and the client threads, with a core for each.
-    Sockets,
-    /// Appending, recording and applying. They mostly wait, and share one core.
-    Jobs,
-}
-
 /// Threads that the watcher has yet to meet.
-static NEWCOMERS: Mutex<Vec<(Pid, Room)>> = Mutex::new(Vec::new());
+static NEWCOMERS: Mutex<Vec<Pid>> = Mutex::new(Vec::new());
 
-/// Says where the calling thread belongs, if anywhere.
-pub fn register(room: Option<Room>) {
+/// Says whether the calling thread belongs at home.
+pub fn register(belongs: bool) {
     // A thread begins with the cores of the one that made it.
     if let Ok(anywhere) = anywhere() {
         sched_setaffinity(None, &anywhere).ok();
     }
-    NEWCOMERS.lock().extend(room.map(|room| (gettid(), room)));
+    NEWCOMERS.lock().extend(belongs.then(gettid));
 }
 
 /// The main thread is never moved, so its cores are those that the operator gave the process.
@@ -57,13 +47,10 @@ pub fn spawn_watcher(config: &Config, client_threads: usize) -> io::Result<()> {
         let (mut residents, mut stay) = (Vec::new(), Stay::new(Instant::now()));
         while let Ok(anywhere) = anywhere() {
             let (now, mut cramped) = (Instant::now(), false);
-            residents.extend(NEWCOMERS.lock().drain(..).map(|(id, room)| Resident::new(id, room, now)));
+            residents.extend(NEWCOMERS.lock().drain(..).map(|id| Resident::new(id, now)));
             residents.iter_mut().for_each(|resident| cramped |= resident.was_cramped(now));
-            let at_home = stay.goes_on(now, cramped);
-            for resident in &mut residents {
-                let home = plan.cores(resident.room, &anywhere).filter(|_| at_home);
-                resident.keep_to(home.unwrap_or(anywhere));
-            }
+            let home = plan.cores(&anywhere).filter(|_| stay.goes_on(now, cramped));
+            residents.iter_mut().for_each(|resident| resident.keep_to(home.unwrap_or(anywhere)));
             thread::sleep(PERIOD);
         }
     };
@@ -79,26 +66,21 @@ struct Plan {
 
 impl Plan {
     /// `None` unless every replica could have a home of its own here. On a small machine there is little to gain.
-    fn cores(self, room: Room, allowed: &CpuSet) -> Option<CpuSet> {
+    fn cores(self, allowed: &CpuSet) -> Option<CpuSet> {
+        // One for the driver, and one for appending, recording and applying, which mostly wait.
         let size = self.client_threads + 2;
-        let first = self.me * size;
-        let share: Range<usize> = match room {
-            Room::Sockets => first..first + size - 1,
-            Room::Jobs => first + size - 1..first + size,
-        };
         if (allowed.count() as usize) < size * self.replicas.max(2) {
             return None;
         }
         let mut cores = CpuSet::new();
         let allowed = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
-        allowed.skip(share.start).take(share.len()).for_each(|core| cores.set(core));
+        allowed.skip(self.me * size).take(size).for_each(|core| cores.set(core));
         Some(cores)
     }
 }
 
 struct Resident {
     id: Pid,
-    room: Room,
     cores: Option<CpuSet>,
     seen: (Instant, Option<Usage>),
 }
@@ -111,8 +93,8 @@ struct Usage {
 }
 
 impl Resident {
-    fn new(id: Pid, room: Room, now: Instant) -> Self {
-        Self { id, room, cores: None, seen: (now, Usage::of(id)) }
+    fn new(id: Pid, now: Instant) -> Self {
+        Self { id, cores: None, seen: (now, Usage::of(id)) }
     }
 
     /// Since it was last asked. On a kernel that cannot tell, it always was.
@@ -182,9 +164,8 @@ mod tests {
         let plan = Plan { me: 1, replicas: 3, client_threads: 2 };
         let even = |count: usize| set((0..count).map(|core| 2 * core));
 
-        assert_eq!(plan.cores(Room::Sockets, &even(12)), Some(set([8, 10, 12])));
-        assert_eq!(plan.cores(Room::Jobs, &even(12)), Some(set([14])));
-        assert_eq!(plan.cores(Room::Sockets, &even(11)), None);
+        assert_eq!(plan.cores(&even(12)), Some(set([8, 10, 12, 14])));
+        assert_eq!(plan.cores(&even(11)), None);
     }
 
     #[test]

@@ -13,13 +13,12 @@ use rustix::process::{getpid, getpriority_process};
 use tokio::runtime::{Builder, Handle};
 
 use crate::FileDisk;
-use home::Room;
 
 /// Whether a payment waits for a thread.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
-    /// Every payment does, and there is just one of its kind or two. It has a place in the [`home`].
-    Commit(Room),
+    /// Every payment does, and there are only one or two of its kind. These keep to a [`home`].
+    Commit,
     Live,
     Background,
 }
@@ -31,11 +30,11 @@ impl Urgency {
     pub fn declare(self) {
         const SHORT_TURN_NANOS: u64 = 300_000;
         const PRECEDENCE: i32 = 10;
-        home::register(if let Self::Commit(room) = self { Some(room) } else { None });
+        home::register(self == Self::Commit);
         // The main thread's, since a new thread begins with that of the one that made it.
         let Ok(usual) = getpriority_process(Some(getpid())) else { return };
         match self {
-            Self::Commit(_) | Self::Live => {
+            Self::Commit | Self::Live => {
                 _ = [usual - PRECEDENCE, usual].iter().any(|&nice| schedule(nice, SHORT_TURN_NANOS))
             }
             Self::Background => _ = schedule(usual, 0),
