@@ -21,12 +21,17 @@ const READS: Terms = Terms { floor: 0.02, ceiling: 1.0, step: 0.01, headroom: Du
 /// A read that was slow for its size, as a statement's is, has waited for the disk and not kept it busy.
 const LONGEST_REST_PER_ITEM: Duration = Duration::from_micros(40);
 
-/// What chores read and write for each entry, with some to spare, and the least that they are given.
-const CHORE_BYTES: f64 = 200.0;
-const CHORE_FLOOR: f64 = 24.0 * MB;
+/// What is spent on chapters for each entry, with half as much again to spare, and the least that a chore is given.
+const CHAPTER_BYTES: f64 = 90.0;
+const CHORE_FLOOR: f64 = 8.0 * MB;
+/// Likewise on each merge, which then ends after two thirds of the time that it has.
+const MERGE_BYTES: f64 = 60.0;
+/// At so many entries a second both are doubled. Nobody then counts milliseconds, and memory is scarcer.
+const FLAT_OUT: f64 = 1e6;
 /// Likewise for a snapshot, whose steps are charged for the accounts that they walk as if each were 26 bytes. Entries
 /// that arrive meanwhile must be replayed after a crash: at this pace, 6 million of them for 40 million accounts.
 const SNAPSHOT_BYTES: f64 = 180.0;
+const SNAPSHOT_FLOOR: f64 = 24.0 * MB;
 
 /// A rate, spent in lumps. The default is no limit.
 #[derive(Clone, Copy, Default)]
@@ -84,8 +89,10 @@ impl Duty {
 pub(crate) struct Budget {
     /// For catch-up and scrubbing.
     pub sweeps: Allowance,
-    /// For chapters, merges and rosters.
-    pub chores: Allowance,
+    /// For chapters and rosters.
+    pub chapters: Allowance,
+    /// As much as one merge needs.
+    pub merges: Allowance,
     pub snapshots: Allowance,
     pub heavy_reads: Duty,
     sweep_rate: Throttle,
@@ -119,7 +126,8 @@ impl Budget {
     pub fn new() -> Self {
         Self {
             sweeps: Allowance::default(),
-            chores: Allowance::default(),
+            chapters: Allowance::default(),
+            merges: Allowance::default(),
             snapshots: Allowance::default(),
             heavy_reads: Duty::default(),
             sweep_rate: Throttle::new(SWEEPS),
@@ -131,7 +139,8 @@ impl Budget {
 
     /// Takes the worst latency of the last gossip period, which is zero if there was no traffic.
     pub fn observe(&mut self, cx: &Context, latency: Duration, applied: Position, commit: Position) {
-        let chores = self.applied.observe(cx, applied) * CHORE_BYTES;
+        let entries = self.applied.observe(cx, applied);
+        let chores = |bytes: f64| CHORE_FLOOR.max(bytes * entries * (1.0 + entries / FLAT_OUT));
         // Not by what is applied: a snapshot takes turns with applying, and would slow a replay down.
         let snapshots = self.committed.observe(cx, commit) * SNAPSHOT_BYTES;
         let period = cx.tuning.gossip_period();
@@ -140,7 +149,8 @@ impl Budget {
         let limited = cx.tuning.budget && !latency.is_zero();
         self.sweeps.bytes_per_second = limited.then(|| self.sweep_rate.adjust(latency, swept));
         self.heavy_reads.share = limited.then(|| self.read_share.adjust(latency, read));
-        self.chores.bytes_per_second = limited.then_some(CHORE_FLOOR.max(chores));
-        self.snapshots.bytes_per_second = limited.then_some(CHORE_FLOOR.max(snapshots));
+        self.chapters.bytes_per_second = limited.then_some(chores(CHAPTER_BYTES));
+        self.merges.bytes_per_second = limited.then_some(chores(MERGE_BYTES));
+        self.snapshots.bytes_per_second = limited.then_some(SNAPSHOT_FLOOR.max(snapshots));
     }
 }

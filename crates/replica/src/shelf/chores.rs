@@ -51,6 +51,7 @@ impl Chores {
             return;
         }
         let step_bytes = STEP_BLOCKS.min(cx.store.geometry().chapter_blocks.into()) * BLOCK_SIZE as u64;
+        let merges = self.running.values().filter(|(kind, _)| *kind == ChoreKind::Merge).count() as u64;
         let numbers = self
             .running
             .range(self.last + 1..)
@@ -58,9 +59,13 @@ impl Chores {
             .map(|(&number, _)| number);
         for number in numbers.collect::<Vec<_>>() {
             let Some((kind, stepper)) = self.running.get_mut(&number) else { continue };
-            let allowance =
-                if *kind == ChoreKind::Checkpoint { &mut budget.snapshots } else { &mut budget.chores };
-            let cost = step_bytes >> (2 * books.backlog()).min(8);
+            // A merge's step reads as much as it writes.
+            let (allowance, bytes, cost) = match kind {
+                ChoreKind::Chapter | ChoreKind::Roster => (&mut budget.chapters, step_bytes, step_bytes),
+                ChoreKind::Merge => (&mut budget.merges, 2 * step_bytes, step_bytes / merges),
+                ChoreKind::Checkpoint => (&mut budget.snapshots, step_bytes, step_bytes),
+            };
+            let cost = cost >> (2 * books.backlog()).min(8);
             if stepper.is_ready(cx, mender) && allowance.spend(cx, cost) {
                 let name = match kind {
                     ChoreKind::Chapter => "write chapter",
@@ -69,7 +74,7 @@ impl Chores {
                     ChoreKind::Checkpoint => "checkpoint",
                 };
                 self.last = number;
-                let pace = allowance.pace(step_bytes, cost);
+                let pace = allowance.pace(bytes, cost);
                 stepper.step(cx, name, edition, pace, move |stepped| BooksFinished::Chore(number, stepped));
             }
         }
