@@ -36,6 +36,7 @@ machine that was shared with other work, so compare them within a table only.
 |---|---|
 | [baseline.md](baseline.md) | The first version that did the main job, and its figures |
 | [peak-latency.md](peak-latency.md) | Where the time goes at the peak, and how long to wait for a batch |
+| [home-cores.md](home-cores.md) | Keeping a commit's threads on a few cores, and getting them out again |
 | [sharing-a-disk.md](sharing-a-disk.md) | Discards, chores and reads, on a device that does one thing at a time |
 | [files.md](files.md) | Appending to real files, and what a flush promises |
 | [threads.md](threads.md) | Which work shares a thread, when waking one costs more than the work |

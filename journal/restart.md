@@ -54,3 +54,19 @@ chapters instead of four, and the cache is 32 MiB instead of 64 (76c2a57). Toget
 the three apart, nor the pause that a trim causes.
 
 Reading the cache for this, we found that a block which was read again and again kept alive the whole batch that it had come in. It is now copied when it is promoted.
+
+**That was not enough.** One run of 400 million IDs had ended 1 MiB under its limit, and two more, on eight shared cores, went over: 1,431 MiB against 1,399, and 1,216 against 1,170 at 281 million.
+Logging each trim showed that a twentieth's slack and a look every 200 ms let 60 to 160 MiB of garbage gather, and that a trim takes 20 to 70 ms. So it was too rare where memory is short,
+and needless where it is not. The trimmer now knows the allowance. It does nothing until a replica is within 180 MiB of that, and then looks every 40 ms. While a merge of 64 chapters
+builds its filter, applying also stops one chapter sooner (a54fbd9).
+
+| One replica, flat out, on | Entries | Peak, MiB | Limit |
+|---|---|---|---|
+| Eight shared cores, with the new trimmer only | 401 million | 1,358; but 1,168 when the limit was 1,172 | 1,398 |
+| Eight, with both changes | 401 million | **1,413** | 1,398 |
+| The same again | 291 million | 1,090 | 1,189 |
+| Five shared cores | 161 million | 879 | 941 |
+| Ten, on a quieter machine (20e6129) | 401 million | 1,287 | 1,399 |
+
+So it is better, and **not certain**: the second row is 1% over. I had guessed that unwritten chapters make the peak, and that row says otherwise. On five cores the large merge lagged, so its inputs' filters
+stayed for longer, and a trim took up to 126 ms. That is probably what happened there too. It takes some 2 million entries a second, on a replica short of cores.

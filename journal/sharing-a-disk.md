@@ -46,6 +46,16 @@ device during a snapshot, so it is 128. With the reuse above, the slowest append
 A snapshot of 40 million accounts is most of all the new bytes: 270 MB/s from six replicas. In one run that took the device's reads from
 0.15 ms to 1.3, and p99 to 50. It is now spread over 6 million entries and not 3.5. What that costs a restart is in [restart.md](restart.md).
 
+Later, [rosters](rosters.md) took most of those bytes away, and the worst seconds became the merges'. Chapters and merges shared one allowance, sized for when
+several are under way, so a lone merge used all of it and was done in under half the time that it had. Each now has its own (20e6129). With a million accounts, one run of 75 s each:
+
+| | Merge steps a second | p99 of the seconds with a merge, at most | Of all 75 s |
+|---|---|---|---|
+| One allowance | 13 to 15 | 9 ms in the first merge, 16 in the second | 8.6 ms |
+| **One each** | 10 | 11 and 10 | 7.9 |
+
+The second run also had [one home](home-cores.md) for its threads in place of two, so this is weak evidence. It was kept because it costs nothing that we could find.
+
 ## Fewer reads, at a better time
 
 A duplicate ID costs every replica a read. The primary could tell the others what it found, but then they would no longer

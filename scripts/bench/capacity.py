@@ -133,7 +133,8 @@ def await_end_of_snapshot(replica):
         return status["checkpointPosition"], status["commitPosition"] - status["checkpointPosition"]
 
     first, most = checkpoint_and_lag()
-    while (now := checkpoint_and_lag())[0] == first or most < LONG_REPLAY:
+    # After a restart one checkpoint may be skipped, and that lag will not come again.
+    while (now := checkpoint_and_lag())[0] == first or not LONG_REPLAY <= most < 2 * LONG_REPLAY:
         first, most = now
         time.sleep(0.02)
     until(lambda: checkpoint_and_lag()[1] > 0.97 * most)
