@@ -7,17 +7,21 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
@@ -36,10 +40,14 @@ type Cluster struct {
 }
 
 func Dial(addresses []string) (*Cluster, error) {
+	security, err := transportSecurity()
+	if err != nil {
+		return nil, err
+	}
 	cluster := new(Cluster)
 	for _, address := range addresses {
 		replica, err := grpc.NewClient("passthrough:///"+address,
-			grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithTransportCredentials(security),
 			grpc.WithInitialWindowSize(8<<20), grpc.WithInitialConnWindowSize(32<<20),
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: callLimit, Timeout: callLimit}),
 			// The first moments after a start are the likeliest to give a wrong answer.
@@ -53,6 +61,23 @@ func Dial(addresses []string) (*Cluster, error) {
 		cluster.replicas = append(cluster.replicas, replica)
 	}
 	return cluster, nil
+}
+
+// transportSecurity reads the variables that mendlog's own commands do. The certificate must be the operator's.
+func transportSecurity() (credentials.TransportCredentials, error) {
+	path := os.Getenv("MENDLOG_TLS_CA")
+	if path == "" {
+		return insecure.NewCredentials(), nil
+	}
+	roots := x509.NewCertPool()
+	if pem, err := os.ReadFile(path); err != nil || !roots.AppendCertsFromPEM(pem) {
+		return nil, errors.Join(fmt.Errorf("MENDLOG_TLS_CA: found no certificate in %s", path), err)
+	}
+	own, err := tls.LoadX509KeyPair(os.Getenv("MENDLOG_TLS_CERT"), os.Getenv("MENDLOG_TLS_KEY"))
+	if err != nil {
+		return nil, fmt.Errorf("MENDLOG_TLS_CERT and MENDLOG_TLS_KEY must name the operator's files: %w", err)
+	}
+	return credentials.NewTLS(&tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}}), nil
 }
 
 func (c *Cluster) anyReplica() int { return rand.IntN(len(c.replicas)) }

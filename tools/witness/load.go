@@ -38,7 +38,7 @@ func (l *Load) patient() bool { return time.Now().Before(l.giveUp) }
 func (l *Load) Run(cluster *Cluster) error {
 	l.Cluster, l.firstAccount, l.giveUp = cluster, 1<<62|rand.Uint64N(1<<40)<<20, time.Now().Add(l.Patience)
 	if !l.openAccounts() {
-		return errors.New("the cluster opened no accounts; is it running, with --insecure, at these addresses?")
+		return errors.New("the cluster opened no accounts; is it running at these addresses, with --insecure or the CA in MENDLOG_TLS_CA?")
 	}
 	l.end = time.Now().Add(l.Duration)
 	l.giveUp = l.end.Add(l.Patience)

@@ -2,11 +2,14 @@
 # replica.sh ACTION [NUMBER]: runs one replica on this machine, or does one thing to it. See README.md.
 #
 # It needs MENDLOG and WITNESS (the programs), NOTES (a directory for this replica's log and the like), and
-# the settings of `mendlog start`: MENDLOG_DATA, _CLUSTER, _REPLICA, _PEERS and _LISTEN. PRELOAD may name a library for it.
+# the settings of `mendlog start`: MENDLOG_DATA, _CLUSTER, _REPLICA, _PEERS and _LISTEN, and for TLS _TLS_CA, _TLS_CERT
+# and _TLS_KEY. PRELOAD may name a library for it.
 set -uo pipefail
 : "${MENDLOG:?}" "${WITNESS:?}" "${NOTES:?}" "${MENDLOG_DATA:?}"
 old_copy=${OLD_COPY:-$NOTES/old-copy}
 filler=$MENDLOG_DATA.filler spare=$MENDLOG_DATA.spare
+security=(--insecure)
+[ -z "${MENDLOG_TLS_CA:-}" ] || security=()
 
 note() { echo "$(date -u +%T.%3N) $*" >>"$NOTES/events"; }
 
@@ -32,7 +35,7 @@ discard() {
 start() {
     running && return
     (
-        LD_PRELOAD=${PRELOAD:-} "$MENDLOG" start --insecure >>"$NOTES/log" 2>&1 &
+        LD_PRELOAD=${PRELOAD:-} "$MENDLOG" start "${security[@]}" >>"$NOTES/log" 2>&1 &
         echo $! >"$NOTES/pid"
         wait $!
         code=$?
