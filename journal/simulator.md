@@ -154,6 +154,23 @@ A third reader went through the second's own three tightenings, and what else no
 | A primary whose batches must be pulled gives way (f659242) | Sound: it changes who leads, and nothing that a view holds. Its patience grows fourfold each time and comes back only with a restart, so after a few such spells a replica is in effect without it |
 | A certificate for another cluster is made in a directory of its own (2112a4a) | Changed by this reader, after it failed: `certs` now refuses to mix clusters in one. It is the same certificate from the same CA, and the checks are the same |
 
+A fourth reader, who wrote none of them, went through every change to an existing test from daae7d0 on. None is looser.
+Where a row says that a test fails without a fix, the reader took the fix out and ran it.
+
+| Change | Verdict |
+|---|---|
+| The fuzz input of a snapshot from beyond its checkpoint is replaced (33fe5eb) | Right, and needed: in format 2 the old input passes with the fix taken out. The new one then panics, applying position 65 after 3,316. **Nothing will tell when a format blunts it again,** since `found/` asks only that inputs pass |
+| The deadline in the test of a second dead replica is 5.4 s for 7.2 (759cd83) | Stricter: without the fix the first form passed, in 6.0 s, and this one fails. Its neighbour, on a change of primary, fails without its fix too |
+| Another cluster's certificate (2112a4a) | As strict. The third reader had judged its own change. It is the same CA and name, and the replica must still log *not in the cluster*, so a refusal for another reason would fail |
+| A snapshot's bytes, and ledgers that cannot be (445a63d) | As strict, and still byte for byte. A `held` of 0 is now garbled, where it was a wrong sum; the wrong sum has a test of its own. Six ways to mismatch a roster are new |
+| Scans and restores against the model take a random number of accounts from rosters (445a63d) | More cases, and the same comparisons. Nought is still among them |
+| The books' files, damage in every kind of volume, and the marks that seeds must reach (445a63d) | Stricter: each now asks for rosters too. Both planted bugs in rosters fail the tests that they name |
+| Two tests of checkpoints get larger rosters than the rig's three accounts (445a63d) | As strict: no assertion changed. The backlog's lists its chores exactly, and needs no roster among them. The large ledger's passes with three too |
+| Fuzzed volumes are of five kinds for four, in the same 2,000 inputs (445a63d) | Wider, and a fifth thinner for each old kind. Each must still be reached |
+| The simulator draws a roster's size from the seed, and reuses spent files (445a63d, d30aa57) | More faults, and the same checks: reuse does not mark a disk as tampered with, so it excuses nothing, and 200 seeds must inject it. It is off on disks that can fill. No planted bug needs it, so it is not known to catch one |
+| The client's batching and fail-over (5045ceb); a newcomer's mistakes (7305787); a hold during a replay (c5c1969) | Only additions. The last fails without its fix |
+| A hold's deadline is asked for under another name (a54fbd9) | The same assertions |
+
 ## Spent files
 
 The server writes a new volume over a removed one's file, and for a while only real power cuts had tried that. Now the simulated
