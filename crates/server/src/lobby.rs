@@ -32,6 +32,8 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let bind = |address: SocketAddr| {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
+        // Only speed depends on it.
+        SockRef::from(&socket).set_tcp_mss(LARGEST_SEGMENT).ok();
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
@@ -40,13 +42,6 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
         result = result.or_else(|_| bind(address));
     }
     result
-}
-
-/// For clients only. A peer's link is never young when it is busy, and BBR now and then allows it just four
-/// segments in a round trip, which had better be large.
-pub fn limit_segments(listener: &TcpListener) {
-    // Only speed depends on it.
-    SockRef::from(listener).set_tcp_mss(LARGEST_SEGMENT).ok();
 }
 
 pub struct Lobby {
@@ -129,7 +124,6 @@ mod tests {
     #[tokio::test]
     async fn a_caller_is_told_to_send_segments_that_fit_a_small_window() {
         let listener = listen("127.0.0.1:0").await.unwrap();
-        limit_segments(&listener);
         let caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
 
         assert!(SockRef::from(&caller).tcp_mss().unwrap() <= LARGEST_SEGMENT);

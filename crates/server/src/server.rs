@@ -74,7 +74,6 @@ impl Server {
         };
         let peer_listener = bind(&runtimes.live, "peers", peer_listen).await?;
         let client_listener = bind(&runtimes.bulk, "clients", listen).await?;
-        lobby::limit_segments(&client_listener);
         let address = client_listener.local_addr()?;
         let watcher = spawn_runtime("monitor".into(), Urgency::Background)?;
         let http_listener = match http {
