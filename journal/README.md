@@ -43,3 +43,4 @@ machine that was shared with other work, so compare them within a table only.
 | [rpc.md](rpc.md) | The RPC library, and the one call that goes around it |
 | [identity.md](identity.md) | Who is calling: certificates, permissions, and shutting out |
 | [client.md](client.md) | When to leave a replica, how to merge requests, and what an error may claim |
+| [packets.md](packets.md) | Why waits were seconds long on separate machines, and after the loss of a site |

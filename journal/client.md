@@ -9,7 +9,7 @@ Every replica forwards to the primary, so a client cannot tell a frozen replica 
 has failed. It need not: a request that is sent twice runs once. So it leaves after 200 ms without *any* answer
 while one is due. A timeout for each request would also fire in a long queue that is draining well. The wait grows
 with the request's size, with the usual silence, and by half after each silence in a row, so that a slow network or
-a long view change does not keep clients circling.
+a long view change does not keep clients circling. Across sites that was not enough: see [packets.md](packets.md).
 
 Six replicas, 64 clients, 20,000 transfers a second for 5 s, one process frozen for 2 s; two runs each:
 
@@ -87,7 +87,7 @@ So `mendlog certs` issues P-256, and replicas offer only X25519 and P-256 for ke
 ## Merging
 
 There is no timer to fill a batch, which would tax a quiet bank. A payment leaves at once while fewer than 16 requests
-are unanswered, and those that wait leave together. One client with 2,000 payments always in flight, three pairs of runs:
+are unanswered ([unless answers are slow](packets.md)), and those that wait leave together. One client with 2,000 payments always in flight, three pairs of runs:
 
 | | Thousand transfers a second |
 |---|---|
