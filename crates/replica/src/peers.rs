@@ -149,19 +149,25 @@ impl Peers {
         self.gossip(cx).map(|(_, gossip)| gossip.alarms.fetching).chain(self.offered).flatten().collect()
     }
 
-    /// The time to stamp on a batch. One wrong clock must not expire every hold, nor drag the cluster's
-    /// clock, which can never go back, into the future.
-    /// So there is no time to be had until a majority's clocks are known.
-    pub fn cluster_time(&self, cx: &Context, wall: Timestamp) -> Option<Timestamp> {
-        let offsets =
-            self.in_touch(cx).iter().filter_map(|peer| self.peers[peer.index()].offsets.into_iter().max()?);
-        let mut clocks: Vec<u64> =
-            offsets.map(|offset| (offset + i128::from(cx.now.0)).clamp(0, u64::MAX.into()) as u64).collect();
-        clocks.push(wall.0);
+    /// The time to stamp on a batch. Wrong clocks must not expire every hold, nor drag the cluster's clock, which
+    /// can never go back, into the future. Nor may they hold it back, since it would later leap past deadlines.
+    ///
+    /// So there is no time to be had until a majority's clocks are known, and a peer's still counts when it has
+    /// fallen silent. Of two in the middle, the one nearer to the `logged` time is believed.
+    pub fn cluster_time(&self, cx: &Context, wall: Timestamp, logged: Timestamp) -> Option<Timestamp> {
+        let clock = |peer: ReplicaId| {
+            let offset = self.peers[peer.index()].offsets.into_iter().max()??;
+            Some(Timestamp((offset + i128::from(cx.now.0)).clamp(0, u64::MAX.into()) as u64))
+        };
+        if self.in_touch(cx).iter().filter_map(clock).count() + 1 < cx.quorums.majority() {
+            return None;
+        }
+        let mut clocks: Vec<_> = cx.peers().iter().filter_map(clock).chain([wall]).collect();
         clocks.sort_unstable();
-        let middle = Timestamp(clocks[(clocks.len() - 1) / 2]);
-        let is_off = (middle - wall).max(wall - middle) > CLOCK_TOLERANCE;
-        (clocks.len() >= cx.quorums.majority()).then_some(if is_off { middle } else { wall })
+        let apart = |a: Timestamp, b: Timestamp| (a - b).max(b - a);
+        let (lower, upper) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
+        let middle = if apart(upper, logged) < apart(lower, logged) { upper } else { lower };
+        Some(if apart(middle, wall) > CLOCK_TOLERANCE { middle } else { wall })
     }
 
     pub fn statuses(&self, cx: &Context) -> Vec<PeerStatus> {

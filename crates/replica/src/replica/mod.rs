@@ -342,7 +342,7 @@ impl Replica {
         else {
             return;
         };
-        let Some(time) = self.peers.cluster_time(cx, self.wall) else { return };
+        let Some(time) = self.peers.cluster_time(cx, self.wall, self.log.head().time) else { return };
         let (window, commit) = (cx.tuning.window_blocks, self.log.commit());
         while self.log.head().blocks - applied.blocks < window
             && self.log.unwritten_blocks() < window * 2

@@ -83,6 +83,43 @@ fn case_13_a_primary_that_has_heard_no_other_clock_does_not_trust_its_own() {
     assert_eq!(x.position, held.position + 1, "the hold expired a day early");
 }
 
+/// A hold is placed while only four replicas are up, of which two have slow clocks. Then the others come back.
+fn assert_a_hold_lasts(cluster: &mut Cluster) {
+    cluster.run_for(seconds(1)).commit(transfer(1, 2, 100));
+    let held = cluster.commit(hold(1, 2, 100, 8));
+
+    let x = cluster.start([E, F]).run_for(seconds(3)).commit(transfer(1, 2, 100));
+    assert_eq!(x.position, held.position + 1, "the hold expired early");
+}
+
+#[test]
+fn case_13_two_slow_clocks_do_not_stop_the_clusters_when_two_right_ones_fall_silent() {
+    let mut cluster = six();
+    // The log's time is left behind even the slow clocks, so only the silent ones can say which are right.
+    cluster.jump_clock(ALL, 86_400).jump_clock([C, D], -3600).run_for(seconds(2));
+    cluster.stop([E, F]).run_for(seconds(10));
+
+    assert_a_hold_lasts(&mut cluster);
+}
+
+#[test]
+fn case_13_nor_if_the_primary_has_never_heard_the_silent_ones() {
+    let mut cluster = six();
+    cluster.stop([E, F]).commit(transfer(1, 2, 100));
+    cluster.jump_clock([C, D], -3600).reboot([A, B, C, D]).run_for(seconds(10));
+
+    assert_a_hold_lasts(&mut cluster);
+}
+
+#[test]
+fn case_13_two_fast_clocks_among_four_expire_no_hold() {
+    let mut cluster = six();
+    let held = cluster.commit(hold(1, 2, 100, 600));
+    cluster.stop([E, F]).jump_clock([C, D], 3600).reboot([A, B, C, D]).run_for(seconds(2));
+
+    assert_eq!(cluster.commit(transfer(1, 2, 100)).position, held.position + 1);
+}
+
 #[test]
 fn case_14_a_view_change_may_interrupt_a_catch_up_at_any_point() {
     for delay in (0..10).map(|step| millis(4) * step) {
