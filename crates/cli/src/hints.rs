@@ -9,7 +9,7 @@ const HINTS: [(&[&str], &str); 5] = [
     (&["UnknownIssuer"], "--tls-ca is not the CA that issued the replica's certificate"),
     (&["UnknownCA"], "--tls-cert was not issued by a CA that the replica trusts"),
     (
-        &["broken pipe", "connection closed"],
+        &["broken pipe", "connection closed", "connection reset"],
         "something hung up there: give the port of a replica's --listen, and not that of --peers or --http",
     ),
 ];
