@@ -13,6 +13,8 @@ use crate::{PeerStatus, Role, Tuning};
 
 /// A primary's own clock is used unless it is further than this from the middle of the cluster's.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(250);
+/// For so long after a start, clocks that are evenly split wait for another to be heard.
+const TIE_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Gossip {
@@ -166,6 +168,10 @@ impl Peers {
         clocks.sort_unstable();
         let apart = |a: Timestamp, b: Timestamp| (a - b).max(b - a);
         let (lower, upper) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
+        let awaits_another = clocks.len() <= cx.peers().len() && cx.now - cx.started < TIE_PATIENCE;
+        if awaits_another && apart(lower, upper) > CLOCK_TOLERANCE {
+            return None;
+        }
         let middle = if apart(upper, logged) < apart(lower, logged) { upper } else { lower };
         Some(if apart(middle, wall) > CLOCK_TOLERANCE { middle } else { wall })
     }

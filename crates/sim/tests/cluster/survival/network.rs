@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mendlog_replica::Call;
+use mendlog_replica::{Call, Reply};
 use mendlog_sim::{Cluster, Messages, Setup, hold, micros, millis, seconds, transfer};
 
 use super::six_with_history;
@@ -109,6 +109,18 @@ fn case_13_nor_if_the_primary_has_never_heard_the_silent_ones() {
     cluster.jump_clock([C, D], -3600).reboot([A, B, C, D]).run_for(seconds(10));
 
     assert_a_hold_lasts(&mut cluster);
+}
+
+#[test]
+fn case_13_nor_after_a_long_blackout_if_the_last_two_are_only_a_little_late() {
+    let mut cluster = six();
+    cluster.jump_clock([C, D], -5).stop(ALL).run_for(seconds(10)).start([A, B, C, D]);
+    let ticket = cluster.submit(A, hold(1, 2, 100, 4));
+    let answer = cluster.run_for(millis(700)).start([E, F]).response(ticket);
+    let Ok(Reply::Written(held)) = answer else { panic!("{answer:?}") };
+
+    let x = cluster.run_for(seconds(2)).commit(transfer(1, 2, 100));
+    assert_eq!(x.position, held.first + 1, "the hold expired early");
 }
 
 #[test]
