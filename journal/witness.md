@@ -26,6 +26,18 @@ waits a round trip for its vouchers anyway, and by then the primary has its acks
 backups, which is enough to vouch, and misses three, which count acks among themselves; and it must close before the timeout. So we made that
 very fault, `muffle`, and the bug then gave about 200 stale reads in each of four runs. Distance and partitions alone would have checked nothing here.
 
+**Two wrong clocks were enough.** We had reported that with two clocks wrong no hold expires early. That was true of the runs, and not of the code:
+it takes two slow clocks and the silence of two right ones together, which the random faults first drew in the third check, in one cluster of seven. A fault that
+is drawn so seldom cannot show that it is cured, so we dealt it alone, and ran the old build beside the new: 59,412 early holds against none. Reading the fix
+found a case that neither run had met, a cold start after a blackout longer than half the clocks' error. The simulator confirmed it, and `cf08113` narrows it.
+
+**The check costs as much as the run.** Reading back and replaying 48 million entries takes four to six minutes, and the cluster must stay up for it. With a fixed
+allowance of machine time we started six random runs at once, counting on three or four minutes. Machines were slow to start, and four of the six had to be stopped half
+read. Four runs checked would have been worth more than six recorded. If `check` first copied the log to a file, the replicas could be let go sooner.
+
+**Keep the schedule.** The third check kept its results, and not its schedule of faults between machines. The repeat wrote one anew, and when its Rust clients fared
+far worse we could not tell whether the faults, the machines or the code had done it.
+
 ## Where the witness itself was wrong
 
 - It called an `EXPIRE` that is refused with `HOLD_NOT_OPEN` a fault. That is a void that a post has beaten to the log, and no
@@ -35,3 +47,4 @@ very fault, `muffle`, and the bug then gave about 200 stale reads in each of fou
 - It kept writes that were never answered from Porcupine, which then refused a read that had seen one. That showed only in a build
   without flushes, which had already failed for leaving them unanswered.
 - The first report on clocks said that a primary with a wrong clock expires holds early. That run had gone on to skew all six.
+- It calls a log that it cannot finish reading a broken *durable*, even when we stopped the replicas ourselves. The build without flushes fails in just that way, so it stays.
