@@ -1,7 +1,7 @@
 # Where the time goes at the peak
 
 **The problem.** The baseline held 150,000 single transfers a second with a p99 of 40 to 70 ms, against a target of 10.
-**The target is still missed**; this is what was found, what helped, and what bounds it.
+This is what was found, and what helped. It got to 15 ms at best. [Rosters](rosters.md) and [home cores](home-cores.md) did the rest, and [the end](#what-bounds-it) says what bounds it now.
 
 All figures are from a 32-core virtual machine (AMD EPYC) that ran nothing but six replicas and the outside audit's load,
 with a million accounts (but for the linger table, which is `mendlog bench`'s), in runs of 13 to 18 s. A temporary probe timed each job. Most variants were run once.
@@ -101,9 +101,12 @@ Lingers of 1.1 and 2 ms could not be told from 1.5 in turns. Doors now forward t
 
 ## What bounds it
 
-The best whole run of `peak` has a worst p99 of 15 ms, and its undisturbed seconds 7 to 10. What spoils ten seconds is a snapshot, or one stall of the disk or the load of 50 ms, which is already half of that hundredth.
+On a quiet machine an undisturbed second now has a p99 of 7 or 8 ms, and one with a merge or a snapshot 9 or 10. About 5 of that is inside the replicas, and the rest is the load and the sockets.
+What spoils ten seconds is one stall of 50 ms, which is already half of that hundredth. About one run in two has such a stall somewhere. The load generator is late by as much at the same time, and in the one
+that we traced the disk's requests took 10 ms each. It is not a pause of the whole machine: three real-time threads that watched for that through four runs saw no gap of 20 ms. We have not found its cause.
+On a host that takes five or more of the 32 cores away, the generator itself falls seconds behind, and nothing can be learned.
 
-The stages of a batch on the primary, in ms, with a million accounts:
+The stages of a batch on the primary, in ms, with a million accounts, before the threads had a home:
 
 | Batches at the | Since the last | To the fourth backup | Append | Record | Ack | Apply |
 |---|---|---|---|---|---|---|
