@@ -48,6 +48,9 @@ smaller format, and not better scheduling. Neither of these was built:
 - **Snapshots of only the accounts that changed** would save most of the 25 bytes with 40 million accounts, and more at the peak, where none is skipped and they come to about 110.
   A checkpoint would then be a chain of files, to fetch, mend and recompute.
 
+Later, [rosters](rosters.md) took the second of those savings by another way. `bulk-40m` now writes 104 to 108 bytes a transfer, and ran at 1.09, 0.96 and 1.06 million a second. The best `bulk`
+on a disk is 1.53 million in the audit's whole run (f659242), and with the data in memory it is 2.45.
+
 ## What was changed (58b67b3)
 
 With the disk at its quicker speed, the one chore that wrote chapters was busy 91% of the time, since each of its steps waits for four writes and a flush in turn.

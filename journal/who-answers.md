@@ -23,6 +23,8 @@ follows, so a slow door is no slower than before.
 
 Three whole runs of the last code had a worst p99 of 30, 46 and 36 ms, each for the sake of two bad seconds ([performance.md](../docs/performance.md#the-other-targets)).
 
+Later runs gave 34, 48 and 26, and their ordinary seconds are 17 to 23. What bounds the figure is the one second in which the audit, whose process also makes the delays, collects its garbage.
+
 It makes six times as many acks, which is why replicas that are close do not do it: there it would save one hop of 0.2 ms.
 
 The danger is to reads, since a client may now know of an entry before the primary does. I first meant to have a read wait for all that the
