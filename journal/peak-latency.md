@@ -104,6 +104,7 @@ Lingers of 1.1 and 2 ms could not be told from 1.5 in turns. Doors now forward t
 On a quiet machine an undisturbed second now has a p99 of 7 or 8 ms, and one with a merge or a snapshot 9 or 10. About 5 of that is inside the replicas, and the rest is the load and the sockets.
 What spoils ten seconds is one stall of 50 ms, which is already half of that hundredth. About one run in two has such a stall somewhere. The load generator is late by as much at the same time, and in the one
 that we traced the disk's requests took 10 ms each. It is not a pause of the whole machine: three real-time threads that watched for that through four runs saw no gap of 20 ms. We have not found its cause.
+Two of the last four runs also went bad for good at about second 60, with worst p99s of 99 and 29. That is probably the disk tiring, and is the next thing to trace.
 On a host that takes five or more of the 32 cores away, the generator itself falls seconds behind, and nothing can be learned.
 
 The stages of a batch on the primary, in ms, with a million accounts, before the threads had a home:
