@@ -16,7 +16,8 @@ simulator's checks had never minded.
 | **Of two in the middle, believe the one nearer to the log's last time** (2000cd4) | For a primary that has restarted, and never heard the silent ones |
 | **Wait up to a second after a start, if the middle two disagree** (cf08113) | An independent reader showed that after a blackout the log's time is old, and so nearer to the slow pair |
 
-Each has a test in the simulator that fails without the change. The first form of one did not: its clock stood still for less than its hold's timeout.
+Each has a test in the simulator that fails on the code before its commit; the first two changes were taken out together, and not one by one. The first form of one test did not fail: its clock
+stood still for less than its hold's timeout. The last test's first two forms failed with the fix too, and were rewritten before it landed: one sent its request twice, and the other did not find its hold by ID.
 
 **What is left.** A primary that restarts with two replicas down and two clocks slow, and whose log is older than half their error, cannot tell which pair is right. It believes the slow
 one. [promises.md](../docs/promises.md) says so. The random seeds still do not check expiry against real time, and should.
