@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Nanoseconds on one process's monotonic clock. It times waits, and no answer depends on it.
+/// Nanoseconds on one process's monotonic clock. It times waits, and how old a peer's time is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Instant(pub u64);
 

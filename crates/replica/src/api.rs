@@ -147,6 +147,10 @@ pub enum Note {
     CaughtUp(Duration),
     #[error("a write failed, and will be tried again: {0}")]
     WriteFailed(String),
+    #[error(
+        "holds are refused, as the clocks in reach disagree about the time; set them right, or bring back another replica"
+    )]
+    TimeInDoubt,
     #[error("the disk is nearly full")]
     DiskFull,
     #[error("the disk has room again")]

@@ -29,7 +29,7 @@ pub struct Config {
     pub tuning: Tuning,
 }
 
-/// No promise depends on these, and replicas need not agree on them.
+/// No promise depends on these, except on `steadiness` being true, and replicas need not agree on them.
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// How often a primary speaks when it has nothing to say.
@@ -57,6 +57,8 @@ pub struct Tuning {
     pub budget: bool,
     /// With less free space than this, a replica says that it is full. It stops writing at half of it.
     pub reserve_bytes: u64,
+    /// The monotonic clock gains or loses no more than one part in so many.
+    pub steadiness: u64,
 }
 
 impl Default for Tuning {
@@ -75,6 +77,7 @@ impl Default for Tuning {
             scrub_period: Duration::from_secs(24 * 3600),
             budget: true,
             reserve_bytes: 512 << 20,
+            steadiness: 1000,
         }
     }
 }

@@ -10,6 +10,7 @@
 //! | `record` | what it has sworn, and how far its log goes |
 //! | `shelf` | the books: opening them, applying the log, checkpoints |
 //! | `mend` | getting any block, by address and hash, from whoever has it |
+//! | `clocks` | what time it is, when some of them are wrong |
 //! | `replica` | joins these to the protocol in `mendlog_vsr` |
 //!
 //! Each part is polled, and works out from how things stand what there is to do. So a lost message or
@@ -17,6 +18,7 @@
 
 mod api;
 mod budget;
+mod clocks;
 mod config;
 mod context;
 mod health;

@@ -1,20 +1,17 @@
 //! What replicas tell one another of their condition, outside the protocol. Nothing that is safe
 //! depends on it being true or fresh; it decides whom to ask, and when to refuse or to step aside.
+//! What they say of their clocks travels with it, and is weighed in `clocks`.
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet, View};
 use mendlog_books::Checkpoint;
 
+use crate::clocks::Chime;
 use crate::context::Context;
 use crate::message::Body;
 use crate::{PeerStatus, Role, Tuning};
-
-/// A primary's own clock is used unless it is further than this from the middle of the cluster's.
-const CLOCK_TOLERANCE: Duration = Duration::from_millis(250);
-/// For so long after a start, clocks that are evenly split wait for another to be heard.
-const TIE_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Gossip {
@@ -31,7 +28,7 @@ pub(crate) struct Gossip {
     pub load_blocks: u64,
     pub damaged_blocks: u64,
     pub missing_blocks: u64,
-    pub wall: Timestamp,
+    pub chime: Chime,
     /// From a primary, the longest that a batch has lately taken to be answered.
     pub latency_micros: u64,
 }
@@ -65,8 +62,6 @@ struct Peer {
     connected: bool,
     gossip: Option<Gossip>,
     gossiped_at: Instant,
-    /// Its wall clock less our monotonic one, by its last few messages. Delay only ever lowers it.
-    offsets: [Option<i128>; 8],
 }
 
 impl Tuning {
@@ -93,8 +88,6 @@ impl Peers {
     pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: Gossip) {
         let peer = &mut self.peers[from.index()];
         (peer.gossip, peer.gossiped_at) = (Some(gossip), cx.now);
-        peer.offsets.rotate_right(1);
-        peer.offsets[0] = Some(i128::from(gossip.wall.0) - i128::from(cx.now.0));
     }
 
     pub fn disconnected(&mut self, peer: ReplicaId) {
@@ -149,31 +142,6 @@ impl Peers {
     /// The checkpoints that peers may be fetching, each by the number of its chapters.
     pub fn fetching(&self, cx: &Context) -> Vec<u32> {
         self.gossip(cx).map(|(_, gossip)| gossip.alarms.fetching).chain(self.offered).flatten().collect()
-    }
-
-    /// The time to stamp on a batch. Wrong clocks must not expire every hold, nor drag the cluster's clock, which
-    /// can never go back, into the future. Nor may they hold it back, since it would later leap past deadlines.
-    ///
-    /// So there is no time to be had until a majority's clocks are known, and a peer's still counts when it has
-    /// fallen silent. Of two in the middle, the one nearer to the `logged` time is believed.
-    pub fn cluster_time(&self, cx: &Context, wall: Timestamp, logged: Timestamp) -> Option<Timestamp> {
-        let clock = |peer: ReplicaId| {
-            let offset = self.peers[peer.index()].offsets.into_iter().max()??;
-            Some(Timestamp((offset + i128::from(cx.now.0)).clamp(0, u64::MAX.into()) as u64))
-        };
-        if self.in_touch(cx).iter().filter_map(clock).count() + 1 < cx.quorums.majority() {
-            return None;
-        }
-        let mut clocks: Vec<_> = cx.peers().iter().filter_map(clock).chain([wall]).collect();
-        clocks.sort_unstable();
-        let apart = |a: Timestamp, b: Timestamp| (a - b).max(b - a);
-        let (lower, upper) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
-        let awaits_another = clocks.len() <= cx.peers().len() && cx.now - cx.started < TIE_PATIENCE;
-        if awaits_another && apart(lower, upper) > CLOCK_TOLERANCE {
-            return None;
-        }
-        let middle = if apart(upper, logged) < apart(lower, logged) { upper } else { lower };
-        Some(if apart(middle, wall) > CLOCK_TOLERANCE { middle } else { wall })
     }
 
     pub fn statuses(&self, cx: &Context) -> Vec<PeerStatus> {

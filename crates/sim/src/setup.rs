@@ -81,6 +81,8 @@ impl Setup {
             scrub_period: seconds(dice.of(&[5, 20, 24 * 3600])),
             budget: !dice.one_in(4),
             reserve_bytes: dice.of(&[64 << 10, 1 << 20, 512 << 20]),
+            // The random runs' clocks drift far more than real ones.
+            steadiness: 25,
         };
         Self {
             seed,

@@ -98,6 +98,8 @@ pub enum Mark {
     RetryReachedLog,
     LargestRequest,
     HoldExpired,
+    ExpiryTimed,
+    TimeInDoubt,
     ChainUndone,
     RefusedNumberUsed,
     RefusedOverloaded,
@@ -112,6 +114,7 @@ impl Mark {
             Note::Leading { cold_start: true, .. } => Self::ColdStart,
             Note::Leading { .. } => Self::ViewStarted,
             Note::Resigned { .. } => Self::PrimaryResigned,
+            Note::TimeInDoubt => Self::TimeInDoubt,
             Note::SetAside(_) => Self::ReportSetAside,
             Note::Truncated(_) => Self::TailTruncated,
             Note::Damaged(damage) => match damage.block.address {

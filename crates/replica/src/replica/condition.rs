@@ -115,7 +115,7 @@ impl Replica {
             load_blocks: whole.map_or(0, Manifest::load_blocks),
             damaged_blocks: self.damaged_blocks(),
             missing_blocks: self.missing_blocks(),
-            wall: self.wall,
+            chime: self.clocks.chime(&self.cx),
             latency_micros: own_latency.unwrap_or_default().as_micros() as u64,
         };
         self.peers.tell(&mut self.cx, gossip);

@@ -134,7 +134,10 @@ impl Replica {
                 self.node.receive(from, message, &self.local());
                 self.carry_out();
             }
-            Body::Gossip(gossip) => self.peers.on_gossip(cx, from, *gossip),
+            Body::Gossip(gossip) => {
+                self.clocks.on_chime(cx, from, gossip.chime);
+                self.peers.on_gossip(cx, from, *gossip);
+            }
             Body::Forward { door, requests } => self.on_forward(from, door, requests),
             Body::Answer { door, answers } if door == cx.boot => {
                 for (call, answer) in answers {

@@ -12,6 +12,7 @@ use mendlog_store::{Disk, FileName, Store};
 use mendlog_vsr::{self as vsr, BootId, Local, Node, Office, Quorums, Timing};
 
 use crate::budget::Budget;
+use crate::clocks::Clocks;
 use crate::context::Context;
 use crate::health::Health;
 use crate::log::{Audience, Donor, Fetch, Follower, Log, Misses, Router};
@@ -25,7 +26,7 @@ use crate::{Config, Counters, Effect, Note, Now, OpenError, Refusal};
 
 pub struct Replica {
     cx: Context,
-    wall: Timestamp,
+    clocks: Clocks,
     node: Node,
     recorder: Recorder,
     log: Log,
@@ -121,7 +122,7 @@ impl Replica {
             }
         }
         Self {
-            wall,
+            clocks: Clocks::new(Now { instant: cx.now, wall }),
             node: Node::new(cx.me, cx.quorums, timing, cx.boot, state.terms.oath, cx.now),
             recorder,
             keeper: Keeper::new(&state.terms, &log, cx.boot.0.rotate_left(29)),
@@ -174,7 +175,7 @@ impl Replica {
 
     fn tick(&mut self, now: Now) {
         self.cx.now = self.cx.now.max(now.instant);
-        self.wall = now.wall;
+        self.clocks.tick(Now { instant: self.cx.now, ..now });
         self.node.tick(self.cx.now);
     }
 
@@ -342,7 +343,7 @@ impl Replica {
         else {
             return;
         };
-        let Some(time) = self.peers.cluster_time(cx, self.wall, self.log.head().time) else { return };
+        let Some(time) = self.clocks.time(cx, self.peers.in_touch(cx), self.log.head().time) else { return };
         let (window, commit) = (cx.tuning.window_blocks, self.log.commit());
         while self.log.head().blocks - applied.blocks < window
             && self.log.unwritten_blocks() < window * 2

@@ -8,18 +8,19 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
 use mendlog_books::{Books, MAX_BATCH_WEIGHT, Verdict, seal, weight};
-use mendlog_ledger::{Request, Transfer};
+use mendlog_ledger::{Operation, Request, Transfer, TransferKind};
 use mendlog_store::Batch;
 use mendlog_vsr::BootId;
 
 use super::echoes::Echoes;
 use super::pace::Pace;
 use super::{Answers, ByDoor, CallId, Door, Errand, Origin, Reader, is_small};
+use crate::clocks::Time;
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::Body;
 use crate::shelf::Applied;
-use crate::{Lane, Refusal};
+use crate::{Lane, Note, Refusal};
 
 /// A batch of this weight wastes little on padding, so it does not wait to grow.
 const FULL_WEIGHT: usize = 128 << 10;
@@ -40,6 +41,7 @@ pub(crate) struct Desk {
     seek_from: u64,
     /// Never goes back, so that no expiry is stamped earlier than it was found due.
     time: Timestamp,
+    doubt: Option<Doubt>,
     worst_latency: Duration,
 }
 
@@ -50,7 +52,7 @@ pub(crate) struct Lead<'a> {
     pub head: Head,
     pub commit: Head,
     pub applied: Head,
-    pub time: Timestamp,
+    pub time: Time,
 }
 
 #[derive(Default)]
@@ -59,6 +61,8 @@ struct Queue {
     weight: usize,
 }
 
+type Taken = (Vec<Origin>, Vec<Request>);
+
 /// A batch that has been sealed and not yet applied.
 struct Flight {
     head: Head,
@@ -66,6 +70,15 @@ struct Flight {
     origins: Vec<Origin>,
     requests: Vec<Request>,
     large: bool,
+}
+
+/// No hold can be stamped while the time is in doubt.
+#[derive(Clone, Copy, PartialEq)]
+enum Doubt {
+    /// It may only be that a clock has yet to be heard. Holds are dropped, for their doors to send again.
+    Until(Instant),
+    /// Holds are refused, so that they do not fill the doors.
+    Lasting,
 }
 
 /// One lot at a time, each sought afresh in books that have applied the last.
@@ -89,6 +102,7 @@ impl Desk {
             expiries: Expiries::NotBefore(Instant(0)),
             seek_from: 0,
             time: Timestamp(0),
+            doubt: None,
             worst_latency: Duration::ZERO,
         }
     }
@@ -154,7 +168,8 @@ impl Desk {
 
     /// The next batch, if one is due.
     pub fn seal(&mut self, cx: &mut Context, lead: &Lead) -> Option<Batch> {
-        self.time = self.time.max(lead.time).max(lead.head.time);
+        self.time = self.time.max(lead.time.latest.unwrap_or(lead.time.earliest)).max(lead.head.time);
+        self.weigh_doubt(cx, lead.time);
         self.seek_expiries(cx, lead);
         let has_small = !self.small.waiting.is_empty() || matches!(self.expiries, Expiries::Found(_));
         let large = if has_small && (self.small.weight >= FULL_WEIGHT || cx.due(self.seal_at)) {
@@ -165,12 +180,16 @@ impl Desk {
         } else {
             return None;
         };
-        let (origins, requests) =
-            if large { self.large.take(FULL_WEIGHT) } else { self.small.take(4 * FULL_WEIGHT) };
+        let taken = if large { self.large.take(FULL_WEIGHT) } else { self.small.take(4 * FULL_WEIGHT) };
+        let (origins, requests) = if self.doubt.is_some() { self.without_holds(cx, taken) } else { taken };
         let expiries = match &mut self.expiries {
             Expiries::Found(found) if !large => std::mem::take(found),
             _ => Vec::new(),
         };
+        if requests.is_empty() && expiries.is_empty() {
+            cx.wake = cx.now; // They were all holds, and others may be waiting.
+            return None;
+        }
         let batch = seal(cx.store.cluster(), lead.head, self.view, self.time, &requests, &expiries);
         if !expiries.is_empty() {
             let more = expiries.len() == mendlog_books::MAX_EXPIRIES;
@@ -227,6 +246,36 @@ impl Desk {
             if found.is_empty() { Expiries::NotBefore(cx.now + EXPIRY_GAP) } else { Expiries::Found(found) };
     }
 
+    fn weigh_doubt(&mut self, cx: &mut Context, time: Time) {
+        self.doubt = match self.doubt {
+            _ if time.latest.is_some() => None,
+            None => Some(Doubt::Until(cx.now + cx.tuning.timeout * 8)),
+            Some(Doubt::Until(end)) if cx.now >= end => {
+                cx.note(Note::TimeInDoubt);
+                Some(Doubt::Lasting)
+            }
+            doubt => doubt,
+        };
+    }
+
+    fn without_holds(&mut self, cx: &mut Context, (origins, requests): Taken) -> Taken {
+        let is_hold =
+            |it| matches!(it, Operation::Transfer(Transfer { kind: TransferKind::Hold { .. }, .. }));
+        let (mut kept, mut refusals) = (Taken::default(), Answers::default());
+        for (origin, request) in origins.into_iter().zip(requests) {
+            if request.operations().any(is_hold) {
+                let waiting = self.echoes.conclude(origin, &request);
+                if self.doubt == Some(Doubt::Lasting) {
+                    waiting.for_each(|origin| refusals.add(origin, Err(Refusal::Unavailable)));
+                }
+            } else {
+                kept.extend([(origin, request)]);
+            }
+        }
+        refusals.send(cx);
+        kept
+    }
+
     /// While small requests are about, each of them waits behind one large batch at most.
     fn has_room_for_large(&mut self, cx: &Context, lead: &Lead) -> bool {
         let shared = self.small_seen_at.is_some_and(|at| cx.now - at < cx.tuning.gossip_period());
@@ -239,10 +288,10 @@ impl Desk {
         let Expiries::NotBefore(at) = self.expiries else { return };
         let caught_up = lead.applied.blocks == self.seek_from;
         if caught_up
-            && lead.books.glance().next_deadline.is_some_and(|deadline| deadline <= self.time)
+            && lead.books.glance().next_deadline.is_some_and(|deadline| deadline <= lead.time.earliest)
             && cx.due(at)
         {
-            let (books, view, time) = (lead.books.clone(), self.view, self.time);
+            let (books, view, time) = (lead.books.clone(), self.view, lead.time.earliest);
             self.expiries = Expiries::Seeking;
             cx.run(Lane::Read, "seek expiries", move |_| Finished::Expiries(view, books.expiries(time)));
         }
@@ -251,7 +300,7 @@ impl Desk {
 
 impl Queue {
     /// The oldest request if there is one, and as many more as keep the weight within a limit.
-    fn take(&mut self, limit: usize) -> (Vec<Origin>, Vec<Request>) {
+    fn take(&mut self, limit: usize) -> Taken {
         let (mut origins, mut requests, mut taken) = (Vec::new(), Vec::new(), 0);
         while let Some((origin, request, _)) =
             self.waiting.pop_front_if(|(_, request, _)| taken == 0 || taken + weight(request) <= limit)

@@ -2,18 +2,21 @@
 //!
 //! [`History`] knows only what clients sent and got back, and holds that to a plain [`model`] of the
 //! ledger. [`Truth`] looks where no client can, at the bytes on the disks, to know when service is owed
-//! and to catch a fork in the moment that it happens. A broken promise is a panic that names it.
+//! and to catch a fork in the moment that it happens. The [`Stopwatch`] knows the real time.
+//! A broken promise is a panic that names it.
 
 mod brief;
 mod history;
 mod model;
 mod reads;
+mod stopwatch;
 mod truth;
 
 use std::fmt::Arguments;
 
 pub(crate) use brief::Brief;
 pub use history::History;
+pub(crate) use stopwatch::Stopwatch;
 pub use truth::{Loss, Truth};
 
 /// The contract's six promises, and three more things that it says.

@@ -111,6 +111,7 @@ impl Cluster {
     pub(crate) fn check_history(&mut self, overdue: Timestamp) -> &mut Self {
         let log = self.read_log();
         self.world.history.check(&log, overdue, &mut self.world.tally);
+        self.world.stopwatch.check(&log, &mut self.world.tally);
         self
     }
 

@@ -79,6 +79,9 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
             nemesis.hold_trial(&mut cluster);
         }
     }
+    if dice.one_in(4) {
+        nemesis.split_the_clocks(&mut cluster);
+    }
     nemesis.finish(&mut cluster);
     let world = &cluster.world;
     let (digest, tally, entries) = (world.digest(), world.tally.clone(), world.truth.commit_position().0);

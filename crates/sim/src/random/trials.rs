@@ -71,6 +71,40 @@ impl Nemesis {
         cluster.assert_serves().world.tally.reach(Mark::ResumedAfterLoss);
     }
 
+    /// As many clocks as may be wrong are wrong in the same way, and as many right ones as can be spared fall
+    /// silent, perhaps in a blackout. The rest must serve, and the stopwatch judges the holds that they take.
+    pub(super) fn split_the_clocks(&mut self, cluster: &mut Cluster) {
+        let everyone = cluster.world.setup.everyone();
+        self.restore(cluster, everyone);
+        await_health(cluster);
+        let (already, minority) =
+            (cluster.world.stopwatch.wrong, everyone.len() - cluster.world.setup.quorum());
+        if !cluster.world.stopwatch.is_running(&cluster.world.setup) {
+            return;
+        }
+        let more = self.dice.several(minority - already.len(), everyone.minus(already).iter());
+        let wrong: ReplicaSet = already.iter().chain(more).collect();
+        let silent: ReplicaSet =
+            self.dice.several(minority, everyone.minus(wrong).iter()).into_iter().collect();
+        cluster.world.tell(format_args!("== the clocks of {wrong:?} are to be wrong, and {silent:?} silent"));
+
+        let set_right =
+            |cluster: &mut Cluster| wrong.iter().for_each(|it| cluster.world.machine(it).clock.skew = 0);
+        let most = self.dice.of(&[15, 15, 100_000]);
+        set_right(cluster);
+        cluster.jump_clock(numbers(wrong), self.dice.scale(1..=most) as i64 * self.dice.of(&[-1, -1, 1]));
+        cluster.run_for(self.dice.span(millis(100), seconds(2)));
+        if self.dice.one_in(3) {
+            cluster.partition(numbers(silent));
+        } else {
+            cluster.crash(numbers(everyone)).run_for(self.dice.span(seconds(1), seconds(16)));
+        }
+        let core = self.restore(cluster, everyone.minus(silent));
+        cluster.assert_served_by(numbers(core)).run_for(self.dice.about(seconds(2)));
+        self.restore(cluster, everyone);
+        set_right(cluster.run_for(seconds(3)));
+    }
+
     /// Has as few as a quorum take writes, perhaps in a new view, and gives those. Once most of them have
     /// forgotten it, only one may know.
     fn go_on_without_some(&mut self, cluster: &mut Cluster) -> ReplicaSet {

@@ -88,6 +88,8 @@ pub(super) struct Pause {
 }
 
 impl Clock {
+    pub const TRUE: Self = Self { rate: 1024, skew: 0 };
+
     pub fn wall(&self, now: Duration) -> Timestamp {
         Timestamp((Timestamp(0) + EPOCH + now).0.saturating_add_signed(self.skew))
     }
@@ -104,7 +106,7 @@ impl Machine {
     pub(super) fn new(dice: Dice) -> Self {
         Self {
             disk: Arc::new(SimulatedDisk::new(Medium::default(), dice)),
-            clock: Clock { rate: 1024, skew: 0 },
+            clock: Clock::TRUE,
             condition: Condition::default(),
             slowness: 1,
             stalled_until: Duration::ZERO,

@@ -26,7 +26,7 @@ pub use network::{Fate, Link, Messages, Network, Packet, Weather};
 use story::Story;
 pub use story::Trace;
 
-use crate::check::{Brief, History, Promise, Truth, ensure};
+use crate::check::{Brief, History, Promise, Stopwatch, Truth, ensure};
 use crate::{Dice, Fault, Mark, Setup, Tally, micros, millis, seconds};
 
 /// What a client gets back. A refused or broken connection is [`Refusal::Unavailable`].
@@ -73,6 +73,7 @@ pub struct World {
     pub tally: Tally,
     pub truth: Truth,
     pub history: History,
+    pub(crate) stopwatch: Stopwatch,
     /// Every note so far, in order.
     pub notes: Vec<(ReplicaId, Note)>,
     /// Responses that nobody has collected yet.
@@ -105,6 +106,7 @@ impl World {
             tally: Tally::default(),
             truth: Truth::new(&setup),
             history: History::default(),
+            stopwatch: Stopwatch::default(),
             notes: Vec::new(),
             responses: BTreeMap::new(),
             cluster: cluster.id(),
@@ -168,6 +170,9 @@ impl World {
     pub fn call(&mut self, me: ReplicaId, call: Call) -> Ticket {
         let (ticket, limit) = (self.history.begin(me, call.clone()), self.now + self.time_limit());
         self.tell(format_args!("call {} to r{me}: {}", ticket.0, Brief(&call)));
+        if let Call::Write(request) = &call {
+            self.stopwatch.observe_sent(request.id(), self.now);
+        }
         let Some(process) = &mut self.machine(me).process else {
             self.reply(ticket, Err(Refusal::Unavailable));
             return ticket;
@@ -249,6 +254,7 @@ impl World {
         let (machine, mut effects) = (&mut self.machines[me.index()], std::mem::take(&mut self.effects));
         let Some(process) = &mut machine.process else { return };
         let now = process.now(machine.clock, self.now);
+        self.stopwatch.observe_clock(me, machine.clock);
         let ticks = process.replica.poll(now, &mut effects).0.saturating_sub(now.instant.0).min(1 << 40);
         let wait = Duration::from_nanos(ticks * 1024 / machine.clock.rate) + micros(1);
         if let Some((ticket, _)) =
@@ -267,6 +273,7 @@ impl World {
             }
             status.view
         });
+        self.stopwatch.observe_commit(&self.setup, self.truth.commit_position(), self.now);
         for effect in effects.drain(..) {
             self.carry_out(me, effect);
         }

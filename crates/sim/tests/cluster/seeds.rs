@@ -29,6 +29,8 @@ fn clusters_of_six_keep_every_promise_through_every_kind_of_fault() {
         Mark::BooksRecomputed,
         Mark::RosterBlockMended,
         Mark::AdoptedLackingRosters,
+        Mark::ExpiryTimed,
+        Mark::TimeInDoubt,
     ] {
         assert!(tally.reached(mark) > 0, "never reached: {mark:?}");
     }

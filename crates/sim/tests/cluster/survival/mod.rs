@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod clients;
+mod clocks;
 mod disks;
 mod floods;
 mod network;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use mendlog_ledger::Outcome;
 use mendlog_replica::{Call, Reply};
 use mendlog_sim::{Cluster, Messages, Setup, hold, micros, millis, seconds, transfer};
 
@@ -118,6 +119,7 @@ fn case_13_nor_after_a_long_blackout_if_the_last_two_are_only_a_little_late() {
     let ticket = cluster.submit(A, hold(1, 2, 100, 4));
     let answer = cluster.run_for(millis(700)).start([E, F]).response(ticket);
     let Ok(Reply::Written(held)) = answer else { panic!("{answer:?}") };
+    assert_eq!(*held.outcomes, [Outcome::Accepted]);
 
     let x = cluster.run_for(seconds(2)).commit(transfer(1, 2, 100));
     assert_eq!(x.position, held.first + 1, "the hold expired early");

@@ -1,0 +1,87 @@
+//! Holds, when it is hard to know the time. `assert_promises_kept` times each expiry by the world's own clock.
+
+use mendlog_base::ReplicaId;
+use mendlog_replica::{Call, Note, Refusal};
+use mendlog_sim::{Cluster, Fate, Messages, hold, millis, seconds, transfer};
+
+use crate::cast::*;
+
+/// Starts four after a blackout. Two have clocks that are out by `error`, and nothing shows which two.
+fn split(cluster: &mut Cluster, error: i64) -> &mut Cluster {
+    cluster.stop(ALL).jump_clock([C, D], error).run_for(seconds(20)).start([A, B, C, D]).run_for(seconds(3))
+}
+
+/// The one open hold has four seconds left.
+#[track_caller]
+fn assert_it_expires_on_time(cluster: &mut Cluster) {
+    assert_eq!(cluster.run_for(millis(3700)).status(B).open_holds, 1, "the hold expired early");
+    assert_eq!(cluster.run_for(millis(1500)).status(B).open_holds, 0, "the hold is overdue");
+    cluster.assert_promises_kept();
+}
+
+#[test]
+fn case_13_holds_wait_while_two_clocks_stand_against_two_and_payments_do_not() {
+    for error in [-10, 10, 86_400] {
+        let mut cluster = six();
+        split(&mut cluster, error).commit(transfer(1, 2, 100));
+        let request = cluster.request(hold(1, 2, 100, 4));
+        assert_eq!(cluster.ask(B, Call::Write(request.clone())), Err(Refusal::Unavailable));
+        assert!(cluster.noted(|note| *note == Note::TimeInDoubt));
+
+        cluster.start([E]).write(&request);
+        assert_it_expires_on_time(&mut cluster);
+    }
+}
+
+#[test]
+fn case_13_nor_need_holds_wait_if_the_two_pairs_are_close() {
+    for error in [-1, 1] {
+        let mut cluster = six();
+        split(&mut cluster, error).commit(hold(1, 2, 100, 4));
+
+        assert_it_expires_on_time(cluster.start([E, F]));
+    }
+}
+
+#[test]
+fn case_13_two_fast_clocks_against_two_neither_hasten_an_expiry_nor_delay_it() {
+    for error in [1, 86_400] {
+        let mut cluster = six();
+        cluster.commit(hold(1, 2, 100, 27));
+
+        assert_it_expires_on_time(split(&mut cluster, error));
+    }
+}
+
+#[test]
+fn case_13_one_wrong_clock_among_four_or_one_each_way_holds_up_nothing() {
+    for (slow, fast) in [(-10, 0), (0, 10), (-10, 10)] {
+        let mut cluster = six();
+        split(cluster.jump_clock([A], slow).jump_clock([B], fast), 0).commit(hold(1, 2, 100, 4));
+
+        assert_it_expires_on_time(&mut cluster);
+    }
+}
+
+#[test]
+fn case_13_old_gossip_does_not_put_a_new_primarys_time_back() {
+    let (mut cluster, gossip) = (six(), Messages::of("gossip").to([B]));
+    cluster.world.network.rules.push((gossip.clone(), Fate::Copied));
+    cluster.run_for(seconds(1)).world.network.rules.clear();
+    cluster.run_for(seconds(2)).lose(gossip.clone()).release(gossip).stop([A]);
+    assert_eq!(cluster.primary(), B);
+
+    let ticket = cluster.submit(B, hold(1, 2, 100, 4));
+    assert!(cluster.run_for(millis(100)).lift("gossip").response(ticket).is_ok());
+    assert_it_expires_on_time(&mut cluster);
+}
+
+#[test]
+fn case_13_nor_does_a_pause_in_which_the_monotonic_clocks_stood_still() {
+    let mut cluster = six();
+    cluster.run_for(seconds(1)).pause(ALL).run_for(seconds(2));
+    ALL.into_iter().for_each(|replica| cluster.world.resume(ReplicaId(replica), true));
+    cluster.commit(hold(1, 2, 100, 4));
+
+    assert_it_expires_on_time(&mut cluster);
+}
