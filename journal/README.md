@@ -10,7 +10,7 @@ machine that was shared with other work, so compare them within a table only.
 | [one-way-to-mend.md](one-way-to-mend.md) | Repair, catch-up and recomputing as one mechanism |
 | [who-answers.md](who-answers.md) | Who answers a write, and why a short pause made a long wait |
 | [copies-on-the-wire.md](copies-on-the-wire.md) | Getting a batch to five backups without sending it five times |
-| [cluster-clock.md](cluster-clock.md) | Which clocks to believe, and how erring low expired holds early |
+| [cluster-clock.md](cluster-clock.md) | How erring low expired holds early, and why the time is now two bounds |
 | [simulator.md](simulator.md) | What makes a random run worth running |
 | [simulator-bugs.md](simulator-bugs.md) | The bugs that it found |
 | [review.md](review.md) | What a reading with fresh eyes found, and what fuzzing did |

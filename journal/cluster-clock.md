@@ -1,23 +1,56 @@
 # What time it is
 
-**The problem.** Holds expire by the times in the log, which never go back. So a primary stamps a batch with the middle of the clocks that it knows, and one wrong clock
-does nothing. With an even number it took the lower of the middle two, since a clock that is dragged forward cannot be put back. I thought that erring low was harmless.
+**The problem.** Holds expire by the times in the log, which never go back. So a primary stamped a batch with the middle of the clocks that it knew, and one wrong clock
+did nothing. With an even number it took the lower of the middle two, since a clock that is dragged forward cannot be put back. I thought that erring low was harmless.
 
 **It is not.** On real machines two clocks were an hour slow, and a partition silenced two right ones. Of the four that were left the lower middle was slow, so the log's time stood still for
 some seconds. When the partition healed it leapt, and 7,170 holds that had been stamped meanwhile expired early in real time ([witness.md](witness.md)). By the log's own times none was early, which is why the
 simulator's checks had never minded.
 
+## Three patches, and why none could be enough
+
+The primary came to remember a silent peer's clock, and to believe whichever of the middle two was nearer to the log's last time (2000cd4). A reader showed that after a blackout
+the log is nearer to the slow pair, so it then waited a second after its start for a fifth clock (cf08113). Each was a better guess, and still a guess.
+
+Take four replicas after a long blackout, two of whose clocks say noon and two one o'clock. Either pair may be right, and the replicas see the very same things in both cases.
+A hold that is stamped noon is an hour short, if it is one. One that is stamped one o'clock, if it is noon, puts the log an hour ahead: it and every hold of the next hour last up to an hour too long, and with
+clocks that say 2099 they never end. A deadline is its stamp and its timeout, so there is nothing else to choose. No stamp is right in both cases, and the only answer that is never wrong is "not yet".
+
+## Two bounds
+
+Stamping too early and expiring too soon are separate dangers, so `replica/src/clocks.rs` no longer picks one time. It stamps by the latest that the time can be, and expires by the earliest.
+[protocol.md](../docs/protocol.md#time) has the rules. These were the choices for when the bounds are far apart:
+
 | Option | |
 |---|---|
-| The upper middle | Two fast clocks would then expire every hold, for good |
-| Refuse writes while the middle two disagree | Always right about holds, but stops all payments for the sake of them |
-| Let the time run on by the primary's monotonic clock | It forgets a lag at each change of view, and would never lose a lead. Not built |
-| **Remember a silent peer's clock** (2000cd4) | It is kept as an offset from our monotonic clock, so it runs on by itself |
-| **Of two in the middle, believe the one nearer to the log's last time** (2000cd4) | For a primary that has restarted, and never heard the silent ones |
-| **Wait up to a second after a start, if the middle two disagree** (cf08113) | An independent reader showed that after a blackout the log's time is old, and so nearer to the slow pair |
+| The lower bound for both | The bug. It is kept as a planted one |
+| Stamp by the upper bound however far off it is, and let expiry wait | Every write is served and none expires early. But two fast clocks spoil the log's times for good, long after they are set right |
+| Let the log's time catch up only slowly | It cannot tell a lag from a blackout, after which it must leap. Not built |
+| Take the hold, mark its stamp as doubtful, and correct its deadline later | The only one that serves everything. The log and the snapshots would change, and a deadline could no longer be worked out from its entry. Not built |
+| Refuse all writes | Right, but stops all payments for the sake of holds |
+| **Stamp by the upper bound if it is within 2 s, and otherwise hold back only holds** | Costs time, and leaves nothing behind |
 
-Each has a test in the simulator that fails on the code before its commit; the first two changes were taken out together, and not one by one. The first form of one test did not fail: its clock
-stood still for less than its hold's timeout. The last test's first two forms failed with the fix too, and were rewritten before it landed: one sent its request twice, and the other did not find its hold by ID.
+**What it costs.** The doubt needs two replicas out of reach *and* two of the other four clocks wrong in the same direction by more than 2 s. Even then a primary knows the time if it remembers a
+silent one, for half an hour or so, or if the pair is more than 3 s behind the log. While it lasts, a request with a hold in it gets `UNAVAILABLE`, which falls short of "any four keep serving". Payments, posts, voids and
+reads go on. If the pair is slow, the log's times and expiries lag by its error. A fifth replica, or one clock set right, ends it at once. Three of five or two of three can be in doubt with a single wrong clock.
 
-**What is left.** A primary that restarts with two replicas down and two clocks slow, and whose log is older than half their error, cannot tell which pair is right. It believes the slow
-one. [promises.md](../docs/promises.md) says so. The random seeds still do not check expiry against real time, and should.
+**Two more holes showed, with no wrong clock at all.** Gossip says only that a peer's clock is *at least* so late, so late gossip put a new primary's time back. An upper bound needs a round trip, and gossip now echoes
+the peers' last. And a machine that is suspended wakes with readings that are old and seem new, since its monotonic clock stood still; it now drops the upper ones. In either case a hold can be delayed by one
+re-sending, under a second.
+
+## How it was checked
+
+The simulator now times each expiry by its own clock, until a third clock has been wrong, and one seed in four sets two against two.
+
+| Rule | Seeds of 0 to 399 in which a hold expired early | By more than 0.5 s |
+|---|--:|--:|
+| The lower middle (20e6129) | 42 | 17 |
+| With the three patches (cf08113) | 22 | 8 |
+
+The two bounds (9d1a37b) passed 5,000 fresh seeds, in which 311,127 expiries were timed and a lasting doubt arose 119 times. They have not run on separate machines.
+
+The echo, the dropping of readings, the limit of 2 s and expiry by the lower bound were each taken out, and a story in `survival/clocks.rs` then fails. At first two did not. Nothing had a hold come due while the bounds
+were apart, and the story of old gossip told it to a sitting primary, whose time never goes back anyway. Two stories also counted entries to find an expiry, and took a retry's placeholder for one; they now count open holds.
+
+The story of cf08113 was read afresh. It fails on the lower middle, as it should, but it brought the last two replicas back 700 ms into a wait of a second, so it showed the patch and not the promise.
+It would also have passed had its hold been refused, and now asks that it was accepted.
