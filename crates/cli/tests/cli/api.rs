@@ -91,6 +91,39 @@ async fn the_log_is_read_from_anywhere_and_up_to_any_limit_across_pages() {
 }
 
 #[tokio::test]
+async fn answers_that_are_left_unread_use_up_their_callers_ration_until_they_are_let_go() {
+    let cluster = Cluster::of(1).await;
+    open_accounts(&cluster.client()).await;
+    let socket = tokio::net::TcpStream::connect(cluster.address(0)).await.unwrap();
+    socket.set_nodelay(true).unwrap();
+    let (calls, connection) = h2::client::handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    let url = format!("http://{}/mendlog.v1.LedgerService/GetAccounts", cluster.address(0));
+    let ask_for_much = async || {
+        let head = http::Request::post(&url).header("content-type", "application/json").body(()).unwrap();
+        let (answer, mut body) = calls.clone().ready().await.unwrap().send_request(head, false).unwrap();
+        body.send_data(json!({"ids": vec![1; 10_000]}).to_string().into(), true).unwrap();
+        answer.await.unwrap()
+    };
+
+    // Each is most of a megabyte, and a caller may hold 64.
+    let mut unread = vec![ask_for_much().await];
+    while unread.last().unwrap().status().is_success() {
+        assert!(unread.len() < 100, "the replica holds any number of answers");
+        unread.push(ask_for_much().await);
+    }
+    assert_eq!(unread.last().unwrap().status(), http::StatusCode::TOO_MANY_REQUESTS);
+    assert!(ledger(&cluster, "GetAccounts", json!({"ids": vec![1; 10_000]}))["accounts"].is_array());
+
+    drop(unread);
+    eventually(async || {
+        let status = ask_for_much().await.status();
+        status.is_success().then_some(()).ok_or(status.to_string())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn the_health_service_follows_the_quorum() {
     let mut cluster = Cluster::of(3).await;
     let becomes = async |cluster: &Cluster, wanted: &str| {

@@ -32,7 +32,7 @@ pub struct Accepted {
     pub charge: Charge,
 }
 
-/// A reply, which stays charged to its connection until it has been encoded.
+/// A reply, which stays charged to its caller until its connection's task has taken it.
 pub struct Answered {
     pub reply: Result<Reply, Refusal>,
     pub charge: Charge,

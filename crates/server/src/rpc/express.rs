@@ -26,8 +26,7 @@ use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use super::back_room::{BULKY_BYTES, BackRoom};
 use super::dispatch::Dispatcher;
 use super::pipeline::Pipeline;
-use super::ration::Charge;
-use super::upload::FREE_BYTES;
+use super::ration::{Charge, FREE_BYTES};
 use super::{MAX_MESSAGE, Visitor, decode, encode};
 
 const PATH: &str = "/mendlog.v1.LedgerService/StreamTransfers";

@@ -66,13 +66,13 @@ impl Guests {
         register.count += 1;
         register.arrivals += 1;
         let (arrival, (held, needed)) = (register.arrivals, oneshot::channel());
-        let new_party = || Party { ration: self.ration.for_connection(), places: BTreeMap::new() };
+        let new_party = || Party { ration: self.ration.for_caller(), places: BTreeMap::new() };
         let party = register.parties.entry(caller).or_insert_with(new_party);
         party.places.insert(arrival, held);
         let ration = match caller {
             Caller::Bank(_) => party.ration.clone(),
             // Without TLS, this is everyone.
-            Caller::Operator => self.ration.for_connection(),
+            Caller::Operator => self.ration.for_caller(),
         };
         Place { guests: self, caller, arrival, needed, ration }
     }

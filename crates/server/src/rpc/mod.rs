@@ -8,6 +8,7 @@ mod back_room;
 mod crowd;
 mod decode;
 mod dispatch;
+mod download;
 mod encode;
 mod express;
 mod feed;
@@ -49,6 +50,7 @@ use crate::threads::{self, Urgency};
 use back_room::BackRoom;
 use dispatch::Dispatcher;
 pub use dispatch::{Replies, Waiter};
+use download::Download;
 pub use guests::Guests;
 use ration::Ration;
 use upload::Meter;
@@ -193,14 +195,14 @@ impl ClientThread {
         self: Arc<Self>,
         visitor: Visitor,
         request: hyper::Request<Incoming>,
-    ) -> Result<hyper::Response<Either<express::Answers, ConnectRpcBody>>, Infallible> {
+    ) -> Result<hyper::Response<Either<express::Answers, Download<ConnectRpcBody>>>, Infallible> {
         if express::takes(&request) {
             let (dispatcher, back_room) = (self.dispatcher.clone(), self.back_room.clone());
             return Ok(express::serve(dispatcher, back_room, visitor, request.into_body()).map(Either::Left));
         }
         let (meter, content_type) = (Meter::default(), request.headers().get(CONTENT_TYPE).cloned());
         let mut request = request.map(|body| meter.watch(body, visitor.ration.clone()));
-        request.extensions_mut().insert(visitor);
+        request.extensions_mut().insert(visitor.clone());
         request.extensions_mut().insert(meter.clone());
         let call = self.service.clone().call(request);
         let mut response = self.back_room.run_if(|| meter.is_bulky(), call).await?;
@@ -216,6 +218,6 @@ impl ClientThread {
             let mut explained = ConnectError::invalid_argument(why).into_http_response(&HeaderMap::new());
             std::mem::swap(response.body_mut(), explained.body_mut());
         }
-        Ok(response.map(Either::Right))
+        Ok(response.map(|body| Either::Right(Download { body, ration: visitor.ration })))
     }
 }

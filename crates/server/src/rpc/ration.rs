@@ -4,10 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const REPLICA_BYTES: usize = 256 << 20;
-const CONNECTION_BYTES: usize = 64 << 20;
+const CALLER_BYTES: usize = 64 << 20;
 
 /// Calls up to this size may use the last quarter of a ration, so that huge ones cannot shut them out.
 const SMALL: usize = 16 << 10;
+
+/// This much of a message is not worth counting.
+pub const FREE_BYTES: usize = 4 << 10;
 
 pub struct Ration {
     limit: usize,
@@ -26,8 +29,9 @@ impl Ration {
         Arc::new(Self { limit: REPLICA_BYTES, used: 0.into(), within: None })
     }
 
-    pub fn for_connection(self: &Arc<Self>) -> Arc<Self> {
-        Arc::new(Self { limit: CONNECTION_BYTES, used: 0.into(), within: Some(self.clone()) })
+    /// For a bank, or for one of the operator's connections.
+    pub fn for_caller(self: &Arc<Self>) -> Arc<Self> {
+        Arc::new(Self { limit: CALLER_BYTES, used: 0.into(), within: Some(self.clone()) })
     }
 
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
@@ -38,6 +42,14 @@ impl Ration {
         }
         // One that does not fit is dropped here, which gives its bytes back.
         Some(Charge { ration: self.clone(), bytes }).filter(|_| fits)
+    }
+
+    /// For memory that is in use already, and so is charged whether or not it fits.
+    pub fn overdraw(self: &Arc<Self>, bytes: usize) -> Charge {
+        for ration in self.and_above() {
+            ration.used.fetch_add(bytes, Relaxed);
+        }
+        Charge { ration: self.clone(), bytes }
     }
 
     fn and_above(&self) -> impl Iterator<Item = &Self> {
@@ -72,12 +84,12 @@ mod tests {
     #[test]
     fn huge_calls_exhaust_their_own_connection_first_and_never_shut_out_small_ones() {
         let replica = Ration::for_replica();
-        let mut charges = exhaust(&replica.for_connection());
-        assert!(replica.for_connection().charge(HUGE).is_some());
+        let mut charges = exhaust(&replica.for_caller());
+        assert!(replica.for_caller().charge(HUGE).is_some());
 
-        charges.extend((0..10).flat_map(|_| exhaust(&replica.for_connection())));
-        assert!(replica.for_connection().charge(HUGE).is_none());
-        assert!(replica.for_connection().charge(SMALL).is_some());
+        charges.extend((0..10).flat_map(|_| exhaust(&replica.for_caller())));
+        assert!(replica.for_caller().charge(HUGE).is_none());
+        assert!(replica.for_caller().charge(SMALL).is_some());
 
         drop(charges);
         assert_eq!(replica.used.load(Relaxed), 0);

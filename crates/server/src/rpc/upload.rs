@@ -13,10 +13,7 @@ use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
 
 use super::back_room::BULKY_BYTES;
-use super::ration::{Charge, Ration};
-
-/// This much of a request is not worth counting.
-pub const FREE_BYTES: usize = 4 << 10;
+use super::ration::{Charge, FREE_BYTES, Ration};
 
 /// What one body has been charged. It is given back when the last clone goes.
 #[derive(Clone, Default)]
@@ -123,7 +120,7 @@ mod tests {
 
     #[test]
     fn bodies_that_are_held_use_up_the_ration_until_they_are_let_go() {
-        let (ration, large) = (Ration::for_replica().for_connection(), Bytes::from(vec![0; 4 << 20]));
+        let (ration, large) = (Ration::for_replica().for_caller(), Bytes::from(vec![0; 4 << 20]));
         let upload = |body: Bytes| {
             let meter = Meter::default();
             let arrived = block_on(meter.watch(Full::new(body), ration.clone()).collect()).is_ok();
