@@ -3,8 +3,7 @@
 //! The size is fixed so that a position leads straight to its record. An accepted transfer's record links
 //! to the transfer before it on each of its accounts, so a statement is found without reading the log.
 
-use mendlog_base::Position;
-use mendlog_ledger::{Link, Outcome, Posting, Side, Trail};
+use mendlog_ledger::{Link, Outcome, PackedLink, Posting, Side, Trail};
 
 const OUTCOME_BITS: u32 = 4;
 /// A side, and the 45 bits that the store allows a position.
@@ -19,10 +18,7 @@ impl OutcomeRecord {
     pub const PLACEHOLDER: Self = Self([0; Self::SIZE]);
 
     pub fn of(posting: &Posting) -> Self {
-        let link = |trail: Option<Trail>| match trail.and_then(|trail| trail.previous) {
-            Some(Link { position, side }) => u128::from(position.0 << 1 | u64::from(side == Side::Credit)),
-            None => 0,
-        };
+        let link = |trail: Option<Trail>| u128::from(PackedLink::of(trail.and_then(|it| it.previous)).0);
         let links = link(posting.debit) | link(posting.credit) << LINK_BITS;
         let bits = posting.outcome as u128 | links << OUTCOME_BITS;
         Self(*bits.to_le_bytes().first_chunk().expect("twelve of sixteen"))
@@ -37,14 +33,14 @@ impl OutcomeRecord {
         let mut bytes = [0; 16];
         bytes[..Self::SIZE].copy_from_slice(&self.0);
         let shift = OUTCOME_BITS + if side == Side::Credit { LINK_BITS } else { 0 };
-        let link = (u128::from_le_bytes(bytes) >> shift) as u64 & ((1 << LINK_BITS) - 1);
-        let side = if link & 1 == 1 { Side::Credit } else { Side::Debit };
-        (link != 0).then_some(Link { position: Position(link >> 1), side })
+        PackedLink((u128::from_le_bytes(bytes) >> shift) as u64 & ((1 << LINK_BITS) - 1)).unpack()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use mendlog_base::Position;
+
     use super::*;
 
     #[test]

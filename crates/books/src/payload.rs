@@ -4,7 +4,7 @@
 //! the request's first entry, and on the first entry of each block, so that any block can be read alone.
 
 use mendlog_base::{Head, Position, Timestamp, View, varint};
-use mendlog_ledger::{BankId, Caller, ClientId, Operation, Request, RequestId, Transfer};
+use mendlog_ledger::{Caller, ClientId, Operation, Request, RequestId, Transfer};
 use mendlog_store::{Batch, BatchWriter, ClusterId, LogBlock};
 
 /// The next item of the same request as the entry before.
@@ -64,13 +64,7 @@ pub(crate) struct Label {
 
 impl Label {
     fn encode(&self, out: &mut Vec<u8>) {
-        varint::put(
-            out,
-            match self.request.caller {
-                Caller::Operator => 0,
-                Caller::Bank(bank) => u64::from(bank.0) + 1,
-            },
-        );
+        varint::put(out, self.request.caller.number());
         out.extend_from_slice(&self.request.client.0.to_be_bytes());
         for number in [self.request.number, self.index.into(), self.count.into()] {
             varint::put(out, number);
@@ -78,10 +72,7 @@ impl Label {
     }
 
     fn take(bytes: &mut &[u8]) -> Option<Self> {
-        let caller = match varint::take(bytes)?.checked_sub(1) {
-            None => Caller::Operator,
-            Some(bank) => Caller::Bank(BankId(bank.try_into().ok()?)),
-        };
+        let caller = Caller::from_number(varint::take(bytes)?)?;
         let client = ClientId(u128::from_be_bytes(bytes.split_off(..16)?.try_into().ok()?));
         let request = RequestId { caller, client, number: varint::take(bytes)? };
         let (index, count) = (varint::take(bytes)?.try_into().ok()?, varint::take(bytes)?.try_into().ok()?);

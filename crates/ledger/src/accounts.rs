@@ -3,7 +3,7 @@
 use mendlog_base::Position;
 
 use crate::table::{Burst, Hasher, Index, Pages, Slab, Slot};
-use crate::{Account, AccountId, AccountState, Link, Side, Standing, Trail};
+use crate::{Account, AccountId, AccountState, Link, PackedLink, Side, Standing, Trail};
 
 #[derive(Clone, Copy)]
 #[repr(align(64))]
@@ -44,24 +44,9 @@ impl Figures {
     /// Adds a transfer to the account's statement.
     pub fn extend(&mut self, position: Position, side: Side) -> Trail {
         let previous = self.newest.unpack();
-        self.newest = PackedLink(position.0 << 1 | u64::from(side == Side::Credit));
+        self.newest = PackedLink::of(Some(Link { position, side }));
         self.count += 1;
         Trail { previous, ordinal: self.count }
-    }
-}
-
-/// An `Option<Link>` in one word: twice the position, plus 1 on the credit side.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct PackedLink(pub u64);
-
-impl PackedLink {
-    pub fn position(self) -> Position {
-        Position(self.0 >> 1)
-    }
-
-    fn unpack(self) -> Option<Link> {
-        let side = if self.0 & 1 == 0 { Side::Debit } else { Side::Credit };
-        (self.0 != 0).then_some(Link { position: self.position(), side })
     }
 }
 

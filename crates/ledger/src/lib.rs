@@ -26,6 +26,6 @@ pub use operation::{
     Account, AccountId, AccountState, BankId, Caller, Currency, Operation, Outcome, Reference, Transfer,
     TransferId, TransferKind,
 };
-pub use posting::{Link, Posting, Side, Standing, Trail};
+pub use posting::{Link, PackedLink, Posting, Side, Standing, Trail};
 pub use request::{ClientId, Invalid, MAX_ITEMS, Request, RequestId};
 pub use snapshot::{BadSnapshot, Restore, ScanId};

@@ -28,6 +28,24 @@ pub enum Caller {
     Bank(BankId),
 }
 
+impl Caller {
+    /// How the log and snapshots name it.
+    #[inline]
+    pub fn number(self) -> u64 {
+        match self {
+            Self::Operator => 0,
+            Self::Bank(bank) => u64::from(bank.0) + 1,
+        }
+    }
+
+    #[inline]
+    pub fn from_number(number: u64) -> Option<Self> {
+        number
+            .checked_sub(1)
+            .map_or(Some(Self::Operator), |bank| Some(Self::Bank(BankId(bank.try_into().ok()?))))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Account {
     pub id: AccountId,

@@ -21,6 +21,28 @@ pub struct Link {
     pub side: Side,
 }
 
+/// An `Option<Link>` in one word: twice the position, plus 1 on the credit side. `None` is 0.
+#[derive(Clone, Copy, Default)]
+pub struct PackedLink(pub u64);
+
+impl PackedLink {
+    #[inline]
+    pub fn of(link: Option<Link>) -> Self {
+        Self(link.map_or(0, |Link { position, side }| position.0 << 1 | u64::from(side == Side::Credit)))
+    }
+
+    #[inline]
+    pub fn position(self) -> Position {
+        Position(self.0 >> 1)
+    }
+
+    #[inline]
+    pub fn unpack(self) -> Option<Link> {
+        let side = if self.0 & 1 == 0 { Side::Debit } else { Side::Credit };
+        (self.0 != 0).then_some(Link { position: self.position(), side })
+    }
+}
+
 /// A transfer's place in one account's statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Trail {

@@ -23,7 +23,8 @@ pub(crate) struct Health {
     disk: Straggler,
     books: Straggler,
     late_since: Option<Instant>,
-    /// As a primary: for how much longer its batches have been taking much of a caller's patience than not.
+    /// As a primary: the time for which its batches have lately taken much of a caller's patience, less the
+    /// time for which they have not.
     sluggish_for: Duration,
     answered_at: Instant,
     commit: u64,

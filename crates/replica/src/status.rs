@@ -29,7 +29,7 @@ pub struct Status {
     pub missing_blocks: u64,
     /// Why writes are refused and what would end that. Empty in good health.
     pub trouble: String,
-    /// How many chapters, merges and checkpoints are being written.
+    /// How many chapters, merges, rosters and checkpoints are being written.
     pub chores: usize,
     pub catch_up: Option<CatchUp>,
     /// How far the background scrubber is through its round, from 0 to 1.

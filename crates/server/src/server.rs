@@ -100,7 +100,7 @@ impl Server {
             watcher.spawn(monitor::serve(monitor, listener));
         }
         if !roam {
-            home::spawn_watcher(&config, client_threads)?;
+            home::spawn_usher(&config, client_threads)?;
         }
         spawn_warmers()?;
         spawn_janitor(disk, config.tuning.reserve_bytes)?;

@@ -8,7 +8,8 @@ use bytes::Bytes;
 
 use crate::cache::Cache;
 use crate::{
-    Address, BLOCK_SIZE, Block, BlockRef, ClusterId, Damage, Disk, Flaw, Geometry, VolumeKind, VolumeName,
+    Address, BLOCK_SIZE, Batch, Block, BlockRef, ClusterId, Damage, Disk, Flaw, Geometry, VolumeKind,
+    VolumeName,
 };
 
 /// The most blocks in one call to the disk.
@@ -78,6 +79,13 @@ impl Store {
     /// [`read_each`](Self::read_each), for callers that need them all.
     pub fn read_all(&self, names: &[BlockRef]) -> Result<Vec<Block>, Damage> {
         self.read_each(names).into_iter().collect()
+    }
+
+    /// The whole batches at the start of a row of log blocks, and the damage that cut them short, if any did.
+    pub fn read_batches(&self, names: &[BlockRef]) -> (Vec<Batch>, Option<Damage>) {
+        let found = self.read_each(names);
+        let damage = found.iter().find_map(|block| block.as_ref().err().copied());
+        (Batch::split(found.into_iter().map_while(Result::ok)), damage)
     }
 
     /// Reads from the disk itself, whatever the cache holds.
@@ -216,6 +224,7 @@ impl Store {
         self.0.cache.pin(block.clone());
     }
 
+    /// Leaves it in the cache like any other block, whether or not it was pinned.
     pub fn unpin(&self, block: &Block) {
         self.0.cache.unpin(block);
     }

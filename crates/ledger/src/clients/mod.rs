@@ -126,13 +126,6 @@ impl Clients {
     }
 
     fn tag(&self, caller: Caller, id: ClientId) -> Tag {
-        self.hasher.tag([caller_number(caller), id.0 as u64, (id.0 >> 64) as u64])
-    }
-}
-
-fn caller_number(caller: Caller) -> u64 {
-    match caller {
-        Caller::Operator => 0,
-        Caller::Bank(bank) => u64::from(bank.0) + 1,
+        self.hasher.tag([caller.number(), id.0 as u64, (id.0 >> 64) as u64])
     }
 }

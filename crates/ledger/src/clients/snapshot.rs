@@ -7,10 +7,10 @@ use std::sync::Arc;
 use mendlog_base::varint;
 
 use super::numbers::{Numbers, Span};
-use super::{Client, ClientLimits, Clients, caller_number};
+use super::{Client, ClientLimits, Clients};
 use crate::codec::{take_array, take_u32};
 use crate::snapshot::{Feed, require};
-use crate::{BadSnapshot, BankId, Caller, ClientId};
+use crate::{BadSnapshot, Caller, ClientId};
 
 const USUAL_CLIENT_SIZE: u64 = 24;
 const USUAL_RANGE_SIZE: u64 = 3;
@@ -117,7 +117,7 @@ impl Reader {
 }
 
 fn put_client(out: &mut Vec<u8>, Client { caller, id, numbers }: &Client) {
-    varint::put(out, caller_number(*caller));
+    varint::put(out, caller.number());
     out.extend_from_slice(&id.0.to_be_bytes());
     out.push(numbers.spilled.is_some().into());
     if let Some(spilled) = numbers.spilled {
@@ -133,10 +133,7 @@ fn put_client(out: &mut Vec<u8>, Client { caller, id, numbers }: &Client) {
 
 /// A client without its ranges, and how many of them follow.
 fn take_client(bytes: &mut &[u8]) -> Option<(Client, usize)> {
-    let caller = match varint::take(bytes)?.checked_sub(1) {
-        None => Caller::Operator,
-        Some(bank) => Caller::Bank(BankId(bank.try_into().ok()?)),
-    };
+    let caller = Caller::from_number(varint::take(bytes)?)?;
     let id = ClientId(u128::from_be_bytes(take_array(bytes)?));
     let spilled = if take_flag(bytes)? { Some(take_span(bytes, 0)?) } else { None };
     let count = take_u32(bytes).filter(|&count| count > 0)?;

@@ -2,10 +2,10 @@
 
 use mendlog_base::{Position, Timestamp, varint};
 
-use crate::Account;
-use crate::accounts::{Figures, PackedLink};
+use crate::accounts::Figures;
 use crate::codec::{take_array, take_transfer_id, take_u32};
 use crate::holds::{Hold, Turn};
+use crate::{Account, PackedLink};
 
 /// What an account counts for, in bytes, however few it takes: walking past it is most of the work.
 pub(super) const ACCOUNT_WEIGHT: u64 = 26;

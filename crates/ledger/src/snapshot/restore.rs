@@ -5,10 +5,10 @@
 
 use super::feed::{BadSnapshot, Feed, require};
 use super::records::{Counts, Digest, take_figures, take_hold};
-use crate::accounts::{Figures, PackedLink, Record};
+use crate::accounts::{Figures, Record};
 use crate::holds::Turn;
 use crate::table::{Burst, Slot};
-use crate::{Account, Ledger, MAX_AMOUNT, TransferId};
+use crate::{Account, Ledger, MAX_AMOUNT, PackedLink, TransferId};
 
 /// How many accounts wait to be added, while their places in the index are fetched.
 const WINDOW: usize = 64;

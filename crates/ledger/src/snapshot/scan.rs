@@ -11,11 +11,11 @@ use std::ops::Bound;
 use mendlog_base::Position;
 
 use super::records::{ACCOUNT_WEIGHT, Counts, Digest, USUAL_HOLD_SIZE, put_figures, put_hold};
-use crate::Ledger;
-use crate::accounts::{Accounts, Figures, PackedLink};
+use crate::accounts::{Accounts, Figures};
 use crate::holds::{Hold, Holds, Turn};
 use crate::rules::Change;
 use crate::table::Slot;
+use crate::{Ledger, PackedLink};
 
 /// Old figures are put aside unsorted, in a pile for each run of this many accounts.
 const PILE: Slot = 2048;

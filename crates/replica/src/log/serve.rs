@@ -170,7 +170,5 @@ fn read_log(
         }
     }
     names.extend(tail);
-    let found = store.read_each(&names);
-    let damage = found.iter().find_map(|block| block.as_ref().err().copied());
-    (Batch::split(found.into_iter().map_while(Result::ok)), damage)
+    store.read_batches(&names)
 }

@@ -90,8 +90,9 @@ impl Kind {
         }
     }
 
-    /// How long a donor is given. Slow links need more with each round, and so do remains, which are of
-    /// no use late. A derived block is, so once a majority lacks it, finding that out is not put off.
+    /// How long a donor is given. It grows with each round, for the sake of slow links, and because remains
+    /// that come late are of no use. A derived block is of use however late, so once a majority lacks it the
+    /// wait stays short, and its loss is found out sooner.
     fn timeouts(self, blocks: &[BlockRef], rounds: u32) -> u32 {
         let is_derived = matches!(blocks[0].address, Address::Volume(..));
         let least = match blocks.len() {

@@ -277,7 +277,7 @@ impl Mender {
         let urgent = blocks.iter().any(|block| self.wants.get(&block.name()).is_some_and(|want| want.urgent));
         cx.run(if urgent { Lane::Read } else { Lane::Background }, "mend", move |store| {
             if urgent {
-                // Whoever is waiting can then go on, even if this sector will never hold anything again.
+                // Into the cache, so that whoever is waiting can go on even if this sector never holds anything again.
                 blocks.iter().for_each(|block| store.unpin(block));
             }
             Finished::Mended(blocks.iter().map(Block::name).collect(), store.write(&blocks))

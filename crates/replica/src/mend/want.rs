@@ -44,7 +44,8 @@ pub(super) struct Want {
     /// In this try at splicing: how far back it looks, and what it has found.
     pub reach: u16,
     lineage: Option<Lineage>,
-    /// What it has tried to write. If that failed, its ancestors may look whole and not be, and only we know.
+    /// The blocks that it has tried to write, oldest first. After a failed flush its ancestors may read back whole
+    /// and yet not be on the disk, so every later try writes them all again.
     chain: Vec<Block>,
     /// When it last had nothing to wait for from our own disk.
     unhindered_at: Instant,

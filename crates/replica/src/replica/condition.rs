@@ -43,9 +43,9 @@ impl Replica {
     pub(super) fn poll_condition(&mut self) {
         let (commit, applied) = (self.log.commit(), self.applied());
         self.health.poll(&mut self.cx, commit, self.recorder.durable().head, applied);
-        if self.working.0 != self.node.working_view() {
-            self.working = (self.node.working_view(), self.cx.now);
-            self.fetch_hung &= self.working.0.is_none();
+        if self.working != self.node.working_view() {
+            (self.working, self.working_since) = (self.node.working_view(), self.cx.now);
+            self.fetch_hung &= self.working.is_none();
         }
         let cx = &self.cx;
         let full = self.health.is_full(cx);
@@ -164,7 +164,7 @@ impl Replica {
         let trial = cx.tuning.timeout * if is_able && self.health.is_slow(cx) { 16 } else { 1 };
         // Disks fill together, and an heir may not have heard yet. With no room for a new view, reads would stop.
         let is_news = self.cramped_since.is_some_and(|since| cx.now - since < cx.tuning.gossip_period() * 3);
-        self.alarms.reluctant && has_heir && cx.now - self.working.1 > trial && !is_news
+        self.alarms.reluctant && has_heir && cx.now - self.working_since > trial && !is_news
     }
 
     fn has_working_books(&self) -> bool {

@@ -51,8 +51,9 @@ pub struct Replica {
     halt: Option<Refusal>,
     /// Since when its own disk has been full, or too many of the cluster's have.
     cramped_since: Option<Instant>,
-    /// When the working view, or the lack of one, last changed.
-    working: (Option<View>, Instant),
+    /// The working view, or the lack of one, as of the last poll; and since when that has been so.
+    working: Option<View>,
+    working_since: Instant,
     retiring: bool,
     /// Whether its own disk or links have failed it as a candidate, since a view last worked.
     fetch_hung: bool,
@@ -144,7 +145,8 @@ impl Replica {
             alarms: Alarms::default(),
             halt: None,
             cramped_since: None,
-            working: (None, cx.now),
+            working: None,
+            working_since: cx.now,
             retiring: false,
             fetch_hung: false,
             cx,
@@ -308,7 +310,8 @@ impl Replica {
     }
 
     fn poll_service(&mut self) {
-        // Only if those that it cannot hear are enough to serve. One just started has had no time to hear.
+        // Callers are sent elsewhere only if the replicas that this one cannot hear are enough to serve them.
+        // One that has just started, and so is not confirmed, has had no time to hear anyone.
         let adrift = self.node.is_confirmed() && self.node.working_view().is_none();
         let cut_off = adrift && self.peers.lively(&self.cx).len() + 1 < self.cx.quorums.witnesses();
         self.door.expire(&mut self.cx, self.halt, cut_off);

@@ -39,8 +39,8 @@ impl Replica {
 
     /// `None` too while an ordinary view change or cold start could still be under way.
     fn why_no_view(&self) -> Option<String> {
-        let (cx, (view, since)) = (&self.cx, self.working);
-        if view.is_some() || cx.now - since < cx.tuning.grace + cx.tuning.timeout * 2 {
+        let cx = &self.cx;
+        if self.working.is_some() || cx.now - self.working_since < cx.tuning.grace + cx.tuning.timeout * 2 {
             return None;
         }
         let (in_touch, needed) = (self.peers.in_touch(cx).with(cx.me), cx.quorums.majority());

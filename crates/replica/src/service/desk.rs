@@ -37,7 +37,8 @@ pub(crate) struct Desk {
     echoes: Echoes,
     seal_at: Instant,
     expiries: Expiries,
-    /// Books with fewer blocks may not know that a hold has closed. They go back when they are recomputed.
+    /// Expiries are sought only in books that have applied this many blocks. Others, such as books that are
+    /// being recomputed, may not know that a hold has closed.
     seek_from: u64,
     /// Never goes back, so that no expiry is stamped earlier than it was found due.
     time: Timestamp,
@@ -129,7 +130,8 @@ impl Desk {
         let (mut answers, mut recalls) = (Answers::default(), Vec::new());
         for (call, request) in requests {
             let origin = Origin { replica, door, call };
-            // Its door has asked already. For one item, asking again costs more than the odd placeholder.
+            // Its door has asked its own books already. For one item, asking ours too would cost more than
+            // now and then logging a retry, as a placeholder.
             if request.count() > 1 && books.is_some_and(|books| books.has_run(request.id())) {
                 recalls.push(Errand::Recall(origin, request));
                 continue;

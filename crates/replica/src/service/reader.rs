@@ -73,6 +73,10 @@ impl Errand {
         }
     }
 
+    fn is_heavy(&self) -> bool {
+        self.items() > LIGHT_ITEMS
+    }
+
     fn run(&self, books: &Books) -> Result<Finding, Damage> {
         match self {
             Self::Query(_, caller, query) => books.query(*caller, query).map(Finding::Answer),
@@ -116,7 +120,7 @@ impl Errand {
 
 impl Reader {
     pub fn send_on(&mut self, cx: &mut Context, door: &mut Door, errand: Errand) {
-        let queue = &mut self.queues[usize::from(errand.items() > LIGHT_ITEMS)];
+        let queue = &mut self.queues[usize::from(errand.is_heavy())];
         if queue.items > WAITING_ITEMS {
             return errand.refuse(cx, Refusal::Overloaded, door);
         }
@@ -149,7 +153,7 @@ impl Reader {
             if is_lost(&block) {
                 waiting.errand.refuse(cx, Refusal::DataLoss, door);
             } else {
-                self.queues[usize::from(waiting.errand.items() > LIGHT_ITEMS)].push(waiting);
+                self.queues[usize::from(waiting.errand.is_heavy())].push(waiting);
             }
         }
         for (queue, (heavy, limit)) in self.queues.iter_mut().zip([(false, LIGHT_JOBS), (true, HEAVY_JOBS)]) {

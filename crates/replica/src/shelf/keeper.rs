@@ -21,7 +21,8 @@ use crate::mend::{Cause, Mender, StepId, Swept};
 use crate::record::Terms;
 use crate::{CatchUp, Effect, Lane, Note, Reply, Ticket};
 
-/// So many entries are replayed in a moment, even beside a snapshot.
+/// A start skips a checkpoint that would slow its replay, unless no more than so many entries would follow it.
+/// Those are replayed in a moment, even beside a snapshot.
 const SHORT_REPLAY: u64 = 1_000_000;
 
 pub(crate) struct Keeper {

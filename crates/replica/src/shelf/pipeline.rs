@@ -184,9 +184,8 @@ impl Pipeline {
         self.loading = true;
         let edition = self.edition;
         cx.run(Lane::Resolve, "load", move |store| {
-            let found = store.read_each(&names);
-            let damage = found.iter().find_map(|block| block.as_ref().err().copied());
-            finished(edition, Step::Loaded(Batch::split(found.into_iter().map_while(Result::ok))), damage)
+            let (batches, damage) = store.read_batches(&names);
+            finished(edition, Step::Loaded(batches), damage)
         });
     }
 

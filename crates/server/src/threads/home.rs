@@ -16,15 +16,16 @@ use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 
 const PERIOD: Duration = Duration::from_millis(200);
-/// A thread is short of room if it waits for a core for this share of a period, or waits or runs for this.
+/// A thread is short of room if it waits for a core for more than this share of a period,
 const MOST_WAITING: f64 = 0.45;
+/// or if waiting and running together come to more than this.
 const MOST_WANTING: f64 = 0.9;
 /// The time away doubles with each stay that ends early.
 const FIRST_ABSENCE: Duration = Duration::from_secs(1);
 const LONGEST_ABSENCE: Duration = Duration::from_secs(32);
 const GOOD_STAY: Duration = Duration::from_secs(5);
 
-/// Threads that the watcher has yet to meet.
+/// Threads that the usher has yet to meet.
 static NEWCOMERS: Mutex<Vec<Pid>> = Mutex::new(Vec::new());
 
 /// Says whether the calling thread belongs at home.
@@ -41,7 +42,8 @@ fn anywhere() -> io::Result<CpuSet> {
     Ok(sched_getaffinity(Some(getpid()))?)
 }
 
-pub fn spawn_watcher(config: &Config, client_threads: usize) -> io::Result<()> {
+/// Starts the thread that shows the others to their cores, and watches how they fare there.
+pub fn spawn_usher(config: &Config, client_threads: usize) -> io::Result<()> {
     let plan = Plan { me: config.me.index(), replicas: config.cluster.replicas.into(), client_threads };
     let watch = move || {
         let (mut residents, mut stay) = (Vec::new(), Stay::new(Instant::now()));

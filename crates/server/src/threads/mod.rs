@@ -1,62 +1,19 @@
-//! Threads that own sockets, two that fetch memory, and one that frees disk space.
+//! Starting the threads that live as long as the process. [`urgency`] says how soon they run, and [`home`] where.
 //!
 //! A socket thread runs a runtime of its own rather than sharing one that steals work. The tasks of one
 //! connection then wake each other without leaving the thread, and a batch from the driver costs one wake-up.
 
 pub mod home;
+mod urgency;
 
 use std::sync::Arc;
 use std::time::Duration;
 use std::{future, io, thread};
 
-use rustix::process::{getpid, getpriority_process};
 use tokio::runtime::{Builder, Handle};
 
 use crate::FileDisk;
-
-/// Whether a payment waits for a thread.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Urgency {
-    /// Every payment does, and there are only one or two of its kind. These keep to a [`home`].
-    Commit,
-    Live,
-    Background,
-}
-
-impl Urgency {
-    /// Tells the scheduler, for the calling thread. A payment wakes a thread some twenty times, and on a busy
-    /// machine each of those may wait behind other work. So live threads take a higher priority if they may,
-    /// and in any case ask for short turns, which has Linux run them sooner when they wake (since 6.12).
-    pub fn declare(self) {
-        const SHORT_TURN_NANOS: u64 = 300_000;
-        const PRECEDENCE: i32 = 10;
-        home::register(self == Self::Commit);
-        // The main thread's, since a new thread begins with that of the one that made it.
-        let Ok(usual) = getpriority_process(Some(getpid())) else { return };
-        match self {
-            Self::Commit | Self::Live => {
-                _ = [usual - PRECEDENCE, usual].iter().any(|&nice| schedule(nice, SHORT_TURN_NANOS))
-            }
-            Self::Background => _ = schedule(usual, 0),
-        }
-    }
-}
-
-/// False if it was refused, which changes nothing.
-fn schedule(nice: i32, turn_nanos: u64) -> bool {
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: 0,
-        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
-        sched_nice: nice,
-        sched_priority: 0,
-        sched_runtime: turn_nanos,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: The kernel only reads the structure, whose size it is told.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) == 0 }
-}
+pub use urgency::Urgency;
 
 /// Starts a thread that runs whatever is spawned on it, for as long as the process lives.
 pub fn spawn_runtime(name: String, urgency: Urgency) -> io::Result<Handle> {
