@@ -6,6 +6,8 @@ const ROOT: &str = "../../proto";
 const FILE: &str = "mendlog/v1/ledger.proto";
 const STANDARD: &str = "standard";
 const HEALTH: &str = "health.proto";
+/// In JSON, these may have no unknown field. Ignoring a misspelt `kind` or `linked` would move money wrongly.
+const STRICT: [&str; 2] = [".mendlog.v1.Transfer", ".mendlog.v1.Account"];
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo:rerun-if-changed={ROOT}");
@@ -17,7 +19,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     let descriptors = PathBuf::from(env::var("OUT_DIR")?).join("descriptors.bin");
     fs::write(&descriptors, compiler.encode_file_descriptor_set())?;
 
+    let mut messages = connectrpc_build::CodeGenConfig::default();
+    messages.message_attributes =
+        STRICT.map(|name| (name.into(), "#[serde(deny_unknown_fields)]".into())).into();
     connectrpc_build::Config::new()
+        .buffa_config(messages)
+        .generate_json(true)
         .descriptor_set(descriptors)
         .files(&[FILE])
         .emit_rerun_directives(false)

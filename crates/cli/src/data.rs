@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use mendlog_base::ReplicaId;
 use mendlog_replica::{Cluster, OpenError};
 use mendlog_server::{DirectoryError, FileDisk};
+use mendlog_store::FORMAT_VERSION;
 
 use crate::error::{Error, Exit, Result};
 
@@ -94,7 +95,9 @@ pub fn unusable(data: &Path, error: DirectoryError) -> Error {
     let failure = Error::new(format!("cannot use {}: {error}", data.display()));
     failure.help(match error {
         DirectoryError::InUse => "stop the replica that is running on it; each needs a directory of its own",
-        DirectoryError::Foreign(_) => "give --data a directory that is empty or absent",
+        DirectoryError::Foreign(_) => {
+            "give --data one replica's own directory, or one that is empty or absent"
+        }
         DirectoryError::Io(error) if error.kind() == ErrorKind::PermissionDenied => {
             "run mendlog as the user who owns the directory"
         }
@@ -108,6 +111,10 @@ pub fn unreadable(data: &Path, error: OpenError) -> Error {
         OpenError::NotEmpty => {
             "a replica is formatted only once; to run this one, use `mendlog start`. Only if its cluster has \
              never taken a write may you empty the directory, and format it again"
+        }
+        OpenError::Version(..FORMAT_VERSION) => {
+            "there is no upgrade between formats: run the older mendlog that wrote it. If it was only a trial, \
+             delete the whole cluster's data and begin again"
         }
         OpenError::Version(_) => "run the version of mendlog that wrote it, or a newer one",
         OpenError::NoRecord => {

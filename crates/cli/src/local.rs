@@ -149,7 +149,10 @@ impl LocalCluster {
                 return Ok(primary);
             }
         }
-        Err(Error::new(format!("the cluster did not settle within {PATIENCE:?}"))
+        let statuses = join_all(self.replicas.iter().map(Replica::status)).await;
+        let trouble = statuses.into_iter().flatten().map(|status| status.trouble).find(|it| !it.is_empty());
+        let why = trouble.map(|trouble| format!(": {trouble}")).unwrap_or_default();
+        Err(Error::new(format!("the cluster did not settle within {PATIENCE:?}{why}"))
             .help(format!("the replicas' logs are in {}", self.root.display())))
     }
 
@@ -165,7 +168,8 @@ impl LocalCluster {
         statuses.iter().all(whole).then(|| primary.clone())
     }
 
-    pub fn last_words(&self, replica: usize) -> Error {
+    /// Why a replica has stopped, from the end of its log.
+    fn last_words(&self, replica: usize) -> Error {
         let log = fs::read_to_string(self.log(replica)).unwrap_or_default();
         let error = log.lines().rev().take(3).find_map(|line| line.strip_prefix("error: "));
         let advice = log.lines().rev().map_while(|line| line.strip_prefix("help: "));

@@ -36,7 +36,7 @@ struct Create {
     #[arg(required = true, value_name = "ACCOUNT", value_parser = parse_account)]
     ids: Vec<AccountId>,
     /// The number of the member bank that owns them
-    #[arg(long)]
+    #[arg(long, value_parser = parse_bank)]
     bank: u32,
     /// Three capital letters, such as GBP
     #[arg(long)]
@@ -72,6 +72,10 @@ struct Opened {
     account: Account,
     #[serde(flatten)]
     verdict: Verdict,
+}
+
+fn parse_bank(text: &str) -> Result<u32, &'static str> {
+    text.parse().map_err(|_| "a bank is named by a whole number, from 1")
 }
 
 pub async fn run(args: Args) -> Result {

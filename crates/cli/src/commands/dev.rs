@@ -64,11 +64,11 @@ impl Args {
         let founded = self.data.join("replicas");
         let last_time = fs::read_to_string(&founded).ok().and_then(|text| text.trim().parse().ok());
         let replicas = self.replicas.or(last_time).unwrap_or(DEFAULT_REPLICAS);
+        let afresh =
+            format!("delete {} to start afresh, or give --data another directory", self.data.display());
         if let Some(last_time) = last_time.filter(|&last_time| last_time != replicas) {
             let error = format!("{} holds a cluster of {last_time}, not {replicas}", self.data.display());
-            let help =
-                format!("delete {} to start afresh, or give --data another directory", self.data.display());
-            return Err(Error::new(error).help(help));
+            return Err(Error::new(error).help(afresh));
         }
         let ports = (0..replicas.into()).map(|replica| {
             Ok(Ports {
@@ -82,6 +82,9 @@ impl Args {
             cluster.format().map_err(|error| error.help("or give --data another directory"))?;
             fs::write(&founded, format!("{replicas}\n"))
                 .context(format!("cannot write {}", founded.display()))?;
+        } else if !(0..replicas.into()).any(|replica| cluster.data(replica).exists()) {
+            let error = format!("{} has lost the directories of all its replicas", self.data.display());
+            return Err(Error::new(error).help(afresh));
         }
         Ok(cluster)
     }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use mendlog_replica::Verification;
-use mendlog_server::FileDisk;
+use mendlog_server::{DirectoryError, FileDisk};
 use serde_json::json;
 
 use crate::data;
@@ -28,8 +28,12 @@ pub struct Args {
 }
 
 pub fn run(Args { data, format }: Args) -> Result {
-    let disk =
-        FileDisk::open_stopped(&data).map_err(|error| data::unusable(&data, error).exit(Exit::Usage))?;
+    let disk = FileDisk::open_stopped(&data).map_err(|error| match error {
+        DirectoryError::InUse => Error::new(format!("cannot use {}: {error}", data.display()))
+            .help("stop the replica first, or have it check itself as it runs, with `mendlog scrub`"),
+        _ => data::unusable(&data, error),
+    });
+    let disk = disk.map_err(|error| error.exit(Exit::Usage))?;
     let found = mendlog_replica::verify(Arc::new(disk)).map_err(|error| data::unreadable(&data, error))?;
 
     let damage = found

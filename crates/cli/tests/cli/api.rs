@@ -60,6 +60,8 @@ async fn a_malformed_request_is_told_its_field_and_uses_up_nothing() {
         let error = pay(vec![good.clone(), with(field, value)]);
         assert_refused(error, "invalid_argument", &format!("transfers[1].{field} "));
     }
+    let misspelt = pay(vec![with("knid", json!("TRANSFER_KIND_HOLD"))]);
+    assert_refused(misspelt, "invalid_argument", "failed to decode JSON: unknown field `knid`");
     assert_refused(pay(vec![good.clone(); 10_001]), "invalid_argument", "transfers ");
     assert_refused(pay(vec![with("reference", json!("x".repeat(4 << 20)))]), "resource_exhausted", "");
     assert_refused(

@@ -46,6 +46,12 @@ async fn what_dev_suggests_works_and_its_data_outlasts_it() {
     second.wait().unwrap();
     eventually(async || TcpStream::connect(&listen).err().ok_or("a replica still listens".into())).await;
     Ran::of(mendlog().args(["status", "--addresses", &listen])).assert_fails(5, "no replica answered");
+
+    for replica in 0..3 {
+        std::fs::remove_dir_all(directory.path().join(format!("mendlog-data/replica-{replica}"))).unwrap();
+    }
+    Ran::of(mendlog().current_dir(&directory).args(["dev", "--listen", &format!("{}:{}", host(), ports())]))
+        .assert_fails(1, "help: delete mendlog-data");
 }
 
 #[test]

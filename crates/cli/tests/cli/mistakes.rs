@@ -6,7 +6,9 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use mendlog_base::Hash;
 use mendlog_client::api::Role;
+use mendlog_store::FORMAT_VERSION;
 
 use crate::cluster::{Cluster, Ran, eventually};
 use crate::curl;
@@ -66,12 +68,36 @@ fn a_directory_with_only_spent_files_left_is_not_formatted_again() {
 }
 
 #[test]
+fn a_directory_of_another_format_version_is_refused_and_left_as_it_was() {
+    for (version, advice) in [(FORMAT_VERSION - 1, "no upgrade"), (FORMAT_VERSION + 1, "or a newer one")] {
+        let cluster = Cluster::formatted(1);
+        for (file, mut bytes) in contents(&cluster.data(0)) {
+            // Each sector of the record is a hash of the rest, a magic word, and the version.
+            for sector in bytes.chunks_mut(512).filter(|sector| sector[Hash::SIZE..].starts_with(b"mendlog"))
+            {
+                let (hash, rest) = sector.split_at_mut(Hash::SIZE);
+                rest[b"mendlog".len()] = version;
+                hash.copy_from_slice(&Hash::of(rest).0);
+            }
+            fs::write(file, bytes).unwrap();
+        }
+        let before = contents(&cluster.data(0));
+
+        start(&cluster, "--insecure --data 0 --cluster test --replica 0", 1)
+            .assert_fails(1, &format!("it has format version {version}"))
+            .assert_fails(1, advice);
+        assert!(before == contents(&cluster.data(0)));
+    }
+}
+
+#[test]
 fn a_mistyped_payment_is_explained_before_any_replica_is_asked() {
     let cluster = Cluster::formatted(1);
     cluster.run("pay --from 1 --to 2 --amount -5").assert_fails(2, "a positive whole number");
     cluster
         .run("account create 1 --bank 1 --currency GBP --overdraft-limit -5")
         .assert_fails(2, "a positive");
+    cluster.run("account create 1 --bank Avon --currency GBP").assert_fails(2, "a bank is named by");
     cluster.run("statement alice").assert_fails(2, "named by a whole number");
     for command in ["pay --from 1 --to 2 --amount 5 --id 12", "post 12", "void 12", "lookup 12"] {
         cluster.run(command).assert_fails(2, "ID is a UUID, such as");
@@ -86,7 +112,7 @@ fn a_mistyped_payment_is_explained_before_any_replica_is_asked() {
 async fn a_directory_or_a_port_in_use_is_refused() {
     let mut cluster = Cluster::of(1).await;
     start(&cluster, "--insecure --data 0 --cluster test --replica 0", 1).assert_fails(1, "in use");
-    cluster.run("verify --data 0").assert_fails(2, "in use");
+    cluster.run("verify --data 0").assert_fails(2, "in use").assert_fails(2, "mendlog scrub");
 
     let _taken = TcpListener::bind(cluster.address(50)).unwrap();
     start(&cluster, "--insecure --data new --cluster test --replica 0", 3)
@@ -123,6 +149,9 @@ async fn a_call_that_is_made_in_the_wrong_way_is_told_what_to_change() {
     let url = format!("http://{}/mendlog.v1.LedgerService/GetAccounts", plain.address(0));
     let (code, body) = curl::fetch(Command::new("curl").args(["--data", "{}", &url]), &[]).unwrap();
     assert!(code == 415 && String::from_utf8(body).unwrap().contains("application/json"));
+    let (_, body) =
+        curl::fetch(Command::new("curl").arg(format!("http://{}/", plain.address(0))), &[]).unwrap();
+    assert!(String::from_utf8(body).unwrap().contains("the console is on"));
 }
 
 #[tokio::test]

@@ -72,7 +72,7 @@ pub enum OpenError {
     Mismatch { cluster: Cluster, replica: ReplicaId },
     #[error("its record is unreadable, and its log is another cluster's")]
     ForeignLog,
-    #[error("it has format version {0}, which this mendlog does not know")]
+    #[error("it has format version {0}, and this mendlog reads only version {FORMAT_VERSION}")]
     Version(u8),
     #[error("it holds no readable record")]
     NoRecord,

@@ -200,6 +200,7 @@ impl ClientThread {
             let (dispatcher, back_room) = (self.dispatcher.clone(), self.back_room.clone());
             return Ok(express::serve(dispatcher, back_room, visitor, request.into_body()).map(Either::Left));
         }
+        let is_for_console = request.uri().path() == "/";
         let (meter, content_type) = (Meter::default(), request.headers().get(CONTENT_TYPE).cloned());
         let mut request = request.map(|body| meter.watch(body, visitor.ration.clone()));
         request.extensions_mut().insert(visitor.clone());
@@ -211,13 +212,20 @@ impl ClientThread {
             let protocol = HeaderMap::from_iter(content_type.map(|value| (CONTENT_TYPE, value)));
             response = encode::refusal(Refusal::Overloaded).into_http_response(&protocol);
         }
-        // The library gives no body, and `curl` then shows nothing at all.
+        // The library gives no body for this one, and `curl` then shows nothing at all.
         if response.status() == StatusCode::UNSUPPORTED_MEDIA_TYPE {
             let why =
                 "content-type must be application/grpc or, for a call that is no stream, application/json";
-            let mut explained = ConnectError::invalid_argument(why).into_http_response(&HeaderMap::new());
-            std::mem::swap(response.body_mut(), explained.body_mut());
+            *response.body_mut() = explanation(ConnectError::invalid_argument(why));
+        } else if is_for_console {
+            let why = "this port serves the API; the console is on the port of --http";
+            *response.body_mut() = explanation(ConnectError::unimplemented(why));
         }
         Ok(response.map(|body| Either::Right(Download { body, ration: visitor.ration })))
     }
+}
+
+/// An error as JSON, for a person who has called in the wrong way.
+fn explanation(error: ConnectError) -> ConnectRpcBody {
+    error.into_http_response(&HeaderMap::new()).into_body()
 }
