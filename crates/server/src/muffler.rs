@@ -4,11 +4,14 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::time::{Duration, Instant};
 
+/// Beyond so many at a time, further kinds count as one.
+const MOST_KINDS: usize = 256;
+
 /// Lets a burst of lines of each kind through, and then one to an interval.
 pub struct Muffler<Kind> {
     burst: u32,
     interval: Duration,
-    kinds: HashMap<Kind, Bucket>,
+    kinds: HashMap<Option<Kind>, Bucket>,
 }
 
 struct Bucket {
@@ -24,6 +27,11 @@ impl<Kind: Hash + Eq> Muffler<Kind> {
 
     /// `None` if this line should be skipped. Otherwise, how many were since the last one, if any.
     pub fn admit(&mut self, kind: Kind, now: Instant) -> Option<Option<u64>> {
+        let mut kind = Some(kind);
+        if self.kinds.len() >= MOST_KINDS && !self.kinds.contains_key(&kind) {
+            self.kinds.retain(|_, bucket| bucket.paid_at > now);
+            kind = kind.filter(|_| self.kinds.len() < MOST_KINDS);
+        }
         let bucket = self.kinds.entry(kind).or_insert(Bucket { paid_at: now, skipped: 0 });
         let paid_at = bucket.paid_at.max(now) + self.interval;
         if paid_at > now + self.interval * self.burst {
@@ -48,5 +56,16 @@ mod tests {
         assert_eq!(muffler.admit("view", now), Some(None));
         assert_eq!(muffler.admit("damage", now + second), Some(Some(97)));
         assert_eq!(muffler.admit("damage", now + second), None);
+    }
+
+    #[test]
+    fn a_flood_of_new_kinds_is_cut_short_too_and_then_forgotten() {
+        let (second, now) = (Duration::from_secs(1), Instant::now());
+        let mut muffler = Muffler::new(1, second);
+
+        assert!((0..MOST_KINDS).all(|kind| muffler.admit(kind, now).is_some()));
+        assert_eq!((MOST_KINDS..10_000).filter_map(|kind| muffler.admit(kind, now)).count(), 1);
+        assert_eq!(muffler.kinds.len(), MOST_KINDS + 1);
+        assert!((10_000..10_100).all(|kind| muffler.admit(kind, now + second).is_some()));
     }
 }

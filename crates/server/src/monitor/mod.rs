@@ -9,7 +9,6 @@ mod http;
 mod metrics;
 mod vitals;
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -40,8 +39,6 @@ const MAX_LAG: u64 = 250_000;
 /// Real vitals are a few thousand bytes at most.
 const MAX_VITALS: usize = 64 << 10;
 
-const COMPLAINT_KINDS: usize = 256;
-
 pub struct Monitor {
     pub calls: Calls,
     config: Config,
@@ -49,7 +46,7 @@ pub struct Monitor {
     security: Security,
     guests: Arc<Guests>,
     refused_connections: AtomicU64,
-    complaints: Mutex<Muffler<usize>>,
+    complaints: Mutex<Muffler<String>>,
     growth: Mutex<Growth>,
     board: Mutex<Board>,
 }
@@ -131,9 +128,7 @@ impl Monitor {
         if error.kind() == ErrorKind::InvalidData {
             self.refused_connections.fetch_add(1, Relaxed);
             // One client that keeps knocking should not hide the others, nor many of them fill the log.
-            let kind =
-                BuildHasherDefault::<DefaultHasher>::new().hash_one(gist(error)) as usize % COMPLAINT_KINDS;
-            if let Some(skipped) = self.complaints.lock().admit(kind, Instant::now()) {
+            if let Some(skipped) = self.complaints.lock().admit(gist(error), Instant::now()) {
                 tracing::warn!(event = "ClientRefused", %address, skipped, "refused a client: {error}");
             }
         }
