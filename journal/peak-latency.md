@@ -102,9 +102,25 @@ Lingers of 1.1 and 2 ms could not be told from 1.5 in turns. Doors now forward t
 ## What bounds it
 
 On a quiet machine an undisturbed second now has a p99 of 7 or 8 ms, and one with a merge or a snapshot 9 or 10. About 5 of that is inside the replicas, and the rest is the load and the sockets.
-What spoils ten seconds is one stall of 50 ms, which is already half of that hundredth. About one run in two has such a stall somewhere. The load generator is late by as much at the same time, and in the one
-that we traced the disk's requests took 10 ms each. It is not a pause of the whole machine: three real-time threads that watched for that through four runs saw no gap of 20 ms. We have not found its cause.
-Two of the last four runs also went bad for good at about second 60, with worst p99s of 99 and 29. That is probably the disk tiring, and is the next thing to trace.
+What spoils ten seconds is one stall of 50 ms, which is already half of that hundredth, or a slow spell of the disk. We found a cause for each, and both are the host's.
+
+**The host stops one core for 10 to 45 ms, once a second.** I sampled every core 700 times a second through a run, and looked for gaps between one core's samples. There was one every 1.0 to 1.1 s,
+whatever that core was doing, and mostly on the same core for some seconds. That is too little to show as stolen time, and three watching threads had missed it, since it is one core of 32. Usually it costs a
+few payments. But one core takes all the disk's interrupts, and a stop there is a stop for all six replicas. No thread can be moved off a core that is not running, so I see no defence but six machines.
+
+**The disk slows down after about 20 GB.** Several runs went bad for good at second 55 to 60. A snapshot begins just then, and I suspected it. But in one that I traced, the mix of requests did not
+change, and the device's time for a flush, which carries no data, went from 0.1 ms to between 0.15 and 0.4, and stayed there after the snapshot. So I took mendlog away. One thread wrote 14.6 GB in 16 s, as
+opening the accounts does, and then 200 MB/s. Another wrote and flushed one block, again and again:
+
+| Written so far | p90 of a write and a flush | The longest, in each two seconds |
+|---|---|---|
+| Up to 19.8 GB | 0.3 to 0.5 ms | Mostly 1 or 2 ms |
+| From there, for 36 s | **2.9 to 3.9 ms** | 10 to 20 ms |
+| After that | 0.3 to 0.5 ms | 1 or 2 ms |
+
+The host seems to gather writes in its memory, and to start on them only at a threshold. `peak` leaves 20.6 GB on the disk, 14.2 of them from opening accounts, so it meets that in its last half minute, or just escapes.
+A tighter encoding of the rosters would save about 2 GB (worked out, not built). It would take a new format, and only put the same spell off by a quarter of a minute, so I left it.
+
 On a host that takes five or more of the 32 cores away, the generator itself falls seconds behind, and nothing can be learned.
 
 The stages of a batch on the primary, in ms, with a million accounts, before the threads had a home:

@@ -68,5 +68,21 @@ builds its filter, applying also stops one chapter sooner (a54fbd9).
 | Five shared cores | 161 million | 879 | 941 |
 | Ten, on a quieter machine (20e6129) | 401 million | 1,287 | 1,399 |
 
-So it is better, and **not certain**: the second row is 1% over. I had guessed that unwritten chapters make the peak, and that row says otherwise. On five cores the large merge lagged, so its inputs' filters
-stayed for longer, and a trim took up to 126 ms. That is probably what happened there too. It takes some 2 million entries a second, on a replica short of cores.
+So it is better, and **not certain**: the second row is 1% over. I had guessed that unwritten chapters make the peak, and that row says otherwise. So I logged what was in use at each trim,
+with one replica and its load on five cores, at 1.5 to 2.6 million a second. The worst moment is always the end of a merge of 64 chapters. At one such, of 1,181 MiB, the filters were 512, the one being built about 110, the accounts
+and other large tables about 130, and everything else in use 256. The last 170 were garbage: a trim and its rest take a tenth of a second, and that much is allocated meanwhile.
+
+| Pairs side by side, once each | Peak MiB, after the second large merge | After the third |
+|---|---|---|
+| *The limit at that moment* | *989* | *1,133* |
+| **As it is** | 1,046 | 1,181 |
+| Without stopping a chapter sooner | 1,072 | 1,208 |
+| mimalloc with no huge pages and no trimmer, giving memory back after 100 ms | 1,045 | 1,128, with the merge perhaps unfinished |
+| The same after 10 ms | 978 | 1,074, likewise |
+
+Stopping a chapter sooner is worth 26 MiB, and stays. Another allocator is no cure. As they come, mimalloc and jemalloc held 1,075 and 971 MiB at 151 million entries, where we hold 830. Mimalloc's huge pages also took the worst
+p99 at 150,000 a second from 9 or 10 ms to 22 and 29. Without them it matched glibc there, in 55 MiB less, but that setting takes huge pages from the accounts and the filters too. Giving back
+after 10 ms did keep within the limit, at about a tenth less speed. These were temporary switches, and were not committed.
+
+**So with few accounts, flat out on few cores, a replica passes its limit by up to 6% for a moment.** With 40 million accounts it has over a gigabyte to spare. The cure would be for a merge
+to free its inputs' filters as it goes, since both are cut into shards by key. That is not built.
