@@ -104,6 +104,29 @@ That came from making a newcomer's mistakes on purpose, about ninety of them. Mo
 ("frame with invalid size"), the wrong CA, a peer port given for a client's, `curl` with no content type (no output at all), and replicas that
 had never been formatted, whose logs did not say why nothing worked.
 
+## A fourth reading
+
+The sources of `server`, `replica`, `books`, `store`, `ledger`, `vsr` and `cli`, but for `bench`. Nothing was found in the log, the books or the protocol.
+
+**12. Answers that nobody read were outside the ration.** A read was charged until the replica had answered, and HTTP/2 then kept the answer for as long as the
+caller opened no window for it. One connection could so hold 1,024 answers of a megabyte. The charge now goes with the bytes (a1c0123). HTTP/2's buffers for
+*requests* are still outside, at up to 8 MiB a connection. That was reckoned and not tried, and only a limit on a bank's connections would bound it.
+
+**13. In JSON, a misspelt field was ignored.** A hold with `knid` for `kind` was paid at once. Transfers and accounts now refuse unknown fields (554d98d).
+
+**14. One reason for refusing a client could hide another in the log.** Reasons were hashed into 256 kinds, and those with a serial number fell at random.
+It showed as a test that failed once, waiting for a line that never came. They are now told apart by their words (1dfced4).
+
+A cold `make test` was close to its ten minutes on two cores, and three quarters of its processor time was compiling. Three builds ran side by side, once each, on a shared machine:
+
+| | Processor time to build, s | To run the suites of `sim`, `fuzz`, `books`, `store` and `ledger`, s |
+|---|---:|---:|
+| As it was | 536 | 135 |
+| Four units to a crate, and no LTO | 463 | 143 |
+| **One unit to a crate** | **444** | 132 |
+
+The whole then took 491 s on two shared cores (8a4bc79).
+
 ## Fuzzing
 
 Random bytes die at the first checksum, so `crates/fuzz` reads its input as edits to something real, and then
