@@ -14,13 +14,15 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 use super::Class;
 use crate::security::Wire;
 
-/// Its last byte is the version of the links' protocol.
-const MAGIC: [u8; 8] = *b"mendlog\x01";
+const MAGIC: [u8; 7] = *b"mendlog";
+/// Goes up whenever the layout of a frame or of any message changes. That of the hello must not.
+const VERSION: u8 = 2;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Hello {
-    magic: [u8; 8],
+    magic: [u8; 7],
+    version: u8,
     cluster: [u8; 8],
     from: u8,
     to: u8,
@@ -29,8 +31,12 @@ struct Hello {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Mismatch {
-    #[error("it does not speak this version of mendlog's peer protocol; is this the right port?")]
+    #[error("it does not speak mendlog's peer protocol; is this the right port?")]
     Garbage,
+    #[error(
+        "it speaks version {0} of the peer protocol, and this replica {VERSION}; run the same mendlog on every replica"
+    )]
+    Version(u8),
     #[error("it is of another cluster, or disagrees about this one's name or number of replicas")]
     Cluster,
     #[error("replica {reached} is at the address given for replica {wanted}; check the order of --peers")]
@@ -43,7 +49,7 @@ pub enum Mismatch {
 
 impl Hello {
     fn new(cluster: ClusterId, from: ReplicaId, to: u8, class: u8) -> Self {
-        Self { magic: MAGIC, cluster: cluster.0.to_le_bytes(), from: from.0, to, class }
+        Self { magic: MAGIC, version: VERSION, cluster: cluster.0.to_le_bytes(), from: from.0, to, class }
     }
 
     async fn read(wire: &mut impl Wire) -> Result<Self, Mismatch> {
@@ -59,7 +65,9 @@ impl Hello {
 
     /// Whether this hello and its answer are about the same link.
     fn check(self, answer: Self) -> Result<(), Mismatch> {
-        if self.cluster != answer.cluster {
+        if let Some(other) = [self.version, answer.version].into_iter().find(|&it| it != VERSION) {
+            Err(Mismatch::Version(other))
+        } else if self.cluster != answer.cluster {
             Err(Mismatch::Cluster)
         } else if self.to != answer.from {
             Err(Mismatch::Address { wanted: self.to, reached: answer.from })
@@ -129,6 +137,21 @@ mod tests {
             dial(OURS, 3).await,
             (Err(Mismatch::Address { wanted: 3, reached: 2 }), Err(Mismatch::Address { .. }))
         ));
+    }
+
+    #[tokio::test]
+    async fn a_replica_of_another_version_is_refused_as_that_whichever_end_it_is() {
+        let old = |from, to| Hello { version: 1, ..Hello::new(OURS, ReplicaId(from), to, 0) };
+
+        let (mut near, mut far) = tokio::io::duplex(64);
+        say(&mut near, &[old(1, 2).as_bytes(), &[0]].concat()).await.unwrap();
+        assert!(matches!(answer(&mut far, OURS, ReplicaId(2)).await, Err(Mismatch::Version(1))));
+        assert_eq!(Hello::read(&mut near).await.unwrap().version, VERSION);
+
+        let (mut near, mut far) = tokio::io::duplex(64);
+        say(&mut far, old(2, 1).as_bytes()).await.unwrap();
+        let offered = offer(&mut near, OURS, ReplicaId(1), ReplicaId(2), Class::Live).await;
+        assert!(matches!(offered, Err(Mismatch::Version(1))));
     }
 
     #[tokio::test]
