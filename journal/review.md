@@ -152,7 +152,7 @@ that they reach every kind of message, role and volume. `scripts/fuzz.sh` is the
 | A snapshot that spoke of positions beyond its checkpoint panicked a statement, or the next apply | It is refused when loaded |
 | A record's count of cuts overflowed | It wraps; only equality matters |
 | A record's lost block at index 2^64 - 1 overflowed the search around it | It saturates |
-| A peer that claimed to be fetching billions of chapters kept a replica's loop busy for 19 s | A run's place in a checkpoint is computed, not listed |
+| A peer that claimed to be fetching billions of chapters kept a replica's loop busy for 19 s | A run's place in a checkpoint is computed, not listed. The saved input later passed without that, so a test in `tidy.rs` counts the bytes allocated |
 
 The last four are kept in `crates/fuzz/found/`. Those for `cluster` are scripts for a whole cluster, so a change
 of timing can make them miss their mark.

@@ -43,7 +43,8 @@ impl Tidy {
         }
         // If anything here fails, the next checkpoint is another chance.
         let mut files = files.unwrap_or_default();
-        let is_fetched = |name| fetching.iter().any(|&chapters| is_part(cx, name, chapters));
+        let width = cx.store.geometry().merge_width;
+        let is_fetched = |name| fetching.iter().any(|&chapters| is_part(name, chapters, width));
         files.retain(
             |&file| matches!(file, FileName::Volume(name) if is_spent(cx, shelf, name) && !is_fetched(name)),
         );
@@ -76,11 +77,23 @@ fn is_spent(cx: &Context, shelf: &Shelf, name: VolumeName) -> bool {
 }
 
 /// Whether a run, snapshot or manifest is part of the checkpoint with so many chapters.
-fn is_part(cx: &Context, name: VolumeName, chapters: u32) -> bool {
+fn is_part(name: VolumeName, chapters: u32, width: u8) -> bool {
     match name.kind {
-        VolumeKind::Run => {
-            schedule::is_listed(&(name.first..name.end), chapters, cx.store.geometry().merge_width)
-        }
+        VolumeKind::Run => schedule::is_listed(&(name.first..name.end), chapters, width),
         _ => name.end == chapters,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// To list its runs, for each file, would hold up the replica's loop for many seconds.
+    #[test]
+    fn a_peer_that_claims_to_be_fetching_billions_of_chapters_costs_no_more_than_any_other() {
+        let run = VolumeName { kind: VolumeKind::Run, first: 0, end: 512 };
+        let bytes = |chapters| allocation_counter::measure(|| assert!(is_part(run, chapters, 8))).bytes_total;
+
+        assert_eq!(bytes(u32::MAX), bytes(4000));
     }
 }
