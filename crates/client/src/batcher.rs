@@ -5,7 +5,8 @@
 //! transfers are never split, and never end in a link, so merging can neither cut a chain nor join two.
 //!
 //! A payment is *waiting* until it is put in a request, and if it fails then, nothing ran. From that moment
-//! it is in a *flight*, and without an answer its outcome is unknown.
+//! it is in a *flight*, and without an answer its outcome is unknown. So one that has too little time left is
+//! not sent. Otherwise, once a backlog was a deadline long, every payment would run, and none would be answered.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -18,7 +19,7 @@ use tokio::time::Instant;
 
 use crate::link::Failure;
 use crate::request::{Items, Numbering, Request};
-use crate::{Error, Options, Receipts, Result, Transfer};
+use crate::{Error, Options, Receipts, Result, Transfer, Unresolved};
 
 /// Enough to keep a cluster busy. More would only lengthen its queues, and what must be sent again.
 const MAX_ITEMS_IN_FLIGHT: usize = 4 * MAX_ITEMS;
@@ -30,16 +31,24 @@ const BRISK_GROWTH: usize = 7;
 
 pub(crate) struct Caller {
     deadline: Instant,
-    /// It is told between its deadline and this, a hundredth later. So one pass over a long queue serves
-    /// many callers, and the passes cannot take up all of a thread.
-    latest: Instant,
+    time_allowed: Duration,
     reply: oneshot::Sender<Result<Receipts>>,
 }
 
 impl Caller {
     pub fn new(time_allowed: Duration, reply: oneshot::Sender<Result<Receipts>>) -> Self {
-        let deadline = Instant::now() + time_allowed;
-        Self { deadline, latest: deadline + time_allowed / 100, reply }
+        Self { deadline: Instant::now() + time_allowed, time_allowed, reply }
+    }
+
+    /// It is told between its deadline and this, a hundredth later. So one pass over a long queue serves
+    /// many callers, and the passes cannot take up all of a thread.
+    fn latest(&self) -> Instant {
+        self.deadline + self.time_allowed / 100
+    }
+
+    /// With half of its time left it gets its chance, however slow answers have been.
+    fn has_time_for(&self, answer: Duration, now: Instant) -> bool {
+        now + answer.min(self.time_allowed / 2) < self.deadline
     }
 
     fn tell(self, answer: Result<Receipts>) {
@@ -54,6 +63,13 @@ pub(crate) struct Payment {
     pub caller: Caller,
 }
 
+/// What a caller wants of the stream.
+pub(crate) enum Order {
+    Pay(Payment),
+    /// It must be one of this client's own requests, since the stream knows them by number.
+    Resolve(Box<Unresolved>, Caller),
+}
+
 /// An unanswered request, and each caller's share of it.
 pub(crate) struct Flight {
     pub request: Arc<Request>,
@@ -61,8 +77,12 @@ pub(crate) struct Flight {
 }
 
 impl Flight {
+    pub fn for_one(write: Unresolved, caller: Caller) -> Self {
+        Self { request: write.request, shares: vec![(write.items, caller)] }
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
-        self.shares.iter().map(|(_, caller)| caller.latest).min()
+        self.shares.iter().map(|(_, caller)| caller.latest()).min()
     }
 
     pub fn land(self, answer: Result<Receipts>) {
@@ -79,11 +99,13 @@ pub(crate) struct Batcher {
     numbering: Arc<Numbering>,
     merge: bool,
     waiting: VecDeque<Payment>,
-    /// Flights that were on a stream that ended, oldest first.
-    grounded: VecDeque<Flight>,
-    /// Flights on the present stream, by request number.
+    /// Flights that must be sent again, by request number.
+    grounded: BTreeMap<u64, Flight>,
+    /// Flights on the present stream, likewise.
     flying: BTreeMap<u64, Flight>,
     items_flying: usize,
+    /// Whether the present stream has answered anything.
+    proven: bool,
     /// How many may fly: halved by overload, cut by any other failure, and grown by each answer.
     window: usize,
     growth: usize,
@@ -99,9 +121,10 @@ impl Batcher {
             numbering,
             merge: options.merge,
             waiting: VecDeque::new(),
-            grounded: VecDeque::new(),
+            grounded: BTreeMap::new(),
             flying: BTreeMap::new(),
             items_flying: 0,
+            proven: false,
             window,
             growth: BRISK_GROWTH,
             max_window: window,
@@ -128,14 +151,39 @@ impl Batcher {
         self.grounded.is_empty() && self.waiting.iter().all(fits)
     }
 
+    /// Whether `request` is on a stream that has yet to answer anything, and so may never.
+    pub fn is_stranded(&self, request: &Request) -> bool {
+        !self.proven && self.flying.contains_key(&request.number)
+    }
+
     pub fn next_deadline(&self) -> Option<Instant> {
         self.next_deadline
     }
 
-    pub fn push(&mut self, payment: Payment) {
-        let deadline = payment.caller.latest;
+    pub fn push(&mut self, order: Order) {
+        let (Order::Pay(Payment { caller, .. }) | Order::Resolve(_, caller)) = &order;
+        let deadline = caller.latest();
         self.next_deadline = Some(self.next_deadline.map_or(deadline, |next| next.min(deadline)));
-        self.waiting.push_back(payment);
+        match order {
+            Order::Pay(payment) => self.waiting.push_back(payment),
+            Order::Resolve(write, caller) => self.flight_of(write.request).shares.push((write.items, caller)),
+        }
+    }
+
+    /// A request is sent once more however many ask about it, and not at all while its answer is still due.
+    fn flight_of(&mut self, request: Arc<Request>) -> &mut Flight {
+        match self.flying.get_mut(&request.number) {
+            Some(flight) => flight,
+            None => self.grounded.entry(request.number).or_insert(Flight { request, shares: Vec::new() }),
+        }
+    }
+
+    /// Fails the payments at the front that could not be answered in time, if that takes so long.
+    pub fn turn_back(&mut self, answer: Duration, now: Instant) {
+        while let Some(late) = self.waiting.pop_front_if(|next| !next.caller.has_time_for(answer, now)) {
+            let why = "it waited so long that no answer could have come in time, so it was not sent";
+            late.caller.tell(Err(Error::Unavailable(why.to_owned())));
+        }
     }
 
     /// Whether there is something to send, and room for it in the window.
@@ -149,7 +197,7 @@ impl Batcher {
         if !self.can_take_off() {
             return None;
         }
-        let flight = self.grounded.pop_front().or_else(|| self.board())?;
+        let flight = self.grounded.pop_first().map(|(_, flight)| flight).or_else(|| self.board())?;
         let request = flight.request.clone();
         self.items_flying += request.len();
         self.flying.insert(request.number, flight);
@@ -174,6 +222,7 @@ impl Batcher {
         let flight = self.flying.get(&wire.request_number).ok_or_else(Failure::nonsense)?;
         let receipts = Receipts::from_wire(wire, flight.request.len()).ok_or_else(Failure::nonsense)?;
         self.items_flying -= receipts.outcomes.len();
+        self.proven = true;
         self.window = self.max_window.min(self.window + self.growth);
         self.flying.remove(&wire.request_number).expect("it was just seen").land(Ok(receipts));
         Ok(())
@@ -185,14 +234,13 @@ impl Batcher {
             true => ((self.flying.len() / 2).max(1), 1),
             false => (self.window.min(WINDOW_AFTER_FAILURE), BRISK_GROWTH),
         };
-        for flight in std::mem::take(&mut self.flying).into_values().rev() {
-            self.grounded.push_front(flight);
-        }
+        self.grounded.extend(std::mem::take(&mut self.flying));
         self.items_flying = 0;
+        self.proven = false;
     }
 
-    pub fn take_grounded(&mut self) -> VecDeque<Flight> {
-        std::mem::take(&mut self.grounded)
+    pub fn take_grounded(&mut self) -> Vec<Flight> {
+        std::mem::take(&mut self.grounded).into_values().collect()
     }
 
     pub fn fail_waiting(&mut self, error: &Error) {
@@ -207,16 +255,16 @@ impl Batcher {
         }
         self.waiting = waiting.into();
 
-        for Flight { request, shares } in self.grounded.iter_mut().chain(self.flying.values_mut()) {
+        for Flight { request, shares } in self.grounded.values_mut().chain(self.flying.values_mut()) {
             for (items, caller) in shares.extract_if(.., |(_, caller)| caller.deadline <= now) {
                 caller.tell(Err(request.in_doubt(items, cause.clone())));
             }
         }
         // What nobody waits for is not sent again. If it is flying, its answer is still expected.
-        self.grounded.retain(|flight| !flight.shares.is_empty());
+        self.grounded.retain(|_, flight| !flight.shares.is_empty());
 
-        let in_flights = self.grounded.iter().chain(self.flying.values()).filter_map(Flight::deadline);
-        self.next_deadline = in_flights.chain(self.waiting.iter().map(|one| one.caller.latest)).min();
+        let in_flights = self.grounded.values().chain(self.flying.values()).filter_map(Flight::deadline);
+        self.next_deadline = in_flights.chain(self.waiting.iter().map(|one| one.caller.latest())).min();
     }
 }
 
@@ -230,9 +278,10 @@ pub(crate) mod tests {
         Batcher::new(Arc::new(Numbering::new()), &options)
     }
 
-    pub fn payment(transfers: usize) -> Payment {
+    pub fn payment(transfers: usize) -> Order {
         let caller = Caller::new(Duration::from_secs(60), oneshot::channel().0);
-        Payment { transfers: vec![Transfer::new(AccountId(1), AccountId(2), 3); transfers], caller }
+        let transfers = vec![Transfer::new(AccountId(1), AccountId(2), 3); transfers];
+        Order::Pay(Payment { transfers, caller })
     }
 
     pub fn answer(batcher: &mut Batcher, request_number: u64) {

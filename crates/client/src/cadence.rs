@@ -20,11 +20,14 @@ const QUICK: Duration = Duration::from_millis(12);
 const LONGEST_GAP: Duration = Duration::from_millis(20);
 /// So many transfers fill their packets, and need no more company.
 const PLENTY: usize = 256;
+/// A payment is worth sending if it has time for so many answers like the last, since the next may be slower.
+const MARGIN: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Cadence {
     written_at: Option<Instant>,
     gap: Duration,
+    answers_take: Duration,
     /// One request at a time is timed: its number, and when it left.
     timed: Option<(u64, Instant)>,
 }
@@ -39,6 +42,7 @@ impl Cadence {
 
     /// The next request of a write that is made `now`.
     pub fn take_off(&mut self, batcher: &mut Batcher, now: Instant) -> Option<Arc<Request>> {
+        batcher.turn_back(self.answers_take * MARGIN, now);
         let request = batcher.take_off()?;
         self.written_at = Some(now);
         self.timed.get_or_insert((request.number, now));
@@ -47,7 +51,8 @@ impl Cadence {
 
     pub fn on_answer(&mut self, number: u64, now: Instant) {
         if let Some((_, left_at)) = self.timed.take_if(|(timed, _)| *timed == number) {
-            self.gap = ((now - left_at).saturating_sub(QUICK) / 4).min(LONGEST_GAP);
+            self.answers_take = now - left_at;
+            self.gap = (self.answers_take.saturating_sub(QUICK) / 4).min(LONGEST_GAP);
         }
     }
 }
@@ -56,8 +61,13 @@ impl Cadence {
 mod tests {
     use std::collections::VecDeque;
 
+    use tokio::sync::oneshot;
+
     use super::*;
     use crate::batcher::tests::{answer, payment, unmerged};
+    use crate::batcher::{Caller, Order, Payment};
+    use crate::request::Numbering;
+    use crate::{AccountId, Error, Options, Transfer};
 
     /// The writes in the second second, when a payment falls due every so many milliseconds and answers take so many.
     fn writes(every: u64, answers_take: u64) -> usize {
@@ -90,10 +100,42 @@ mod tests {
         assert_eq!(writes(10, 32), 100);
     }
 
+    /// Twice as many payments fall due as a window of 10 can carry, when answers take 100 ms. Each has a second.
+    #[tokio::test(start_paused = true)]
+    async fn behind_a_backlog_that_is_a_deadline_long_whatever_is_sent_is_answered() {
+        let options = Options { merge: false, max_in_flight: 10, ..Options::default() };
+        let mut batcher = Batcher::new(Arc::new(Numbering::new()), &options);
+        let (mut cadence, mut flying, mut callers) = (Cadence::default(), VecDeque::new(), Vec::new());
+        for tick in 0..1300 {
+            let now = Instant::now();
+            batcher.expire(now, &Error::Unavailable("too late".to_owned()));
+            while let Some((_, number)) = flying.pop_front_if(|(due, _)| *due <= tick) {
+                answer(&mut batcher, number);
+                cadence.on_answer(number, now);
+            }
+            if tick < 1000 {
+                let (reply, told) = oneshot::channel();
+                let transfers = vec![Transfer::new(AccountId(1), AccountId(2), 3)];
+                batcher.push(Order::Pay(Payment {
+                    transfers,
+                    caller: Caller::new(Duration::from_secs(1), reply),
+                }));
+                callers.push(told);
+            }
+            let sent = std::iter::from_fn(|| cadence.take_off(&mut batcher, now));
+            flying.extend(sent.map(|request| (tick + 20, request.number)));
+            tokio::time::advance(Duration::from_millis(5)).await;
+        }
+
+        let told: Vec<_> = callers.iter_mut().map(|told| told.try_recv().unwrap()).collect();
+        assert_eq!(told.iter().filter(|told| matches!(told, Err(Error::Unknown(_)))).count(), 0);
+        assert!(told.iter().filter(|told| told.is_ok()).count() >= 500);
+    }
+
     #[test]
     fn only_a_few_new_payments_behind_others_are_held() {
         let (mut batcher, now) = (unmerged(), Instant::now());
-        let cadence = Cadence { written_at: Some(now), gap: LONGEST_GAP, timed: None };
+        let cadence = Cadence { written_at: Some(now), gap: LONGEST_GAP, ..Cadence::default() };
         let is_held = |batcher: &Batcher| cadence.holds(batcher, now).is_some();
 
         (0..3).for_each(|_| batcher.push(payment(1)));

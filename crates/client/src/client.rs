@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use crate::batcher::{Caller, Payment};
+use crate::batcher::{Caller, Order, Payment};
 use crate::error::require;
 use crate::link::{Address, Failure, Services};
 use crate::pipeline::Pipeline;
@@ -32,7 +32,7 @@ const MAX_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 pub struct Client {
     route: Arc<Route>,
     numbering: Arc<Numbering>,
-    pipeline: mpsc::UnboundedSender<Payment>,
+    pipeline: mpsc::UnboundedSender<Order>,
     deadline: Duration,
 }
 
@@ -81,12 +81,7 @@ impl Client {
     pub async fn submit(&self, transfers: Vec<Transfer>) -> Result<Receipts> {
         check_all(&transfers, Transfer::check)?;
         require(transfers.last().is_some_and(|last| !last.linked), "the last transfer cannot be linked")?;
-        let (reply, answer) = oneshot::channel();
-        let caller = Caller::new(self.deadline, reply);
-        self.pipeline
-            .send(Payment { transfers, caller })
-            .map_err(|_| Error::Unavailable("the client's runtime has shut down".to_owned()))?;
-        answer.await.expect("the runtime that made the client was shut down with a payment in flight")
+        self.order(|caller| Order::Pay(Payment { transfers, caller })).await
     }
 
     /// Opens from 1 to 10,000 accounts. Only the operator may.
@@ -102,10 +97,17 @@ impl Client {
     /// Finds out what became of a write by sending the very same request again. If it ran, this is its
     /// original answer; if not, it runs now. It may be [`Error::Unknown`] again, and can be asked again.
     pub async fn resolve(&self, write: &Unresolved) -> Result<Receipts> {
-        match write.request.call(&self.route, self.due()).await {
-            Ok(receipts) => Ok(receipts.slice(write.items.clone())),
-            Err(gave_up) => Err(write.request.in_doubt(write.items.clone(), gave_up.error)),
-        }
+        // After an outage there may be thousands, and only the stream can carry as many as it left in doubt.
+        let answer = if self.numbering.streams(&write.request) {
+            self.order(|caller| Order::Resolve(Box::new(write.clone()), caller)).await
+        } else {
+            let answer = write.request.call(&self.route, self.due()).await;
+            answer.map(|receipts| receipts.slice(write.items.clone())).map_err(|gave_up| gave_up.error)
+        };
+        answer.map_err(|error| match error {
+            Error::Unknown(_) => error,
+            error => write.request.in_doubt(write.items.clone(), error),
+        })
     }
 
     /// The account, if there is one. Like all reads, it reflects every write acknowledged before it began.
@@ -175,6 +177,14 @@ impl Client {
     /// ```
     pub fn read_log(&self, after: u64) -> Feed {
         Feed::new(self.route.clone(), self.deadline, after)
+    }
+
+    async fn order(&self, order: impl FnOnce(Caller) -> Order) -> Result<Receipts> {
+        let (reply, answer) = oneshot::channel();
+        self.pipeline
+            .send(order(Caller::new(self.deadline, reply)))
+            .map_err(|_| Error::Unavailable("the client's runtime has shut down".to_owned()))?;
+        answer.await.expect("the runtime that made the client was shut down with a payment in flight")
     }
 
     async fn read<T, F>(&self, items: usize, attempt: impl Fn(Arc<Services>) -> F) -> Result<T>

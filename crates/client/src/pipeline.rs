@@ -11,7 +11,7 @@ use futures::future::{Fuse, FusedFuture, FutureExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
-use crate::batcher::{Batcher, Flight, Payment};
+use crate::batcher::{Batcher, Flight, Order};
 use crate::cadence::Cadence;
 use crate::link::{Failure, Link};
 use crate::outbox;
@@ -37,7 +37,7 @@ impl<F: Into<Failure>> From<F> for Stop {
 pub(crate) struct Pipeline {
     route: Arc<Route>,
     /// Bounded by the callers, each of whom waits for its answer, and by their deadlines.
-    payments: mpsc::UnboundedReceiver<Payment>,
+    orders: mpsc::UnboundedReceiver<Order>,
     batcher: Batcher,
     retries: Retries,
     /// Of the silences on the stream while an answer is due.
@@ -48,12 +48,12 @@ pub(crate) struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn spawn(route: Arc<Route>, numbering: Arc<Numbering>) -> mpsc::UnboundedSender<Payment> {
-        let (sender, payments) = mpsc::unbounded_channel();
+    pub fn spawn(route: Arc<Route>, numbering: Arc<Numbering>) -> mpsc::UnboundedSender<Order> {
+        let (sender, orders) = mpsc::unbounded_channel();
         let pipeline = Self {
             batcher: Batcher::new(numbering, &route.options),
             route,
-            payments,
+            orders,
             retries: Retries::default(),
             pace: Pace::default(),
             alarm: Box::pin(sleep(IDLE_ALARM)),
@@ -66,8 +66,8 @@ impl Pipeline {
     async fn run(mut self) {
         loop {
             if self.batcher.is_empty() {
-                let Some(payment) = self.payments.recv().await else { return };
-                self.batcher.push(payment);
+                let Some(order) = self.orders.recv().await else { return };
+                self.batcher.push(order);
             }
             let (returns, link) = (self.route.returns(), self.route.link());
             let failure = match self.stream(&link, returns).await {
@@ -140,7 +140,7 @@ impl Pipeline {
                         vigil.set(Box::pin(route.sit_out(&services, half)).fuse());
                     }
                 }
-                payment = self.payments.recv() => self.take_in(payment)?,
+                order = self.orders.recv() => self.take_in(order)?,
             }
         }
     }
@@ -154,18 +154,28 @@ impl Pipeline {
                 biased;
                 () = &mut self.alarm => { self.expire(); }
                 happened = &mut event => return Ok(happened),
-                payment = self.payments.recv() => self.take_in(payment)?,
+                order = self.orders.recv() => self.take_in(order)?,
             }
         }
     }
 
     /// Takes `first` and all that came with it, so that they can share a request.
-    fn take_in(&mut self, first: Option<Payment>) -> Result<(), Stop> {
-        self.batcher.push(first.ok_or(Stop::ClientDropped)?);
-        while let Ok(payment) = self.payments.try_recv() {
-            self.batcher.push(payment);
+    fn take_in(&mut self, first: Option<Order>) -> Result<(), Stop> {
+        self.file(first.ok_or(Stop::ClientDropped)?);
+        while let Ok(order) = self.orders.try_recv() {
+            self.file(order);
         }
         Ok(())
+    }
+
+    fn file(&mut self, order: Order) {
+        match order {
+            // Its caller has waited there in vain for a whole deadline. A call of its own can go elsewhere.
+            Order::Resolve(write, caller) if self.batcher.is_stranded(&write.request) => {
+                self.send_alone(Flight::for_one(*write, caller));
+            }
+            order => self.batcher.push(order),
+        }
     }
 
     fn patience(&self, items: usize) -> Duration {

@@ -27,6 +27,11 @@ impl Numbering {
     pub fn request(&self, items: Items) -> Arc<Request> {
         Arc::new(Request { client_id: self.client_id, number: self.next.fetch_add(1, Relaxed), items })
     }
+
+    /// Whether `request` can go on this client's stream: it is of transfers, and was numbered here.
+    pub fn streams(&self, request: &Request) -> bool {
+        request.client_id == self.client_id && matches!(request.items, Items::Transfers(_))
+    }
 }
 
 pub(crate) enum Items {

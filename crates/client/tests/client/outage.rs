@@ -100,6 +100,25 @@ async fn a_crowd_of_unknown_outcomes_is_resolved_a_few_at_a_time() {
 }
 
 #[tokio::test]
+async fn unknown_outcomes_share_the_stream_and_do_not_each_make_a_call() {
+    let fake = Fake::start(&[&[Cue::Answer, Cue::AnswerAfter(3 * SOON)]]).await;
+    let client = fake.client(patient());
+    client.pay(of(1)).await.unwrap();
+    let brief = client.with_deadline(SOON);
+    let answers = join_all((0..100).map(|_| brief.pay(of(5)))).await;
+
+    // First while the answer is still due, and then when the request must be sent again.
+    for _ in 0..2 {
+        let resolved = join_all(answers.iter().map(async |answer| match answer {
+            Err(Error::Unknown(write)) => client.resolve(write).await.unwrap().first_position,
+            answer => panic!("{answer:?}"),
+        }));
+        assert_eq!(resolved.await, Vec::from_iter(2..102));
+    }
+    assert!(fake.heard().len() <= 4, "{:?}", fake.heard());
+}
+
+#[tokio::test]
 async fn a_client_goes_back_to_its_first_replica_once_that_is_well_and_not_before() {
     let fake = Fake::start(&[&[Cue::RunThenFreeze], &[]]).await;
     let client = fake.client(Options { return_after: Duration::from_millis(30), ..Options::default() });
