@@ -29,6 +29,8 @@ const MAX_UNDER_WAY: usize = 8 << 20;
 /// After taking this much, a stream lets the other connections of its thread have a turn.
 const TURN: usize = 128 << 10;
 
+/// A line that has grown this long is a backlog, and not the wait for the next batch's answers.
+const BACKLOG: Duration = Duration::from_millis(100);
 /// A line that has grown this long will not be worked off soon.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
@@ -43,6 +45,7 @@ pub struct Pipeline<Requests> {
     /// The bytes of those in line, and of those submitted.
     under_way: usize,
     line: VecDeque<(RequestId, Accepted)>,
+    has_backlog: bool,
     submitted: usize,
     sender: mpsc::UnboundedSender<(RequestId, Answered)>,
     answers: mpsc::UnboundedReceiver<(RequestId, Answered)>,
@@ -59,6 +62,7 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Re
             requests: Some(requests),
             under_way: 0,
             line: VecDeque::new(),
+            has_backlog: false,
             submitted: 0,
             sender,
             answers,
@@ -99,8 +103,13 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Re
             self.submitted += 1;
             self.dispatcher.submit(call, ReplyTo::Stream(id, self.sender.clone()));
         }
-        if let Some((id, _)) = self.line.front().filter(|(_, call)| call.since.elapsed() > LONGEST_WAIT) {
-            self.fail(naming(*id, encode::refusal(Refusal::Overloaded)));
+        let first = self.line.front().map(|(id, call)| (*id, call.since.elapsed()));
+        if self.has_backlog != first.is_some_and(|(_, waited)| waited > BACKLOG) {
+            self.has_backlog = !self.has_backlog;
+            self.dispatcher.crowd.lock().on_backlog(self.has_backlog);
+        }
+        if let Some((id, _)) = first.filter(|&(_, waited)| waited > LONGEST_WAIT) {
+            self.fail(naming(id, encode::refusal(Refusal::Overloaded)));
         }
     }
 
@@ -147,6 +156,9 @@ impl<Requests> Drop for Pipeline<Requests> {
     fn drop(&mut self) {
         if self.submitted > 0 {
             self.dispatcher.crowd.lock().leave();
+        }
+        if self.has_backlog {
+            self.dispatcher.crowd.lock().on_backlog(false);
         }
     }
 }
