@@ -84,5 +84,7 @@ Stopping a chapter sooner is worth 26 MiB, and stays. Another allocator is no cu
 p99 at 150,000 a second from 9 or 10 ms to 22 and 29. Without them it matched glibc there, in 55 MiB less, but that setting takes huge pages from the accounts and the filters too. Giving back
 after 10 ms did keep within the limit, at about a tenth less speed. These were temporary switches, and were not committed.
 
-**So with few accounts, flat out on few cores, a replica passes its limit by up to 6% for a moment.** With 40 million accounts it has over a gigabyte to spare. The cure would be for a merge
+Looking every 5 ms and not every 40 helps a little, and was kept. With three replicas side by side, the worst excess over the limit was 55 and 33 MiB, against 76.
+
+**So with few accounts, flat out on few cores, a replica still passes its limit by up to 5% for a moment.** With 40 million accounts it has over a gigabyte to spare. The cure would be for a merge
 to free its inputs' filters as it goes, since both are cut into shards by key. That is not built.

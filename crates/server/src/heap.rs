@@ -23,7 +23,7 @@ const MARGIN_BYTES: u64 = 180 << 20;
 const SLACK_BYTES: u64 = 16 << 20;
 
 const CALM_PERIOD: Duration = Duration::from_millis(200);
-const TIGHT_PERIOD: Duration = Duration::from_millis(40);
+const TIGHT_PERIOD: Duration = Duration::from_millis(5);
 
 pub fn spawn_trimmer(replica: Handle) -> io::Result<()> {
     let watch = move || {
