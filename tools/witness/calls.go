@@ -166,24 +166,3 @@ func replyOf(call *Call) []byte {
 	}
 	return call.Reply
 }
-
-// notePauses lists the times in which writes waited and none was answered, to be set beside the faults.
-func notePauses(h *History, v *Verdict) {
-	var nextAnswer, waitingSince int64
-	for _, call := range slices.Backward(h.calls) {
-		write := h.writes[call.Name]
-		if write == nil || len(write.answers) == 0 || call != write.answers[0] {
-			continue
-		}
-		if nextAnswer == 0 {
-			nextAnswer, waitingSince = call.Done, call.Done
-		}
-		from := max(call.Done, waitingSince)
-		pause := time.Duration(nextAnswer - from)
-		if v.Peak("ms in the longest pause", int(pause.Milliseconds())); pause > time.Second {
-			v.notes = append(v.notes, fmt.Sprintf("%s no write is answered for %.1f s", clock(from), pause.Seconds()))
-		}
-		nextAnswer, waitingSince = call.Done, min(waitingSince, write.first.Sent)
-	}
-	slices.Sort(v.notes)
-}

@@ -7,17 +7,20 @@ set -uo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 MENDLOG=$(realpath "${1:-$here/../../target/release/mendlog}")
 seconds=${DURATION:-120} rate=${RATE:-10000} singles=${SINGLES:-0} seed=${SEED:-$RANDOM}
-machine_faults=${MACHINE-power power power kill freeze stall crawl fill skew wipe old damage}
-network_faults=${NETWORK-isolate deafen mute link muffle choke blur}
+machine_faults=${MACHINE-power power power kill freeze stall crawl fill skew mislead strand wipe old damage}
+network_faults=${NETWORK-isolate deafen mute link shun muffle choke blur}
 home=$(mktemp -d -t witness.XXXXXX)
 export MENDLOG WITNESS=${WITNESS:-$here/witness} MENDLOG_CLUSTER=witness MENDLOG_PEERS
 [ -x "$WITNESS" ] || { echo "error: run \`go build\` in $here first" >&2 && exit 2; }
-if [[ $machine_faults = *skew* ]]; then
+[[ $machine_faults != *skew* ]] || skewed=--skewed-clocks
+if [[ $machine_faults =~ skew|mislead ]]; then
     faketime=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) || { echo "error: skewed clocks need libfaketime" >&2 && exit 2; }
 fi
 
 all="0 1 2 3 4 5"
 addresses=$(seq -s, -f 10.0.%g.2:7400 0 5) MENDLOG_PEERS=$(seq -s, -f 10.0.%g.2:7500 0 5)
+# Only these two clocks are misled. Two of the other four are shunned or stranded.
+misled="$((seed % 6)) $(((seed + 1 + seed / 6 % 5) % 6))"
 
 # each "0 1" COMMAND...: runs COMMAND REPLICA ... for those replicas at once.
 each() {
@@ -30,9 +33,15 @@ each() {
     return $failed
 }
 
+all_but() { tr -d "$1" <<<012345 | sed 's/./& /g'; }
+
+# tell REPLICA CHANGE [SECONDS]: for `witness check --faults`.
+tell() { echo "$(date +%s%N) $2 $1 ${3:-}" >>"$home/faults"; }
+
 act() {
     NOTES=$home/notes-$1 MENDLOG_DATA=$home/disk-$1/data MENDLOG_REPLICA=$1 MENDLOG_LISTEN=10.0.$1.2:7400 \
         PRELOAD=${faketime:-} FAKETIME_TIMESTAMP_FILE=$home/clock-$1 FAKETIME_CACHE_DURATION=1 DONT_FAKE_MONOTONIC=1 \
+        MENDLOG_TLS_CERT=$home/certs/replica-$1.pem MENDLOG_TLS_KEY=$home/certs/replica-$1.key \
         FAKETIME_DISABLE_SHM=1 nsenter --net="$home/net-$1" "$here/replica.sh" "${@:2}"
 }
 
@@ -42,7 +51,7 @@ build() {
     ip link add name "to-$1" mtu 9000 type veth peer name wire mtu 9000 netns "$home/net-$1"
     ip address add "10.0.$1.1/24" dev "to-$1" && ip link set "to-$1" up
     nsenter --net="$home/net-$1" sh -c "ip address add 10.0.$1.2/24 dev wire; ip link set wire up; ip route add default via 10.0.$1.1"
-    skew "$1" 0
+    set_clock "$1" 0
     truncate -s "${DISK:-4G}" "$home/image-$1" && mkfs.ext4 -q -m 0 "$home/image-$1" && mkdir "$home/disk-$1" && plug "$1"
 }
 
@@ -82,9 +91,26 @@ unchoke() { tc qdisc del dev "to-$1" root; }
 stall() { fsfreeze --freeze "$home/disk-$1" && sleep "$2" && fsfreeze --unfreeze "$home/disk-$1"; }
 crawl() { for _ in $(seq $(($2 * 8))); do stall "$1" 0.1; done; }
 
-# Sets a clock ahead or behind by up to so many seconds, where it stays until it is set again.
-skew() {
-    printf '%+d\n' "$(($(shuf -n 1 -i 0-$((2 * $2))) - $2))" >"$home/clock-$1.new" && mv "$home/clock-$1"{.new,}
+# A clock stays so many seconds wrong until it is set again.
+set_clock() { printf '%+d\n' "$2" >"$home/clock-$1.new" && mv "$home/clock-$1"{.new,} && tell "$1" clock "$2"; }
+skew() { set_clock "$1" $(($(shuf -n 1 -i 0-$((2 * $2))) - $2)); }
+
+# Two clocks that are wrong alike are the hardest to tell from the right ones, so they usually are.
+mislead() {
+    local errors=(1 2 3 5 20 300 3600 3600) sign=$((RANDOM % 2 * 2 - 1))
+    local error=$((sign * errors[RANDOM % 8]))
+    set_clock "$1" $error
+    ((RANDOM % 4)) || error=$(((RANDOM % 2 * 2 - 1) * errors[RANDOM % 8]))
+    set_clock "$2" $error
+    echo "clocks:" $(cat "$home"/clock-?)
+}
+
+# All six lose power, and four must start again without the other two, or any memory of their clocks.
+strand() {
+    local four=$(all_but "$1")
+    each "$four" tell struck
+    each "$all" cut_power && sleep "$2" && each "$four" act start && each "$four" tell spared &&
+        sleep $(($2 * 3)) && each "$1" act start
 }
 
 primary() {
@@ -95,15 +121,25 @@ primary() {
 # The contract allows one old disk at a time, so one replica gets all of those. Another gets the empty ones.
 fault() {
     local kind=$1 who=$2 time=$3 others
-    case $kind in wipe) who=$((seed % 6)) ;; old) who=$(((seed + 3) % 6)) ;; damage) who=$all ;; esac
-    others=$(tr -d "$who" <<<012345 | sed 's/./& /g')
+    case $kind in
+    wipe) who=$((seed % 6)) ;;
+    old) who=$(((seed + 3) % 6)) ;;
+    damage) who=$all ;;
+    mislead) who=$misled ;;
+    shun | strand) who=$(shuf -n 2 -e $(all_but "$misled") | xargs) ;;
+    esac
+    local struck=$who
+    [[ ! $kind =~ skew|mislead|damage ]] || struck=
+    others=$(all_but "$who")
     others=${others:-$all}
     echo "$(date -u +%T.%3N) fault: $kind of $who, $time s"
+    each "$struck" tell struck
     case $kind in
     power) each "$who" cut_power && sleep $((time / 3)) && each "$who" act start ;;
     kill) each "$who" act kill && sleep $((time / 2)) && each "$who" act start ;;
     freeze) each "$who" act freeze && sleep "$time" && each "$who" act thaw ;;
     isolate) both_ways "$who" "$others" blackhole && sleep "$time" ;;
+    shun) both_ways "$who" "$others" blackhole && sleep $((time * 3)) ;;
     deafen) route "$others" "$who" blackhole && sleep "$time" ;;
     mute) route "$who" "$others" blackhole && sleep "$time" ;;
     link) route "$who" "${others:0:3}" blackhole && sleep "$time" ;;
@@ -112,13 +148,16 @@ fault() {
     choke) each "$who" choke && sleep "$time" && each "$who" unchoke ;;
     stall | crawl) each "$who" "$kind" "$time" ;;
     skew) each "$who" skew $((time * 5)) ;;
+    mislead) mislead $who ;;
+    strand) strand "$who" "$time" ;;
     fill) each "$who" act fill && sleep "$time" && each "$who" act make-room ;;
     wipe) act "$who" wipe && act "$who" start ;;
     old) act "$who" copy && sleep "$time" && act "$who" put-back && act "$who" start ;;
     damage) each "$who" act damage 20 ;;
     *) false ;;
     esac || echo "error: that fault could not be made" | tee -a "$home/errors"
-    case $kind in isolate | deafen | mute | link | blur) ip rule flush priority 9 ;; esac
+    case $kind in isolate | shun | deafen | mute | link | blur) ip rule flush priority 9 ;; wipe | old) tell "$who" behind ;; esac
+    each "$struck" tell spared
     echo "$(date -u +%T.%3N) over: $kind of $who"
 }
 
@@ -169,13 +208,17 @@ if [ -n "${APART:-}" ]; then
     "$WITNESS" distance --device miles --round-trip "$APART" &
     priority=20 both_ways "0 1" "2 3 4 5" table 20 && priority=20 both_ways "2 3" "4 5" table 20 || exit 2
 fi
+if [ -n "${TLS:-}" ]; then
+    "$MENDLOG" certs --dir "$home/certs" --cluster witness --replicas 6 --hosts "${addresses//:7400/}" >/dev/null || exit 2
+    export MENDLOG_TLS_CA=$home/certs/ca.pem MENDLOG_TLS_CERT=$home/certs/operator.pem MENDLOG_TLS_KEY=$home/certs/operator.key
+fi
 each "$all" act found 6 && sync -f "$home"/disk-? || exit 2
 
 "$WITNESS" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \
-    --clients 900 --patience "${PATIENCE:-120}s" &
+    --clients 900 --accounts "${ACCOUNTS:-5000}" --patience "${PATIENCE:-120}s" &
 work=($!) end=$((SECONDS + seconds - 10))
 if [ "$singles" != 0 ]; then
-    timeout $((seconds + 90)) "$MENDLOG" bench --addresses "$addresses" --rate "$singles" --clients 900 --holds 0.3 \
+    timeout $((seconds + 90)) "$MENDLOG" bench --addresses "$addresses" --rate "$singles" --clients 900 ${BENCH:---holds 0.3} \
         --duration $((seconds - 3))s --deadline 40s || echo "error: bench ended with $?" | tee -a "$home/errors" &
     work+=($!)
 fi
@@ -188,5 +231,5 @@ else
     at_random "$seed" $machine_faults
 fi
 wait "${work[@]}"
-"$WITNESS" check --addresses "$addresses" --record "$home/record" ${faketime:+--skewed-clocks} &&
+"$WITNESS" check --addresses "$addresses" --record "$home/record" --faults "$home/faults" --clock-slack 50ms ${skewed:-} &&
     each "$all" act finish && [ ! -e "$home/errors" ] && held=1

@@ -148,9 +148,12 @@ func (l *Load) onEach(do func(replica int)) {
 	all.Wait()
 }
 
+func serves(s *api.GetStatusResponse) bool {
+	return s.Role == api.Role_ROLE_PRIMARY || s.Role == api.Role_ROLE_BACKUP
+}
+
 func healthy(s *api.GetStatusResponse) bool {
-	serving := s.Role == api.Role_ROLE_PRIMARY || s.Role == api.Role_ROLE_BACKUP
-	return serving && s.DamagedBlocks == 0 && s.MissingBlocks == 0 && s.Trouble == ""
+	return serves(s) && s.DamagedBlocks == 0 && s.MissingBlocks == 0 && s.Trouble == ""
 }
 
 func (l *Load) awaitHealth(replica int) {

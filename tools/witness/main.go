@@ -22,6 +22,8 @@ const usage = `usage: witness COMMAND [FLAGS]
 
 Each takes -h. It exits 0 if all held, 1 if a promise broke, and 2 if it could not tell.`
 
+const usualClockSlack = 250 * time.Millisecond
+
 var errBroken = errors.New("a promise broke")
 
 func main() {
@@ -79,7 +81,10 @@ func recordCommand(flags *flag.FlagSet) func() error {
 
 func checkCommand(flags *flag.FlagSet) func() error {
 	path, dial := commonFlags(flags)
-	skewed := flags.Bool("skewed-clocks", false, "replicas' clocks were wrong, so judge expiry by the log's times alone")
+	var given Given
+	flags.BoolVar(&given.skewedClocks, "skewed-clocks", false, "over two clocks were wrong, so judge expiry by the log's times alone")
+	flags.DurationVar(&given.clockSlack, "clock-slack", usualClockSlack, "how far the right clocks differ, plus 50 ms")
+	faults := flags.String("faults", "", "a file that says which replicas suffered when, to judge the pauses by")
 	return func() error {
 		cluster, err := dial()
 		if err != nil {
@@ -89,8 +94,13 @@ func checkCommand(flags *flag.FlagSet) func() error {
 		if err != nil {
 			return err
 		}
+		if *faults != "" {
+			if given.faults, err = ReadFaults(*faults); err != nil {
+				return err
+			}
+		}
 		history := NewHistory(calls)
-		verdict := Check(history, cluster.Log(history.End()), *skewed)
+		verdict := Check(history, cluster.Log(history.End()), given)
 		verdict.Print()
 		if len(verdict.broken) > 0 {
 			return errBroken

@@ -14,9 +14,6 @@ import (
 	"witness/api"
 )
 
-// How far apart the replicas' clocks may be, when nobody has skewed them.
-const clockSlack = 250 * time.Millisecond
-
 // Sixty-four request numbers of one client share a word.
 type numbers struct {
 	client ID
@@ -26,8 +23,8 @@ type numbers struct {
 type Replay struct {
 	*History
 	*Verdict
-	model        *Model
-	skewedClocks bool
+	Given
+	model *Model
 
 	position, time uint64
 	sums           []uint64            // up to each position, of digest times position
@@ -37,9 +34,9 @@ type Replay struct {
 	unread         []Read
 }
 
-func checkLog(h *History, log Log, skewedClocks bool, v *Verdict) {
+func checkLog(h *History, log Log, given Given, v *Verdict) {
 	r := &Replay{
-		History: h, Verdict: v, model: NewModel(h.End()), skewedClocks: skewedClocks, unread: h.reads,
+		History: h, Verdict: v, Given: given, model: NewModel(h.End()), unread: h.reads,
 		sums: make([]uint64, 1, h.End()+1), ran: map[numbers]uint64{}, statements: map[uint64][]uint64{},
 		deadlines: map[ID]uint64{},
 	}
@@ -70,6 +67,9 @@ func (r *Replay) walk(log Log) bool {
 			}
 			if entry.Time < r.time {
 				r.Break(Rules, "time runs backward at %d", entry.Position)
+			}
+			if entry.Time != r.time {
+				r.checkStamp(entry)
 			}
 			r.position, r.time = entry.Position, entry.Time
 			r.sums = append(r.sums, r.sums[r.position-1]+digest(entry)*r.position)
@@ -241,6 +241,13 @@ func timeout(hold *api.Entry) time.Duration {
 	return time.Duration(hold.GetTransfer().TimeoutSeconds) * time.Second
 }
 
+func (r *Replay) checkStamp(entry *api.Entry) {
+	ahead := time.Duration(int64(entry.Time) - r.FirstShown(entry.Position))
+	if r.Peak("ms that the log's time was ahead, at most", int(ahead.Milliseconds())); ahead > doubt+r.clockSlack && !r.skewedClocks {
+		r.Break(Expiry, "the time of %d is %v ahead of the recorder's clock", entry.Position, ahead)
+	}
+}
+
 // checkExpiry asks first the cluster's clock, and then the recorder's.
 func (r *Replay) checkExpiry(expiry *api.Entry) {
 	r.Count("log: expiries", 1)
@@ -259,7 +266,8 @@ func (r *Replay) checkExpiry(expiry *api.Entry) {
 	if write == nil {
 		return
 	}
-	if age := time.Duration(r.FirstShown(expiry.Position) - write.first.Sent); age+clockSlack < timeout(hold) {
+	r.Count("expiries timed by the recorder's clock", 1)
+	if age := time.Duration(r.FirstShown(expiry.Position) - write.first.Sent); age+r.clockSlack < timeout(hold) {
 		if r.Count("holds that expired early by the recorder's clock", 1); !r.skewedClocks {
 			r.Break(Expiry, "the hold at %d, for %v, had expired %v after it was sent", hold.Position, timeout(hold), age)
 		}

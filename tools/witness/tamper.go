@@ -20,12 +20,14 @@ import (
 
 // Evidence shares what it points to with the original, until a lie picks it.
 type Evidence struct {
-	calls []*Call
-	log   []*api.Entry
+	calls  []*Call
+	log    []*api.Entry
+	faults Faults
 }
 
 func (e *Evidence) check() *Verdict {
-	return Check(NewHistory(e.calls), func(yield func([]*api.Entry, error) bool) { yield(e.log, nil) }, false)
+	log := func(yield func([]*api.Entry, error) bool) { yield(e.log, nil) }
+	return Check(NewHistory(e.calls), log, Given{clockSlack: usualClockSlack, faults: e.faults})
 }
 
 // call picks the last call that fits, for changing.
@@ -57,6 +59,15 @@ func (e *Evidence) extend(fits func(*api.Entry) bool) *api.Entry {
 	entry.Position, entry.Time = last.Position+1, last.Time
 	e.log = append(e.log, entry)
 	return entry
+}
+
+// keepWaiting adds a write that waits a minute, while two replicas are down and two others' clocks are wrong.
+func (e *Evidence) keepWaiting(fits func(*Call) bool, oneError, otherError int) {
+	call := *e.call(CreateTransfers, func(c *Call) bool { return c.ok() && fits(c) })
+	call.Name, call.Sent = Name{newID(), 1}, call.Sent+int64(time.Hour)
+	call.Done = call.Sent + int64(time.Minute)
+	e.calls = append(e.calls, &call)
+	e.faults = Faults{{0, "struck", 0, 0}, {0, "struck", 1, 0}, {0, "clock", 2, oneError}, {0, "clock", 3, otherError}}
 }
 
 func rewrite[T any, P interface {
@@ -128,6 +139,18 @@ var lies = []struct {
 	}},
 	{"time runs backward", Rules, func(e *Evidence) { e.entry(isPayment).Time = 1 }},
 	{"a hold expires early", Expiry, func(e *Evidence) { e.entry(endsHold).Time -= uint64(longestHold * time.Second) }},
+	{"a hold expires early in real time alone", Expiry, func(e *Evidence) {
+		id := e.entry(endsHold).GetTransfer().HoldId
+		name := nameOf(e.entry(func(entry *api.Entry) bool { return entry.GetTransfer().GetId() == id && entry.Outcome == accepted }))
+		for i, call := range e.calls {
+			if call.Name == name {
+				later := *call
+				later.Sent += int64(time.Minute)
+				e.calls[i] = &later
+			}
+		}
+	}},
+	{"the log's time runs ahead", Expiry, func(e *Evidence) { e.entry(func(*api.Entry) bool { return true }).Time += uint64(2 * doubt) }},
 	{"a hold expires twice", Expiry, func(e *Evidence) { e.extend(endsHold).Outcome = api.Outcome_OUTCOME_HOLD_NOT_OPEN }},
 	{"a hold never expires", Expiry, func(e *Evidence) { e.entry(endsHold).Operation = nil }},
 	{"one state differs", Convergent, func(e *Evidence) {
@@ -143,6 +166,15 @@ var lies = []struct {
 	{"a call hangs", Answered, func(e *Evidence) { e.call(GetAccounts, inPurse).Sent -= int64(time.Hour) }},
 	{"a write is never answered", Answered, func(e *Evidence) {
 		e.calls = append(e.calls, &Call{Method: CreateTransfers, Name: Name{newID(), 1}, Code: codes.Unavailable})
+	}},
+	{"four that doubt the time serve nothing", Serving, func(e *Evidence) { e.keepWaiting(inPurse, 60, 60) }},
+	{"four that know the time serve no holds", Serving, func(e *Evidence) {
+		e.keepWaiting(placesHold, 60, -60)
+		for range 11 {
+			payment := *e.calls[len(e.calls)-1]
+			payment.Name, payment.Request, payment.Done = Name{newID(), 1}, nil, payment.Done-int64(5*time.Second)
+			e.calls = append(e.calls, &payment)
+		}
 	}},
 }
 
@@ -176,7 +208,7 @@ func (e *Evidence) tellLies() error {
 	for i, lie := range lies {
 		turns <- struct{}{}
 		all.Go(func() {
-			evidence := Evidence{slices.Clone(e.calls), slices.Clone(e.log)}
+			evidence := Evidence{slices.Clone(e.calls), slices.Clone(e.log), nil}
 			if lie.tell(&evidence); evidence.check().broken[lie.breaks] == 0 {
 				missed[i] = fmt.Errorf("%q holds although %s", lie.breaks, lie.story)
 			} else {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // A Promise is one thing that can break. "Verified" and "wary" are not among them: they say that these
@@ -21,9 +22,10 @@ const (
 	Rules        Promise = "rules"
 	Expiry       Promise = "expiry"
 	Answered     Promise = "answered"
+	Serving      Promise = "serving"
 )
 
-var promises = []Promise{Durable, Ordered, Linearizable, Once, Convergent, Rules, Expiry, Answered}
+var promises = []Promise{Durable, Ordered, Linearizable, Once, Convergent, Rules, Expiry, Answered, Serving}
 
 const examplesKept = 5
 
@@ -34,16 +36,23 @@ type Verdict struct {
 	notes    []string
 }
 
+// Given is what a check is told, beyond the record and the log.
+type Given struct {
+	skewedClocks bool          // more than two were wrong, so real time promises nothing
+	clockSlack   time.Duration // how early a hold may be
+	faults       Faults        // nil if they are not known
+}
+
 // Check holds a history and a log against every promise.
-func Check(h *History, log Log, skewedClocks bool) *Verdict {
+func Check(h *History, log Log, given Given) *Verdict {
 	v := &Verdict{broken: map[Promise]int{}, examples: map[Promise][]string{}, figures: map[string]int{}}
-	checkLog(h, log, skewedClocks, v)
+	checkLog(h, log, given, v)
 	checkOrder(h, v)
 	checkPurses(h, v)
 	checkErrors(h, v)
 	checkPromptness(h, v)
 	checkReplicas(h, v)
-	notePauses(h, v)
+	checkServing(h, given, v)
 	return v
 }
 
