@@ -37,7 +37,7 @@ needlessly is cheap" had been true of one move, and not of a client with a backl
   made 301 connections in 0.6 s. Now a dial is a task of its own, and they make one. That brings back the late
   handshake that was removed below; with X25519 it cost little there, and it was not measured again.
 - Every unknown outcome was resolved by a call of its own, all at once, and each that ran out of time counted as a silence
-  and moved the whole client. Now 32 run at once, and the scrap of time at the end of a call moves nobody.
+  and moved the whole client. Now 32 run at once, and the scrap of time at the end of a call moves nobody. ([Later](backlog.md) they went on the stream.)
 - The whole window, 16,384 requests in the benchmark, was sent again at each move. Now it starts again from 32.
 - Each client went through all of its queue for passed deadlines every 10 ms. Now a caller may be told 1% late.
 
