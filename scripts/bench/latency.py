@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""How long a payment waits: against the load, through a fail-over and a catch-up, and for each linger.
+"""How long a payment waits: against the load, through a fail-over and a catch-up, in a long calm, and for each linger.
 
 Six replicas and `mendlog bench` share this machine. plot.py draws what the first three print.
 """
@@ -58,6 +58,15 @@ def catch_up(history=20_000_000, rate=60_000, seconds=30):
         tell("catch-up", rate=rate, history=history, events=events, timeline=timeline(run.report()))
 
 
+def calm(rate=150_000, minutes=10):
+    """With no fault, the primary should never change. Ten minutes take some 12 GB for each replica."""
+    with Cluster() as cluster:
+        view = cluster.primary().status()["view"]
+        report = cluster.load(rate=rate, duration=f"{minutes}m", **BANKS).report()
+        changes = cluster.primary().status()["view"] - view
+        tell("calm", view_changes=changes, **{name: it for name, it in report.items() if name != "timeline"})
+
+
 def linger(waits="200us,700us,1500us,4ms", rate=60_000, seconds=8):
     """The wait to fill a batch, against the log's bytes for each entry, padding and all."""
     for wait in waits.split(","):
@@ -69,4 +78,4 @@ def linger(waits="200us,700us,1500us,4ms", rate=60_000, seconds=8):
 
 
 if __name__ == "__main__":
-    main(__doc__, load, failover, catch_up, linger)
+    main(__doc__, load, failover, catch_up, calm, linger)
