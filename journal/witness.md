@@ -38,6 +38,11 @@ read. Four runs checked would have been worth more than six recorded. If `check`
 **Keep the schedule.** The third check kept its results, and not its schedule of faults between machines. The repeat wrote one anew, and when its Rust clients fared
 far worse we could not tell whether the faults, the machines or the code had done it.
 
+**Telling the checker about faults after all.** Whether any four keep serving was left to a person, who once did not look. Now the lab writes down who is struck and when, and `check` may be given that.
+Most faults end within 6 s, which would hide four that never serve, so `shun` and `strand` last up to 18. With `mislead` they also deal the case of two wrong clocks, and caught `20e6129` in two minutes.
+
+**A crowded machine measures itself.** Beside three other clusters and the simulator, one schedule cost `bench` 2.3 million transfers. With its cores to itself, the same draws cost none.
+
 ## Where the witness itself was wrong
 
 - It called an `EXPIRE` that is refused with `HOLD_NOT_OPEN` a fault. That is a void that a post has beaten to the log, and no
@@ -48,3 +53,4 @@ far worse we could not tell whether the faults, the machines or the code had don
   without flushes, which had already failed for leaving them unanswered.
 - The first report on clocks said that a primary with a wrong clock expires holds early. That run had gone on to skew all six.
 - It calls a log that it cannot finish reading a broken *durable*, even when we stopped the replicas ourselves. The build without flushes fails in just that way, so it stays.
+- In a trial, holds waited while two clocks were fast by exactly 2 s, and it counted that against the cluster, though within its limit. Delay widens the bounds on the time, so 2 s is already doubt. It now excuses that.
