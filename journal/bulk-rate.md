@@ -76,3 +76,8 @@ These were tried with temporary switches, and never committed.
 | Files that grow side by side are fragmented | `fallocate` them first | 1.13 and 1.19, against 1.22 and 1.17 |
 
 Flushing at the end would also have been unsafe as it stood: steps move between threads, and a lost write is told to the thread that made it ([files.md](files.md)).
+
+## The last figures
+
+At edf1d87, on a disk that took 1.6 GB/s for 27 GB and then 480 MB/s, `bulk` ran at 1.37, 1.63 and 1.66 million a second, and the baseline in turn at 1.71, 1.41 and 1.68. `bulk-40m` ran at 0.99, 1.34 and 0.87.
+It writes 14 GB before it starts, and 640 bytes a transfer on six replicas, so the slower speed bounds it at 0.75 million once [the host's memory is full](peak-latency.md#what-bounds-it).
