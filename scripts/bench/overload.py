@@ -6,6 +6,7 @@ import http.client
 import itertools
 import multiprocessing
 import signal
+import statistics
 import subprocess
 import threading
 import time
@@ -45,8 +46,11 @@ def twice(batch=8000, clients=12, in_flight=2, threads=4, seconds=8):
         )
 
 
-def floods(seconds=6, connections=48, processes=4, only=""):
-    """A small bank's p99 beside a neighbour that asks again as soon as it is answered, or refused."""
+def floods(seconds=6, connections=48, processes=4, only="", batch_rate=0):
+    """A small bank's p99 beside a neighbour that asks again as soon as it is answered, or refused.
+
+    With a batch rate, the neighbour's new batches are held to so many transfers a second.
+    """
     with Cluster() as cluster:
         cluster.open_accounts()
         old_ids = [wire.new_ids(10_000) for _ in range(8)]
@@ -71,7 +75,8 @@ def floods(seconds=6, connections=48, processes=4, only=""):
             if calls:
                 answers = flood(cluster, *calls, seconds, connections, processes)
             else:
-                load = cluster.load(batch=10_000, clients=12, in_flight=4, duration=f"{seconds}s", accounts=10_000)
+                pace = {"rate": batch_rate} if batch_rate else {"in_flight": 4}
+                load = cluster.load(batch=10_000, clients=12, duration=f"{seconds}s", accounts=10_000, **pace)
                 answers = {"transfers_a_second": load.report()["rate"]}
             report = small.report()
             usual, meanwhile = latency(report, 1, seconds + 1), latency(report, seconds + 1, 2 * seconds + 1)
@@ -84,10 +89,24 @@ def flood(cluster, method, bodies, seconds, connections, processes):
     addresses = list(itertools.islice(itertools.cycle(it.address for it in cluster.replicas), connections))
     shares = [(addresses[nth::processes], method, bodies, time.monotonic() + seconds) for nth in range(processes)]
     with multiprocessing.Pool(processes) as pool:
-        verdicts = sum(pool.starmap(pester, shares), collections.Counter())
+        pestering = pool.starmap_async(pester, shares)
+        page_ms = read_pages(addresses[0], pestering.ready)
+        verdicts = sum(pestering.get(), collections.Counter())
         pool.close()
         pool.join()
-    return {f"{verdict}_a_second": count // seconds for verdict, count in verdicts.items()}
+    rates = {f"{verdict}_a_second": count // seconds for verdict, count in verdicts.items()}
+    return {**rates, "a_statement_ms": round(page_ms, 1)}
+
+
+def read_pages(address, is_over):
+    """The median wait for a page of 100 from the small bank's statement."""
+    page, waits = wire.message((1, SMALL_BANK["first_account"]), (3, 100)), []
+    while not is_over():
+        began = time.monotonic()
+        assert wire.attempt(address, "GetStatement", page) in ("ok", "unavailable", "resource_exhausted")
+        waits.append(1000 * (time.monotonic() - began))
+        time.sleep(0.25)
+    return statistics.median(waits)
 
 
 def pester(addresses, method, bodies, deadline):

@@ -19,9 +19,6 @@ use crate::mend::Mender;
 use crate::shelf::Shelf;
 use crate::{Lane, Refusal, Reply};
 
-/// Jobs at once. Heavy errands get few, so that a flood of them leaves room for light ones and for writes.
-const LIGHT_JOBS: usize = 6;
-const HEAVY_JOBS: usize = 3;
 /// An errand for more items than this is heavy, and a job takes light ones until it has this many.
 const LIGHT_ITEMS: usize = 64;
 /// The most items that may wait in each queue.
@@ -32,8 +29,30 @@ pub(crate) enum Errand {
     Recall(Origin, Request),
 }
 
+/// Each kind waits in a queue of its own, so that a flood of one holds up no other.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Light,
+    Heavy,
+    /// Many transfers by their IDs. They lie anywhere, so each may take reads of its own.
+    Search,
+}
+
+impl Kind {
+    const ALL: [Self; 3] = [Self::Light, Self::Heavy, Self::Search];
+
+    /// Jobs at once. A commit's trips to the disk may each have to wait for a read of every one.
+    fn jobs(self) -> usize {
+        match self {
+            Self::Light => 6,
+            Self::Heavy => 3,
+            Self::Search => 1,
+        }
+    }
+}
+
 pub(crate) struct Looked {
-    heavy: bool,
+    kind: Kind,
     began: Instant,
     results: Vec<(Waiting, Result<Finding, Damage>)>,
 }
@@ -51,8 +70,7 @@ struct Waiting {
 
 #[derive(Default)]
 pub(crate) struct Reader {
-    /// Light, then heavy.
-    queues: [Queue; 2],
+    queues: [Queue; Kind::ALL.len()],
     blocked: Vec<(BlockRef, Waiting)>,
 }
 
@@ -73,8 +91,12 @@ impl Errand {
         }
     }
 
-    fn is_heavy(&self) -> bool {
-        self.items() > LIGHT_ITEMS
+    fn kind(&self) -> Kind {
+        match self {
+            _ if self.items() <= LIGHT_ITEMS => Kind::Light,
+            Self::Query(_, _, Query::Transfers(_)) => Kind::Search,
+            _ => Kind::Heavy,
+        }
     }
 
     fn run(&self, books: &Books) -> Result<Finding, Damage> {
@@ -120,7 +142,7 @@ impl Errand {
 
 impl Reader {
     pub fn send_on(&mut self, cx: &mut Context, door: &mut Door, errand: Errand) {
-        let queue = &mut self.queues[usize::from(errand.is_heavy())];
+        let queue = &mut self.queues[errand.kind() as usize];
         if queue.items > WAITING_ITEMS {
             return errand.refuse(cx, Refusal::Overloaded, door);
         }
@@ -153,12 +175,12 @@ impl Reader {
             if is_lost(&block) {
                 waiting.errand.refuse(cx, Refusal::DataLoss, door);
             } else {
-                self.queues[usize::from(waiting.errand.is_heavy())].push(waiting);
+                self.queues[waiting.errand.kind() as usize].push(waiting);
             }
         }
-        for (queue, (heavy, limit)) in self.queues.iter_mut().zip([(false, LIGHT_JOBS), (true, HEAVY_JOBS)]) {
+        for (queue, kind) in self.queues.iter_mut().zip(Kind::ALL) {
             queue.rests.retain(|&until| !cx.due(until));
-            let limit = limit - queue.rests.len();
+            let limit = kind.jobs() - queue.rests.len();
             while queue.jobs < limit && !queue.waiting.is_empty() {
                 let (errands, books) = (
                     queue.take(cx.now, queue.items.div_ceil(limit - queue.jobs).min(LIGHT_ITEMS)),
@@ -172,7 +194,7 @@ impl Reader {
                     };
                     Finished::Looked(
                         edition,
-                        Looked { heavy, began: now, results: errands.into_iter().map(run).collect() },
+                        Looked { kind, began: now, results: errands.into_iter().map(run).collect() },
                     )
                 });
             }
@@ -189,9 +211,9 @@ impl Reader {
         door: &mut Door,
         duty: &mut Duty,
     ) {
-        let queue = &mut self.queues[usize::from(looked.heavy)];
+        let queue = &mut self.queues[looked.kind as usize];
         queue.jobs -= 1;
-        if looked.heavy {
+        if looked.kind != Kind::Light {
             let items = looked.results.iter().map(|(waiting, _)| waiting.errand.items()).sum();
             queue.rests.push(cx.now + duty.rest_after(cx.now - looked.began, items));
         }
