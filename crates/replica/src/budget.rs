@@ -78,6 +78,11 @@ pub(crate) struct Duty {
 }
 
 impl Duty {
+    /// How many of so many jobs may run at once, which is never none.
+    pub fn share_of(&self, jobs: usize) -> usize {
+        self.share.map_or(jobs, |share| (share * jobs as f64).ceil() as usize)
+    }
+
     /// How long to rest after a job for so many items.
     pub fn rest_after(&mut self, took: Duration, items: usize) -> Duration {
         self.worked += took;

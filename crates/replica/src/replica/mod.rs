@@ -330,7 +330,14 @@ impl Replica {
         let applied = self.keeper.applied().filter(|_| self.node.is_confirmed());
         self.door.release_reads(&mut self.cx, &self.node, applied, &mut self.reader);
         if let Some(books) = self.keeper.shelf.books() {
-            self.reader.poll(&mut self.cx, books, self.keeper.edition(), &self.mender, &mut self.door);
+            self.reader.poll(
+                &mut self.cx,
+                books,
+                self.keeper.edition(),
+                &self.mender,
+                &mut self.door,
+                &self.budget.heavy_reads,
+            );
         }
         self.deliver_loopback();
     }

@@ -1,8 +1,8 @@
 //! Looking things up in the books: clients' reads, and the original answers to their retries.
 //! A look-up that meets damage waits for it to be mended, and is made again.
 //!
-//! Heavy errands share the disk with the log, so when payments begin to feel them, each job is followed
-//! by a rest. Their callers then wait, which is all that slows a flood down.
+//! All but light errands share the disk with the log, so when payments begin to feel them, each job is
+//! followed by a rest. Their callers then wait, which is all that slows a flood down.
 
 use std::collections::VecDeque;
 
@@ -19,8 +19,9 @@ use crate::mend::Mender;
 use crate::shelf::Shelf;
 use crate::{Lane, Refusal, Reply};
 
-/// An errand for more items than this is heavy, and a job takes light ones until it has this many.
+/// The most items in a light errand. A job takes light ones until it has this many.
 const LIGHT_ITEMS: usize = 64;
+const PAGE_ITEMS: usize = 256;
 /// The most items that may wait in each queue.
 const WAITING_ITEMS: usize = 400_000;
 
@@ -33,20 +34,22 @@ pub(crate) enum Errand {
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Light,
+    /// Such as a statement's usual hundred lines.
+    Page,
     Heavy,
     /// Many transfers by their IDs. They lie anywhere, so each may take reads of its own.
     Search,
 }
 
 impl Kind {
-    const ALL: [Self; 3] = [Self::Light, Self::Heavy, Self::Search];
+    const ALL: [Self; 4] = [Self::Light, Self::Page, Self::Heavy, Self::Search];
 
     /// Jobs at once. A commit's trips to the disk may each have to wait for a read of every one.
-    fn jobs(self) -> usize {
+    fn jobs(self, duty: &Duty) -> usize {
         match self {
             Self::Light => 6,
-            Self::Heavy => 3,
-            Self::Search => 1,
+            Self::Page | Self::Heavy => 3,
+            Self::Search => duty.share_of(3),
         }
     }
 }
@@ -94,6 +97,7 @@ impl Errand {
     fn kind(&self) -> Kind {
         match self {
             _ if self.items() <= LIGHT_ITEMS => Kind::Light,
+            _ if self.items() <= PAGE_ITEMS => Kind::Page,
             Self::Query(_, _, Query::Transfers(_)) => Kind::Search,
             _ => Kind::Heavy,
         }
@@ -165,6 +169,7 @@ impl Reader {
         edition: Edition,
         mender: &Mender,
         door: &mut Door,
+        duty: &Duty,
     ) {
         let is_lost = |block: &BlockRef| matches!(block.address, Address::Log(_)) && mender.is_lost(block);
         let now = cx.now;
@@ -180,7 +185,7 @@ impl Reader {
         }
         for (queue, kind) in self.queues.iter_mut().zip(Kind::ALL) {
             queue.rests.retain(|&until| !cx.due(until));
-            let limit = kind.jobs() - queue.rests.len();
+            let limit = kind.jobs(duty).saturating_sub(queue.rests.len());
             while queue.jobs < limit && !queue.waiting.is_empty() {
                 let (errands, books) = (
                     queue.take(cx.now, queue.items.div_ceil(limit - queue.jobs).min(LIGHT_ITEMS)),

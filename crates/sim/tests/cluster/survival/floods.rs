@@ -1,6 +1,8 @@
 //! The bounds on memory and on work under way, which only a flood reaches.
 
-use mendlog_replica::{Lane, Note};
+use mendlog_books::Query;
+use mendlog_ledger::{AccountId, Caller};
+use mendlog_replica::{Call, Lane, Note};
 use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, seconds, transfer};
 
 use crate::cast::*;
@@ -16,6 +18,22 @@ fn a_donor_that_is_flooded_serves_a_few_keeps_some_waiting_and_drops_the_rest() 
     cluster.heal().stall([donor], Lane::Read).tap(Messages::of("give"));
     (0..200).for_each(|_| _ = cluster.deliver([ask.clone()]).run_for(millis(1)));
     assert_eq!(cluster.unstall([donor], Lane::Read).run_for(millis(100)).held(&Messages::all()), 6 + 64);
+}
+
+#[test]
+fn a_page_of_a_statement_does_not_wait_behind_floods_of_large_look_ups() {
+    let mut cluster = six();
+    let id = cluster.commit(transfer(1, 2, 100)).transfer.id;
+    let read = |cluster: &mut Cluster, query| cluster.call(F, Call::Read(Caller::Operator, query));
+    let large = [Query::Transfers(vec![id; 1000]), Query::Accounts(vec![AccountId(1); 1000])];
+
+    cluster.assert_converges().stall([F], Lane::Read);
+    let flood: Vec<_> = large.iter().cycle().take(60).map(|it| read(&mut cluster, it.clone())).collect();
+    let page = read(&mut cluster, Query::Statement { account: AccountId(1), before: None, limit: 100 });
+    assert!(cluster.run_for(millis(100)).unstall([F], Lane::Read).response(page).is_ok());
+
+    assert!(flood.iter().filter(|&&it| cluster.is_answered(it)).count() < 30);
+    assert!(flood.into_iter().all(|it| cluster.response(it).is_ok()));
 }
 
 #[test]
