@@ -178,6 +178,9 @@ func (b *Bank) draw() *api.CreateTransfersRequest {
 	for i := range transfers {
 		transfers[i] = b.payment()
 		transfers[i].Linked = i+1 < len(transfers) && oneIn(8)
+		if oneIn(10) {
+			b.sent.add(transfers[i].Id)
+		}
 	}
 	// Readers look for it before it is answered, and after.
 	b.recent[rand.IntN(len(b.recent))].Store(transfers[rand.IntN(len(transfers))])

@@ -58,6 +58,9 @@ func checkErrors(h *History, v *Verdict) {
 			continue
 		}
 		v.Count("calls: "+call.Code.String(), 1)
+		if call.Method == GetTransfers && itemsOf(call) > pageRead {
+			v.Count("calls for over 256 transfers: "+call.Code.String(), 1)
+		}
 		switch call.Code {
 		case codes.Unavailable, codes.ResourceExhausted, codes.DataLoss:
 		case codes.OK, codes.AlreadyExists:
@@ -132,7 +135,7 @@ func checkReplicas(h *History, v *Verdict) {
 func checkClosing(h *History, last []map[Method]*Call, v *Verdict) {
 	positions := map[uint64]bool{}
 	for replica, calls := range last {
-		failed := slices.IndexFunc([]Method{GetStatus, Scrub, GetStateHash, ReadLog, GetAccounts}, func(method Method) bool {
+		failed := slices.IndexFunc([]Method{GetStatus, Scrub, GetStateHash, ReadLog, GetAccounts, GetTransfers}, func(method Method) bool {
 			call := calls[method]
 			if call == nil {
 				v.Break(Convergent, "replica %d was never ready for %s: %v", replica, method, decode[api.GetStatusResponse](replyOf(calls[GetStatus])))

@@ -29,6 +29,7 @@ type Load struct {
 	end, giveUp  time.Time
 	newest       atomic.Uint64 // the highest position acknowledged
 	recent       [256]atomic.Pointer[api.Transfer]
+	sent         Sample
 }
 
 func (l *Load) running() bool { return time.Now().Before(l.end) }
@@ -55,6 +56,7 @@ func (l *Load) Run(cluster *Cluster) error {
 	clients.Go(l.follow)
 	for replica := range l.replicas {
 		clients.Go(func() { l.read(replica) })
+		clients.Go(func() { l.readMuch(replica) })
 		watchers.Go(func() {
 			for ; !written.Load(); time.Sleep(probeGap) {
 				l.Ask(Call{Method: GetStatus, Replica: replica}, callLimit, &api.GetStatusRequest{}, new(api.GetStatusResponse))
@@ -133,6 +135,12 @@ func (l *Load) settle() {
 			request.Ids = append(request.Ids, l.firstAccount+uint64(i))
 		}
 		l.Ask(closing(GetAccounts, replica), callLimit, request, new(api.GetAccountsResponse))
+		// No fault may have left a queue of reads stuck.
+		for _, items := range []int{pageRead, largestRead} {
+			if !l.Ask(closing(GetTransfers, replica), callLimit, l.search(items), new(api.GetTransfersResponse)) {
+				break
+			}
+		}
 	})
 }
 

@@ -5,6 +5,7 @@ package main
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"witness/api"
@@ -13,7 +14,29 @@ import (
 const (
 	readGap  = 10 * time.Millisecond
 	probeGap = 100 * time.Millisecond
+	flurry   = 8 // large reads at once, at most
+
+	// A replica queues reads by their size. These are the most items in each class.
+	smallRead, pageRead, largestRead = 64, 256, 10_000
 )
+
+// A Sample has some of the IDs that have been sent, from all over the log.
+type Sample struct {
+	mutex sync.Mutex
+	ids   []string
+}
+
+func (s *Sample) add(id string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.ids = append(s.ids, id)
+}
+
+func (s *Sample) all() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.ids
+}
 
 func (l *Load) read(replica int) {
 	waiting := make(chan struct{}, 100)
@@ -63,6 +86,68 @@ func (l *Load) readOnce(replica int) {
 		call.Method = GetAccounts
 		l.Ask(call, callLimit, request, new(api.GetAccountsResponse))
 	}
+}
+
+// readMuch sends large reads in flurries, so that some must wait their turn.
+func (l *Load) readMuch(replica int) {
+	for ; l.running(); time.Sleep(rand.N(time.Second)) {
+		var all sync.WaitGroup
+		for range 1 + rand.IntN(flurry) {
+			all.Go(func() { l.readMany(replica, largeSize()) })
+		}
+		all.Wait()
+	}
+}
+
+func largeSize() int {
+	switch draw := rand.IntN(20); {
+	case draw == 0:
+		return []int{smallRead + 1, pageRead, pageRead + 1, largestRead}[rand.IntN(4)]
+	case draw < 7:
+		return smallRead + 1 + rand.IntN(pageRead-smallRead)
+	}
+	return pageRead + 1 + rand.IntN(1+rand.IntN(largestRead-pageRead))
+}
+
+func (l *Load) readMany(replica, items int) {
+	call := Call{Replica: replica}
+	switch rand.IntN(6) {
+	case 0:
+		l.Excerpt(call, callLimit, &api.ReadLogRequest{AfterPosition: rand.Uint64N(l.newest.Load()), Limit: uint64(items)})
+	case 1:
+		// The first accounts have the longest statements.
+		request := &api.GetStatementRequest{Account: l.firstAccount + rand.Uint64N(uint64(min(l.Accounts, 10))), Limit: uint32(items)}
+		if oneIn(3) {
+			request.BeforePosition = rand.Uint64N(l.newest.Load())
+		}
+		call.Method = GetStatement
+		l.Ask(call, callLimit, request, new(api.GetStatementResponse))
+	case 2:
+		request := &api.GetAccountsRequest{}
+		for range items {
+			request.Ids = append(request.Ids, l.anyAccount())
+		}
+		call.Method = GetAccounts
+		l.Ask(call, callLimit, request, new(api.GetAccountsResponse))
+	default:
+		call.Method = GetTransfers
+		l.Ask(call, callLimit, l.search(items), new(api.GetTransfersResponse))
+	}
+}
+
+// search asks mostly for old transfers, and for some that are under way or were never sent.
+func (l *Load) search(items int) *api.GetTransfersRequest {
+	request, sent := &api.GetTransfersRequest{}, l.sent.all()
+	for range items {
+		if fresh := l.recent[rand.IntN(len(l.recent))].Load(); fresh != nil && oneIn(20) {
+			request.Ids = append(request.Ids, fresh.Id)
+		} else if len(sent) == 0 || oneIn(20) {
+			request.Ids = append(request.Ids, newID())
+		} else {
+			request.Ids = append(request.Ids, sent[rand.IntN(len(sent))])
+		}
+	}
+	return request
 }
 
 // follow takes the log as it grows, resuming at another replica every second. An entry that is shown before

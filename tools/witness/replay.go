@@ -108,8 +108,23 @@ func (r *Replay) run(entries []*api.Entry) {
 			r.Break(Ordered, "%v answers at %d, inside a request", read.Call, read.position)
 		} else if r.Count("reads compared with the model", 1); !r.isTrue(read) {
 			r.Break(Ordered, "%v is not the ledger as it stood at %d", read.Call, read.position)
+		} else if items := itemsOf(read.Call); items > pageRead {
+			r.Count("reads of over 256 items found true: "+string(read.Method), 1)
+		} else if items > smallRead {
+			r.Count("reads of 65 to 256 items found true", 1)
 		}
 	}
+}
+
+// itemsOf is how many a read asked for.
+func itemsOf(call *Call) int {
+	switch call.Method {
+	case GetAccounts:
+		return len(decode[api.GetAccountsRequest](call.Request).Ids)
+	case GetTransfers:
+		return len(decode[api.GetTransfersRequest](call.Request).Ids)
+	}
+	return int(decode[api.GetStatementRequest](call.Request).Limit)
 }
 
 func (r *Replay) apply(entries []*api.Entry) {

@@ -127,6 +127,13 @@ var lies = []struct {
 	{"a look-up misses a transfer", Ordered, func(e *Evidence) {
 		rewrite(e.call(GetTransfers, (*Call).ok), func(r *api.GetTransfersResponse) { r.Entries = r.Entries[1:] })
 	}},
+	{"a large look-up swaps two transfers", Ordered, func(e *Evidence) {
+		call := e.call(GetTransfers, func(c *Call) bool { return c.ok() && itemsOf(c) > pageRead })
+		rewrite(call, func(r *api.GetTransfersResponse) {
+			other := slices.IndexFunc(r.Entries, func(entry *api.Entry) bool { return entry.Position != r.Entries[0].Position })
+			r.Entries[0], r.Entries[other] = r.Entries[other], r.Entries[0]
+		})
+	}},
 	{"a statement skips a line", Ordered, func(e *Evidence) {
 		hasLines := func(c *Call) bool { return len(decode[api.GetStatementResponse](c.Reply).Entries) > 0 }
 		rewrite(e.call(GetStatement, hasLines), func(r *api.GetStatementResponse) { r.Entries = r.Entries[1:] })
