@@ -159,7 +159,11 @@ var lies = []struct {
 	}},
 	{"the log's time runs ahead", Expiry, func(e *Evidence) { e.entry(func(*api.Entry) bool { return true }).Time += uint64(2 * doubt) }},
 	{"a hold expires twice", Expiry, func(e *Evidence) { e.extend(endsHold).Outcome = api.Outcome_OUTCOME_HOLD_NOT_OPEN }},
-	{"a hold never expires", Expiry, func(e *Evidence) { e.entry(endsHold).Operation = nil }},
+	{"a hold never expires", Expiry, func(e *Evidence) {
+		// The closing write may be a hold, which has had no time to be late.
+		late := e.log[len(e.log)-1].Time - uint64(expiryGrace)
+		e.entry(func(entry *api.Entry) bool { return endsHold(entry) && entry.Time < late }).Operation = nil
+	}},
 	{"one state differs", Convergent, func(e *Evidence) {
 		rewrite(e.call(GetStateHash, (*Call).ok), func(r *api.GetStateHashResponse) { r.Hash += "0" })
 	}},
