@@ -26,14 +26,15 @@ MIB = 1 << 20
 class Replica:
     def __init__(self, cluster, number):
         self.cluster, self.number, self.process = cluster, number, None
-        self.data = cluster.root / str(number) / "data"
+        self.data = cluster.home_of(number) / str(number) / "data"
         self.address = f"{cluster.host}:740{number}"
 
     def start(self):
         peers = ",".join(f"{self.cluster.host}:750{each.number}" for each in self.cluster.replicas)
         flags = ["--peers", peers, "--listen", self.address, "--insecure"]
         with open(self.cluster.root / f"{self.number}.log", "a") as log:
-            self.process = subprocess.Popen(self.command("start", *flags), stderr=log)
+            confine = ["taskset", "--cpu-list", f"0-{self.cluster.cores - 1}"] if self.cluster.cores else []
+            self.process = subprocess.Popen(confine + self.command("start", *flags), stderr=log)
 
     def command(self, verb, *flags):
         return [MENDLOG, verb, "--data", self.data, "--cluster", "bench", "--replica", str(self.number), *flags]
@@ -77,10 +78,15 @@ class Replica:
 
 
 class Cluster:
-    """A context that founds a cluster, and at its end kills it and removes its data."""
+    """A context that founds a cluster, and at its end kills it and removes its data.
 
-    def __init__(self, replicas=6, accounts=1_000_000):
+    The replicas can be kept to so many `cores`, and the last few can keep their data `in_memory`.
+    """
+
+    def __init__(self, replicas=6, accounts=1_000_000, cores=0, in_memory=0):
         self.root = Path(tempfile.mkdtemp(prefix="bench-", dir=DATA))
+        self.annex = Path(tempfile.mkdtemp(prefix="bench-", dir="/dev/shm")) if in_memory else None
+        self.cores, self.on_disk = cores, replicas - in_memory
         self.host = f"127.201.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
         self.replicas = [Replica(self, number) for number in range(replicas)]
         self.accounts, self.loads = accounts, []
@@ -104,7 +110,11 @@ class Cluster:
         self.remove()
 
     def remove(self):
-        shutil.rmtree(self.root)
+        for directory in filter(None, (self.root, self.annex)):
+            shutil.rmtree(directory)
+
+    def home_of(self, number):
+        return self.root if number < self.on_disk else self.annex
 
     def primary(self):
         return until(lambda: next((it for it in self.replicas if it.status()["role"] == "ROLE_PRIMARY"), None))

@@ -8,7 +8,7 @@ import os
 import shutil
 import signal
 
-from cluster import Cluster, main, tell, until
+from cluster import Cluster, latency, main, tell, until
 
 BANKS = {"clients": 900, "holds": 0.3}
 
@@ -58,13 +58,16 @@ def catch_up(history=20_000_000, rate=60_000, seconds=30):
         tell("catch-up", rate=rate, history=history, events=events, timeline=timeline(run.report()))
 
 
-def calm(rate=150_000, minutes=10):
-    """With no fault, the primary should never change. Ten minutes take some 12 GB for each replica."""
-    with Cluster() as cluster:
-        view = cluster.primary().status()["view"]
-        report = cluster.load(rate=rate, duration=f"{minutes}m", **BANKS).report()
-        changes = cluster.primary().status()["view"] - view
-        tell("calm", view_changes=changes, **{name: it for name, it in report.items() if name != "timeline"})
+def calm(rate=150_000, minutes=10, accounts=40_000_000, in_memory=0):
+    """With no fault, the primary should never change. Ten minutes take some 14 GB for each replica."""
+    with Cluster(accounts=accounts, in_memory=in_memory) as cluster:
+        founded = cluster.primary().status()["view"]
+        run = cluster.load(rate=rate, duration=f"{minutes}m", **BANKS)
+        opened = cluster.primary().status()["view"]
+        report = run.report()
+        changes = {"while_opening": opened - founded, "since": cluster.primary().status()["view"] - opened}
+        figures = {name: it for name, it in report.items() if name != "timeline"}
+        tell("calm", view_changes=changes, **latency(report, 0, 60 * minutes), **figures)
 
 
 def linger(waits="200us,700us,1500us,4ms", rate=60_000, seconds=8):

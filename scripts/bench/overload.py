@@ -19,9 +19,12 @@ from cluster import Cluster, latency, main, tell, timed
 SMALL_BANK = {"rate": 2000, "clients": 6, "threads": 1, "accounts": 1000, "first_account": 10**9}
 
 
-def twice(batch=8000, clients=12, in_flight=2, threads=4, seconds=8):
-    """Finds the best rate, then offers twice that. A small bank pays before and afterwards."""
-    with Cluster() as cluster:
+def twice(batch=8000, clients=12, in_flight=2, threads=4, seconds=8, cores=0):
+    """Finds the best rate, then offers twice that. A small bank pays before and afterwards.
+
+    The load can offer twice the best rate of single transfers only if the replicas are kept to a few cores.
+    """
+    with Cluster(cores=cores) as cluster:
         flags = {"batch": batch, "clients": clients, "threads": threads, "duration": f"{seconds}s"}
         best = cluster.load(in_flight=in_flight, **flags).report()["rate"]
         peak_before = max(replica.memory_mib() for replica in cluster.replicas)
