@@ -184,6 +184,12 @@ impl Reader {
             }
         }
         for (queue, kind) in self.queues.iter_mut().zip(Kind::ALL) {
+            // A search can take seconds. If each were begun just before its deadline, none would end in time.
+            while kind == Kind::Search
+                && let Some(waiting) = queue.pop_if_due_by(now + cx.tuning.patience / 2)
+            {
+                waiting.errand.refuse(cx, Refusal::Overloaded, door);
+            }
             queue.rests.retain(|&until| !cx.due(until));
             let limit = kind.jobs(duty).saturating_sub(queue.rests.len());
             while queue.jobs < limit && !queue.waiting.is_empty() {
@@ -245,6 +251,10 @@ impl Queue {
 
     fn pop(&mut self) -> Option<Waiting> {
         self.waiting.pop_front().inspect(|waiting| self.items -= waiting.errand.items())
+    }
+
+    fn pop_if_due_by(&mut self, time: Instant) -> Option<Waiting> {
+        if self.waiting.front()?.until <= time { self.pop() } else { None }
     }
 
     /// The oldest errands that anyone still waits for, until there are at least so many items.
