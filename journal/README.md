@@ -32,6 +32,7 @@ machine that was shared with other work, so compare them within a table only.
 | [bulk-rate.md](bulk-rate.md) | What bounds full batches, and the bytes that each transfer costs |
 | [catch-up-budget.md](catch-up-budget.md) | How fast a late replica may fetch |
 | [overload.md](overload.md) | Too much work, greedy neighbours and slow replicas |
+| [large-reads.md](large-reads.md) | A flood of large look-ups, and the statement that waited behind it |
 | [backlog.md](backlog.md) | Why the largest bank never caught up after a storm of faults |
 
 | The server and the clients | |
