@@ -151,6 +151,10 @@ pub enum Note {
         "holds are refused, as the clocks in reach disagree about the time; set them right, or bring back another replica"
     )]
     TimeInDoubt,
+    #[error("machines or links keep stalling, so a silent primary is given longer")]
+    Unsteady,
+    #[error("the stalls have stopped, and the timeout is as it was")]
+    Steady,
     #[error("the disk is nearly full")]
     DiskFull,
     #[error("the disk has room again")]
@@ -163,7 +167,13 @@ impl Note {
         use Note::*;
         !matches!(
             self,
-            Leading { .. } | Following { .. } | Confirmed(_) | Checkpointed(_) | CaughtUp(_) | DiskHasRoom
+            Leading { .. }
+                | Following { .. }
+                | Confirmed(_)
+                | Checkpointed(_)
+                | CaughtUp(_)
+                | Steady
+                | DiskHasRoom
         )
     }
 }

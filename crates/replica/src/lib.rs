@@ -22,6 +22,7 @@ mod clocks;
 mod config;
 mod context;
 mod health;
+mod hiccups;
 mod job;
 mod log;
 mod mend;

@@ -10,6 +10,7 @@ use mendlog_books::Checkpoint;
 
 use crate::clocks::Chime;
 use crate::context::Context;
+use crate::hiccups::Hiccups;
 use crate::message::Body;
 use crate::{PeerStatus, Role, Tuning};
 
@@ -50,6 +51,7 @@ pub(crate) struct Alarms {
 #[derive(Default)]
 pub(crate) struct Peers {
     peers: [Peer; ReplicaId::LIMIT as usize],
+    hiccups: Hiccups,
     told: Alarms,
     tell_at: Instant,
     /// The chapters in the checkpoints that we last offered. A peer may have begun to fetch any of them.
@@ -69,6 +71,11 @@ impl Tuning {
         self.heartbeat * 4
     }
 
+    /// A peer that is well is heard this often.
+    fn beat(&self) -> Duration {
+        self.gossip_period() + self.heartbeat
+    }
+
     /// After this long, a peer is out of touch.
     fn silence(&self) -> Duration {
         self.gossip_period() * 3 + self.timeout
@@ -81,8 +88,15 @@ impl Peers {
             self.tell_at = cx.now; // It has missed our gossip, and may need our clock before it can lead.
         }
         let peer = &mut self.peers[from.index()];
-        peer.heard_at = Some(cx.now);
+        if let Some(last) = peer.heard_at.replace(cx.now).filter(|_| peer.connected) {
+            self.hiccups.note(&cx.tuning, cx.now, from, cx.now - last);
+        }
         peer.connected = true;
+    }
+
+    /// The timeout for the protocol. It is longer than as tuned if no majority has lately been steady.
+    pub fn timeout(&mut self, cx: &Context) -> Duration {
+        self.hiccups.timeout(&cx.tuning, cx.now, cx.quorums.witnesses())
     }
 
     pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: Gossip) {
@@ -124,7 +138,13 @@ impl Peers {
 
     /// Those that have not missed a beat.
     pub fn lively(&self, cx: &Context) -> ReplicaSet {
-        self.heard_within(cx, cx.tuning.gossip_period() + cx.tuning.heartbeat)
+        self.heard_within(cx, cx.tuning.beat())
+    }
+
+    /// Whether so many have missed a beat that they could serve without us. A lengthened timeout gives them longer.
+    pub fn could_do_without_us(&self, cx: &Context, timeout: Duration) -> bool {
+        let slack = timeout.saturating_sub(cx.tuning.timeout);
+        self.heard_within(cx, cx.tuning.beat() + slack).len() + 1 < cx.quorums.witnesses()
     }
 
     pub fn has_majority(&self, cx: &Context) -> bool {

@@ -1,5 +1,7 @@
 //! One replica's part in the protocol: which role it has, and what makes it change to another.
 
+use std::time::Duration;
+
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::backup::Backup;
@@ -293,8 +295,17 @@ impl Node {
     }
 
     /// How long one step of a view change may take. It grows with each that comes to nothing.
-    pub fn patience(&self) -> std::time::Duration {
+    pub fn patience(&self) -> Duration {
         self.seat.patience()
+    }
+
+    /// The silence after which a peer is given up on.
+    pub fn timeout(&self) -> Duration {
+        self.seat.timing.timeout
+    }
+
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.seat.timing.timeout = timeout;
     }
 
     /// Resigns, and never stands again.

@@ -10,7 +10,7 @@ use mendlog_vsr::Office;
 use super::Replica;
 use crate::peers::{Alarms, Gossip};
 use crate::shelf::{Remedies, Remedy};
-use crate::{Refusal, Role, Status};
+use crate::{Note, Refusal, Role, Status};
 
 impl Replica {
     pub fn status(&self) -> Status {
@@ -127,6 +127,7 @@ impl Replica {
 
     /// The decisions that can wait for the next gossip.
     fn take_stock(&mut self) {
+        self.adjust_timeout();
         if self.has_working_books()
             && let Some(roster) = self.remedies.for_lost_roster(&self.cx, &self.mender)
         {
@@ -155,13 +156,24 @@ impl Replica {
         }
     }
 
+    fn adjust_timeout(&mut self) {
+        let (tuned, timeout) = (self.cx.tuning.timeout, self.peers.timeout(&self.cx));
+        match (self.node.timeout() > tuned, timeout > tuned) {
+            (false, true) => self.cx.note(Note::Unsteady),
+            (true, false) => self.cx.note(Note::Steady),
+            _ => {}
+        }
+        self.node.set_timeout(timeout);
+    }
+
     fn should_make_way(&self) -> bool {
         let cx = &self.cx;
         let is_better = |(_, peer): (_, &Gossip)| peer.role == Role::Backup && !peer.alarms.reluctant;
         let has_heir = self.peers.gossip(cx).any(is_better) && self.peers.has_majority(cx);
         // In an overloaded cluster every replica is slow by turns, and a view change only adds to the work.
         let is_able = self.has_working_books() && !self.alarms.full && !self.retiring;
-        let trial = cx.tuning.timeout * if is_able && self.health.is_slow(cx) { 16 } else { 1 };
+        let trial =
+            if is_able && self.health.is_slow(cx) { self.node.timeout() * 16 } else { cx.tuning.timeout };
         // Disks fill together, and an heir may not have heard yet. With no room for a new view, reads would stop.
         let is_news = self.cramped_since.is_some_and(|since| cx.now - since < cx.tuning.gossip_period() * 3);
         self.alarms.reluctant && has_heir && cx.now - self.working_since > trial && !is_news

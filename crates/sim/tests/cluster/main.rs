@@ -9,6 +9,7 @@ mod reviewed;
 mod rules;
 mod seeds;
 mod sites;
+mod stalls;
 mod survival;
 
 /// The six replicas, as `docs/protocol.md` names them.

@@ -1,0 +1,66 @@
+//! Machines and links that stall again and again for longer than the timeout.
+
+use std::time::Duration;
+
+use mendlog_replica::{Note, Role};
+use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
+
+use crate::cast::*;
+
+/// Each round holds these messages back for 300 ms, and then lets a payment through.
+fn stall(cluster: &mut Cluster, messages: &Messages, rounds: u32) {
+    for _ in 0..rounds {
+        cluster.hold(messages.clone()).run_for(millis(300)).allow(messages.clone()).release(messages.clone());
+        cluster.run_for(millis(200)).commit(transfer(1, 2, 1));
+    }
+}
+
+/// How long the others take to serve once the primary is frozen.
+fn fail_over(cluster: &mut Cluster) -> Duration {
+    let (primary, began) = (cluster.primary(), cluster.world.now());
+    let others = cluster.all_but([primary]);
+    cluster
+        .pause([primary])
+        .run_until("another leads", |it| others.iter().any(|&other| it.status(other).role == Role::Primary));
+    let took = cluster.world.now() - began;
+    cluster.assert_served_by(others).resume([primary]).assert_converges();
+    took
+}
+
+#[test]
+fn a_cluster_in_which_everything_stalls_stops_changing_its_primary() {
+    let mut cluster = six();
+    stall(&mut cluster, &Messages::all(), 3);
+
+    let view = cluster.status(A).view;
+    stall(&mut cluster, &Messages::all(), 100);
+    assert_eq!(cluster.status(A).view, view);
+}
+
+#[test]
+fn stalls_delay_a_fail_over_only_until_they_are_forgotten() {
+    let mut cluster = six();
+    let timeout = cluster.world.setup.tuning.timeout;
+    stall(&mut cluster, &Messages::all(), 3);
+    assert!((timeout * 2..timeout * 10).contains(&fail_over(&mut cluster)));
+
+    cluster.run_for(seconds(35));
+    assert!(ALL.iter().all(|&replica| cluster.notes(replica).any(|note| *note == Note::Steady)));
+    assert!(fail_over(&mut cluster) < timeout * 2);
+}
+
+#[test]
+fn neither_one_stall_nor_one_unsteady_site_delays_a_fail_over() {
+    for (messages, rounds) in [(Messages::all(), 1), (Messages::all().from([E, F]), 10)] {
+        let mut cluster = six();
+        stall(&mut cluster, &messages, rounds);
+        assert!(fail_over(&mut cluster) < cluster.world.setup.tuning.timeout * 2);
+    }
+}
+
+#[test]
+fn a_primary_that_stalls_alone_is_replaced() {
+    let mut cluster = six();
+    stall(&mut cluster, &Messages::all().to([A]), 3);
+    assert_ne!(cluster.primary(), A);
+}
