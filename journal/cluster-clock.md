@@ -54,3 +54,12 @@ were apart, and the story of old gossip told it to a sitting primary, whose time
 
 The story of cf08113 was read afresh. It fails on the lower middle, as it should, but it brought the last two replicas back 700 ms into a wait of a second, so it showed the patch and not the promise.
 It would also have passed had its hold been refused, and now asks that it was accepted.
+
+## A pause that a step back hid
+
+Two seeds in 100,000 (1798826599147 and 1798826619746, on bc1841c) expired a hold 200 and 533 ms early, with only one clock wrong when it was stamped. In both, the primary was suspended for 0.6 s with its monotonic clock
+standing still, and its wall clock was set back meanwhile. So the wall clock had not gained, and it trusted readings that were 0.6 s old. The hole was an old one: it needs the primary to be in office when it wakes,
+which [a longer timeout](stalls.md) made likelier. A step either way now drops the upper readings. With that change alone both seeds pass, and a story that cut a hold short by 2 s passes too.
+
+**What is left.** If both of a machine's clocks stand still, nothing on it shows the pause. Only a round trip after each hold's arrival would be proof against that, and it would double the wait of three payments in ten.
+The other way is the deadline that is corrected later, in the table above. Neither is built; [the promise](../docs/promises.md#lesser-promises) now names the case.

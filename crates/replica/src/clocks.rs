@@ -22,7 +22,8 @@ use crate::context::Context;
 const WIDEST: Duration = Duration::from_secs(2);
 /// Clocks that are right differ by less.
 const SPREAD: Duration = Duration::from_secs(1);
-/// If our wall clock gains this much at once, our monotonic clock may have stood still.
+/// If our wall clock moves this much at once, our monotonic clock may have stood still. That goes for a step back
+/// too, which would hide whatever it had gained.
 const LEAP: Duration = Duration::from_millis(50);
 const REPLICAS: usize = ReplicaId::LIMIT as usize;
 
@@ -74,7 +75,8 @@ impl Clocks {
     }
 
     pub fn tick(&mut self, now: Now) {
-        if now.wall - self.own.wall > now.instant - self.own.instant + LEAP {
+        let expected = self.own.wall + (now.instant - self.own.instant);
+        if now.wall - expected > LEAP || expected - now.wall > LEAP {
             self.steady_since = now.instant;
             self.peers.iter_mut().for_each(|peer| peer.at_most.fill(None));
         }

@@ -85,3 +85,17 @@ fn case_13_nor_does_a_pause_in_which_the_monotonic_clocks_stood_still() {
 
     assert_it_expires_on_time(&mut cluster);
 }
+
+#[test]
+fn case_13_nor_if_the_primarys_wall_clock_was_set_back_in_that_pause() {
+    let mut cluster = six();
+    cluster.run_for(seconds(1)).lose(Messages::of("canvass")).lose(Messages::of("gossip").to([A]));
+    cluster.pause([A]).run_for(seconds(2)).jump_clock([A], -100).world.resume(ReplicaId(A), true);
+    cluster.submit(A, hold(1, 2, 100, 4));
+    cluster.run_for(millis(20)).heal().commit(transfer(1, 2, 1));
+
+    // The hold may have been put off, so only the check in real time can judge it.
+    cluster.run_for(seconds(6)).assert_promises_kept();
+    assert_eq!(cluster.balance(2), 1);
+    assert!(cluster.read_log().iter().any(|entry| entry.request.is_none()), "no hold expired");
+}
