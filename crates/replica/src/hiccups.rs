@@ -1,45 +1,57 @@
-//! Silences that turned out to mean nothing, and the timeout that they call for.
+//! Silences that turned out to mean nothing, and the slack that they call for in the timeout.
 //!
 //! When every machine or link stalls now and then, the next primary is no better than the last, and
-//! replacing it only adds to the work. One that stalls alone changes no timeout but its own, and is replaced.
+//! replacing it only adds to the work. A minority that stalls gets no slack, and is replaced as ever.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId};
 
 use crate::Tuning;
+use crate::context::Context;
 
-/// These are in timeouts, as tuned. A longer silence than this is an outage, which no timeout should sit out.
-const OUTAGE: u32 = 16;
-const LONGEST_TIMEOUT: u32 = 8;
+/// For how many timeouts a silence is remembered.
 const MEMORY: u32 = 256;
 
 /// For each peer, its recent silences: when each ended, and how long it was.
 #[derive(Default)]
-pub(crate) struct Hiccups([VecDeque<(Instant, Duration)>; ReplicaId::LIMIT as usize]);
+pub(crate) struct Hiccups([Vec<(Instant, Duration)>; ReplicaId::LIMIT as usize]);
+
+impl Tuning {
+    /// A silence this long is no hiccup.
+    pub(crate) fn outage(&self) -> Duration {
+        self.timeout * 16
+    }
+
+    pub(crate) fn most_slack(&self) -> Duration {
+        self.timeout * 7
+    }
+}
 
 impl Hiccups {
     /// A peer has spoken after this long, with no break in its connection.
-    pub fn note(&mut self, tuning: &Tuning, now: Instant, peer: ReplicaId, silence: Duration) {
+    pub fn note(&mut self, cx: &Context, peer: ReplicaId, silence: Duration) {
         // One that has nothing else to say is heard only when it gossips.
-        if (tuning.gossip_period() + tuning.timeout / 2..tuning.timeout * OUTAGE).contains(&silence) {
-            self.0[peer.index()].push_back((now, silence));
+        if (cx.tuning.gossip_period() + cx.tuning.timeout / 2..cx.tuning.outage()).contains(&silence) {
+            self.0[peer.index()].push((cx.now, silence));
         }
     }
 
-    /// Twice the silence that `enough` peers have each fallen into more than once lately.
-    pub fn timeout(&mut self, tuning: &Tuning, now: Instant, enough: usize) -> Duration {
-        let usual = self.0.iter_mut().map(|recent| {
-            recent.retain(|&(ended, _)| now - ended < tuning.timeout * MEMORY);
-            nth_longest(2, recent.iter().map(|&(_, silence)| silence))
-        });
-        (nth_longest(enough, usual) * 2).clamp(tuning.timeout, tuning.timeout * LONGEST_TIMEOUT)
+    pub fn forget_old(&mut self, cx: &Context) {
+        for recent in &mut self.0 {
+            recent.retain(|&(ended, _)| cx.now - ended < cx.tuning.timeout * MEMORY);
+        }
+    }
+
+    /// Enough for twice the silence that has lately, and more than once, kept us from hearing a majority.
+    pub fn wanted_slack(&self, cx: &Context) -> Duration {
+        let of_each = self.0.iter().map(|recent| nth_longest(2, recent.iter().map(|&(_, silence)| silence)));
+        (nth_longest(cx.quorums.witnesses(), of_each) * 2).saturating_sub(cx.tuning.timeout)
     }
 }
 
 /// Counts from one, and gives zero if there are too few.
-fn nth_longest(nth: usize, spans: impl Iterator<Item = Duration>) -> Duration {
+pub(crate) fn nth_longest(nth: usize, spans: impl Iterator<Item = Duration>) -> Duration {
     let mut spans: Vec<_> = spans.collect();
     spans.sort_unstable();
     spans.into_iter().nth_back(nth - 1).unwrap_or_default()

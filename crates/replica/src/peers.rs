@@ -10,7 +10,7 @@ use mendlog_books::Checkpoint;
 
 use crate::clocks::Chime;
 use crate::context::Context;
-use crate::hiccups::Hiccups;
+use crate::hiccups::{Hiccups, nth_longest};
 use crate::message::Body;
 use crate::{PeerStatus, Role, Tuning};
 
@@ -32,6 +32,8 @@ pub(crate) struct Gossip {
     pub chime: Chime,
     /// From a primary, the longest that a batch has lately taken to be answered.
     pub latency_micros: u64,
+    /// How much longer than the timeout it would wait for a silent peer.
+    pub slack_micros: u64,
 }
 
 /// The news that is sent at once when it changes.
@@ -89,14 +91,21 @@ impl Peers {
         }
         let peer = &mut self.peers[from.index()];
         if let Some(last) = peer.heard_at.replace(cx.now).filter(|_| peer.connected) {
-            self.hiccups.note(&cx.tuning, cx.now, from, cx.now - last);
+            self.hiccups.note(cx, from, cx.now - last);
         }
         peer.connected = true;
     }
 
-    /// The timeout for the protocol. It is longer than as tuned if no majority has lately been steady.
-    pub fn timeout(&mut self, cx: &Context) -> Duration {
-        self.hiccups.timeout(&cx.tuning, cx.now, cx.quorums.witnesses())
+    pub fn wanted_slack(&self, cx: &Context) -> Duration {
+        self.hiccups.wanted_slack(cx)
+    }
+
+    /// The least slack with which a majority would be content.
+    pub fn agreed_slack(&self, cx: &Context) -> Duration {
+        let present = self.peers.iter().filter(|peer| cx.now - peer.gossiped_at < cx.tuning.outage());
+        let wishes = present.filter_map(|peer| Some(Duration::from_micros(peer.gossip?.slack_micros)));
+        let slack = nth_longest(cx.quorums.witnesses(), wishes.chain([self.wanted_slack(cx)]));
+        slack.min(cx.tuning.most_slack())
     }
 
     pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: Gossip) {
@@ -116,6 +125,7 @@ impl Peers {
     pub fn tell(&mut self, cx: &mut Context, gossip: Gossip) {
         self.told = gossip.alarms;
         self.tell_at = cx.now + cx.tuning.gossip_period();
+        self.hiccups.forget_old(cx);
         self.offered.rotate_right(1);
         self.offered[0] = gossip.checkpoints[0].map(|checkpoint| checkpoint.manifest.name.end);
         cx.broadcast(cx.peers(), Body::Gossip(Box::new(gossip)));
@@ -141,9 +151,8 @@ impl Peers {
         self.heard_within(cx, cx.tuning.beat())
     }
 
-    /// Whether so many have missed a beat that they could serve without us. A lengthened timeout gives them longer.
-    pub fn could_do_without_us(&self, cx: &Context, timeout: Duration) -> bool {
-        let slack = timeout.saturating_sub(cx.tuning.timeout);
+    /// Whether so many have missed a beat that they could serve without us.
+    pub fn could_do_without_us(&self, cx: &Context, slack: Duration) -> bool {
         self.heard_within(cx, cx.tuning.beat() + slack).len() + 1 < cx.quorums.witnesses()
     }
 

@@ -174,7 +174,7 @@ impl Candidate {
             Stage::Gathering => self.since + seat.patience(),
             Stage::Rechecking { .. } => self.since + seat.patience() + (self.last_promise_at - self.began),
             // A fetch ends by itself, unless this replica's own disk hangs.
-            Stage::Fetching(_) => self.since + seat.patience() * 16,
+            Stage::Fetching(_) => self.since + seat.patience_for(16),
         }
     }
 

@@ -63,8 +63,19 @@ impl Node {
         now: Instant,
     ) -> Self {
         let (seen, effects) = (oath.view, Vec::new());
-        let seat =
-            Seat { me, boot, quorums, timing, now, oath, confirmed: false, seen, setbacks: 0, effects };
+        let seat = Seat {
+            me,
+            boot,
+            quorums,
+            timing,
+            now,
+            oath,
+            confirmed: false,
+            seen,
+            setbacks: 0,
+            slack: Duration::ZERO,
+            effects,
+        };
         let watch = Watch::lapsed(&seat);
         Self {
             seat,
@@ -299,13 +310,13 @@ impl Node {
         self.seat.patience()
     }
 
-    /// The silence after which a peer is given up on.
-    pub fn timeout(&self) -> Duration {
-        self.seat.timing.timeout
+    /// How much longer than the timeout a peer may be silent.
+    pub fn slack(&self) -> Duration {
+        self.seat.slack
     }
 
-    pub fn set_timeout(&mut self, timeout: Duration) {
-        self.seat.timing.timeout = timeout;
+    pub fn set_slack(&mut self, slack: Duration) {
+        self.seat.slack = slack;
     }
 
     /// Resigns, and never stands again.

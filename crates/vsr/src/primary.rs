@@ -226,7 +226,7 @@ impl Primary {
             Err("too few replicas are in touch")
         } else if self.in_touch(seat).filter(|(_, peer)| peer.counts).count() + 1 < seat.quorums.witnesses() {
             Err("too few confirmed replicas are left to confirm the rest")
-        } else if seat.now - self.progressed_at > seat.patience() * STALL {
+        } else if seat.now - self.progressed_at > seat.patience_for(STALL) {
             Err("nothing is being committed")
         } else {
             Ok(())

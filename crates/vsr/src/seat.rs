@@ -67,6 +67,8 @@ pub(crate) struct Seat {
     pub seen: View,
     /// View changes in a row that have come to nothing.
     pub setbacks: u32,
+    /// Added to the wait for a silent peer, while silences keep turning out to mean nothing.
+    pub slack: Duration,
     pub effects: Vec<Effect>,
 }
 
@@ -87,7 +89,11 @@ impl Seat {
 
     /// The timeout for a step of a view change. It grows until the slowest disks and links can meet it.
     pub fn patience(&self) -> Duration {
-        self.timing.timeout * (1 << (self.setbacks / 2).min(4))
+        self.patience_for(1)
+    }
+
+    pub fn patience_for(&self, steps: u32) -> Duration {
+        self.timing.timeout * (1 << (self.setbacks / 2).min(4)) * steps + self.slack
     }
 
     pub fn swear(&mut self, view: View) {

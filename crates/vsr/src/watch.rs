@@ -33,7 +33,7 @@ impl Watch {
     }
 
     pub fn hear_leader(&mut self, seat: &Seat) {
-        *self = Self { lapses_at: seat.now + seat.timing.timeout, ..Self::lapsed(seat) };
+        *self = Self { lapses_at: seat.now + seat.timing.timeout + seat.slack, ..Self::lapsed(seat) };
     }
 
     pub fn lose_leader(&mut self, seat: &Seat) {

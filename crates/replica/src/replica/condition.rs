@@ -117,6 +117,7 @@ impl Replica {
             missing_blocks: self.missing_blocks(),
             chime: self.clocks.chime(&self.cx),
             latency_micros: own_latency.unwrap_or_default().as_micros() as u64,
+            slack_micros: self.peers.wanted_slack(&self.cx).as_micros() as u64,
         };
         self.peers.tell(&mut self.cx, gossip);
         let told =
@@ -127,7 +128,7 @@ impl Replica {
 
     /// The decisions that can wait for the next gossip.
     fn take_stock(&mut self) {
-        self.adjust_timeout();
+        self.adjust_slack();
         if self.has_working_books()
             && let Some(roster) = self.remedies.for_lost_roster(&self.cx, &self.mender)
         {
@@ -156,14 +157,14 @@ impl Replica {
         }
     }
 
-    fn adjust_timeout(&mut self) {
-        let (tuned, timeout) = (self.cx.tuning.timeout, self.peers.timeout(&self.cx));
-        match (self.node.timeout() > tuned, timeout > tuned) {
-            (false, true) => self.cx.note(Note::Unsteady),
-            (true, false) => self.cx.note(Note::Steady),
+    fn adjust_slack(&mut self) {
+        let slack = self.peers.agreed_slack(&self.cx);
+        match (self.node.slack().is_zero(), slack.is_zero()) {
+            (true, false) => self.cx.note(Note::Unsteady),
+            (false, true) => self.cx.note(Note::Steady),
             _ => {}
         }
-        self.node.set_timeout(timeout);
+        self.node.set_slack(slack);
     }
 
     fn should_make_way(&self) -> bool {
@@ -172,8 +173,7 @@ impl Replica {
         let has_heir = self.peers.gossip(cx).any(is_better) && self.peers.has_majority(cx);
         // In an overloaded cluster every replica is slow by turns, and a view change only adds to the work.
         let is_able = self.has_working_books() && !self.alarms.full && !self.retiring;
-        let trial =
-            if is_able && self.health.is_slow(cx) { self.node.timeout() * 16 } else { cx.tuning.timeout };
+        let trial = cx.tuning.timeout * if is_able && self.health.is_slow(cx) { 16 } else { 1 };
         // Disks fill together, and an heir may not have heard yet. With no room for a new view, reads would stop.
         let is_news = self.cramped_since.is_some_and(|since| cx.now - since < cx.tuning.gossip_period() * 3);
         self.alarms.reluctant && has_heir && cx.now - self.working_since > trial && !is_news

@@ -313,7 +313,7 @@ impl Replica {
         // Callers are sent elsewhere only if the replicas that this one cannot hear are enough to serve them.
         // One that has just started, and so is not confirmed, has had no time to hear anyone.
         let adrift = self.node.is_confirmed() && self.node.working_view().is_none();
-        let cut_off = adrift && self.peers.could_do_without_us(&self.cx, self.node.timeout());
+        let cut_off = adrift && self.peers.could_do_without_us(&self.cx, self.node.slack());
         self.door.expire(&mut self.cx, self.halt, cut_off);
         if let Some(view) = self.node.working_view() {
             self.door.forward(&mut self.cx, view);

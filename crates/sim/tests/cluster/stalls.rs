@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use mendlog_replica::{Note, Role};
+use mendlog_replica::{Lane, Note, Role};
 use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
 
 use crate::cast::*;
 
 /// Each round holds these messages back for 300 ms, and then lets a payment through.
-fn stall(cluster: &mut Cluster, messages: &Messages, rounds: u32) {
+fn stall(cluster: &mut Cluster, held: &[Messages], rounds: u32) {
     for _ in 0..rounds {
-        cluster.hold(messages.clone()).run_for(millis(300)).allow(messages.clone()).release(messages.clone());
+        held.iter().for_each(|messages| _ = cluster.hold(messages.clone()));
+        cluster.run_for(millis(300)).heal().release(Messages::all());
         cluster.run_for(millis(200)).commit(transfer(1, 2, 1));
     }
 }
@@ -30,10 +31,10 @@ fn fail_over(cluster: &mut Cluster) -> Duration {
 #[test]
 fn a_cluster_in_which_everything_stalls_stops_changing_its_primary() {
     let mut cluster = six();
-    stall(&mut cluster, &Messages::all(), 3);
+    stall(&mut cluster, &[Messages::all()], 3);
 
     let view = cluster.status(A).view;
-    stall(&mut cluster, &Messages::all(), 100);
+    stall(&mut cluster, &[Messages::all()], 100);
     assert_eq!(cluster.status(A).view, view);
 }
 
@@ -41,7 +42,7 @@ fn a_cluster_in_which_everything_stalls_stops_changing_its_primary() {
 fn stalls_delay_a_fail_over_only_until_they_are_forgotten() {
     let mut cluster = six();
     let timeout = cluster.world.setup.tuning.timeout;
-    stall(&mut cluster, &Messages::all(), 3);
+    stall(&mut cluster, &[Messages::all()], 3);
     assert!((timeout * 2..timeout * 10).contains(&fail_over(&mut cluster)));
 
     cluster.run_for(seconds(35));
@@ -51,7 +52,8 @@ fn stalls_delay_a_fail_over_only_until_they_are_forgotten() {
 
 #[test]
 fn neither_one_stall_nor_one_unsteady_site_delays_a_fail_over() {
-    for (messages, rounds) in [(Messages::all(), 1), (Messages::all().from([E, F]), 10)] {
+    let site = vec![Messages::all().from([E, F]), Messages::all().to([E, F])];
+    for (messages, rounds) in [(vec![Messages::all()], 1), (site, 10)] {
         let mut cluster = six();
         stall(&mut cluster, &messages, rounds);
         assert!(fail_over(&mut cluster) < cluster.world.setup.tuning.timeout * 2);
@@ -61,6 +63,17 @@ fn neither_one_stall_nor_one_unsteady_site_delays_a_fail_over() {
 #[test]
 fn a_primary_that_stalls_alone_is_replaced() {
     let mut cluster = six();
-    stall(&mut cluster, &Messages::all().to([A]), 3);
+    stall(&mut cluster, &[Messages::all().to([A])], 3);
     assert_ne!(cluster.primary(), A);
+}
+
+#[test]
+fn stalls_give_a_new_primary_whose_disk_has_hung_no_longer_trial() {
+    let mut cluster = six();
+    stall(&mut cluster, &[Messages::all()], 3);
+    let old = cluster.primary();
+    let new = cluster.stop([old]).primary();
+
+    cluster.start([old]).stall([new], Lane::Log).submit(new, transfer(1, 2, 1));
+    assert_ne!(cluster.run_for(seconds(3)).primary(), new);
 }
