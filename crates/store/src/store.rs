@@ -120,26 +120,38 @@ impl Store {
         let mut found = Vec::with_capacity(count);
         while found.len() < count {
             let address = first.at(first.index().saturating_add(found.len() as u64));
-            let (file, offset) = self.0.geometry.place(address);
             let stride = (count - found.len()).min(self.stride_from(address));
-            let bytes = self.0.disk.read(file, offset, stride);
-            found.extend((0..stride).map(|nth| {
-                let address = address.at(address.index().saturating_add(nth as u64));
-                let block = bytes.as_ref().map_err(|_| Flaw::Unreadable).and_then(|bytes| {
-                    let span = nth * BLOCK_SIZE..(nth + 1) * BLOCK_SIZE;
-                    self.verify(address, bytes.slice_ref(bytes.get(span).ok_or(Flaw::Absent)?))
-                });
-                match block {
-                    Ok(_) | Err(Flaw::Absent) => block,
-                    // The read may have been at fault, or only a neighbour, so ask again for this one alone.
-                    Err(_) => {
-                        let bytes = self.0.disk.read(file, offset + nth as u64, 1);
-                        self.verify(address, bytes.map_err(|_| Flaw::Unreadable)?)
-                    }
-                }
-            }));
+            let mut row = self.survey_row(address, stride);
+            // A read that went astray may have found zeros, or the end of a file.
+            if row.iter().any(|block| matches!(block, Err(Flaw::Absent))) {
+                let again = self.survey_row(address, stride);
+                row = row.into_iter().zip(again).map(|(first, second)| first.or(second)).collect();
+            }
+            found.extend(row);
         }
         found
+    }
+
+    /// [`survey`](Self::survey), within one file.
+    fn survey_row(&self, first: Address, count: usize) -> Vec<Result<Block, Flaw>> {
+        let (file, offset) = self.0.geometry.place(first);
+        let bytes = self.0.disk.read(file, offset, count);
+        let nth_block = |nth: usize| {
+            let address = first.at(first.index().saturating_add(nth as u64));
+            let block = bytes.as_ref().map_err(|_| Flaw::Unreadable).and_then(|bytes| {
+                let span = nth * BLOCK_SIZE..(nth + 1) * BLOCK_SIZE;
+                self.verify(address, bytes.slice_ref(bytes.get(span).ok_or(Flaw::Absent)?))
+            });
+            match block {
+                Ok(_) | Err(Flaw::Absent) => block,
+                // The read may have been at fault, or only a neighbour, so ask again for this one alone.
+                Err(_) => {
+                    let bytes = self.0.disk.read(file, offset + nth as u64, 1);
+                    self.verify(address, bytes.map_err(|_| Flaw::Unreadable)?)
+                }
+            }
+        };
+        (0..count).map(nth_block).collect()
     }
 
     /// The bytes in a block's place, whatever they are, for splicing.

@@ -97,6 +97,14 @@ fn blocks_that_were_zeroed_cut_off_or_removed_are_absent() {
 }
 
 #[test]
+fn a_read_that_finds_nothing_once_is_no_damage() {
+    let bench = Bench::new();
+    let log = bench.log(&batch(Head::GENESIS, 1, 100));
+    bench.disk.faults.lock().stray_reads = 1;
+    assert_eq!(bench.flaws(&log), [None; 3]);
+}
+
+#[test]
 fn a_read_that_fails_once_is_no_damage_and_a_bad_sector_spares_its_neighbours() {
     let bench = Bench::new();
     let log = bench.log(&batch(Head::GENESIS, 1, 100));

@@ -92,6 +92,8 @@ struct Faults {
     /// So many of the next reads fail.
     reads: usize,
     /// Any read that covers this block fails.
+    /// So many of the next reads go to where nothing is.
+    stray_reads: usize,
     bad_block: Option<(FileName, u64)>,
     /// So many of the next flushes fail, and lose what they were to cover.
     flushes: usize,
@@ -114,6 +116,9 @@ impl Disk for FallibleDisk {
     fn read(&self, file: FileName, first: u64, blocks: usize) -> io::Result<Bytes> {
         let mut faults = self.faults.lock();
         spend(&mut faults.reads)?;
+        if spend(&mut faults.stray_reads).is_err() {
+            return Ok(Bytes::new());
+        }
         if (first..).take(blocks).any(|block| faults.bad_block == Some((file, block))) {
             return Err(io::Error::other("a bad sector"));
         }
