@@ -67,6 +67,8 @@ struct PeerClock {
     at_least: [Option<Now>; 8],
     /// What it said on getting a ping, and when we sent that.
     at_most: [Option<Now>; 8],
+    /// It has said more than it could by those.
+    has_leapt: bool,
 }
 
 impl Clocks {
@@ -77,10 +79,16 @@ impl Clocks {
     pub fn tick(&mut self, now: Now) {
         let expected = self.own.wall + (now.instant - self.own.instant);
         if now.wall - expected > LEAP || expected - now.wall > LEAP {
-            self.steady_since = now.instant;
-            self.peers.iter_mut().for_each(|peer| peer.at_most.fill(None));
+            self.drop_upper_readings(now.instant);
         }
         self.own = now;
+    }
+
+    fn drop_upper_readings(&mut self, now: Instant) {
+        self.steady_since = now;
+        for peer in &mut self.peers {
+            (peer.at_most, peer.has_leapt) = Default::default();
+        }
     }
 
     pub fn chime(&self, cx: &Context) -> Chime {
@@ -101,6 +109,13 @@ impl Clocks {
             && Instant(sent) >= self.steady_since
         {
             keep(&mut peer.at_most, Instant(sent), wall);
+        }
+        // If both our clocks stood still, then ours is one of the wrong ones, and only the others' can show it.
+        peer.has_leapt |=
+            peer.read(cx).and_then(|it| it.latest).is_some_and(|latest| chime.wall - latest > LEAP);
+        let leapt = self.peers.iter().filter(|peer| peer.has_leapt).count();
+        if leapt > 0 && leapt + 1 >= cx.quorums.witnesses() {
+            self.drop_upper_readings(cx.now);
         }
     }
 

@@ -99,3 +99,14 @@ fn case_13_nor_if_the_primarys_wall_clock_was_set_back_in_that_pause() {
     assert_eq!(cluster.balance(2), 1);
     assert!(cluster.read_log().iter().any(|entry| entry.request.is_none()), "no hold expired");
 }
+
+#[test]
+fn case_13_silent_clocks_are_not_run_on_through_a_pause_in_which_both_of_ours_stood_still() {
+    let mut cluster = six();
+    cluster.run_for(seconds(1)).cut([E, F], [B]).pause([B]).run_for(seconds(1));
+    cluster.jump_clock([B, C], -1).world.resume(ReplicaId(B), true);
+    cluster.run_for(seconds(2)).nominate(B).stop([A]).start([A]).run_until_leading(B).lift("canvass");
+
+    cluster.run_for(seconds(1)).commit(hold(1, 2, 100, 4));
+    assert_it_expires_on_time(cluster.heal());
+}
