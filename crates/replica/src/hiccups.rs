@@ -12,6 +12,8 @@ use crate::context::Context;
 
 /// For how many timeouts a silence is remembered.
 const MEMORY: u32 = 256;
+/// So many make a habit. If each replica fails in turn, every link falls silent twice: once at either end.
+const HABIT: usize = 4;
 
 /// For each peer, its recent silences: when each ended, and how long it was.
 #[derive(Default)]
@@ -43,9 +45,10 @@ impl Hiccups {
         }
     }
 
-    /// Enough for twice the silence that has lately, and more than once, kept us from hearing a majority.
+    /// Enough for twice the silence that has lately, again and again, kept us from hearing a majority.
     pub fn wanted_slack(&self, cx: &Context) -> Duration {
-        let of_each = self.0.iter().map(|recent| nth_longest(2, recent.iter().map(|&(_, silence)| silence)));
+        let of_each =
+            self.0.iter().map(|recent| nth_longest(HABIT, recent.iter().map(|&(_, silence)| silence)));
         (nth_longest(cx.quorums.witnesses(), of_each) * 2).saturating_sub(cx.tuning.timeout)
     }
 }

@@ -31,7 +31,7 @@ fn fail_over(cluster: &mut Cluster) -> Duration {
 #[test]
 fn a_cluster_in_which_everything_stalls_stops_changing_its_primary() {
     let mut cluster = six();
-    stall(&mut cluster, &[Messages::all()], 3);
+    stall(&mut cluster, &[Messages::all()], 5);
 
     let view = cluster.status(A).view;
     stall(&mut cluster, &[Messages::all()], 100);
@@ -42,7 +42,7 @@ fn a_cluster_in_which_everything_stalls_stops_changing_its_primary() {
 fn stalls_delay_a_fail_over_only_until_they_are_forgotten() {
     let mut cluster = six();
     let timeout = cluster.world.setup.tuning.timeout;
-    stall(&mut cluster, &[Messages::all()], 3);
+    stall(&mut cluster, &[Messages::all()], 5);
     assert!((timeout * 2..timeout * 10).contains(&fail_over(&mut cluster)));
 
     cluster.run_for(seconds(35));
@@ -70,10 +70,21 @@ fn a_primary_that_stalls_alone_is_replaced() {
 #[test]
 fn stalls_give_a_new_primary_whose_disk_has_hung_no_longer_trial() {
     let mut cluster = six();
-    stall(&mut cluster, &[Messages::all()], 3);
+    stall(&mut cluster, &[Messages::all()], 5);
     let old = cluster.primary();
     let new = cluster.stop([old]).primary();
 
     cluster.start([old]).stall([new], Lane::Log).submit(new, transfer(1, 2, 1));
     assert_ne!(cluster.run_for(seconds(3)).primary(), new);
+}
+
+#[test]
+fn one_failure_after_another_does_not_delay_the_next_fail_over() {
+    let mut cluster = six();
+    for _ in 0..10 {
+        let primary = cluster.primary();
+        cluster.pause([primary]).run_for(millis(250));
+        assert!(cluster.all_but([primary]).iter().any(|&other| cluster.status(other).role == Role::Primary));
+        cluster.run_for(seconds(1)).resume([primary]).run_for(seconds(1));
+    }
 }
