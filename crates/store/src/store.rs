@@ -125,7 +125,11 @@ impl Store {
             // A read that went astray may have found zeros, or the end of a file.
             if row.iter().any(|block| matches!(block, Err(Flaw::Absent))) {
                 let again = self.survey_row(address, stride);
-                row = row.into_iter().zip(again).map(|(first, second)| first.or(second)).collect();
+                for (first, second) in row.iter_mut().zip(again) {
+                    if matches!(first, Err(Flaw::Absent)) {
+                        *first = second;
+                    }
+                }
             }
             found.extend(row);
         }

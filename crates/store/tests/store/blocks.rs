@@ -97,11 +97,15 @@ fn blocks_that_were_zeroed_cut_off_or_removed_are_absent() {
 }
 
 #[test]
-fn a_read_that_finds_nothing_once_is_no_damage() {
+fn a_read_that_finds_nothing_once_is_not_believed() {
     let bench = Bench::new();
     let log = bench.log(&batch(Head::GENESIS, 1, 100));
     bench.disk.faults.lock().stray_reads = 1;
     assert_eq!(bench.flaws(&log), [None; 3]);
+
+    bench.tamper(Address::Log(1), |bytes| bytes[100] ^= 1);
+    bench.disk.faults.lock().stray_reads = 1;
+    assert_eq!(bench.flaws(&log), [None, Some(Flaw::Garbled), None]);
 }
 
 #[test]

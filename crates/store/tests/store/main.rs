@@ -92,9 +92,9 @@ struct Faults {
     /// So many of the next reads fail.
     reads: usize,
     /// Any read that covers this block fails.
+    bad_block: Option<(FileName, u64)>,
     /// So many of the next reads go to where nothing is.
     stray_reads: usize,
-    bad_block: Option<(FileName, u64)>,
     /// So many of the next flushes fail, and lose what they were to cover.
     flushes: usize,
     unflushed: Vec<(FileName, u64)>,
