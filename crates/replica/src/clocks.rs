@@ -58,8 +58,10 @@ pub(crate) struct Clocks {
     peers: [PeerClock; REPLICAS],
 }
 
-/// A message may have taken any time, so it bounds a clock on one side only. Each side keeps the last few,
-/// which still count when the peer has fallen silent.
+/// A message may have taken any time, so it bounds a clock on one side only. Each side keeps the last few.
+///
+/// Both our own clocks may have stood still, with nothing here to show it. That leaves lower readings true, but
+/// not upper ones. So those count only while the peer is in touch, and has said nothing to belie them.
 #[derive(Default)]
 struct PeerClock {
     echo: Option<(Ping, Timestamp)>,
@@ -67,8 +69,6 @@ struct PeerClock {
     at_least: [Option<Now>; 8],
     /// What it said on getting a ping, and when we sent that.
     at_most: [Option<Now>; 8],
-    /// It has said more than it could by those.
-    has_leapt: bool,
 }
 
 impl Clocks {
@@ -79,16 +79,10 @@ impl Clocks {
     pub fn tick(&mut self, now: Now) {
         let expected = self.own.wall + (now.instant - self.own.instant);
         if now.wall - expected > LEAP || expected - now.wall > LEAP {
-            self.drop_upper_readings(now.instant);
+            self.steady_since = now.instant;
+            self.peers.iter_mut().for_each(|peer| peer.at_most.fill(None));
         }
         self.own = now;
-    }
-
-    fn drop_upper_readings(&mut self, now: Instant) {
-        self.steady_since = now;
-        for peer in &mut self.peers {
-            (peer.at_most, peer.has_leapt) = Default::default();
-        }
     }
 
     pub fn chime(&self, cx: &Context) -> Chime {
@@ -110,13 +104,6 @@ impl Clocks {
         {
             keep(&mut peer.at_most, Instant(sent), wall);
         }
-        // If both our clocks stood still, then ours is one of the wrong ones, and only the others' can show it.
-        peer.has_leapt |=
-            peer.read(cx).and_then(|it| it.latest).is_some_and(|latest| chime.wall - latest > LEAP);
-        let leapt = self.peers.iter().filter(|peer| peer.has_leapt).count();
-        if leapt > 0 && leapt + 1 >= cx.quorums.witnesses() {
-            self.drop_upper_readings(cx.now);
-        }
     }
 
     /// There is none to be had until the clocks of a majority that is in touch are known.
@@ -126,22 +113,22 @@ impl Clocks {
             return None;
         }
         let own = Time { earliest: self.own.wall, latest: Some(self.own.wall) };
-        let clocks = self.peers.iter().filter_map(|peer| peer.read(cx)).chain([own]).collect();
+        let read = |peer: ReplicaId| self.peers[peer.index()].read(cx, in_touch.contains(peer));
+        let clocks = cx.peers().iter().filter_map(read).chain([own]).collect();
         Some(bound(clocks, cx.quorums.witnesses() - 1, logged))
     }
 }
 
 impl PeerClock {
     /// Runs its readings on by our monotonic clock, allowing for that one's drift.
-    fn read(&self, cx: &Context) -> Option<Time> {
+    fn read(&self, cx: &Context, in_touch: bool) -> Option<Time> {
         let run_on = |reading: &Now, drift: fn(u64, u64) -> u64| {
             let age = cx.now.0.saturating_sub(reading.instant.0);
             reading.wall + Duration::from_nanos(drift(age, age / cx.tuning.steadiness))
         };
-        Some(Time {
-            earliest: self.at_least.iter().flatten().map(|it| run_on(it, u64::saturating_sub)).max()?,
-            latest: self.at_most.iter().flatten().map(|it| run_on(it, u64::saturating_add)).min(),
-        })
+        let earliest = self.at_least.iter().flatten().map(|it| run_on(it, u64::saturating_sub)).max()?;
+        let uppers = self.at_most.iter().flatten().map(|it| run_on(it, u64::saturating_add));
+        Some(Time { earliest, latest: uppers.filter(|&latest| in_touch && earliest - latest <= LEAP).min() })
     }
 }
 

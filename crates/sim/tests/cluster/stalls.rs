@@ -31,7 +31,7 @@ fn fail_over(cluster: &mut Cluster) -> Duration {
 #[test]
 fn a_cluster_in_which_everything_stalls_stops_changing_its_primary() {
     let mut cluster = six();
-    stall(&mut cluster, &[Messages::all()], 5);
+    stall(&mut cluster, &[Messages::all()], 4);
 
     let view = cluster.status(A).view;
     stall(&mut cluster, &[Messages::all()], 100);
@@ -42,7 +42,7 @@ fn a_cluster_in_which_everything_stalls_stops_changing_its_primary() {
 fn stalls_delay_a_fail_over_only_until_they_are_forgotten() {
     let mut cluster = six();
     let timeout = cluster.world.setup.tuning.timeout;
-    stall(&mut cluster, &[Messages::all()], 5);
+    stall(&mut cluster, &[Messages::all()], 4);
     assert!((timeout * 2..timeout * 10).contains(&fail_over(&mut cluster)));
 
     cluster.run_for(seconds(35));
@@ -51,9 +51,9 @@ fn stalls_delay_a_fail_over_only_until_they_are_forgotten() {
 }
 
 #[test]
-fn neither_one_stall_nor_one_unsteady_site_delays_a_fail_over() {
+fn neither_three_stalls_nor_one_unsteady_site_delays_a_fail_over() {
     let site = vec![Messages::all().from([E, F]), Messages::all().to([E, F])];
-    for (messages, rounds) in [(vec![Messages::all()], 1), (site, 10)] {
+    for (messages, rounds) in [(vec![Messages::all()], 3), (site, 10)] {
         let mut cluster = six();
         stall(&mut cluster, &messages, rounds);
         assert!(fail_over(&mut cluster) < cluster.world.setup.tuning.timeout * 2);
@@ -70,7 +70,7 @@ fn a_primary_that_stalls_alone_is_replaced() {
 #[test]
 fn stalls_give_a_new_primary_whose_disk_has_hung_no_longer_trial() {
     let mut cluster = six();
-    stall(&mut cluster, &[Messages::all()], 5);
+    stall(&mut cluster, &[Messages::all()], 4);
     let old = cluster.primary();
     let new = cluster.stop([old]).primary();
 

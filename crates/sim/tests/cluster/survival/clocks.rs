@@ -110,3 +110,16 @@ fn case_13_silent_clocks_are_not_run_on_through_a_pause_in_which_both_of_ours_st
     cluster.run_for(seconds(1)).commit(hold(1, 2, 100, 4));
     assert_it_expires_on_time(cluster.heal());
 }
+
+#[test]
+fn case_13_nor_if_we_heard_no_other_clock_before_that_pause() {
+    let mut cluster = six();
+    cluster.cut([A, C, D], [B]).cut([B], [A, C, D]).stop([B]).start([B]).run_for(seconds(1));
+    cluster.cut([E, F], [B]).run_for(millis(50)).pause([B]).run_for(seconds(1));
+    cluster.jump_clock([B, C], -1).world.resume(ReplicaId(B), true);
+    cluster.heal().cut([E, F], [B]).run_for(seconds(2));
+    cluster.nominate(B).stop([A]).start([A]).run_until_leading(B).lift("canvass");
+
+    cluster.run_for(seconds(1)).commit(hold(1, 2, 100, 4));
+    assert_it_expires_on_time(cluster.heal());
+}
