@@ -61,7 +61,7 @@ pub(crate) struct Clocks {
 /// A message may have taken any time, so it bounds a clock on one side only. Each side keeps the last few.
 ///
 /// Both our own clocks may have stood still, with nothing here to show it. That leaves lower readings true, but
-/// not upper ones. So those count only while the peer is in touch, and has said nothing to belie them.
+/// not upper ones. So those count only while they are new, and the peer is in touch and has not belied them.
 #[derive(Default)]
 struct PeerClock {
     echo: Option<(Ping, Timestamp)>,
@@ -127,7 +127,8 @@ impl PeerClock {
             reading.wall + Duration::from_nanos(drift(age, age / cx.tuning.steadiness))
         };
         let earliest = self.at_least.iter().flatten().map(|it| run_on(it, u64::saturating_sub)).max()?;
-        let uppers = self.at_most.iter().flatten().map(|it| run_on(it, u64::saturating_add));
+        let is_new = |reading: &&Now| cx.now - reading.instant < cx.tuning.outage();
+        let uppers = self.at_most.iter().flatten().filter(is_new).map(|it| run_on(it, u64::saturating_add));
         Some(Time { earliest, latest: uppers.filter(|&latest| in_touch && earliest - latest <= LEAP).min() })
     }
 }

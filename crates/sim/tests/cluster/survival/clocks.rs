@@ -123,3 +123,17 @@ fn case_13_nor_if_we_heard_no_other_clock_before_that_pause() {
     cluster.run_for(seconds(1)).commit(hold(1, 2, 100, 4));
     assert_it_expires_on_time(cluster.heal());
 }
+
+#[test]
+fn case_13_nor_when_the_silent_ones_come_back_and_have_yet_to_gossip() {
+    let mut cluster = six();
+    cluster.run_for(seconds(1)).cut([E, F], [B]).pause([B]).run_for(seconds(10));
+    cluster.jump_clock([B, C], -10).world.resume(ReplicaId(B), true);
+    cluster.run_for(seconds(2)).nominate(B).stop([A]).start([A]).run_until_leading(B).lift("canvass");
+    cluster.run_for(seconds(10)).heal().lose(Messages::of("gossip").from([E, F])).commit(transfer(1, 2, 1));
+
+    let request = cluster.run_for(millis(50)).request(hold(1, 2, 100, 4));
+    assert_eq!(cluster.ask(B, Call::Write(request.clone())), Err(Refusal::Unavailable));
+    cluster.heal().write(&request);
+    assert_it_expires_on_time(&mut cluster);
+}
