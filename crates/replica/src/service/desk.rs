@@ -42,7 +42,8 @@ pub(crate) struct Desk {
     seek_from: u64,
     /// Never goes back, so that no expiry is stamped earlier than it was found due.
     time: Timestamp,
-    doubt: Option<Doubt>,
+    /// With when it was last felt. One that comes and goes is still the same doubt.
+    doubt: Option<(Doubt, Instant)>,
     worst_latency: Duration,
 }
 
@@ -74,7 +75,7 @@ struct Flight {
 }
 
 /// No hold can be stamped while the time is in doubt.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Doubt {
     /// It may only be that a clock has yet to be heard. Holds are dropped, for their doors to send again.
     Until(Instant),
@@ -183,7 +184,8 @@ impl Desk {
             return None;
         };
         let taken = if large { self.large.take(FULL_WEIGHT) } else { self.small.take(4 * FULL_WEIGHT) };
-        let (origins, requests) = if self.doubt.is_some() { self.without_holds(cx, taken) } else { taken };
+        let (origins, requests) =
+            if lead.time.latest.is_none() { self.without_holds(cx, taken) } else { taken };
         let expiries = match &mut self.expiries {
             Expiries::Found(found) if !large => std::mem::take(found),
             _ => Vec::new(),
@@ -249,15 +251,20 @@ impl Desk {
     }
 
     fn weigh_doubt(&mut self, cx: &mut Context, time: Time) {
-        self.doubt = match self.doubt {
-            _ if time.latest.is_some() => None,
-            None => Some(Doubt::Until(cx.now + cx.tuning.timeout * 8)),
-            Some(Doubt::Until(end)) if cx.now >= end => {
+        let span = cx.tuning.timeout * 8;
+        self.doubt.take_if(|(_, felt_at)| cx.now - *felt_at > span);
+        if time.latest.is_some() {
+            return;
+        }
+        let doubt = match self.doubt {
+            None => Doubt::Until(cx.now + span),
+            Some((Doubt::Until(end), _)) if cx.now >= end => {
                 cx.note(Note::TimeInDoubt);
-                Some(Doubt::Lasting)
+                Doubt::Lasting
             }
-            doubt => doubt,
+            Some((doubt, _)) => doubt,
         };
+        self.doubt = Some((doubt, cx.now));
     }
 
     fn without_holds(&mut self, cx: &mut Context, (origins, requests): Taken) -> Taken {
@@ -267,7 +274,7 @@ impl Desk {
         for (origin, request) in origins.into_iter().zip(requests) {
             if request.operations().any(is_hold) {
                 let waiting = self.echoes.conclude(origin, &request);
-                if self.doubt == Some(Doubt::Lasting) {
+                if matches!(self.doubt, Some((Doubt::Lasting, _))) {
                     waiting.for_each(|origin| refusals.add(origin, Err(Refusal::Unavailable)));
                 }
             } else {

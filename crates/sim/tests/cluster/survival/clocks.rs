@@ -137,3 +137,17 @@ fn case_13_nor_when_the_silent_ones_come_back_and_have_yet_to_gossip() {
     cluster.heal().write(&request);
     assert_it_expires_on_time(&mut cluster);
 }
+
+#[test]
+fn case_13_a_doubt_that_comes_and_goes_does_not_leave_holds_to_fill_the_doors() {
+    let mut cluster = six();
+    let primary = split(&mut cluster, 10).primary();
+    cluster.start([E]).run_for(seconds(3));
+    for _ in 0..3 {
+        cluster.heal().run_for(millis(200)).cut([E], [primary]).run_for(millis(800));
+    }
+
+    let ticket = cluster.submit(primary, hold(1, 2, 100, 4));
+    assert!(cluster.run_for(millis(10)).is_answered(ticket));
+    assert_eq!(cluster.response(ticket), Err(Refusal::Unavailable));
+}
