@@ -64,5 +64,5 @@ No later run left an outcome unknown. With no faults, at 150,000 a second, p99 w
 - **The bad run of b28fbb7 is not explained.** For the whole of one view, after a restart, the cluster answered 100,000 a second or less, where 300,000 was usual. We took no measurements inside it.
 - **With sites 50 ms apart, views often fail after all six restart.** Five or six primaries in turn resigned within 200 ms with too few in touch, which cost about 2 s. That happens with the old code too, and was not seen in the one restart at 10 ms.
 - None of this has run on separate machines, nor with lost packets or throttled disks.
-- **Starved of processors, it does far worse.** With 14 cores for the replicas, the load and a storm's delays, half the transfers were lost. On cores shared with 18 busy threads, there were some fifty views
-  after the last fault ([docs/promises.md](../docs/promises.md#the-last-run)). Our guess is that heartbeats then wait longer than the timeout. We did not trace it, and nothing was changed.
+- **Starved of processors, it does far worse.** With 14 cores for the replicas, the load and a storm's delays, half the transfers were lost. On cores shared with 18 busy threads it also
+  kept changing its primary, which is [now mended](stalls.md). It still serves only a fraction of what it is offered there.

@@ -30,7 +30,7 @@ Stamping too early and expiring too soon are separate dangers, so `replica/src/c
 | Refuse all writes | Right, but stops all payments for the sake of holds |
 | **Stamp by the upper bound if it is within 2 s, and otherwise hold back only holds** | Costs time, and leaves nothing behind |
 
-**What it costs.** The doubt needs two replicas out of reach *and* two of the other four clocks wrong in the same direction by more than 2 s. Even then a primary knows the time if it remembers a
+**What it costs.** The doubt needs two replicas out of reach *and* two of the other four clocks wrong in the same direction by more than 2 s. Even then a primary knows the time if the pair is slow and it remembers a
 silent one, for half an hour or so, or if the pair is more than 3 s behind the log. While it lasts, a request with a hold in it gets `UNAVAILABLE`, which falls short of "any four keep serving". Payments, posts, voids and
 reads go on. If the pair is slow, the log's times and expiries lag by its error. A fifth replica, or one clock set right, ends it at once. Three of five or two of three can be in doubt with a single wrong clock.
 
@@ -61,5 +61,12 @@ Two seeds in 100,000 (1798826599147 and 1798826619746, on bc1841c) expired a hol
 standing still, and its wall clock was set back meanwhile. So the wall clock had not gained, and it trusted readings that were 0.6 s old. The hole was an old one: it needs the primary to be in office when it wakes,
 which [a longer timeout](stalls.md) made likelier. A step either way now drops the upper readings. With that change alone both seeds pass, and a story that cut a hold short by 2 s passes too.
 
-**What is left.** If both of a machine's clocks stand still, nothing on it shows the pause. Only a round trip after each hold's arrival would be proof against that, and it would double the wait of three payments in ten.
-The other way is the deadline that is corrected later, in the table above. Neither is built; [the promise](../docs/promises.md#lesser-promises) now names the case.
+**I then wrote off the case where both of a machine's clocks stand still,** as harming only what it stamps on waking. The next 100,000 seeds showed otherwise (1798827744872, on 8809c0e). A replica paused for 977 ms
+was set back by a second, and so saw no step. Two peers fell silent, and it went on running their old readings on, which made them two more slow clocks. It became primary three seconds later, and cut a hold short by 184 ms.
+
+My first cure (ca069fa) dropped all upper readings once two peers had said more than theirs allowed. A checker broke it twice: with a replica that had no earlier readings of those peers, and with two racing clocks, beside which
+only 14 holds of 30 were answered. The simpler rule is the sound one. A clock that stands still can only make a reading too early, which is harmless in a lower bound. So **only lower readings are remembered**; an upper one counts while its
+peer is in touch, and has not belied it. It lapses after 2 s in any case, since the next checker found that a peer who comes back is in touch before it gossips. The price is that with two replicas down, two *fast* clocks put the time in doubt, where memory used to settle it. Two slow ones still do not.
+
+**What is left.** A primary that wakes so may stamp a hold before it has read its peers' gossip, or found them silent. That takes 0.4 s, or at worst 2. Only a round trip after each hold's arrival would be proof against that, and it would double the wait of three payments in ten.
+The other way is the deadline that is corrected later, in the table above. Neither is built; [the promise](../docs/promises.md#lesser-promises) now names the case. And a hold that comes just as the readings are dropped waits 0.8 s, to be sent again.

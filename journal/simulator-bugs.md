@@ -250,3 +250,17 @@ writes in 27 s, but slowly enough to keep each door's queue of 2 KiB full, so on
 seemed to tell such a primary from a busy one. But a busy primary's batches arrive, and this one's had to be pulled. A primary from which three backups
 keep pulling now gives way, and waits four times as long before it does so again, in case all links are as bad (`replica/src/log/misses.rs`).
 The test is `a_primary_whose_batches_must_all_be_pulled_gives_way`.
+
+## A hole that was not there
+
+Seed 1798827793890, at 8809c0e. As a replica started, one read of its log went astray and came back short. The store asked again after every flaw but that one, so the replica took its uncommitted blocks for
+damaged. It was killed while it filled them in, and `verify` then found damage on a disk that had had none. Nothing was lost. The store now reads again before it believes that nothing is there.
+The test is `a_read_that_finds_nothing_once_is_not_believed`. Two stray reads in a row could still do it.
+
+Three seeds of the same 200,000 expired a hold early: see [cluster-clock.md](cluster-clock.md#a-pause-that-a-step-back-hid).
+
+## A doubt that flickered
+
+Seeds 1798830695958 and 1798830752730, at 4401d77. Two replicas were down and two clocks were 2 s slow, which is just where doubt begins. For its first eight timeouts a doubt leaves holds waiting, and only then refuses them.
+This one kept starting afresh, so holds filled the doors' queues of 2 KiB, and plain payments were refused as overloaded for 30 s. A doubt is now forgotten only when it has not been felt for as long.
+The test is `case_13_a_doubt_that_comes_and_goes_does_not_leave_holds_to_fill_the_doors`.
