@@ -81,3 +81,5 @@ Flushing at the end would also have been unsafe as it stood: steps move between 
 
 At edf1d87, on a disk that took 1.6 GB/s for 27 GB and then 480 MB/s, `bulk` ran at 1.37, 1.63 and 1.66 million a second, and the baseline in turn at 1.71, 1.41 and 1.68. `bulk-40m` ran at 0.99, 1.34 and 0.87.
 It writes 14 GB before it starts, and 640 bytes a transfer on six replicas, so the slower speed bounds it at 0.75 million once [the host's memory is full](peak-latency.md#what-bounds-it).
+
+At a5e3aa8, on an EPYC host, `bulk` ran at 1.26, 1.27, 1.33, the baseline in turn at 1.35, 1.15, 1.47, and `bulk-40m` at 1.15, 0.73, 0.69. Alone, that disk took 820 MB/s in one trial, which would bound `bulk` at 1.35 million.

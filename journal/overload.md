@@ -97,3 +97,5 @@ The median second's p99 in ms, under 60,000 single transfers a second. A slow di
 One run each at edf1d87, on the quiet Xeon machine. Batches at twice the best rate kept 84%. The second of those two spells begins after some 9 GB and ends after 17, which is close to [where that disk slows](peak-latency.md#what-bounds-it), but we did not trace it.
 The floods, in the order of their table, cost 1.1, 1.2, 1.2, **3.4**, 1.2 and **5.4** times a usual 3.9 ms. So look-ups of old IDs, which were on the line on the other machine, are over it on this one, at the same 50 calls a second.
 A frozen backup, a slow one and a slow primary left the median second's p99 at 4.7 to 5.1 ms, and that primary was replaced in 1.1 s.
+
+One run each at a5e3aa8, on an EPYC host: batches kept 97%, and the floods cost 1.7, 1.6, 1.4, 1.2, 1.4 and **4.0** times a usual 6 to 9 ms. [Old IDs are mended](large-reads.md). Slow replicas cost as little as before.

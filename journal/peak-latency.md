@@ -121,9 +121,12 @@ opening the accounts does, and then 200 MB/s. Another wrote and flushed one bloc
 The host seems to gather writes in its memory, and to start on them only at a threshold. `peak` leaves 20.6 GB on the disk, 14.2 of them from opening accounts, so it meets that in its last half minute, or just escapes.
 A tighter encoding of the rosters would save about 2 GB (worked out, not built). It would take a new format, and only put the same spell off by a quarter of a minute, so I left it.
 
-The last three runs (edf1d87) all met it, at seconds 61, 65 and 64, and worse than before. Up to there the median second's p99 was 7 or 8 ms. Then in two of them the device finished 400 to 600 writes and 30 to 40 flushes a second, for one or two seconds,
+Three runs of edf1d87 all met it, at seconds 61, 65 and 64, and worse than before. Up to there the median second's p99 was 7 or 8 ms. Then in two of them the device finished 400 to 600 writes and 30 to 40 flushes a second, for one or two seconds,
 where it usually finishes 22,000 and 5,400. The worst p99s were 1,163, 221 and 3,441 ms. After the longest stall, the waits took four more seconds to come down. Shortening the outcomes of new accounts as well would
 probably carry this benchmark past the threshold on this host. But the two together would save a replica under 1 GB of its 2 TB, and a longer run would stall just the same. That would mend the figure and not the product.
+
+The last three runs (a5e3aa8) were on an EPYC host whose disk is slower for each request: alone it finishes about 28,000 a second, and `peak` needs 22,000. They had 20, 63, 1,688 ms, and the median second 11, 16, 31.
+The worst met the same kind of stop, of 430 writes a second for two seconds. There `rot` had 18, 45, 27 ms, and `sites` 100, 67, 97; their best figures are 9 and 30, on the Xeon. Both carry this load, and have these bounds.
 
 On a host that takes five or more of the 32 cores away, the generator itself falls seconds behind, and nothing can be learned.
 
