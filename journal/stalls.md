@@ -30,7 +30,7 @@ Independent checkers found these, with the simulator. Each now has a story in `s
 |---|---|---|---|
 | bc1841c | It lengthened the timeout itself, and with it a slow primary's time on trial | A primary with a hung disk stayed for 15 s, and not 0.85 | Slack is added once, and the trial gets none |
 | bc1841c | Each replica decided alone. I thought that a sick site would harm only itself, but a pre-vote needs one of its two | A fail-over of 1.04 s, and not 0.14 | They agree in gossip |
-| 8809c0e | Two silences made a habit. But a replica's own outage is a silence of all its peers | The same, from the fifth ordinary fail-over in a row: the flaw for which I had passed over counting views | Four do |
+| 8809c0e | Two silences made a habit. But a replica's own outage is a silence of all its peers | The same, from the fifth ordinary fail-over in a row: the flaw for which I had passed over counting views | Four do. The stories that bring on slack went from three stalls to four, and the one that must not, from one to three |
 
 It also kept suspended primaries in office, and so brought out [an old hole in the reckoning of time](cluster-clock.md#a-pause-that-a-step-back-hid).
 
