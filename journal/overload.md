@@ -98,4 +98,26 @@ One run each at edf1d87, on the quiet Xeon machine. Batches at twice the best ra
 The floods, in the order of their table, cost 1.1, 1.2, 1.2, **3.4**, 1.2 and **5.4** times a usual 3.9 ms. So look-ups of old IDs, which were on the line on the other machine, are over it on this one, at the same 50 calls a second.
 A frozen backup, a slow one and a slow primary left the median second's p99 at 4.7 to 5.1 ms, and that primary was replaced in 1.1 s.
 
-One run each at a5e3aa8, on an EPYC host: batches kept 97%, and the floods cost 1.7, 1.6, 1.4, 1.2, 1.4 and **4.0** times a usual 6 to 9 ms. [Old IDs are mended](large-reads.md). Slow replicas cost as little as before.
+At a5e3aa8, on an EPYC host, each was run three times: [docs/performance.md](../docs/performance.md#overload-floods-and-slow-replicas) has the table. [Old IDs are mended](large-reads.md). Two things came of it.
+
+**Our measure of overload was partly one of age.** Batches kept 97, 48 and 77%. I blamed the disk, but with the data in memory they kept 75, 87 and 85. The overload comes second, on a log that is already
+16 to 25 million entries long, with more of the index to merge and to ask. So I ran the controls.
+
+| Full batches, three runs each | On disk | In memory |
+|---|---|---|
+| Overload, after the best rate (`twice`) | 97, 48, 77% | 75, 87, 85% |
+| The best rate's own load again, after it | 90, 84, 89% | |
+| Overload, on a new cluster | 100, 96, 100%; and as `twice-afresh`, 96, 95, 107% | 92, 90, 93% |
+
+So overload itself costs little on disk, and up to a tenth where the processors are the limit. Both benchmarks are kept. The 48% is not explained by age. The small bank was slow afterwards too,
+which fits one of [the disk's slow spells](peak-latency.md#what-bounds-it), but that run was not traced.
+
+**What pacing huge batches would buy.** Unpaced they cost a small bank 4.0, 4.5 and 4.4 times its usual p99. One run at each pace, with `floods --only batches --batch-rate`:
+
+| Batches of 10,000 a second | 1 | 2 | 9.5 | 74 to 83 |
+|---|---|---|---|---|
+| A small bank's p99, as a multiple of its usual 4 to 6 ms | 1.2 | 1.6 | 2.9 | 4.0 to 4.5 |
+
+The aim can be met, then, by holding all batching banks together to a few tens of thousands of transfers a second whenever anyone sends singles, which is always. We would rather that a small bank waited 20 ms.
+Nor can a small request go in the middle of a large one, since the contract puts a request's items at consecutive positions. A large request could be copied and stored before it is ordered, so that only applying it
+stood in the way. That is a new format and a new kind of repair, and was not built.

@@ -102,7 +102,7 @@ Lingers of 1.1 and 2 ms could not be told from 1.5 in turns. Doors now forward t
 ## What bounds it
 
 On a quiet machine an undisturbed second now has a p99 of 7 or 8 ms, and one with a merge or a snapshot 9 or 10. About 5 of that is inside the replicas, and the rest is the load and the sockets.
-What spoils ten seconds is one stall of 50 ms, which is already half of that hundredth, or a slow spell of the disk. We found a cause for each, and both are the host's.
+What spoils ten seconds is one stall of 50 ms, which is already half of that hundredth, or a slow spell of the disk. We found a cause for each that is the host's, and later [one that is the load's](#the-load-stalls-too).
 
 **The host stops one core for 10 to 45 ms, once a second.** I sampled every core 700 times a second through a run, and looked for gaps between one core's samples. There was one every 1.0 to 1.1 s,
 whatever that core was doing, and mostly on the same core for some seconds. That is too little to show as stolen time, and three watching threads had missed it, since it is one core of 32. Usually it costs a
@@ -141,3 +141,20 @@ The client threads and the load add 1.5 ms at the median and about 3.5 at p99. N
 machine is busy, and it is two-thirds busy. The load takes ten cores, and the replicas ten, of which four are the client threads. Those spend two-fifths of their
 time in the kernel, on a read and a write for nearly every request, and no function of ours or of a library is above 3%. What is left to try is
 an HTTP/2 server that does less, and a thread that goes from append to record without returning to the loop, which would save two wake-ups of the twenty.
+
+## The load stalls too
+
+On the EPYC host `sites` was far worse than it had been on the Xeon, and I feared that the changes since edf1d87 had cost something. Timed in turn, they had not: 100, 73 and 110 ms for the old code,
+and 95, 92 and 93 for the new. But laid side by side, the runs had their two worst seconds in the same places, 70 and 74, and most runs of `peak` had one at 76. A host does not keep time like that.
+I expected a merge or a growing table of ours. Both are the Go runtime's, in the process that makes the load and runs the delays between sites.
+
+| Second | Its p99 | What it is | How we know |
+|---|---|---|---|
+| 74 of `sites` | 108 to 147 ms | The load's only collection of garbage, once its heap reaches 15 GiB | The runtime's own trace puts one of 95 ms there |
+| 76 of `peak` | Up to 59 ms | The runtime copies its table of spans to fresh pages, with its heap locked | A profile shows one thread at it for 52 ms, the load 52 ms late, and more cores idle |
+| 70 of `sites` | 60 to 115 ms | Probably the same | One thread of the load took fresh pages for 50 ms. We did not keep its stack |
+
+The two traced runs of `sites` had 66 and 78 ms, and the two profiled runs of `peak`, in memory, 76 and 18. We left the load as it is, and count those seconds like any others. Without them `sites` would still miss here: its median second had 30 to 37 ms in the three new runs.
+
+**Nor is the disk all that bounds `peak` on this host.** With every replica's data in memory, two runs had 12.8 and 13.7 ms, with 10.4 and 9.5 in the median second, and the load alone 2.5 ms late at p99.
+So no saving of disk requests could reach 10 ms here. What is left is the twenty wake-ups, on a machine whose 32 cores are about three-quarters busy, and half of that with the load.

@@ -49,6 +49,19 @@ def twice(batch=8000, clients=12, in_flight=2, threads=4, seconds=8, cores=0):
         )
 
 
+def twice_afresh(batch=8000, clients=12, in_flight=2, threads=4, seconds=8):
+    """The same two loads, each on a new cluster, since a longer log is slower even with no overload."""
+    flags = {"batch": batch, "clients": clients, "threads": threads, "duration": f"{seconds}s"}
+
+    def served(**pace):
+        with Cluster() as cluster:
+            report = cluster.load(**flags, **pace).report()
+            return sum(step["rate"] for step in report["timeline"][:seconds]) / seconds
+
+    best = served(in_flight=in_flight)
+    tell("offered twice the best rate, afresh", best=best, kept=served(rate=int(2 * best), client_skew=0) / best)
+
+
 def floods(seconds=6, connections=48, processes=4, only="", batch_rate=0):
     """A small bank's p99 beside a neighbour that asks again as soon as it is answered, or refused.
 
@@ -172,4 +185,4 @@ def slow(rate=60_000, delay_ms=50, seconds=10):
 
 
 if __name__ == "__main__":
-    main(__doc__, twice, floods, slow)
+    main(__doc__, twice, twice_afresh, floods, slow)
