@@ -1,56 +1,113 @@
 #!/usr/bin/env bash
 # Proof that the tests can fail. Plants each bug of planted-bugs/ in a copy of the source, and shows that
-# the test which its patch names catches it.
+# the test which its patch names passes without the bug and fails with it. The test may be in any crate.
 #
-#   scripts/planted-bugs.sh [PATCH...]   plant these, or all
-#   scripts/planted-bugs.sh --check      only check that each patch still applies, and names a test
+#   scripts/planted-bugs.sh [--jobs N] [PATCH...]   plant these, or all, N at a time
+#   scripts/planted-bugs.sh --check                 only check that each patch still applies, and names a test
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 # The patches have no context, so that they outlive changes to the code around them.
 plant() { patch --strip=1 --silent --force --no-backup-if-mismatch --reject-file=- "$@"; }
-catcher() { sed -n 's/^Caught by: //p' "$1"; }
+test_of() { sed -n 's/^Caught by: //p' "$1"; }
+files_defining() { grep -rl --include='*.rs' "fn $1(" crates || true; }
+
+check() {
+    plant --dry-run --input="$1" || { echo "error: $1 no longer applies; see planted-bugs/README.md"; exit 1; }
+    grep -q '^-[^-]' "$1" || { echo "error: $1 only adds lines, so it could land anywhere"; exit 1; }
+    [[ $(files_defining "$(test_of "$1")" | wc -l) == 1 ]] || { echo "error: $1 must name exactly one test"; exit 1; }
+}
 
 if [[ ${1:-} == --check ]]; then
-    for bug in planted-bugs/*.patch; do
-        plant --dry-run --input="$bug" || { echo "error: $bug no longer applies; see planted-bugs/README.md"; exit 1; }
-        grep -q '^-[^-]' "$bug" || { echo "error: $bug only adds lines, so it could land anywhere"; exit 1; }
-        grep -rq "fn $(catcher "$bug")(" crates/sim/tests || { echo "error: $bug names no test"; exit 1; }
-    done
+    for bug in planted-bugs/*.patch; do check "$bug"; done
     exit
 fi
 
+# Each job runs a compiler, which can keep about four cores busy.
+jobs=$((($(nproc) + 3) / 4))
+if [[ ${1:-} == --jobs ]]; then
+    jobs=$2
+    shift 2
+fi
 (($#)) || set -- planted-bugs/*.patch
+((jobs <= $#)) || jobs=$#
+for bug in "$@"; do check "$bug"; done
+
+# Job N has its own source and build in $work/N. The builds are kept, to make the next run quicker.
 mkdir -p "${CARGO_TARGET_DIR:-target}/planted-bugs"
 work=$(cd "${CARGO_TARGET_DIR:-target}/planted-bugs" && pwd)
-trap 'rm -rf "$work/source"' EXIT
-mkdir -p "$work/source"
-cp -R Cargo.toml Cargo.lock crates proto "$work/source"
+rm -rf "$work"/*/source "$work/results"
+mkdir "$work/results"
+trap 'rm -rf "$work"/*/source' EXIT
 
-stories() {
-    (cd "$work/source" && CARGO_TARGET_DIR="$work/target" RUST_BACKTRACE=0 \
-        cargo test --locked --package mendlog-sim --test cluster -- --skip every_pattern --skip seeds::) \
-        >"$work/output" 2>&1
+# The copies are newer than any build, so a bug that an interrupted run left in one is compiled out again.
+copy_source() {
+    mkdir -p "$work/$1/source"
+    tar --create --exclude=./target --exclude=./.git --exclude-caches-all . |
+        tar --extract --touch --directory="$work/$1/source"
 }
 
-stories || { tail -n 40 "$work/output"; echo "error: the tests fail with no bug planted"; exit 1; }
-missed=0
-for bug in "$@"; do
-    test=$(catcher "$bug")
-    plant --directory="$work/source" <"$bug"
-    stories || true
-    plant --directory="$work/source" --reverse <"$bug"
-
-    head -n 1 "$bug"
-    failures=$(grep -c '^test .* FAILED$' "$work/output" || true)
-    if grep -q "::$test \.\.\. FAILED" "$work/output"; then
-        echo "    caught by $test, and by $((failures - 1)) more"
-        sed -n "/::$test' .*panicked/{n;s/^/    /p;q;}" "$work/output" | cut -c 1-140
+# run_test JOB TEST OUTPUT builds only the test binary that holds the test, and prints "ok" or "FAILED".
+# It prints nothing if the test did not run to its end.
+run_test() {
+    local crate folder binary target
+    IFS=/ read -r _ crate folder binary _ < <(files_defining "$2")
+    if [[ $folder == tests ]]; then
+        target=(--test "${binary%.rs}")
+    elif [[ -e crates/$crate/src/lib.rs ]]; then
+        target=(--lib)
     else
-        echo "    MISSED by $test, though $failures others failed"
-        grep -A 12 '^error\[' "$work/output" || true
-        missed=$((missed + 1))
+        target=(--bins)
+    fi
+    (cd "$work/$1/source/crates/$crate" && CARGO_TARGET_DIR="$work/$1/target" CARGO_INCREMENTAL=1 \
+        CARGO_PROFILE_DEV_DEBUG=false CARGO_PROFILE_DEV_CODEGEN_UNITS=256 RUST_BACKTRACE=0 \
+        cargo test --locked "${target[@]}" -- "$2") >"$3" 2>&1 || true
+    sed -nE "s/^test (.*::)?$2 \.\.\. (ok|FAILED)$/\2/p" "$3"
+}
+
+# try_bug JOB PATCH RESULT_DIRECTORY
+try_bug() {
+    local test verdict
+    test=$(test_of "$2")
+    plant --directory="$work/$1/source" <"$2"
+    verdict=$(run_test "$1" "$test" "$3/output")
+    plant --directory="$work/$1/source" --reverse <"$2"
+
+    head -n 1 "$2"
+    if [[ $verdict == FAILED ]]; then
+        touch "$3/caught"
+        echo "    caught by $test"
+        sed -n "/$test' .*panicked/{n;s/^/    /p;q;}" "$3/output" | cut -c 1-140
+    else
+        echo "    MISSED by $test; see $3/output"
+        grep -A 12 '^error' "$3/output" || true
+    fi
+}
+
+copy_source 1
+for test in $(for bug in "$@"; do test_of "$bug"; done | sort -u); do
+    if [[ $(run_test 1 "$test" "$work/results/control") != ok ]]; then
+        tail -n 40 "$work/results/control"
+        echo "error: $test does not pass with no bug planted"
+        exit 1
     fi
 done
-echo "$(($# - missed)) of $# planted bugs were caught."
-((missed == 0))
+for ((job = 2; job <= jobs; job++)); do
+    copy_source $job
+    [[ -d $work/$job/target ]] || cp -Rp "$work/1/target" "$work/$job/target"
+done
+
+for ((job = 1; job <= jobs; job++)); do
+    for bug in "$@"; do
+        # The job that makes a bug's directory has claimed it.
+        result=$work/results/$(basename "$bug" .patch)
+        mkdir "$result" 2>/dev/null || continue
+        try_bug $job "$bug" "$result" >"$result/report"
+        cat "$result/report"
+    done &
+done
+wait
+
+caught=$(find "$work/results" -name caught | wc -l)
+echo "$caught of $# planted bugs were caught."
+((caught == $#))

@@ -170,6 +170,21 @@ async fn a_bank_moves_and_sees_only_what_is_its_own() {
     assert_eq!(senders.collect::<Vec<_>>(), [0, 0, 0, 1, 2, 3, 3, 2]);
 }
 
+/// The server decodes a large message on another thread, which must be told who the caller is.
+#[tokio::test]
+async fn a_large_request_has_no_more_rights_than_a_small_one() {
+    let cluster = Cluster::secure(1).await;
+    let thief = cluster.client_as("certs/bank-3");
+
+    for count in [1, 1_000, 10_000] {
+        let theft = (0..count).map(|_| Transfer::new(AccountId(1), AccountId(3), 1)).collect();
+        let outcomes = thief.submit(theft).await.unwrap().outcomes;
+        let refused = outcomes.iter().filter(|&&outcome| outcome == Outcome::NotPermitted).count();
+        assert_eq!(refused, count);
+    }
+    assert_eq!(cluster.client().account(AccountId(1)).await.unwrap().unwrap().balance, 0);
+}
+
 #[tokio::test]
 async fn a_bank_can_neither_take_anothers_client_id_nor_fetch_its_answers() {
     let (cluster, shared) = (Cluster::secure(1).await, Uuid::new_v4());

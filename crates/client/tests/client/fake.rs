@@ -35,6 +35,8 @@ pub enum Cue {
     RunThenFail(ErrorCode),
     /// Runs a write, and from then on answers nothing at all.
     RunThenFreeze,
+    /// Runs a write, ends its call with an error, and from then on answers nothing at all.
+    RunThenFailAndFreeze,
     /// Takes in all the writes of a stream, and answers none.
     Swallow,
 }
@@ -138,6 +140,10 @@ impl Replica {
             }
             Cue::Fail(code) => Err(ConnectError::new(code, "on cue")),
             Cue::RunThenFail(code) => run().and(Err(ConnectError::new(code, "on cue"))),
+            Cue::RunThenFailAndFreeze => {
+                *self.0.frozen.lock() = true;
+                run().and(Err(ConnectError::unavailable("on cue")))
+            }
             Cue::Swallow => pending().await,
             Cue::RunThenFreeze => {
                 run()?;

@@ -115,6 +115,39 @@ async fn a_write_without_an_answer_is_unknown_until_it_is_resolved() {
 }
 
 #[tokio::test]
+async fn a_write_whose_deadline_comes_between_two_streams_is_unknown() {
+    // The stream ends after the write has run. The replica is then silent, so no new stream can be opened.
+    let fake = Fake::start(&[&[Cue::RunThenFailAndFreeze]]).await;
+    let client = fake.client(patient());
+    client.account(AccountId(1)).await.unwrap();
+
+    let answer = client.with_deadline(SOON).pay(of(5)).await;
+
+    assert_eq!(fake.heard(), [(0, 1)]);
+    assert_eq!(fake.amounts(), [5]);
+    assert!(matches!(answer, Err(Error::Unknown(_))), "{answer:?}");
+}
+
+#[tokio::test]
+async fn another_client_resolves_each_callers_own_share_of_a_merged_request() {
+    let fake = Fake::start(&[&[Cue::RunThenFreeze]]).await;
+    let client = fake.client(patient());
+    client.account(AccountId(1)).await.unwrap();
+    let hasty = client.with_deadline(SOON);
+    let (first, second) = tokio::join!(biased; hasty.pay(of(5)), hasty.pay(of(TOO_MUCH)));
+    assert_eq!(fake.heard(), [(0, 1)], "the two payments share one request");
+
+    fake.set_frozen(0, false);
+    let other = fake.client(patient());
+    for (answer, position, outcome) in [(first, 1, Outcome::Accepted), (second, 2, Outcome::InsufficientFunds)] {
+        let Err(Error::Unknown(write)) = answer else { panic!("{answer:?}") };
+        let receipts = other.resolve(&write).await.unwrap();
+        assert_eq!((receipts.first_position, receipts.outcomes), (position, vec![outcome]));
+    }
+    assert_eq!(fake.amounts(), [5, TOO_MUCH]);
+}
+
+#[tokio::test]
 async fn a_write_that_no_replica_heard_is_known_not_to_have_run() {
     // Like a frozen process, it takes connections and says nothing.
     let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
