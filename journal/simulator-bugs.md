@@ -264,3 +264,17 @@ Three seeds of the same 200,000 expired a hold early: see [cluster-clock.md](clu
 Seeds 1798830695958 and 1798830752730, at 4401d77. Two replicas were down and two clocks were 2 s slow, which is just where doubt begins. For its first eight timeouts a doubt leaves holds waiting, and only then refuses them.
 This one kept starting afresh, so holds filled the doors' queues of 2 KiB, and plain payments were refused as overloaded for 30 s. A doubt is now forgotten only when it has not been felt for as long.
 The test is `case_13_a_doubt_that_comes_and_goes_does_not_leave_holds_to_fill_the_doors`.
+
+## Four healthy replicas behind a halted primary
+
+Seed 7340022051702, at e84d691. Four replicas acked a block. One of them was rolled back, and the block was zeroed on the primary and on a second. The fourth had the only intact
+copy, was cut off from those two, and had not heard that the block was committed. The primary declared the block lost and halted. Three backups followed it, and lacked the block. They reached
+the holder, but did not pull from it, because its commit point was short of the block. And they did not join the primary's search, because only replicas with a damaged copy did.
+
+Three fixes were considered:
+
+- **Let a starved backup pull from any peer.** That is one line, but a holder that has restarted no longer knows that its block is in the view's log, and must not give it for a pull.
+- **Let starved backups give up on the primary.** A candidate fetches by hash, so this works. But if the block is really lost, no new view can start, and the reads that the old view served would stop.
+- **Let a peer that never had the block search for it by hash,** and send the result to the replica that lost it. This reuses the repair rounds, splicing included, and writes nothing on the peer's disk. It was chosen.
+
+The test is `peers_that_never_had_a_lost_entry_fetch_it_for_a_primary_that_cannot_reach_its_last_copy`.

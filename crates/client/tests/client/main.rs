@@ -139,7 +139,9 @@ async fn another_client_resolves_each_callers_own_share_of_a_merged_request() {
 
     fake.set_frozen(0, false);
     let other = fake.client(patient());
-    for (answer, position, outcome) in [(first, 1, Outcome::Accepted), (second, 2, Outcome::InsufficientFunds)] {
+    for (answer, position, outcome) in
+        [(first, 1, Outcome::Accepted), (second, 2, Outcome::InsufficientFunds)]
+    {
         let Err(Error::Unknown(write)) = answer else { panic!("{answer:?}") };
         let receipts = other.resolve(&write).await.unwrap();
         assert_eq!((receipts.first_position, receipts.outcomes), (position, vec![outcome]));

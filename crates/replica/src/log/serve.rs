@@ -44,7 +44,6 @@ pub(crate) struct Served {
 impl Donor {
     pub fn on_ask(&mut self, from: ReplicaId, mut ask: Ask) {
         ask.blocks.truncate(GIVE_BLOCKS);
-        ask.blocks.retain(|block| block.address.index() < 1 << 40);
         self.enqueue(from, Request::Blocks(ask));
     }
 

@@ -21,6 +21,7 @@ use std::io;
 
 use mendlog_base::{Hash, Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
+use mendlog_vsr::BootId;
 
 use asking::{Asks, Donors};
 pub(crate) use scrub::Scrubber;
@@ -30,7 +31,7 @@ use want::{Stage, Want};
 
 use crate::context::Context;
 use crate::job::Finished;
-use crate::message::Give;
+use crate::message::{Body, Give};
 use crate::peers::Peers;
 use crate::record::Loss;
 use crate::{Lane, Note};
@@ -39,6 +40,8 @@ use crate::{Lane, Note};
 const EXAMINING: usize = 4;
 /// How many mended blocks are remembered, for the sake of sweeps that read them just before.
 const JUST_MENDED: usize = 256;
+/// The most blocks being searched for on behalf of peers. They ask again for the rest in their next round.
+const FOR_PEERS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Mender {
@@ -70,7 +73,8 @@ pub(crate) struct Summary {
 
 impl Mender {
     pub fn want(&mut self, cx: &mut Context, damage: Damage, cause: Cause, ancestors: u16) {
-        if let Some(want) = self.wants.get_mut(&damage.block) {
+        // A search for a peer gives way to our own, which ends with the block on our disk.
+        if let Some(want) = self.wants.get_mut(&damage.block).filter(|want| !want.cause.is_for_peer()) {
             want.urgent |= cause != Cause::Gap { urgent: false };
             if let (Cause::Gap { .. }, Cause::Damage) = (want.cause, cause) {
                 // It was fetched and then went bad, before the gap had closed.
@@ -104,12 +108,42 @@ impl Mender {
     /// A peer that has lost an entry is asking for these. Our own copies get a look, so that if they are
     /// bad too we seek them as well: we may be in touch with a holder that the peer cannot reach.
     pub fn look_into(&mut self, blocks: &[BlockRef]) {
-        let unknown = blocks.iter().find(|block| !self.wants.contains_key(block));
+        let unknown = blocks.iter().find(|block| !self.wants(block));
         self.hits.extend(unknown.map(|block| block.address));
     }
 
+    /// Searches for a block that a peer has given up for lost, and that is beyond our own commit point.
+    ///
+    /// Without this, a primary that has lost a block could stay halted for good: the backups that it reaches
+    /// cannot pull the block from it, and the holder that they reach may not know that it is committed.
+    pub fn search_for_peer(&mut self, cx: &mut Context, peer: ReplicaId, boot: BootId, block: BlockRef) {
+        let searches = self.wants.values().filter(|want| want.cause.is_for_peer()).count();
+        if searches < FOR_PEERS && !self.wants.contains_key(&block) {
+            self.want(cx, Damage { block, flaw: Flaw::Absent }, Cause::ForPeer(peer, boot), 0);
+        }
+    }
+
+    /// Sends peers the blocks that were found for them, and drops the searches whose round has ended in vain.
+    fn end_searches_for_peers(&mut self, cx: &mut Context) {
+        self.wants.retain(|_, want| {
+            let Cause::ForPeer(peer, asker) = want.cause else { return true };
+            match &mut want.stage {
+                Stage::Had(found) => {
+                    // Requests are numbered from 1, so this answers none of them. The block is taken for its hash.
+                    let blocks = found.drain(..).take(1).collect();
+                    let give = Give { asker, number: 0, blocks, ancestors: Vec::new(), remains: Vec::new() };
+                    cx.send(peer, Body::Give(give));
+                    false
+                }
+                // Kept until the rest is over, so that a peer that asks often cannot make us search more often.
+                Stage::Resting(until) => cx.now < *until,
+                _ => true,
+            }
+        });
+    }
+
     pub fn wants(&self, block: &BlockRef) -> bool {
-        self.wants.contains_key(block)
+        self.wants.get(block).is_some_and(|want| !want.cause.is_for_peer())
     }
 
     /// Whether what a step says of a block is old news.
@@ -171,6 +205,7 @@ impl Mender {
         // A report may be set aside if nobody gives its block, so a candidate leaves nobody out on a mere hint.
         let is_standing = self.wants.values().any(|want| want.cause == Cause::Candidacy);
         let in_touch = if is_standing { peers.lately_heard(cx) } else { peers.in_touch(cx) };
+        self.end_searches_for_peers(cx);
         self.asks.expire(cx, in_touch, &mut self.wants);
         self.asks.repeat(cx);
         self.cannot_recompute = peers.told().full || peers.gossip(cx).any(|(_, gossip)| gossip.alarms.lost);
@@ -264,8 +299,7 @@ impl Mender {
         let Address::Log(index) = block.address else { return None };
         let address = Address::Log(index.checked_sub(1)?);
         let there = self.wants.range(BlockRef { address, hash: Hash::ZERO }..block);
-        let mut committed =
-            there.filter(|(name, want)| name.address == address && want.cause != Cause::Candidacy);
+        let mut committed = there.filter(|(name, want)| name.address == address && want.cause.is_own());
         committed.next().map(|(name, _)| name.hash)
     }
 
@@ -286,7 +320,7 @@ impl Mender {
 
     fn summarize(&mut self) {
         let mut summary = Summary { unobtainable: self.summary.unobtainable, ..Summary::default() };
-        for (&block, want) in self.wants.iter().filter(|(_, want)| want.cause != Cause::Candidacy) {
+        for (&block, want) in self.wants.iter().filter(|(_, want)| want.cause.is_own()) {
             summary.damaged += u64::from(want.cause == Cause::Damage);
             match (want.lost_at, block.address, &mut summary.loss) {
                 (None, ..) => {}

@@ -1,8 +1,9 @@
 //! One wanted block, and its way through a round.
 
 use bytes::Bytes;
-use mendlog_base::{Hash, Instant, Position, ReplicaSet};
+use mendlog_base::{Hash, Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, Block, BlockRef, Lineage, LogBlock, Store};
+use mendlog_vsr::BootId;
 
 use crate::Note;
 use crate::context::Context;
@@ -24,6 +25,21 @@ pub(crate) enum Cause {
     Gap { urgent: bool },
     /// It is in a log that we may lead from, and is kept in memory only.
     Candidacy,
+    /// We never had it, and this boot of this peer has given it up for lost. We may reach a holder that the
+    /// peer cannot, so we search for one round, and send the peer what we find. It is kept in memory only.
+    ForPeer(ReplicaId, BootId),
+}
+
+impl Cause {
+    /// Whether the block belongs on our own disk. Only such a block is written there, or can count as lost.
+    pub fn is_own(self) -> bool {
+        matches!(self, Self::Damage | Self::Gap { .. })
+    }
+
+    /// Whether only a peer needs the block, so that nothing on this replica should wait for it.
+    pub fn is_for_peer(self) -> bool {
+        matches!(self, Self::ForPeer(..))
+    }
 }
 
 pub(super) struct Want {
@@ -203,7 +219,7 @@ impl Want {
         self.reach = 0;
         self.lineage = None;
         self.lost_at = None;
-        if self.cause == Cause::Candidacy {
+        if !self.cause.is_own() {
             self.stage = Stage::Had(blocks);
             return Vec::new();
         }
@@ -236,7 +252,7 @@ impl Want {
         let heard_all = unheard.is_empty() || cx.now - since >= cx.tuning.timeout * patience;
         // At a start, peers come into touch one by one, and the last may be the one that has it.
         let lost = heard_enough && heard_all && (self.rounds > 1 || self.denied == cx.peers());
-        if lost && self.lost_at.is_none() && self.cause != Cause::Candidacy {
+        if lost && self.lost_at.is_none() && self.cause.is_own() {
             self.lost_at = Some(cx.now);
             cx.note(Note::Lost(block.address));
         }

@@ -2,6 +2,7 @@
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Request;
+use mendlog_store::Address;
 use mendlog_vsr::{BootId, Office};
 
 use super::Replica;
@@ -10,6 +11,9 @@ use crate::log::pass_on;
 use crate::message::{Ask, Body};
 use crate::service::CallId;
 use crate::{Call, Done, Message, Now, Reply, Ticket};
+
+/// No file has this many blocks. Requests for blocks beyond it are ignored, so that no offset can overflow.
+const MAX_BLOCK_INDEX: u64 = 1 << 40;
 
 impl Replica {
     pub fn call(&mut self, now: Now, ticket: Ticket, call: Call) {
@@ -194,9 +198,15 @@ impl Replica {
         }
     }
 
-    fn on_ask(&mut self, from: ReplicaId, ask: Ask) {
+    fn on_ask(&mut self, from: ReplicaId, mut ask: Ask) {
+        ask.blocks.retain(|block| block.address.index() < MAX_BLOCK_INDEX);
         if self.peers.gossip(&self.cx).any(|(peer, gossip)| peer == from && gossip.alarms.lost) {
             self.mender.look_into(&ask.blocks);
+            for &block in &ask.blocks {
+                if matches!(block.address, Address::Log(index) if index >= self.log.commit().blocks) {
+                    self.mender.search_for_peer(&mut self.cx, from, ask.asker, block);
+                }
+            }
         }
         self.donor.on_ask(from, ask);
     }

@@ -8,6 +8,8 @@ use mendlog_sim::{
 };
 use mendlog_store::{FileName, VolumeKind, record};
 
+use crate::cast::{A, B, C, D, E, F};
+
 /// Six replicas that have made a dozen checkpoints.
 fn with_history() -> Cluster {
     let mut cluster = Cluster::with(Setup::of(6).tiny());
@@ -140,6 +142,29 @@ fn a_peer_fetches_a_lost_entry_for_a_replica_that_cannot_reach_its_last_copy() {
     assert!(cluster.notes(loser).any(|note| matches!(note, Note::Lost(_))));
 
     cluster.settle().assert_served_by([primary]).assert_converges();
+}
+
+#[test]
+fn peers_that_never_had_a_lost_entry_fetch_it_for_a_primary_that_cannot_reach_its_last_copy() {
+    // After a restart, the holder does not even know that its copy belongs to the current view.
+    for holder_restarts in [false, true] {
+        let mut cluster = Cluster::led_by(A, Setup::of(6));
+        let before = cluster.snapshot(D);
+        // A to D commit the payment, and C is cut off before it hears that they have.
+        cluster.lose(Messages::of("prepare").to([E, F])).lose(Messages::of("pulled"));
+        cluster.lose(Messages::of("lead").to([C]));
+        let paid = cluster.commit(transfer(1, 2, 100));
+        cluster.partition([C]).lift("lead").roll_back(D, &before).run_for(millis(30));
+        cluster.damage([A, B], paid.position).start([D]).lift("pulled");
+        cluster.run_until_noted(A, "gives the entry up for lost", |note| matches!(note, Note::Lost(_)));
+        if holder_restarts {
+            cluster.reboot([C]);
+        }
+
+        // C to F are a quorum with an intact copy, but three of them follow A, which cannot reach C.
+        cluster.heal().cut([C], [A, B]).cut([A, B], [C]).assert_served_by([C, D, E, F]);
+        cluster.heal().assert_converges().assert_holds(paid);
+    }
 }
 
 #[test]
