@@ -130,23 +130,23 @@ async fn a_write_whose_deadline_comes_between_two_streams_is_unknown() {
 
 #[tokio::test]
 async fn another_client_resolves_each_callers_own_share_of_a_merged_request() {
-    let fake = Fake::start(&[&[Cue::RunThenFreeze]]).await;
+    let fake = Fake::start(&[&[Cue::Answer, Cue::RunThenFreeze]]).await;
     let client = fake.client(patient());
-    client.account(AccountId(1)).await.unwrap();
+    client.pay(of(1)).await.unwrap();
     let hasty = client.with_deadline(SOON);
     let (first, second) = tokio::join!(biased; hasty.pay(of(5)), hasty.pay(of(TOO_MUCH)));
-    assert_eq!(fake.heard(), [(0, 1)], "the two payments share one request");
+    assert_eq!(fake.amounts(), [1, 5, TOO_MUCH], "the two payments share one request");
 
     fake.set_frozen(0, false);
     let other = fake.client(patient());
     for (answer, position, outcome) in
-        [(first, 1, Outcome::Accepted), (second, 2, Outcome::InsufficientFunds)]
+        [(first, 2, Outcome::Accepted), (second, 3, Outcome::InsufficientFunds)]
     {
         let Err(Error::Unknown(write)) = answer else { panic!("{answer:?}") };
         let receipts = other.resolve(&write).await.unwrap();
         assert_eq!((receipts.first_position, receipts.outcomes), (position, vec![outcome]));
     }
-    assert_eq!(fake.amounts(), [5, TOO_MUCH]);
+    assert_eq!(fake.amounts(), [1, 5, TOO_MUCH]);
 }
 
 #[tokio::test]
