@@ -86,10 +86,10 @@ impl Server {
         let replica = Replica::open(config.clone(), disk.clone(), seed, clock.now())?;
 
         let handle = Handle::default();
-        let guests = Arc::new(rpc::Guests::within(open_files));
-        let monitor = Monitor::new(config.clone(), handle.clone(), security.clone(), guests.clone());
+        let connections = rpc::Connections::within(open_files);
+        let monitor = Monitor::new(config.clone(), handle.clone(), security.clone(), connections.clone());
         let house =
-            rpc::House::new(config.clone(), handle.clone(), security.clone(), monitor.clone(), guests);
+            rpc::House::new(config.clone(), handle.clone(), security.clone(), monitor.clone(), connections);
         let client_threads = client_threads.map_or_else(usual_client_threads, |threads| threads.get().into());
         let replies = rpc::start(house, client_threads, client_listener, &runtimes.bulk)?;
         let live = runtimes.live.clone();

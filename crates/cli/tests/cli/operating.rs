@@ -55,6 +55,10 @@ async fn the_metrics_count_what_happened_and_have_all_that_the_alerts_ask_for() 
     assert_eq!(sample(&page, "call_duration_seconds_count", "write"), 2.0);
     assert_eq!(sample(&page, "commit_position", r#"cluster="test",replica="0""#), 6.0);
     assert_eq!(sample(&page, "role", "primary"), 1.0);
+    assert_eq!(sample(&page, "bank_accepted_entries_total", r#"bank="1""#), 2.0);
+    assert_eq!(sample(&page, "bank_refused_entries_total", r#"bank="1""#), 1.0);
+    assert_eq!(sample(&page, "bank_connections", r#"bank="1""#), 1.0);
+    assert_eq!(sample(&page, "refusals_total", r#"bank="none",reason="client_handshake""#), 1.0);
 
     // The forecast is there once the log has been seen to grow.
     let words =

@@ -1,6 +1,6 @@
 //! The driver's one queue.
 //!
-//! It has no bound of its own, because each sender has one: calls are charged to a ration, a peer's
+//! It has no bound of its own, because each sender has one: calls are charged to a quota, a peer's
 //! messages to its connection's room, and jobs are as many as the replica asked for.
 
 use std::sync::Arc;

@@ -101,12 +101,16 @@ impl Calls {
 }
 
 fn label(refusal: Refusal) -> Label {
-    let reason = match refusal {
+    [("reason", refusal_reason(refusal))]
+}
+
+/// The `reason` label of a refusal that comes from the replica's core.
+pub fn refusal_reason(refusal: Refusal) -> &'static str {
+    match refusal {
         Refusal::NumberUsed => "number_used",
         Refusal::Overloaded => "overloaded",
         Refusal::DisksFull => "disks_full",
         Refusal::Unavailable => "unavailable",
         Refusal::DataLoss => "data_loss",
-    };
-    [("reason", reason)]
+    }
 }

@@ -1,16 +1,17 @@
 //! `/metrics`. All but the counts of calls are read from the replica at the moment of the scrape.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::UNIX_EPOCH;
 
 use mendlog_replica::{Role, Status};
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 use super::vitals::{lag, role_name};
-use super::{Monitor, readiness};
+use super::{CallerMetrics, Monitor, readiness};
+use crate::rpc::Usage;
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -47,6 +48,7 @@ pub fn scrape(monitor: &Monitor, status: &Status) -> String {
     replication(&mut page, monitor, status);
     disk(&mut page, monitor, status);
     connections(&mut page, monitor);
+    callers(&mut page, monitor);
     monitor.calls.register(&mut page.0);
 
     let mut text = String::new();
@@ -112,7 +114,7 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
 
 fn connections(page: &mut Page, monitor: &Monitor) {
     let refused = monitor.refused_connections.load(Relaxed);
-    page.level("client_connections", "Open connections of clients", monitor.guests.count() as u64);
+    page.level("client_connections", "Open connections of clients", monitor.connections.count() as u64);
     page.counter("refused_connections", "Connections, to either port, that failed their handshake", refused);
     if let Some(standing) = monitor.security.standing() {
         let expires = standing.expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
@@ -124,4 +126,47 @@ fn connections(page: &mut Page, monitor: &Monitor) {
         page.level("tls_files_usable", "0 if a changed TLS file is being ignored", standing.files_usable);
         page.level("shut_out_lines", "Holders and certificates that are shut out", standing.shut_out as u64);
     }
+}
+
+/// Each caller's traffic and refusals. These are counts: anyone can read them, so no account or amount belongs here.
+fn callers(page: &mut Page, monitor: &Monitor) {
+    type Labels<const N: usize> = [(&'static str, String); N];
+
+    let usage = monitor.connections.usage();
+    let mut gauge = |name: &str, help: &str, value: fn(&Usage) -> usize| {
+        let family = Family::<Labels<1>, Gauge>::default();
+        for caller in &usage {
+            family.get_or_create(&[("bank", caller.label.clone())]).inc_by(value(caller) as i64);
+        }
+        page.0.register(name, help, family);
+    };
+    gauge("bank_connections", "A bank's open connections", |it| it.connections);
+    gauge("bank_open_calls", "A bank's calls and streams that have not ended", |it| it.open_calls);
+    gauge("bank_memory_bytes", "Bytes charged to a bank's memory quota", |it| it.memory);
+
+    let callers = monitor.callers.all();
+    let mut counter = |name: &str, help: &str, unit: f64, value: fn(&CallerMetrics) -> &AtomicU64| {
+        let family = Family::<Labels<1>, Counter<f64>>::default();
+        for caller in &callers {
+            let value = value(caller).load(Relaxed) as f64 * unit;
+            family.get_or_create(&[("bank", caller.label.clone())]).inc_by(value);
+        }
+        page.0.register(name, help, family);
+    };
+    counter("bank_answers", "Requests, reads and pages of the log answered", 1.0, |it| &it.answers);
+    counter("bank_accepted_entries", "Entries acknowledged as accepted", 1.0, |it| &it.accepted_entries);
+    counter("bank_refused_entries", "Entries logged with another outcome", 1.0, |it| &it.refused_entries);
+    counter("bank_received_bytes", "Bytes read from a bank", 1.0, |it| &it.received_bytes);
+    counter("bank_sent_bytes", "Bytes written to a bank", 1.0, |it| &it.sent_bytes);
+    counter("bank_busy_seconds", "Time spent on a bank's connections", 1e-9, |it| &it.busy_nanoseconds);
+
+    let refusals = Family::<Labels<2>, Counter>::default();
+    for caller in callers.iter().chain([&monitor.callers.anonymous]) {
+        for (reason, count) in caller.refusals() {
+            refusals
+                .get_or_create(&[("bank", caller.label.clone()), ("reason", reason.into())])
+                .inc_by(count);
+        }
+    }
+    page.0.register("refusals", "Calls and connections turned away, by caller and by rule", refusals);
 }

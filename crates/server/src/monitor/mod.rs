@@ -4,6 +4,7 @@
 //! one status a second and one for each scrape.
 
 mod board;
+mod callers;
 mod calls;
 mod http;
 mod metrics;
@@ -23,10 +24,12 @@ use tokio::time::sleep;
 use crate::Security;
 use crate::driver::Handle;
 use crate::muffler::Muffler;
-use crate::rpc::Guests;
+use crate::rpc::Connections;
 use board::Board;
-pub use calls::CallKind;
+pub use callers::CallerMetrics;
+use callers::Callers;
 use calls::Calls;
+pub use calls::{CallKind, refusal_reason};
 pub use http::serve;
 use vitals::{Growth, Vitals, lag};
 
@@ -41,10 +44,11 @@ const MAX_VITALS: usize = 64 << 10;
 
 pub struct Monitor {
     pub calls: Calls,
+    pub callers: Callers,
     config: Config,
     replica: Handle,
     security: Security,
-    guests: Arc<Guests>,
+    connections: Arc<Connections>,
     refused_connections: AtomicU64,
     complaints: Mutex<Muffler<String>>,
     growth: Mutex<Growth>,
@@ -78,14 +82,20 @@ fn gist(error: &std::io::Error) -> String {
 }
 
 impl Monitor {
-    pub fn new(config: Config, replica: Handle, security: Security, guests: Arc<Guests>) -> Arc<Self> {
+    pub fn new(
+        config: Config,
+        replica: Handle,
+        security: Security,
+        connections: Arc<Connections>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             calls: Calls::default(),
+            callers: Callers::default(),
             board: Mutex::new(Board::new(config.cluster.replicas)),
             config,
             replica,
             security,
-            guests,
+            connections,
             refused_connections: AtomicU64::new(0),
             complaints: Mutex::new(Muffler::new(2, 30 * SECOND)),
             growth: Mutex::default(),
@@ -120,12 +130,14 @@ impl Monitor {
     }
 
     pub fn peer_refused(&self) {
+        self.callers.anonymous.refused("peer_handshake");
         self.refused_connections.fetch_add(1, Relaxed);
     }
 
     /// A handshake that merely broke off, as a load balancer's probe does, is not a refusal.
     pub fn client_handshake_failed(&self, address: SocketAddr, error: &std::io::Error) {
         if error.kind() == ErrorKind::InvalidData {
+            self.callers.anonymous.refused("client_handshake");
             self.refused_connections.fetch_add(1, Relaxed);
             // One client that keeps knocking should not hide the others, nor many of them fill the log.
             if let Some(skipped) = self.complaints.lock().admit(gist(error), Instant::now()) {

@@ -16,10 +16,10 @@ use tokio::runtime;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::crowd::Crowd;
-use super::ration::Charge;
+use super::quota::Charge;
 use super::{House, Visitor};
 use crate::driver::Input;
-use crate::monitor::CallKind;
+use crate::monitor::{CallKind, refusal_reason};
 
 /// Roughly what a call holds besides its items, here and in the replica.
 const OVERHEAD: usize = 512;
@@ -99,7 +99,7 @@ impl Dispatcher {
 
     pub(super) fn accept(&self, visitor: &Visitor, call: Call) -> Result<Accepted, Refusal> {
         let (kind, bytes) = size_up(&call);
-        let Some(charge) = visitor.ration.charge(OVERHEAD + bytes) else {
+        let Some(charge) = visitor.quota.charge(OVERHEAD + bytes) else {
             self.house.monitor.calls.answered(kind, Duration::ZERO, &Err(Refusal::Overloaded));
             return Err(Refusal::Overloaded);
         };
@@ -114,6 +114,7 @@ impl Dispatcher {
     /// For a call that will not be submitted after all.
     pub(super) fn shed(&self, call: &Accepted) {
         self.house.monitor.calls.answered(call.kind, call.since.elapsed(), &Err(Refusal::Overloaded));
+        call.charge.metrics().refused("stream_backlog");
     }
 
     /// A woken task joins the back of its thread's queue, so this runs after all that were ready.
@@ -134,6 +135,10 @@ impl Dispatcher {
             self.crowd.lock().on_answered(now, streamed.count());
             for (Waiter { to, kind, since, charge, .. }, reply) in turn {
                 self.house.monitor.calls.answered(kind, now - since, &reply);
+                match &reply {
+                    Ok(reply) => charge.metrics().answered(reply),
+                    Err(refusal) => charge.metrics().refused(refusal_reason(*refusal)),
+                }
                 // The caller may have gone.
                 match to {
                     ReplyTo::Call(call) => drop(call.send(Answered { reply, charge })),

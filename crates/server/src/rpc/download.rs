@@ -1,4 +1,4 @@
-//! Charges an answer to the ration until it has left for the socket.
+//! Charges an answer to the quota until it has left for the socket.
 //!
 //! HTTP/2 keeps an answer for as long as its caller leaves no room for it. Unmetered, one connection could
 //! ask for a thousand of the largest, read none, and hold a gigabyte. An answer that has been made is never
@@ -11,11 +11,11 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 
-use super::ration::{Charge, FREE_BYTES, Ration};
+use super::quota::{Charge, FREE_BYTES, MemoryQuota};
 
 pub struct Download<B> {
     pub body: B,
-    pub ration: Arc<Ration>,
+    pub quota: Arc<MemoryQuota>,
 }
 
 /// The charge goes with the bytes, since HTTP/2 holds them for longer than it holds the body.
@@ -41,7 +41,7 @@ impl<B: Body<Data = Bytes> + Unpin> Body for Download<B> {
         let frame = Pin::new(&mut self.body).poll_frame(context);
         let charge = |bytes: Bytes| match bytes.len() {
             ..=FREE_BYTES => bytes,
-            size => Bytes::from_owner(Unsent { bytes, _charge: self.ration.overdraw(size) }),
+            size => Bytes::from_owner(Unsent { bytes, _charge: self.quota.overdraw(size) }),
         };
         frame.map_ok(|frame| frame.map_data(charge))
     }

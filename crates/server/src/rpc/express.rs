@@ -26,7 +26,7 @@ use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use super::back_room::{BULKY_BYTES, BackRoom};
 use super::dispatch::Dispatcher;
 use super::pipeline::Pipeline;
-use super::ration::{Charge, FREE_BYTES};
+use super::quota::{Charge, FREE_BYTES};
 use super::{MAX_MESSAGE, Visitor, decode, encode};
 
 const PATH: &str = "/mendlog.v1.LedgerService/StreamTransfers";
@@ -97,7 +97,7 @@ impl<B> Requests<B> {
         let Some(size) = size_of_message(&self.gathered)? else { return Ok(None) };
         if size > FREE_BYTES && self.charge.is_none() {
             let overloaded = || encode::refusal(Refusal::Overloaded);
-            self.charge = Some(self.visitor.ration.charge(size).ok_or_else(overloaded)?);
+            self.charge = Some(self.visitor.quota.charge(size).ok_or_else(overloaded)?);
         }
         self.gather(size);
         if self.gathered.len() < size {
@@ -237,7 +237,7 @@ mod tests {
     use http_body_util::StreamBody;
 
     use super::*;
-    use crate::rpc::ration::Ration;
+    use crate::rpc::quota::MemoryQuota;
 
     static ROOM: LazyLock<BackRoom> = LazyLock::new(|| BackRoom::open(0).unwrap());
 
@@ -252,9 +252,10 @@ mod tests {
     }
 
     /// The numbers and sizes of the requests in these bytes, when they come in frames of one size.
-    fn read(bytes: &[u8], frame: usize, ration: &Arc<Ration>) -> Result<Vec<(u64, usize)>, ErrorCode> {
+    fn read(bytes: &[u8], frame: usize, quota: &Arc<MemoryQuota>) -> Result<Vec<(u64, usize)>, ErrorCode> {
         let frames = bytes.chunks(frame).map(|chunk| Ok::<_, Infallible>(Frame::data(chunk.to_vec().into())));
-        let visitor = Visitor { caller: Caller::Operator, ration: ration.clone() };
+        let limits = Arc::new(crate::rpc::BankLimits::new(std::time::Instant::now()));
+        let visitor = Visitor { caller: Caller::Operator, quota: quota.clone(), limits };
         block_on_stream(Requests::new(StreamBody::new(futures::stream::iter(frames)), visitor, ROOM.clone()))
             .map(|request| request.map(|request| (request.id().number, request.count())).map_err(|e| e.code))
             .collect()
@@ -265,7 +266,7 @@ mod tests {
         let bytes = [message(1, 1), message(2, 1), message(3, 500), message(4, 2)].concat();
         for frame in (1..300).chain([bytes.len()]) {
             assert_eq!(
-                read(&bytes, frame, &Ration::for_replica()).unwrap(),
+                read(&bytes, frame, &MemoryQuota::alone()).unwrap(),
                 [(1, 1), (2, 1), (3, 500), (4, 2)]
             );
         }
@@ -273,20 +274,20 @@ mod tests {
 
     #[test]
     fn bad_framing_is_an_error_and_not_an_end() {
-        let (good, ration) = (message(1, 1), Ration::for_replica());
+        let (good, quota) = (message(1, 1), MemoryQuota::alone());
         for cut in 1..good.len() {
-            assert_eq!(read(&good[..cut], 7, &ration), Err(ErrorCode::InvalidArgument));
+            assert_eq!(read(&good[..cut], 7, &quota), Err(ErrorCode::InvalidArgument));
         }
-        assert_eq!(read(&[&[1], &good[1..]].concat(), 7, &ration), Err(ErrorCode::InvalidArgument));
-        assert_eq!(read(&[0, 0, 0, 0, 1, 0xff], 7, &ration), Err(ErrorCode::InvalidArgument));
-        assert_eq!(read(&[0, 0xff, 0xff, 0xff, 0xff], 7, &ration), Err(ErrorCode::ResourceExhausted));
+        assert_eq!(read(&[&[1], &good[1..]].concat(), 7, &quota), Err(ErrorCode::InvalidArgument));
+        assert_eq!(read(&[0, 0, 0, 0, 1, 0xff], 7, &quota), Err(ErrorCode::InvalidArgument));
+        assert_eq!(read(&[0, 0xff, 0xff, 0xff, 0xff], 7, &quota), Err(ErrorCode::ResourceExhausted));
     }
 
     #[test]
     fn a_large_message_is_not_gathered_unless_the_ration_has_room() {
-        let ration = Ration::for_replica();
-        let _all: Vec<_> = std::iter::from_fn(|| ration.charge(FREE_BYTES)).collect();
+        let quota = MemoryQuota::alone();
+        let _all: Vec<_> = std::iter::from_fn(|| quota.charge(FREE_BYTES)).collect();
 
-        assert_eq!(read(&message(1, 500), 1000, &ration), Err(ErrorCode::ResourceExhausted));
+        assert_eq!(read(&message(1, 500), 1000, &quota), Err(ErrorCode::ResourceExhausted));
     }
 }

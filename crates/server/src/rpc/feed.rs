@@ -1,7 +1,7 @@
 //! `ReadLog`: the log as a stream of pages.
 //!
 //! A page is read only when HTTP/2 has room for it, and nothing is kept between pages but a position. So
-//! a slow consumer holds one page of memory, which is charged to its ration, and slows nobody else.
+//! a slow consumer holds one page of memory, which is charged to its quota, and slows nobody else.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use mendlog_ledger::Caller;
 use mendlog_replica::{Call, Refusal};
 
 use super::dispatch::Dispatcher;
-use super::ration::Charge;
+use super::quota::Charge;
 use super::{Visitor, encode, ledger};
 
 /// In positions. An entry is under 500 bytes even as JSON, so a page is well under 4 MiB.
@@ -93,7 +93,7 @@ impl Feed {
             entries.retain(|entry| entry.position <= end);
         }
         entries.truncate(self.wanted);
-        let charge = self.visitor.ration.charge(size_of_val(&entries[..]));
+        let charge = self.visitor.quota.charge(size_of_val(&entries[..]));
         self.charge = Some(charge.ok_or_else(|| encode::refusal(Refusal::Overloaded))?);
         self.wanted -= entries.len();
         self.after = self.after.max(through);

@@ -5,6 +5,7 @@
 //! Only what would keep the others waiting goes to its [`BackRoom`].
 
 mod back_room;
+mod connections;
 mod crowd;
 mod decode;
 mod dispatch;
@@ -12,11 +13,10 @@ mod download;
 mod encode;
 mod express;
 mod feed;
-mod guests;
 mod health;
 mod ledger;
 mod pipeline;
-mod ration;
+mod quota;
 mod replica;
 mod upload;
 
@@ -24,7 +24,7 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use connectrpc::{ConnectError, ConnectRpcBody, ConnectRpcService, Limits, RequestContext, Router};
 use connectrpc_reflection::Reflector;
@@ -48,11 +48,12 @@ use crate::monitor::Monitor;
 use crate::security::Wire;
 use crate::threads::{self, Urgency};
 use back_room::BackRoom;
+use connections::{BankLimits, OpenCall};
+pub use connections::{Connections, Usage};
 use dispatch::Dispatcher;
 pub use dispatch::{Replies, Waiter};
 use download::Download;
-pub use guests::Guests;
-use ration::Ration;
+use quota::MemoryQuota;
 use upload::Meter;
 
 /// The largest request is 10,000 transfers: 1.6 MB, or about twice that as JSON.
@@ -75,7 +76,7 @@ pub struct House {
     replica: Handle,
     security: Security,
     monitor: Arc<Monitor>,
-    guests: Arc<Guests>,
+    connections: Arc<Connections>,
 }
 
 impl House {
@@ -84,9 +85,9 @@ impl House {
         replica: Handle,
         security: Security,
         monitor: Arc<Monitor>,
-        guests: Arc<Guests>,
+        connections: Arc<Connections>,
     ) -> Arc<Self> {
-        Arc::new(Self { config, replica, security, monitor, guests })
+        Arc::new(Self { config, replica, security, monitor, connections })
     }
 }
 
@@ -94,7 +95,8 @@ impl House {
 #[derive(Clone)]
 struct Visitor {
     caller: Caller,
-    ration: Arc<Ration>,
+    quota: Arc<MemoryQuota>,
+    limits: Arc<BankLimits>,
 }
 
 impl Visitor {
@@ -133,6 +135,7 @@ pub fn start(
         Ok(Arc::new(ClientThread { house: house.clone(), runtime, service, dispatcher, back_room }))
     };
     let client_threads = (0..count).map(open).collect::<io::Result<Vec<_>>>()?;
+    acceptor.spawn(house.connections.clone().keep_reclaiming());
     acceptor.spawn(async move {
         let mut lobby = Lobby::new(listener, LOBBY_SEATS);
         for thread in client_threads.iter().cycle() {
@@ -164,12 +167,13 @@ impl ClientThread {
             Some(Err(error)) => return self.house.monitor.client_handshake_failed(address, &error),
             None => return,
         };
-        let mut place = self.house.guests.seat(caller);
-        let visitor = Visitor { caller, ration: place.ration.clone() };
+        let metrics = self.house.monitor.callers.of(caller);
+        let Some(mut slot) = self.house.connections.register(caller, metrics, Instant::now()) else { return };
+        let visitor = slot.visitor.clone();
         tokio::select! {
             biased;
             () = pass.withdrawn() => {}
-            () = place.needed() => {}
+            () = slot.evicted() => {}
             () = self.serve(wire, visitor) => {}
         }
     }
@@ -196,13 +200,20 @@ impl ClientThread {
         visitor: Visitor,
         request: hyper::Request<Incoming>,
     ) -> Result<hyper::Response<Either<express::Answers, Download<ConnectRpcBody>>>, Infallible> {
+        let _call = OpenCall::begin(&visitor);
+        if visitor.caller != Caller::Operator && visitor.quota.is_overdrawn() {
+            visitor.quota.metrics().refused("memory_overdraft");
+            let (refusal, quota) = (encode::refusal(Refusal::Overloaded), visitor.quota);
+            let response = refusal.into_http_response(request.headers());
+            return Ok(response.map(|body| Either::Right(Download { body, quota })));
+        }
         if express::takes(&request) {
             let (dispatcher, back_room) = (self.dispatcher.clone(), self.back_room.clone());
             return Ok(express::serve(dispatcher, back_room, visitor, request.into_body()).map(Either::Left));
         }
         let is_for_console = request.uri().path() == "/";
         let (meter, content_type) = (Meter::default(), request.headers().get(CONTENT_TYPE).cloned());
-        let mut request = request.map(|body| meter.watch(body, visitor.ration.clone()));
+        let mut request = request.map(|body| meter.watch(body, visitor.quota.clone()));
         request.extensions_mut().insert(visitor.clone());
         request.extensions_mut().insert(meter.clone());
         let call = self.service.clone().call(request);
@@ -221,7 +232,7 @@ impl ClientThread {
             let why = "this port serves the API; the console is on the port of --http";
             *response.body_mut() = explanation(ConnectError::unimplemented(why));
         }
-        Ok(response.map(|body| Either::Right(Download { body, ration: visitor.ration })))
+        Ok(response.map(|body| Either::Right(Download { body, quota: visitor.quota })))
     }
 }
 

@@ -23,7 +23,7 @@ use tokio::time::Sleep;
 use super::dispatch::{Accepted, Answered, Dispatcher, ReplyTo};
 use super::{Visitor, encode};
 
-/// In the ration's bytes: about 15,000 single transfers, or 16 full requests.
+/// In the quota's bytes: about 15,000 single transfers, or 16 full requests.
 const MAX_UNDER_WAY: usize = 8 << 20;
 
 /// After taking this much, a stream lets the other connections of its thread have a turn.
@@ -74,6 +74,7 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Re
         self.advance_line();
         let turn_ends = self.under_way + TURN;
         while self.under_way < MAX_UNDER_WAY
+            && (self.under_way == 0 || self.visitor.quota.has_room())
             && let Some(requests) = &mut self.requests
             && let Poll::Ready(next) = requests.poll_next_unpin(context)
         {

@@ -1,4 +1,4 @@
-//! Charges a call's body to the ration as it arrives.
+//! Charges a call's body to the quota as it arrives.
 //!
 //! The RPC library gathers a whole request before any of our code sees it. Unmetered, one connection could
 //! begin a thousand of the largest, finish none, and hold gigabytes.
@@ -13,7 +13,7 @@ use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
 
 use super::back_room::BULKY_BYTES;
-use super::ration::{Charge, FREE_BYTES, Ration};
+use super::quota::{Charge, FREE_BYTES, MemoryQuota};
 
 /// What one body has been charged. It is given back when the last clone goes.
 #[derive(Clone, Default)]
@@ -30,13 +30,13 @@ struct Reading {
 
 pub struct Upload<B> {
     body: B,
-    ration: Arc<Ration>,
+    quota: Arc<MemoryQuota>,
     meter: Meter,
 }
 
 impl Meter {
-    pub fn watch<B>(&self, body: B, ration: Arc<Ration>) -> Upload<B> {
-        Upload { body, ration, meter: self.clone() }
+    pub fn watch<B>(&self, body: B, quota: Arc<MemoryQuota>) -> Upload<B> {
+        Upload { body, quota, meter: self.clone() }
     }
 
     /// Whether the body was cut short for want of room.
@@ -64,13 +64,13 @@ impl Meter {
         *self.0.lock() = Reading::default();
     }
 
-    fn count(&self, bytes: usize, ration: &Arc<Ration>) -> io::Result<()> {
+    fn count(&self, bytes: usize, quota: &Arc<MemoryQuota>) -> io::Result<()> {
         let mut reading = self.0.lock();
         reading.arrived += bytes;
         if reading.arrived > FREE_BYTES.max(reading.paid) {
             // At least doubling, so that a large body is never paid for out of the small calls' share.
             let more = (reading.arrived - reading.paid).max(reading.paid);
-            let Some(charge) = ration.charge(more) else {
+            let Some(charge) = quota.charge(more) else {
                 reading.overdrawn = true;
                 return Err(io::ErrorKind::OutOfMemory.into());
             };
@@ -97,7 +97,7 @@ where
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
         Poll::Ready(frame.map(|frame| {
             let frame = frame.map_err(io::Error::other)?;
-            self.meter.count(frame.data_ref().map_or(0, Bytes::len), &self.ration)?;
+            self.meter.count(frame.data_ref().map_or(0, Bytes::len), &self.quota)?;
             Ok(frame)
         }))
     }
@@ -120,10 +120,10 @@ mod tests {
 
     #[test]
     fn bodies_that_are_held_use_up_the_ration_until_they_are_let_go() {
-        let (ration, large) = (Ration::for_replica().for_caller(), Bytes::from(vec![0; 4 << 20]));
+        let (quota, large) = (MemoryQuota::alone(), Bytes::from(vec![0; 4 << 20]));
         let upload = |body: Bytes| {
             let meter = Meter::default();
-            let arrived = block_on(meter.watch(Full::new(body), ration.clone()).collect()).is_ok();
+            let arrived = block_on(meter.watch(Full::new(body), quota.clone()).collect()).is_ok();
             assert_eq!(meter.is_overdrawn(), !arrived);
             arrived.then_some(meter)
         };

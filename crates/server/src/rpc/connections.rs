@@ -1,0 +1,360 @@
+//! Connection limits: how many connections and open calls each bank may have, and how fast it may connect.
+//!
+//! [`Connections`] registers every authenticated connection, and keeps what a bank's connections share: its
+//! [`MemoryQuota`] and its [`BankLimits`]. That state outlives the connections, so reconnecting gains a bank
+//! nothing. The operator is trusted, and is bound only by the replica's total.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use mendlog_ledger::Caller;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::Visitor;
+use super::quota::{BANKS_POOL_BYTES, Charge, MINIMUM_QUOTA, MemoryPool, MemoryQuota, OPERATOR_POOL_BYTES};
+use crate::monitor::CallerMetrics;
+
+/// For all callers together.
+const MAX_CONNECTIONS: u64 = 16_384;
+
+/// One connection carries a bank's whole traffic, so this allows for 64 of its machines at one replica.
+const MAX_BANK_CONNECTIONS: usize = 64;
+
+/// The TLS and HTTP buffers of a bank's connection.
+const CONNECTION_BYTES: usize = 96 << 10;
+
+/// A bank can open all its connections four times at once, and then 100 a second.
+const HANDSHAKES: Rate = Rate { per_second: 100, burst: 4 * MAX_BANK_CONNECTIONS as u32 };
+
+/// How often to look whether the banks' pool needs memory back.
+const RECLAIM_PERIOD: Duration = Duration::from_millis(50);
+
+/// The register of authenticated connections.
+pub struct Connections {
+    capacity: usize,
+    banks_pool: Arc<MemoryPool>,
+    operator_pool: Arc<MemoryPool>,
+    register: Mutex<Register>,
+}
+
+#[derive(Default)]
+struct Register {
+    callers: HashMap<Caller, CallerConnections>,
+    count: usize,
+    next_id: u64,
+}
+
+/// One caller's connections, and what they share.
+struct CallerConnections {
+    metrics: Arc<CallerMetrics>,
+    /// Unused for the operator, whose connections have one each.
+    quota: Arc<MemoryQuota>,
+    limits: Arc<BankLimits>,
+    /// Oldest first. Dropping a sender closes its connection.
+    open: BTreeMap<u64, oneshot::Sender<()>>,
+}
+
+/// The counts and rates that span a bank's connections.
+pub struct BankLimits {
+    open_calls: AtomicUsize,
+    handshakes: Mutex<TokenBucket>,
+}
+
+/// A connection's entry in the register, which is removed when this is dropped.
+pub(super) struct ConnectionSlot {
+    connections: Arc<Connections>,
+    id: u64,
+    evicted: oneshot::Receiver<()>,
+    _buffers: Option<Charge>,
+    pub visitor: Visitor,
+}
+
+/// What one caller holds at the moment.
+pub struct Usage {
+    /// The value of the `bank` label.
+    pub label: String,
+    /// Authenticated connections.
+    pub connections: usize,
+    /// Calls that have begun and not ended. A stream is one call.
+    pub open_calls: usize,
+    /// Bytes charged to its memory quota.
+    pub memory: usize,
+}
+
+impl Connections {
+    /// However many clients come, there must be descriptors left for the disk and the peers.
+    pub fn within(open_files: u64) -> Arc<Self> {
+        Arc::new(Self {
+            capacity: MAX_CONNECTIONS.min(open_files / 3) as usize,
+            banks_pool: MemoryPool::new(BANKS_POOL_BYTES),
+            operator_pool: MemoryPool::new(OPERATOR_POOL_BYTES),
+            register: Mutex::default(),
+        })
+    }
+
+    /// How many are open.
+    pub fn count(&self) -> usize {
+        self.register.lock().count
+    }
+
+    /// What each caller that has ever connected holds now.
+    pub fn usage(&self) -> Vec<Usage> {
+        let usage = |(caller, it): (&Caller, &CallerConnections)| Usage {
+            label: it.metrics.label.clone(),
+            connections: it.open.len(),
+            open_calls: it.limits.open_calls.load(Relaxed),
+            memory: if *caller == Caller::Operator { self.operator_pool.used() } else { it.quota.used() },
+        };
+        self.register.lock().callers.iter().map(usage).collect()
+    }
+
+    /// Admits a connection, or counts its refusal.
+    ///
+    /// At a limit on their number it is the oldest connection that goes, since a machine that has crashed leaves
+    /// connections behind which look open.
+    pub(super) fn register(
+        self: &Arc<Self>,
+        caller: Caller,
+        metrics: Arc<CallerMetrics>,
+        now: Instant,
+    ) -> Option<ConnectionSlot> {
+        let mut register = self.register.lock();
+        let own = register.callers.entry(caller).or_insert_with(|| CallerConnections {
+            metrics: metrics.clone(),
+            quota: self.banks_pool.quota(metrics.clone()),
+            limits: Arc::new(BankLimits::new(now)),
+            open: BTreeMap::new(),
+        });
+        let (quota, buffers) = match caller {
+            Caller::Operator => (self.operator_pool.quota(metrics), None),
+            Caller::Bank(_) if !own.limits.handshakes.lock().try_take(now) => {
+                metrics.refused("handshake_rate");
+                return None;
+            }
+            Caller::Bank(_) => (own.quota.clone(), Some(own.quota.charge(CONNECTION_BYTES)?)),
+        };
+        let visitor = Visitor { caller, quota, limits: own.limits.clone() };
+
+        if caller != Caller::Operator && own.open.len() >= MAX_BANK_CONNECTIONS {
+            register.close_oldest(caller, "bank_connections");
+        } else if register.count >= self.capacity {
+            let most = register.callers.iter().max_by_key(|(_, it)| it.open.len());
+            let most = most.map_or(caller, |(&most, _)| most);
+            register.close_oldest(most, "replica_connections");
+        }
+
+        let (id, (keep_open, evicted)) = (register.next_id, oneshot::channel());
+        register.next_id += 1;
+        register.count += 1;
+        register.callers.get_mut(&caller).expect("it was entered above").open.insert(id, keep_open);
+        Some(ConnectionSlot { connections: self.clone(), id, evicted, _buffers: buffers, visitor })
+    }
+
+    /// Runs [`Self::reclaim`] for as long as the process lives.
+    pub(super) async fn keep_reclaiming(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(RECLAIM_PERIOD).await;
+            self.reclaim();
+        }
+    }
+
+    /// While the banks' pool is nearly full, disconnects the bank that holds most of it.
+    ///
+    /// Refusing new charges is not enough: banks that took their memory early could keep it for ever.
+    fn reclaim(&self) {
+        if !self.banks_pool.needs_reclaiming(0) {
+            return;
+        }
+        let mut register = self.register.lock();
+        let Register { callers, count, .. } = &mut *register;
+        let mut holders: Vec<_> = callers.values_mut().map(|it| (it.quota.used(), it)).collect();
+        holders.sort_by_key(|&(held, _)| std::cmp::Reverse(held));
+        let mut being_freed = 0;
+        for (held, bank) in holders {
+            if held <= MINIMUM_QUOTA || !self.banks_pool.needs_reclaiming(being_freed) {
+                break;
+            }
+            being_freed += held;
+            if !bank.open.is_empty() {
+                bank.metrics.refused("memory_reclaimed");
+                *count -= std::mem::take(&mut bank.open).len();
+            }
+        }
+    }
+}
+
+impl Register {
+    fn close_oldest(&mut self, caller: Caller, reason: &'static str) {
+        if let Some(own) = self.callers.get_mut(&caller)
+            && own.open.pop_first().is_some()
+        {
+            own.metrics.refused(reason);
+            self.count -= 1;
+        }
+    }
+}
+
+impl ConnectionSlot {
+    /// Ends when the connection must be closed to make room.
+    pub async fn evicted(&mut self) {
+        (&mut self.evicted).await.ok();
+    }
+}
+
+impl Drop for ConnectionSlot {
+    fn drop(&mut self) {
+        let mut register = self.connections.register.lock();
+        if register.callers.get_mut(&self.visitor.caller).and_then(|own| own.open.remove(&self.id)).is_some()
+        {
+            register.count -= 1;
+        }
+    }
+}
+
+impl BankLimits {
+    /// Nothing open, and every burst available.
+    pub fn new(now: Instant) -> Self {
+        Self { open_calls: 0.into(), handshakes: Mutex::new(TokenBucket::new(HANDSHAKES, now)) }
+    }
+}
+
+/// One call's place among its caller's open calls, which is given up when this is dropped.
+pub(super) struct OpenCall {
+    limits: Arc<BankLimits>,
+}
+
+impl OpenCall {
+    pub fn begin(visitor: &Visitor) -> Self {
+        visitor.limits.open_calls.fetch_add(1, Relaxed);
+        Self { limits: visitor.limits.clone() }
+    }
+}
+
+impl Drop for OpenCall {
+    fn drop(&mut self) {
+        self.limits.open_calls.fetch_sub(1, Relaxed);
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Rate {
+    per_second: u32,
+    burst: u32,
+}
+
+/// A token bucket, kept as the time at which it will be full again.
+struct TokenBucket {
+    rate: Rate,
+    full_at: Instant,
+}
+
+impl TokenBucket {
+    fn new(rate: Rate, now: Instant) -> Self {
+        Self { rate, full_at: now }
+    }
+
+    fn time_to_earn(&self, tokens: u32) -> Duration {
+        Duration::from_secs(tokens.into()) / self.rate.per_second
+    }
+
+    /// Takes a token if there is one.
+    fn try_take(&mut self, now: Instant) -> bool {
+        let full_at = self.full_at.max(now) + self.time_to_earn(1);
+        let available = full_at <= now + self.time_to_earn(self.rate.burst);
+        if available {
+            self.full_at = full_at;
+        }
+        available
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use mendlog_ledger::BankId;
+
+    use super::*;
+
+    const GREEDY: Caller = Caller::Bank(BankId(1));
+    const MODEST: Caller = Caller::Bank(BankId(2));
+
+    fn connect(connections: &Arc<Connections>, caller: Caller) -> Option<ConnectionSlot> {
+        connections.register(caller, Arc::default(), Instant::now())
+    }
+
+    fn is_open(slot: &mut ConnectionSlot) -> bool {
+        slot.evicted().now_or_never().is_none()
+    }
+
+    #[test]
+    fn a_caller_that_fills_the_replica_crowds_out_only_itself() {
+        let connections = Connections::within(30);
+        let mut early = connect(&connections, MODEST).unwrap();
+        let mut flood: Vec<_> = (0..100).map(|_| connect(&connections, GREEDY).unwrap()).collect();
+        let mut late = connect(&connections, MODEST).unwrap();
+
+        flood.retain_mut(is_open);
+        assert_eq!((flood.len(), connections.count()), (8, 10));
+        assert!(is_open(&mut early) && is_open(&mut late));
+        drop((flood, early, late));
+        assert_eq!(connections.count(), 0);
+    }
+
+    #[test]
+    fn a_bank_is_limited_in_connections_and_handshakes_and_the_operator_is_not() {
+        let (connections, now) = (Connections::within(u64::MAX), Instant::now());
+        let flood = |caller, now| {
+            let mut slots: Vec<_> =
+                (0..5000).filter_map(|_| connections.register(caller, Arc::default(), now)).collect();
+            let admitted = slots.len();
+            slots.retain_mut(is_open);
+            (admitted, slots.len())
+        };
+
+        assert_eq!(flood(GREEDY, now), (256, 64));
+        assert_eq!(flood(GREEDY, now + Duration::from_secs(1)), (100, 64));
+        assert_eq!(flood(Caller::Operator, now), (5000, 5000));
+    }
+
+    #[test]
+    fn more_connections_do_not_give_a_bank_more_memory() {
+        let connections = Connections::within(30);
+        let [first, second] = [(); 2].map(|()| connect(&connections, GREEDY).unwrap());
+        let _all: Vec<_> = std::iter::from_fn(|| first.visitor.quota.charge(4096)).collect();
+
+        assert!(second.visitor.quota.charge(4096).is_none());
+        assert!(connect(&connections, GREEDY).is_none());
+        assert!(connect(&connections, MODEST).unwrap().visitor.quota.charge(4096).is_some());
+    }
+
+    #[test]
+    fn a_hundred_banks_that_take_all_they_can_leave_an_honest_one_its_share() {
+        let connections = Connections::within(u64::MAX);
+        let mut honest = connect(&connections, Caller::Bank(BankId(999))).unwrap();
+        let mut hostile = Vec::new();
+        for bank in 1..=100 {
+            let slot = connect(&connections, Caller::Bank(BankId(bank))).unwrap();
+            let held: Vec<_> = std::iter::from_fn(|| slot.visitor.quota.charge(16 << 10)).collect();
+            hostile.push((slot, held));
+            connections.reclaim();
+            hostile.retain_mut(|(slot, _)| is_open(slot));
+
+            assert!(is_open(&mut honest));
+            assert!(honest.visitor.quota.charge(8 << 20).is_some());
+        }
+    }
+
+    #[test]
+    fn nine_hundred_banks_fit_with_three_connections_each_and_full_quotas() {
+        let connections = Connections::within(u64::MAX);
+        let banks = (1..=900).flat_map(|bank| [Caller::Bank(BankId(bank)); 3]);
+        let mut slots: Vec<_> = banks.map(|bank| connect(&connections, bank).unwrap()).collect();
+        connections.reclaim();
+
+        assert!(slots.iter_mut().all(is_open));
+        assert!(slots[0].visitor.quota.charge(40 << 20).is_some());
+    }
+}

@@ -1,0 +1,215 @@
+//! The memory quota: a bound on the bytes that each caller can make this replica hold.
+//!
+//! A bank has one [`MemoryQuota`] for all its connections, and the banks' quotas draw on one [`MemoryPool`]. The
+//! operator has a pool of its own and a quota for each connection, because without TLS everyone is the operator.
+//!
+//! Memory is charged in two ways. [`MemoryQuota::charge`] comes before the memory is used, and may refuse.
+//! [`MemoryQuota::overdraw`] is for bytes that exist already, such as an answer. A bank that is overdrawn too far
+//! loses the connection. As the pool fills, each quota shrinks, so that the last of the pool goes to those who
+//! hold little. `docs/design/caller-limits.md` lists all that is charged.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use crate::monitor::CallerMetrics;
+
+/// For all banks together. Three connections and a feed for each of 900 banks take about half.
+pub const BANKS_POOL_BYTES: usize = 512 << 20;
+
+/// For all the operator's connections together.
+pub const OPERATOR_POOL_BYTES: usize = 256 << 20;
+
+/// What a caller may hold while the pool has room: about 100,000 single transfers in flight.
+const FULL_QUOTA: usize = 64 << 20;
+
+/// What a caller may hold once five eighths of the pool are in use: enough for the largest request.
+const REDUCED_QUOTA: usize = 12 << 20;
+
+/// What a caller may hold of the last eighth: a few connections, and a thousand single transfers.
+pub const MINIMUM_QUOTA: usize = 1 << 20;
+
+/// Beyond this a bank is disconnected. An honest bank reads its answers, and stays well below it.
+const OVERDRAFT_LIMIT: usize = FULL_QUOTA / 2 * 3;
+
+/// Charges up to this size may use the last quarter of a quota, so that huge calls cannot shut small ones out.
+const SMALL: usize = 16 << 10;
+
+/// This much of a request is covered by the fixed charge for its call.
+pub const FREE_BYTES: usize = 4 << 10;
+
+/// The memory that a group of callers shares.
+pub struct MemoryPool {
+    size: usize,
+    used: AtomicUsize,
+}
+
+/// One caller's share of a pool.
+pub struct MemoryQuota {
+    pool: Arc<MemoryPool>,
+    used: AtomicUsize,
+    metrics: Arc<CallerMetrics>,
+}
+
+/// Bytes taken from a quota, and given back when this is dropped.
+pub struct Charge {
+    quota: Arc<MemoryQuota>,
+    bytes: usize,
+}
+
+impl MemoryPool {
+    /// An empty pool of `size` bytes.
+    pub fn new(size: usize) -> Arc<Self> {
+        Arc::new(Self { size, used: 0.into() })
+    }
+
+    /// A new quota, whose refusals are counted in `metrics`.
+    pub fn quota(self: &Arc<Self>, metrics: Arc<CallerMetrics>) -> Arc<MemoryQuota> {
+        Arc::new(MemoryQuota { pool: self.clone(), used: 0.into(), metrics })
+    }
+
+    /// The bytes that all its quotas hold.
+    pub fn used(&self) -> usize {
+        self.used.load(Relaxed)
+    }
+
+    /// Whether memory must be taken back, if newcomers are to go on getting [`REDUCED_QUOTA`].
+    pub fn needs_reclaiming(&self, being_freed: usize) -> bool {
+        self.used().saturating_sub(being_freed) > self.size / 4 * 3
+    }
+
+    /// What each caller may hold when the pool has `used` bytes in use.
+    fn quota_at(&self, used: usize) -> usize {
+        match used / (self.size / 8) {
+            0..5 => FULL_QUOTA,
+            5..7 => REDUCED_QUOTA,
+            7 => MINIMUM_QUOTA,
+            _ => 0,
+        }
+    }
+}
+
+impl MemoryQuota {
+    /// Takes `bytes` if they fit. If not, the refusal is counted and logged here.
+    pub fn charge(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
+        let mut charge = self.overdraw(0);
+        charge.grow(bytes).then_some(charge)
+    }
+
+    /// For memory that is in use already, and so is charged whether or not it fits.
+    pub fn overdraw(self: &Arc<Self>, bytes: usize) -> Charge {
+        let mut charge = Charge { quota: self.clone(), bytes: 0 };
+        charge.set(bytes);
+        charge
+    }
+
+    /// Whether a request of any size would probably fit. A stream that has requests under way should wait for
+    /// their answers rather than read another while this is false.
+    pub fn has_room(&self) -> bool {
+        self.used() < self.pool.quota_at(self.pool.used()) / 2
+    }
+
+    /// Whether so much has been overdrawn that the only remedy is to close a connection.
+    pub fn is_overdrawn(&self) -> bool {
+        let used = self.used();
+        used > OVERDRAFT_LIMIT || used > MINIMUM_QUOTA && self.pool.used() > self.pool.size
+    }
+
+    /// The bytes that it holds.
+    pub fn used(&self) -> usize {
+        self.used.load(Relaxed)
+    }
+
+    /// The metrics of its owner.
+    pub fn metrics(&self) -> &CallerMetrics {
+        &self.metrics
+    }
+}
+
+impl Charge {
+    /// Its size.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The metrics of the caller that is charged.
+    pub fn metrics(&self) -> &CallerMetrics {
+        &self.quota.metrics
+    }
+
+    /// Adds `bytes` if they fit, like [`MemoryQuota::charge`].
+    pub fn grow(&mut self, bytes: usize) -> bool {
+        let (quota, total) = (&self.quota, self.bytes + bytes);
+        let usable = |limit: usize| if total <= SMALL { limit } else { limit / 4 * 3 };
+        // Threads may pass this test together, which overdraws the quota by one charge each at most.
+        let used = quota.used() + bytes;
+        if used > usable(quota.pool.quota_at(quota.pool.used() + bytes)) {
+            quota.metrics.refused(if used > usable(FULL_QUOTA) { "memory_quota" } else { "memory_pool" });
+            return false;
+        }
+        self.set(total);
+        true
+    }
+
+    /// Changes its size whether or not that fits, like [`MemoryQuota::overdraw`].
+    pub fn set(&mut self, bytes: usize) {
+        if bytes != self.bytes {
+            // Adding the wrapped difference subtracts, when the charge shrinks.
+            let difference = bytes.wrapping_sub(self.bytes);
+            self.quota.used.fetch_add(difference, Relaxed);
+            self.quota.pool.used.fetch_add(difference, Relaxed);
+            self.bytes = bytes;
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+#[cfg(test)]
+impl MemoryQuota {
+    /// The only quota in a pool of its own.
+    pub fn alone() -> Arc<Self> {
+        MemoryPool::new(BANKS_POOL_BYTES).quota(Arc::default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HUGE: usize = 1 << 20;
+
+    fn exhaust(quota: &Arc<MemoryQuota>, bytes: usize) -> Vec<Charge> {
+        std::iter::from_fn(|| quota.charge(bytes)).collect()
+    }
+
+    #[test]
+    fn huge_calls_exhaust_their_own_quota_first_and_never_shut_out_small_ones() {
+        let pool = MemoryPool::new(OPERATOR_POOL_BYTES);
+        let (greedy, caller) = (pool.quota(Arc::default()), || pool.quota(Arc::default()));
+        let mut charges = exhaust(&greedy, HUGE);
+        assert_eq!(greedy.metrics().refusals(), [("memory_quota", 1)]);
+        assert!(greedy.charge(SMALL).is_some());
+        assert!(caller().charge(HUGE).is_some());
+
+        charges.extend((0..100).flat_map(|_| exhaust(&caller(), HUGE)));
+        let late = caller();
+        assert!(late.charge(HUGE).is_none());
+        assert!(late.charge(SMALL).is_some());
+        assert_eq!(late.metrics().refusals(), [("memory_pool", 1)]);
+
+        drop(charges);
+        assert_eq!(pool.used(), 0);
+    }
+
+    #[test]
+    fn a_dozen_banks_that_take_all_they_can_leave_room_for_the_largest_request() {
+        let pool = MemoryPool::new(BANKS_POOL_BYTES);
+        let _held: Vec<_> = (0..12).flat_map(|_| exhaust(&pool.quota(Arc::default()), SMALL)).collect();
+
+        assert!(pool.quota(Arc::default()).charge(8 << 20).is_some());
+    }
+}
