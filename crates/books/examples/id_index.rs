@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use mendlog_base::Position;
 use mendlog_books::BoxedWork;
 use mendlog_books::index::{Key, Memtable, Run, look_up, schedule};
-use mendlog_ledger::TransferId;
+use mendlog_ledger::{Caller, TransferId};
 use mendlog_store::{BLOCK_SIZE, ClusterId, Disk, Fault, FileName, Geometry, MemoryDisk, Store};
 
 const BATCH: u64 = 8000;
@@ -47,7 +47,10 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 /// Stands for a random ID: the index scrambles every ID, so any that differ will do.
 fn key(nth: u64) -> Key {
-    Key::transfer(TransferId(u128::from(nth).wrapping_mul(0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645)))
+    Key::transfer(
+        Caller::Operator,
+        TransferId(u128::from(nth).wrapping_mul(0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645)),
+    )
 }
 
 #[derive(Default)]

@@ -11,7 +11,7 @@ use mendlog_store::{Batch, BlockRef, Store, VolumeWriter};
 use parking_lot::RwLock;
 
 use crate::chapter::{Chapter, RECORDS_PER_LEAF, ROWS_PER_LEAF, Row};
-use crate::index::{Key, Memtable, Run};
+use crate::index::{AnyBankKey, Key, Memtable, Run};
 use crate::outcome::OutcomeRecord;
 use crate::work::{self, BoxedWork, STEP_BLOCKS};
 
@@ -83,6 +83,14 @@ impl Draft {
                 }
                 *found = found.or_else(|| keys.get(key));
             }
+        }
+    }
+
+    /// Adds to `found` the positions of this chapter's keys that any of `wanted` stands for.
+    pub fn look_up_any_bank(&self, wanted: &[AnyBankKey], found: &mut Vec<Position>) {
+        for wanted in wanted.chunks(KEYS_PER_TURN) {
+            let keys = self.keys.read();
+            wanted.iter().for_each(|&wanted| keys.get_any_bank(wanted, found));
         }
     }
 

@@ -16,6 +16,7 @@ mod chapter;
 mod chores;
 mod draft;
 pub mod index;
+mod lookup;
 mod manifest;
 mod outcome;
 mod payload;

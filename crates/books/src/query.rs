@@ -8,7 +8,6 @@ use mendlog_ledger::{AccountId, AccountState, Caller, Operation, TransferId};
 use mendlog_store::Damage;
 
 use crate::balances::ITEMS_PER_TURN;
-use crate::index::Key;
 use crate::reader::LogReader;
 use crate::{Books, Entry, statement};
 
@@ -19,7 +18,10 @@ const MAX_PAGE: usize = 10_000;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Query {
     Accounts(Vec<AccountId>),
+    /// For each ID, the caller's own entry or, if there is none, those of other senders that it may see.
     Transfers(Vec<TransferId>),
+    /// The entries that own these IDs of one sender.
+    TransfersFrom(Caller, Vec<TransferId>),
     Statement {
         account: AccountId,
         before: Option<Position>,
@@ -33,11 +35,11 @@ pub enum Query {
 }
 
 impl Query {
-    /// The most that its answer can hold.
+    /// The most that its answer can hold, unless several senders have used an ID that is looked up.
     pub fn items(&self) -> usize {
         match self {
             Self::Accounts(ids) => ids.len(),
-            Self::Transfers(ids) => ids.len(),
+            Self::Transfers(ids) | Self::TransfersFrom(_, ids) => ids.len(),
             Self::Statement { limit, .. } | Self::Log { limit, .. } => *limit,
         }
     }
@@ -75,8 +77,11 @@ impl Books {
             }
             Query::Transfers(ref ids) => {
                 let position = self.position();
-                let entries = self.read(position, |reader| transfers(reader, ids))?;
-                (position, Found::Transfers(self.visible_entries(caller, entries)))
+                (position, Found::Transfers(self.transfers(position, caller, None, ids)?))
+            }
+            Query::TransfersFrom(sender, ref ids) => {
+                let position = self.position();
+                (position, Found::Transfers(self.transfers(position, caller, Some(sender), ids)?))
             }
             Query::Statement { account, before, limit } => {
                 match self
@@ -84,8 +89,9 @@ impl Books {
                 {
                     (position, None) => (position, Found::NoAccount),
                     (position, Some(standing)) => {
-                        let page =
+                        let mut page =
                             self.read(position, |reader| statement::page(reader, standing, before, limit))?;
+                        page.iter_mut().for_each(|entry| entry.redact_for(caller));
                         (position, Found::Statement(standing.state, page))
                     }
                 }
@@ -100,7 +106,8 @@ impl Books {
         Ok(Answer { position, found })
     }
 
-    fn visible_entries(&self, caller: Caller, mut entries: Vec<Entry>) -> Vec<Entry> {
+    /// Those of the entries that name an account of the caller's, as it may see them.
+    pub(crate) fn visible_entries(&self, caller: Caller, mut entries: Vec<Entry>) -> Vec<Entry> {
         let Caller::Bank(bank) = caller else { return entries };
         let mut visible = Vec::with_capacity(entries.len());
         for entries in entries.chunks(ITEMS_PER_TURN) {
@@ -115,24 +122,13 @@ impl Books {
         }
         let mut visible = visible.into_iter();
         entries.retain(|_| visible.next() == Some(true));
+        entries.iter_mut().for_each(|entry| entry.redact_for(caller));
         entries
     }
 }
 
 fn may_see(caller: Caller, state: &AccountState) -> bool {
     caller == Caller::Operator || caller == Caller::Bank(state.account.bank)
-}
-
-fn transfers(reader: &LogReader, ids: &[TransferId]) -> Result<Vec<Entry>, Damage> {
-    let keys: Vec<Key> = ids.iter().map(|&id| Key::transfer(id)).collect();
-    let asked: Vec<Position> = reader.look_up(&keys)?.into_iter().flatten().collect();
-    let mut rising = asked.clone();
-    rising.sort_unstable();
-    rising.dedup();
-    let wanted = rising.into_iter().map(|position| Ok((position, reader.record(position)?.outcome())));
-    let entries = reader.entries(&wanted.collect::<Result<Vec<_>, Damage>>()?)?;
-    let places = asked.iter().filter_map(|asked| entries.binary_search_by_key(asked, |it| it.position).ok());
-    Ok(places.map(|place| entries[place].clone()).collect())
 }
 
 fn log_page(reader: &LogReader, after: Position, limit: usize) -> Result<Vec<Entry>, Damage> {

@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{Operation, Outcome, RequestId};
+use mendlog_ledger::{Caller, ClientId, Operation, Outcome, RequestId};
 use mendlog_store::{BlockRef, Damage, Flaw, LogBlock, Store};
 
 use crate::Chapter;
 use crate::catalog::Catalog;
 use crate::draft::Draft;
-use crate::index::Key;
+use crate::index::{self, AnyBankKey, Key};
 use crate::outcome::OutcomeRecord;
 use crate::payload::{Payload, payloads};
 use crate::work::STEP_BLOCKS;
@@ -33,6 +33,23 @@ impl Entry {
             result: outcome.and_then(|outcome| Some((Operation::decode(payload.operation)?, outcome))),
         }
     }
+
+    /// Who sent it. `None` for what the cluster wrote itself.
+    pub fn sender(&self) -> Option<Caller> {
+        self.request.map(|request| request.caller)
+    }
+
+    /// Clears what `viewer` may not know of an entry that it may see. Every entry must pass through this on its way
+    /// to a caller. A bank is not shown another sender's client ID and request number, which count that sender's
+    /// traffic.
+    pub fn redact_for(&mut self, viewer: Caller) {
+        if let Some(request) = &mut self.request
+            && viewer != Caller::Operator
+            && viewer != request.caller
+        {
+            *request = RequestId { caller: request.caller, client: ClientId(0), number: 0 };
+        }
+    }
 }
 
 /// Every position that it is asked about must be from 1 to its own.
@@ -54,6 +71,14 @@ impl LogReader<'_> {
         self.catalog.open().look_up(keys, &mut found);
         let within = Position(1)..=self.position;
         Ok(found.into_iter().map(|found| found.filter(|position| within.contains(position))).collect())
+    }
+
+    /// Where the keys that any of `wanted` stands for lead, in no order, leaving out those that came later.
+    pub fn look_up_any_bank(&self, wanted: &[AnyBankKey]) -> Result<Vec<Position>, Damage> {
+        let mut found = index::look_up_any_bank(self.store, &self.catalog.runs, wanted)?;
+        self.catalog.drafts.iter().for_each(|draft| draft.look_up_any_bank(wanted, &mut found));
+        found.retain(|position| (Position(1)..=self.position).contains(position));
+        Ok(found)
     }
 
     pub fn record(&self, position: Position) -> Result<OutcomeRecord, Damage> {

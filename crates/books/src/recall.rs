@@ -35,7 +35,7 @@ impl Books {
 }
 
 fn find(reader: &LogReader, request: &Request) -> Result<Option<Recall>, Damage> {
-    let first_id = request.operations().next().as_ref().and_then(claim_of);
+    let first_id = request.operations().next().and_then(|first| claim_of(request.id().caller, &first));
     for key in first_id.into_iter().chain([Key::request(request.id())]) {
         if let Some(first) = reader.look_up(&[key])?[0]
             && let Some(recall) = compare(reader, first, request)?

@@ -1,14 +1,14 @@
 //! All that can be done for a batch before its turn comes: decoding it, and searching history.
 //!
-//! A transfer ID belongs to its first entry whatever the outcome, and a finished chapter never changes. So
-//! the search of finished chapters depends on no balance, and many batches can make it at once. What is
+//! A sender's transfer ID belongs to its first entry whatever the outcome, and a finished chapter never changes.
+//! So the search of finished chapters depends on no balance, and many batches can make it at once. What is
 //! left for [`apply`](Books::apply), which takes one batch at a time, is the chapter that was open.
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use mendlog_base::Position;
-use mendlog_ledger::{Operation, RequestId, Seen, Transfer, TransferId};
+use mendlog_ledger::{Caller, Operation, RequestId, Seen, Transfer, TransferId};
 use mendlog_store::{Batch, Damage};
 
 use crate::Books;
@@ -79,7 +79,9 @@ impl Books {
         let mut claims = Vec::with_capacity(decoded.operations.len());
         for (group, _) in groups.iter().zip(&repeated).filter(|(_, repeated)| !**repeated) {
             let operations = decoded.operations[group.operations.clone()].iter().zip(0..);
-            claims.extend(operations.filter_map(|(it, nth)| Some((claim_of(it)?, group.first + nth))));
+            let Some(RequestId { caller, .. }) = group.request else { continue };
+            claims
+                .extend(operations.filter_map(|(it, nth)| Some((claim_of(caller, it)?, group.first + nth))));
         }
         let taken = vec![false; decoded.entries()];
         let (books, chapters) = (Arc::downgrade(&self.0), catalog.open().number);
@@ -130,9 +132,11 @@ impl Findings {
 }
 
 /// The key of the transfer ID that an operation would own.
-pub(crate) fn claim_of(operation: &Operation) -> Option<Key> {
+pub(crate) fn claim_of(sender: Caller, operation: &Operation) -> Option<Key> {
     match operation {
-        Operation::Transfer(transfer) if transfer.id != TransferId::NIL => Some(Key::transfer(transfer.id)),
+        Operation::Transfer(transfer) if transfer.id != TransferId::NIL => {
+            Some(Key::transfer(sender, transfer.id))
+        }
         _ => None,
     }
 }

@@ -25,6 +25,7 @@ pub enum Outcome {
     InsufficientFunds,
     Overflow,
     ChainFailed,
+    HoldIdInUse,
 }
 
 impl fmt::Display for Outcome {
@@ -38,8 +39,9 @@ impl fmt::Display for Outcome {
             Self::HoldNotOpen => "the hold is not open",
             Self::HoldMismatch => "the accounts or the amount do not fit the hold",
             Self::InsufficientFunds => "insufficient funds",
-            Self::Overflow => "the credit account's balance would overflow",
+            Self::Overflow => "the amount or a balance would be too large",
             Self::ChainFailed => "another transfer of its chain was refused",
+            Self::HoldIdInUse => "another sender has an open hold with this ID between these accounts",
         })
     }
 }
@@ -58,6 +60,7 @@ impl Outcome {
             api::Outcome::InsufficientFunds => Self::InsufficientFunds,
             api::Outcome::Overflow => Self::Overflow,
             api::Outcome::ChainFailed => Self::ChainFailed,
+            api::Outcome::HoldIdInUse => Self::HoldIdInUse,
         })
     }
 }
@@ -135,9 +138,9 @@ pub struct Entry {
     pub time: u64,
     /// The bank that sent it. `None` for the operator, and for the cluster itself.
     pub sender_bank: Option<u32>,
-    /// Nil if the cluster wrote the entry itself.
+    /// Nil if the cluster wrote the entry itself, or if a bank reads another sender's entry.
     pub client_id: Uuid,
-    /// 0 if the cluster wrote the entry itself.
+    /// 0 whenever `client_id` is nil.
     pub request_number: u64,
     /// `None`, like `operation`, where an entry only holds a place: a retry that reached the log again.
     pub outcome: Option<Outcome>,

@@ -1,4 +1,4 @@
-//! The open holds, found by ID to close them and kept in order of deadline to expire them.
+//! The open holds, found by sender and ID to close them and kept in order of deadline to expire them.
 //!
 //! Which slot a hold has depends on what was freed before it, which a restored ledger does not know. So nothing
 //! outside sees slots: expiries and snapshots both go by [`Turn`].
@@ -8,8 +8,8 @@ use std::ops::Bound;
 
 use mendlog_base::{Position, Timestamp};
 
-use crate::TransferId;
 use crate::table::{Burst, Hasher, Index, Pages, Slab, Slot, Tag};
+use crate::{Caller, TransferId};
 
 /// A hold's place in the queue for expiry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +21,8 @@ pub(crate) struct Turn {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Hold {
+    /// Who placed it, and so whose ID it has: the operator, or the debit account's bank.
+    pub sender: Caller,
     pub id: TransferId,
     pub debit: Slot,
     pub credit: Slot,
@@ -33,7 +35,7 @@ pub(crate) struct Holds {
     /// The first vacant slot. Each names the next in its `debit`, and the last names itself.
     vacant: Option<Slot>,
     index: Index,
-    hasher: Hasher<2>,
+    hasher: Hasher<3>,
     queue: BTreeMap<Turn, Slot>,
 }
 
@@ -53,8 +55,8 @@ impl Holds {
         self.queue.len()
     }
 
-    pub fn get(&self, id: TransferId) -> Option<&Hold> {
-        self.find(id).map(|slot| &self.records[slot])
+    pub fn get(&self, sender: Caller, id: TransferId) -> Option<&Hold> {
+        self.find(sender, id).map(|slot| &self.records[slot])
     }
 
     pub fn open(&mut self, hold: Hold) {
@@ -66,13 +68,13 @@ impl Holds {
             }
             None => self.records.push(hold),
         };
-        self.index.insert(self.tag(hold.id), slot);
+        self.index.insert(self.tag(hold.sender, hold.id), slot);
         self.queue.insert(hold.turn, slot);
     }
 
-    pub fn close(&mut self, id: TransferId) {
-        let slot = self.find(id).expect("only an open hold is closed");
-        self.index.remove(self.tag(id), slot);
+    pub fn close(&mut self, hold: &Hold) {
+        let slot = self.find(hold.sender, hold.id).expect("only an open hold is closed");
+        self.index.remove(self.tag(hold.sender, hold.id), slot);
         self.queue.remove(&self.records[slot].turn);
         self.records[slot].debit = self.vacant.replace(slot).unwrap_or(slot);
     }
@@ -82,22 +84,23 @@ impl Holds {
         self.queue.range((start, Bound::Unbounded)).map(|(_, &slot)| &self.records[slot])
     }
 
-    pub fn prefetch_index(&self, id: TransferId, burst: &mut Burst) {
-        self.index.prefetch(self.tag(id), burst);
+    pub fn prefetch_index(&self, sender: Caller, id: TransferId, burst: &mut Burst) {
+        self.index.prefetch(self.tag(sender, id), burst);
     }
 
-    pub fn prefetch_record(&self, id: TransferId, burst: &mut Burst) {
-        if let Some(slot) = self.index.find(self.tag(id), |_| true) {
+    pub fn prefetch_record(&self, sender: Caller, id: TransferId, burst: &mut Burst) {
+        if let Some(slot) = self.index.find(self.tag(sender, id), |_| true) {
             burst.add(&self.records[slot].id);
             burst.add(&self.records[slot].turn);
         }
     }
 
-    fn find(&self, id: TransferId) -> Option<Slot> {
-        self.index.find(self.tag(id), |slot| self.records[slot].id == id)
+    fn find(&self, sender: Caller, id: TransferId) -> Option<Slot> {
+        let is_wanted = |hold: &Hold| hold.id == id && hold.sender == sender;
+        self.index.find(self.tag(sender, id), |slot| is_wanted(&self.records[slot]))
     }
 
-    fn tag(&self, id: TransferId) -> Tag {
-        self.hasher.tag([id.0 as u64, (id.0 >> 64) as u64])
+    fn tag(&self, sender: Caller, id: TransferId) -> Tag {
+        self.hasher.tag([id.0 as u64, (id.0 >> 64) as u64, sender.number()])
     }
 }

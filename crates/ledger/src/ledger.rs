@@ -44,8 +44,8 @@ impl Ledger {
     /// Runs one request or one group of expiries, logged from `first` on, and appends a posting for each operation.
     ///
     /// The operations must be well-formed, as those of a [`Request`](crate::Request) and decoded ones are. `taken`
-    /// says for each whether an earlier entry, of this request or another, owns its transfer ID. It is ignored for
-    /// accounts and expiries.
+    /// says for each whether an earlier entry from the same caller, in this request or another, owns its transfer
+    /// ID. It is ignored for accounts and expiries.
     pub fn apply(
         &mut self,
         caller: Caller,
@@ -91,7 +91,8 @@ impl Ledger {
                 }
             });
             let transfers = window[..count].iter().filter_map(|operation| operation.as_transfer());
-            Burst::of(|burst| transfers.for_each(|transfer| self.prefetch_records(transfer, burst)));
+            Burst::of(|burst| transfers.clone().for_each(|transfer| self.prefetch_records(transfer, burst)));
+            self.prefetch_holds(transfers.filter(|transfer| transfer.kind != TransferKind::Immediate));
         }
     }
 
@@ -102,9 +103,6 @@ impl Ledger {
             Operation::Transfer(transfer) => {
                 self.accounts.prefetch_index(transfer.debit, burst);
                 self.accounts.prefetch_index(transfer.credit, burst);
-                if transfer.kind != TransferKind::Immediate {
-                    self.holds.prefetch_index(transfer.kind.closes().unwrap_or(transfer.id), burst);
-                }
             }
         }
     }
@@ -113,9 +111,27 @@ impl Ledger {
     fn prefetch_records(&self, transfer: &Transfer, burst: &mut Burst) {
         self.accounts.prefetch_record(transfer.debit, burst);
         self.accounts.prefetch_record(transfer.credit, burst);
-        if let Some(hold) = transfer.kind.closes() {
-            self.holds.prefetch_record(hold, burst);
+    }
+
+    /// A hold may be the operator's or the debit account's bank's, so this must wait for the accounts.
+    #[inline]
+    fn prefetch_holds<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) {
+        let mut names = [(Caller::Operator, TransferId::NIL); 2 * WINDOW];
+        let mut count = 0;
+        for transfer in transfers {
+            let Some(bank) = self.bank_of(transfer.debit) else { continue };
+            let id = transfer.kind.closes().unwrap_or(transfer.id);
+            names[count] = (Caller::Bank(bank), id);
+            names[count + 1] = (Caller::Operator, id);
+            count += 2;
         }
+        let names = &names[..count];
+        Burst::of(|burst| {
+            names.iter().for_each(|&(sender, id)| self.holds.prefetch_index(sender, id, burst))
+        });
+        Burst::of(|burst| {
+            names.iter().for_each(|&(sender, id)| self.holds.prefetch_record(sender, id, burst))
+        });
     }
 
     pub fn account(&self, id: AccountId) -> Option<Standing> {

@@ -20,7 +20,7 @@ mod snapshot;
 mod table;
 
 pub use clients::{ClientLimits, Clients, ClientsRestore, ClientsScan, Noted, Seen};
-pub use form::{MAX_AMOUNT, MAX_TIMEOUT_SECONDS};
+pub use form::{MAX_AMOUNT, MAX_BANK_AMOUNT, MAX_TIMEOUT_SECONDS};
 pub use ledger::Ledger;
 pub use operation::{
     Account, AccountId, AccountState, BankId, Caller, Currency, Operation, Outcome, Reference, Transfer,

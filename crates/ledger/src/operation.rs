@@ -8,7 +8,7 @@ pub struct AccountId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BankId(pub u32);
 
-/// A UUID, read as a big-endian number.
+/// A UUID, read as a big-endian number. Each [`Caller`] has its own transfer IDs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TransferId(pub u128);
 
@@ -150,6 +150,7 @@ pub enum Outcome {
     InsufficientFunds = 8,
     Overflow = 9,
     ChainFailed = 10,
+    HoldIdInUse = 15,
 }
 
 impl Outcome {
@@ -165,6 +166,7 @@ impl Outcome {
             8 => Self::InsufficientFunds,
             9 => Self::Overflow,
             10 => Self::ChainFailed,
+            15 => Self::HoldIdInUse,
             _ => return None,
         })
     }

@@ -10,7 +10,10 @@ use mendlog_base::{Position, Timestamp};
 use crate::accounts::{Figures, Record};
 use crate::holds::{Hold, Turn};
 use crate::table::Slot;
-use crate::{Account, Caller, Ledger, Operation, Outcome, Posting, Side, Transfer, TransferKind};
+use crate::{
+    Account, Caller, Ledger, MAX_BANK_AMOUNT, Operation, Outcome, Posting, Side, Transfer, TransferId,
+    TransferKind,
+};
 
 /// Who asked for an entry, and where and when it was logged.
 #[derive(Clone, Copy)]
@@ -45,7 +48,7 @@ impl Ledger {
     /// Runs a transfer that is no part of a chain.
     #[inline]
     pub(crate) fn run_alone(&mut self, occasion: Occasion, transfer: &Transfer, taken: bool) -> Posting {
-        match self.judge(occasion, transfer, taken) {
+        match self.judge(occasion, transfer, taken, 0) {
             Ok(change) => {
                 self.scans.preserve(&change);
                 self.make(&change, occasion.position)
@@ -65,10 +68,12 @@ impl Ledger {
         let start = out.len();
         let transfers = chain.iter().filter_map(Operation::as_transfer).zip(taken.iter().copied());
         let mut made = Vec::with_capacity(chain.len());
+        let mut chain_total = 0u64;
         for (index, (transfer, taken)) in transfers.clone().enumerate() {
             let position = first.position + index as u64;
-            match self.judge(Occasion { position, ..first }, transfer, taken) {
+            match self.judge(Occasion { position, ..first }, transfer, taken, chain_total) {
                 Ok(change) => {
+                    chain_total = chain_total.saturating_add(moved_or_held(transfer));
                     out.push(self.make(&change, position));
                     made.push(change);
                 }
@@ -87,8 +92,15 @@ impl Ledger {
         made.iter().for_each(|change| self.scans.preserve(change));
     }
 
+    /// `chain_total` is what the transfers before this one in its chain have moved or held.
     #[inline(always)]
-    fn judge(&self, occasion: Occasion, transfer: &Transfer, taken: bool) -> Result<Change, Outcome> {
+    fn judge(
+        &self,
+        occasion: Occasion,
+        transfer: &Transfer,
+        taken: bool,
+        chain_total: u64,
+    ) -> Result<Change, Outcome> {
         let &Transfer { id, kind, amount, .. } = transfer;
         refuse_if(is_duplicate(transfer, taken), Outcome::DuplicateId)?;
 
@@ -103,25 +115,60 @@ impl Ledger {
         refuse_if(payer.account.currency != payee.account.currency, Outcome::CurrencyMismatch)?;
 
         let moves = matches!(kind, TransferKind::Immediate | TransferKind::Post { .. });
-        let closed = kind.closes().map(|id| self.holds.get(id).ok_or(Outcome::HoldNotOpen)).transpose()?;
+        let closed = self.hold_to_close(occasion, kind, debit, credit)?;
         if let Some(hold) = closed {
             let fits = if moves { amount <= hold.amount } else { amount == hold.amount };
-            refuse_if(!fits || (hold.debit, hold.credit) != (debit, credit), Outcome::HoldMismatch)?;
+            refuse_if(!fits, Outcome::HoldMismatch)?;
         } else {
             refuse_if(i128::from(amount) > payer.available(), Outcome::InsufficientFunds)?;
+        }
+        if occasion.caller != Caller::Operator {
+            refuse_if(exceeds_bank_range(transfer, payer, chain_total), Outcome::Overflow)?;
         }
         let moved = if moves { amount } else { 0 };
         refuse_if(payee.figures.balance.checked_add_unsigned(moved).is_none(), Outcome::Overflow)?;
 
         let opened = match kind {
             TransferKind::Hold { timeout_seconds } => {
+                refuse_if(self.hold_between(id, debit, credit).is_some(), Outcome::HoldIdInUse)?;
                 let deadline = occasion.time + Duration::from_secs(timeout_seconds.into());
-                Some(Hold { id, debit, credit, amount, turn: Turn { deadline, position: occasion.position } })
+                let turn = Turn { deadline, position: occasion.position };
+                Some(Hold { sender: occasion.caller, id, debit, credit, amount, turn })
             }
             _ => None,
         };
         let (debit, credit) = ((debit, payer.figures), (credit, payee.figures));
         Ok(Change { debit, credit, moved, opened, closed: closed.copied() })
+    }
+
+    /// The open hold with this ID between these accounts. Only the debit account's bank and the operator can have
+    /// placed it, and [`Outcome::HoldIdInUse`] keeps them from both having one.
+    #[inline]
+    pub(crate) fn hold_between(&self, id: TransferId, debit: Slot, credit: Slot) -> Option<&Hold> {
+        let bank = Caller::Bank(self.accounts.records[debit].account.bank);
+        let mut holds = [bank, Caller::Operator].into_iter().filter_map(|sender| self.holds.get(sender, id));
+        holds.find(|hold| (hold.debit, hold.credit) == (debit, credit))
+    }
+
+    /// The hold that a post, void or expiry names. `None` for a transfer of another kind.
+    #[inline]
+    fn hold_to_close(
+        &self,
+        occasion: Occasion,
+        kind: TransferKind,
+        debit: Slot,
+        credit: Slot,
+    ) -> Result<Option<&Hold>, Outcome> {
+        let Some(id) = kind.closes() else { return Ok(None) };
+        let is_expiry = matches!(kind, TransferKind::Expire { .. });
+        match self.hold_between(id, debit, credit) {
+            // The hold that was due has been closed, and the other sender has placed one under its ID since.
+            Some(hold) if is_expiry && hold.turn.deadline > occasion.time => Err(Outcome::HoldNotOpen),
+            Some(hold) => Ok(Some(hold)),
+            // Only a hold's sender is told that the accounts are wrong. Anyone else would learn that the ID is used.
+            None if !is_expiry && self.holds.get(occasion.caller, id).is_some() => Err(Outcome::HoldMismatch),
+            None => Err(Outcome::HoldNotOpen),
+        }
     }
 
     /// No sum here can overflow: `balance - held` stays at or above `-overdraft_limit`, and both fit in 63 bits.
@@ -134,7 +181,7 @@ impl Ledger {
         }
         if let Some(hold) = change.closed {
             payer.held -= hold.amount;
-            self.holds.close(hold.id);
+            self.holds.close(&hold);
         }
         payer.balance -= change.moved.cast_signed();
         let debit = Some(payer.extend(position, Side::Debit));
@@ -150,11 +197,29 @@ impl Ledger {
             self.accounts.records[slot].figures = before;
         }
         if let Some(hold) = change.opened {
-            self.holds.close(hold.id);
+            self.holds.close(&hold);
         }
         if let Some(hold) = change.closed {
             self.holds.open(hold);
         }
+    }
+}
+
+/// Whether a bank's transfer passes [`MAX_BANK_AMOUNT`]. This must not depend on the payee's balance.
+#[inline]
+fn exceeds_bank_range(transfer: &Transfer, payer: &Record, chain_total: u64) -> bool {
+    let too_large = chain_total.saturating_add(moved_or_held(transfer)) > MAX_BANK_AMOUNT;
+    // The funds for a post were set aside by its hold.
+    let draws_funds = transfer.kind.closes().is_none();
+    let left =
+        i128::from(payer.figures.balance) - i128::from(payer.figures.held) - i128::from(transfer.amount);
+    too_large || draws_funds && left < -i128::from(MAX_BANK_AMOUNT)
+}
+
+fn moved_or_held(transfer: &Transfer) -> u64 {
+    match transfer.kind {
+        TransferKind::Immediate | TransferKind::Hold { .. } | TransferKind::Post { .. } => transfer.amount,
+        TransferKind::Void { .. } | TransferKind::Expire { .. } => 0,
     }
 }
 

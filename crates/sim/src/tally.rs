@@ -157,7 +157,7 @@ impl Mark {
 pub struct Tally {
     faults: [u64; Fault::COUNT],
     marks: [u64; Mark::COUNT],
-    outcomes: [u64; Outcome::ChainFailed as usize],
+    outcomes: [u64; Outcome::HoldIdInUse as usize],
 }
 
 impl Default for Tally {
@@ -197,7 +197,7 @@ impl Tally {
 
     /// How many entries with each outcome were checked against the model.
     pub fn outcomes(&self) -> impl Iterator<Item = (Outcome, u64)> {
-        (1..).map_while(Outcome::from_number).zip(self.outcomes)
+        (1..).zip(self.outcomes).filter_map(|(number, count)| Some((Outcome::from_number(number)?, count)))
     }
 
     pub fn add(&mut self, other: &Self) {

@@ -2,9 +2,19 @@
 //!
 //! The bits are scrambled by a fixed bijection. That loses nothing, and spreads ordered IDs evenly, which
 //! makes searches quick. Anyone can invert it, so nothing may *depend* on an even spread.
+//!
+//! A bank's transfer ID does not fit beside the bank's number, so it is hashed, and the number changes only the
+//! last 32 bits. The keys of all the banks that have used one ID are therefore neighbours, and they share a
+//! [`hash`](Key::hash). One probe of a filter and one leaf then serve both to check one bank's ID and to find
+//! every bank's.
 
 use mendlog_base::{Hash, Position};
-use mendlog_ledger::{AccountId, RequestId, TransferId};
+use mendlog_ledger::{AccountId, BankId, Caller, RequestId, TransferId};
+
+/// The kind of a bank's transfer ID.
+const BANK_TRANSFER: u8 = 3;
+/// The bits of such a key's `low` that depend on the bank.
+const BANK_BITS: u64 = u32::MAX as u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
@@ -15,8 +25,18 @@ pub struct Key {
 }
 
 impl Key {
-    pub fn transfer(id: TransferId) -> Self {
-        Self::scrambled(0, (id.0 >> 64) as u64, id.0 as u64)
+    /// A transfer ID, in the space of its sender.
+    pub fn transfer(sender: Caller, id: TransferId) -> Self {
+        match sender {
+            Caller::Operator => Self::scrambled(0, (id.0 >> 64) as u64, id.0 as u64),
+            Caller::Bank(bank) => Self::bank_transfer(bank, id),
+        }
+    }
+
+    /// The hash must be one-way. Otherwise a bank could work out an ID of its own that has another bank's key.
+    fn bank_transfer(bank: BankId, id: TransferId) -> Self {
+        let bits = u128::from_be_bytes(Hash::from(blake3::hash(&id.0.to_be_bytes())).0);
+        Self { high: (bits >> 64) as u64, low: bits as u64 ^ u64::from(bank.0), kind: BANK_TRANSFER }
     }
 
     /// A request's name is longer than a key, so it is hashed, as strongly as a block is.
@@ -38,11 +58,36 @@ impl Key {
         Self { high: high ^ stir(low), low, kind }
     }
 
+    /// The same for every bank's key of one transfer ID, and no lower than any of them.
+    #[inline]
+    fn without_bank(self) -> Self {
+        let low = if self.kind == BANK_TRANSFER { self.low | BANK_BITS } else { self.low };
+        Self { low, ..self }
+    }
+
     /// A word that someone who does not know the seed cannot steer.
     #[inline]
     pub(super) fn hash(self, seed: u64) -> u64 {
-        let low = self.low.wrapping_add(u64::from(self.kind));
+        let low = self.without_bank().low.wrapping_add(u64::from(self.kind));
         fold(self.high ^ seed, low ^ seed.rotate_left(32) ^ ROOT_THREE)
+    }
+}
+
+/// Stands for the keys that one transfer ID has at all the banks.
+#[derive(Clone, Copy, Debug)]
+pub struct AnyBankKey {
+    /// The highest that they can be. If a run has any of them, the filter's shard for this key has one.
+    pub(super) last: Key,
+}
+
+impl AnyBankKey {
+    pub fn new(id: TransferId) -> Self {
+        Self { last: Key::bank_transfer(BankId(0), id).without_bank() }
+    }
+
+    /// This compares only 96 bits of the ID's hash, so check the ID of the entry that it leads to.
+    pub(super) fn matches(self, key: Key) -> bool {
+        key.without_bank() == self.last
     }
 }
 

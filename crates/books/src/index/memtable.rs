@@ -7,7 +7,7 @@
 use mendlog_base::Position;
 use mendlog_base::memory::prefetch;
 
-use super::key::{Key, Pair, stir};
+use super::key::{AnyBankKey, Key, Pair, stir};
 
 const CHUNK_PAIRS: usize = 4096;
 const PAGE_BUCKETS: usize = 512;
@@ -54,6 +54,16 @@ impl Memtable {
         self.find(key, self.hash(key))
     }
 
+    /// Adds to `found` the position of each bank's key.
+    pub fn get_any_bank(&self, wanted: AnyBankKey, found: &mut Vec<Position>) {
+        self.find_by(self.hash(wanted.last), |pair| {
+            if wanted.matches(pair.key()) {
+                found.push(pair.position());
+            }
+            false
+        });
+    }
+
     /// Gives the key to this position, unless another has it already.
     #[inline]
     pub fn claim(&mut self, key: Key, position: Position) -> bool {
@@ -98,6 +108,12 @@ impl Memtable {
 
     #[inline]
     fn find(&self, key: Key, hash: u32) -> Option<Position> {
+        self.find_by(hash, |pair| pair.key() == key)
+    }
+
+    /// Shows `is_wanted` the pairs that have this hash, until it accepts one.
+    #[inline]
+    fn find_by(&self, hash: u32, mut is_wanted: impl FnMut(&Pair) -> bool) -> Option<Position> {
         let page = &self.pages[self.page_for(hash)];
         let mut at = page.home(hash);
         loop {
@@ -107,7 +123,7 @@ impl Memtable {
                 let alike = bucket.slots().filter(|&(other, _)| other == hash);
                 let mut pairs = alike
                     .map(|(_, nth)| &self.chunks[nth as usize / CHUNK_PAIRS][nth as usize % CHUNK_PAIRS]);
-                if let Some(pair) = pairs.find(|pair| pair.key() == key) {
+                if let Some(pair) = pairs.find(|pair| is_wanted(pair)) {
                     return Some(pair.position());
                 }
             }

@@ -19,7 +19,7 @@ mod search;
 #[cfg(test)]
 mod tests;
 
-pub use key::Key;
+pub use key::{AnyBankKey, Key};
 pub use memtable::Memtable;
 pub use run::Run;
-pub use search::look_up;
+pub use search::{look_up, look_up_any_bank};

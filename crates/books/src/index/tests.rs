@@ -13,7 +13,7 @@ use mendlog_store::{
 };
 
 use super::key::stir;
-use super::{Key, Memtable, Run, look_up};
+use super::{AnyBankKey, Key, Memtable, Run, look_up, look_up_any_bank};
 use crate::BoxedWork;
 
 /// If asked, it fails every few calls.
@@ -68,7 +68,7 @@ fn store() -> Store {
 }
 
 fn key(id: u64) -> Key {
-    Key::transfer(TransferId(id.into()))
+    Key::transfer(Caller::Operator, TransferId(id.into()))
 }
 
 fn keys(ids: Range<u64>) -> Vec<Key> {
@@ -109,10 +109,58 @@ fn assert_agrees_with_a_map(chapters: &[Vec<Key>], strangers: &[Key]) {
     }
 }
 
+/// Enough keys that some IDs straddle two leaves, and one straddles two shards of the merged run's filter.
+#[test]
+fn an_id_is_found_for_one_bank_and_for_all_that_have_used_it() {
+    const BANKS: u32 = 900;
+    const IDS: u64 = 40;
+    let bank_key = |bank, id: u64| Key::transfer(Caller::Bank(BankId(bank)), TransferId(id.into()));
+    let position = |bank, id| Position(id * 1000 + u64::from(bank));
+    let store = store();
+    let memtables = [1..=BANKS / 2, BANKS / 2 + 1..=BANKS].map(|banks| {
+        let mut memtable = Memtable::new(0);
+        for bank in banks {
+            (1..=IDS).for_each(|id| assert!(memtable.claim(bank_key(bank, id), position(bank, id))));
+        }
+        Arc::new(memtable)
+    });
+    let runs = memtables.iter().zip(0..).map(|(keys, chapter)| Run::write(&store, chapter, keys.clone()));
+    let runs: Vec<Run> = runs.map(|mut work| work.finish().unwrap()).collect();
+    let merged = [Run::merge(&store, runs.clone()).finish().unwrap()];
+
+    for id in 1..=IDS + 1 {
+        let wanted = AnyBankKey::new(TransferId(id.into()));
+        let expected: Vec<_> = (1..=BANKS).filter(|_| id <= IDS).map(|bank| position(bank, id)).collect();
+        let mut in_memory = Vec::new();
+        memtables.iter().for_each(|memtable| memtable.get_any_bank(wanted, &mut in_memory));
+        let on_disk = [&runs[..], &merged].map(|runs| look_up_any_bank(&store, runs, &[wanted]).unwrap());
+        for mut found in on_disk.into_iter().chain([in_memory]) {
+            found.sort_unstable();
+            assert_eq!(found, expected);
+        }
+        let keys = [bank_key(7, id), bank_key(BANKS + 1, id), key(id)];
+        assert_eq!(look_up(&store, &merged, &keys).unwrap(), [expected.get(6).copied(), None, None]);
+    }
+}
+
+#[test]
+fn a_banks_new_id_costs_no_read() {
+    let bank_key = |id: u64| Key::transfer(Caller::Bank(BankId(1)), TransferId(id.into()));
+    let (store, disk) = store_on(TestDisk::default(), 0);
+    let mut memtable = Memtable::new(0);
+    (1..=20_000).for_each(|id| assert!(memtable.claim(bank_key(id), Position(id))));
+    let runs = [Run::write(&store, 0, Arc::new(memtable)).finish().unwrap()];
+
+    let before = disk.calls.load(Relaxed);
+    let found = look_up(&store, &runs, &(20_001..=40_000).map(bank_key).collect::<Vec<_>>()).unwrap();
+    assert!(found.iter().all(Option::is_none));
+    assert!(disk.calls.load(Relaxed) - before < 20, "the filter passes about one key in 65,536");
+}
+
 #[test]
 fn keys_of_different_kinds_or_callers_differ() {
     let milestone = Key::milestone(AccountId(1), 2);
-    let transfer = Key::transfer(TransferId(1 << 64 | 2));
+    let transfer = Key::transfer(Caller::Operator, TransferId(1 << 64 | 2));
     assert_eq!((milestone.high, milestone.low), (transfer.high, transfer.low));
     assert_agrees_with_a_map(&[vec![milestone]], &[transfer]);
     assert_agrees_with_a_map(&[vec![transfer], vec![milestone]], &[]);

@@ -179,12 +179,12 @@ fn a_query_beside_apply_sees_exactly_the_position_that_it_names() {
     let mut rig = Rig::after(traffic, 400);
     let (batches, log) = (rig.reopen(None, 2).unwrap(), std::mem::take(&mut rig.model.log));
     let books = rig.books.clone();
-    let owners = log
-        .iter()
-        .filter(|it| it.request.is_some() && it.result.is_some_and(|it| it.1 != Outcome::DuplicateId));
+    let owners = log.iter().filter(|it| {
+        it.sender() == Some(Caller::Operator) && it.result.is_some_and(|it| it.1 != Outcome::DuplicateId)
+    });
     let owners: Vec<_> =
         owners.filter_map(|entry| Some((transfer_of(entry)?.id, entry))).step_by(7).collect();
-    let query = Query::Transfers(owners.iter().map(|&(id, _)| id).collect());
+    let query = Query::TransfersFrom(Caller::Operator, owners.iter().map(|&(id, _)| id).collect());
     std::thread::scope(|scope| {
         let applier = scope.spawn(|| {
             for batch in batches {

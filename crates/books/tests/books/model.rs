@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use mendlog_base::{Position, Timestamp};
 use mendlog_books::{Entry, Found, Query, Recall, Receipt, Verdict};
 use mendlog_ledger::{
-    AccountId, Caller, Ledger, Operation, Outcome, Request, RequestId, Transfer, TransferId,
+    AccountId, Caller, ClientId, Ledger, Operation, Outcome, Request, RequestId, Transfer, TransferId,
 };
 
 pub struct Model {
     ledger: Ledger,
     pub log: Vec<Entry>,
-    ids: BTreeSet<TransferId>,
+    ids: BTreeSet<(Caller, TransferId)>,
     requests: BTreeMap<RequestId, (Request, Receipt)>,
 }
 
@@ -39,10 +39,11 @@ impl Model {
     }
 
     fn run(&mut self, time: Timestamp, request: Option<RequestId>, operations: &[Operation]) -> Receipt {
-        let is_taken = |it: &Operation| matches!(it, Operation::Transfer(it) if !self.ids.insert(it.id));
+        let caller = request.map_or(Caller::Operator, |id| id.caller);
+        let is_taken =
+            |it: &Operation| matches!(it, Operation::Transfer(it) if !self.ids.insert((caller, it.id)));
         let taken: Vec<bool> = operations.iter().map(is_taken).collect();
         let (first, mut postings) = (Position(self.log.len() as u64 + 1), Vec::new());
-        let caller = request.map_or(Caller::Operator, |id| id.caller);
         self.ledger.apply(caller, time, first, operations, &taken, &mut postings);
         for (&operation, posting) in operations.iter().zip(&postings) {
             self.push(time, request, Some((operation, posting.outcome)));
@@ -69,12 +70,40 @@ impl Model {
         let account = |id| self.ledger.account(id).filter(|_| may_see(id)).map(|standing| standing.state);
         let visible =
             |entry: &&Entry| caller == Caller::Operator || accounts_of(entry).into_iter().any(may_see);
+        let redacted = |entry: &Entry| match entry.request {
+            Some(id) if caller != Caller::Operator && caller != id.caller => {
+                Entry { request: Some(RequestId { client: ClientId(0), number: 0, ..id }), ..entry.clone() }
+            }
+            _ => entry.clone(),
+        };
+        let owners = |id| {
+            self.log.iter().filter(move |entry| {
+                transfer_of(entry).is_some_and(|it| it.id == id) && !has_outcome(entry, Outcome::DuplicateId)
+            })
+        };
         match *query {
             Query::Accounts(ref ids) => Found::Accounts(ids.iter().copied().filter_map(account).collect()),
             Query::Transfers(ref ids) => {
-                let owner =
-                    |&id| self.log.iter().find(|entry| transfer_of(entry).is_some_and(|it| it.id == id));
-                Found::Transfers(ids.iter().filter_map(owner).filter(visible).cloned().collect())
+                let mut found = Vec::new();
+                for (nth, &id) in ids.iter().enumerate() {
+                    let others: Vec<&Entry> = owners(id)
+                        .filter(|entry| caller == Caller::Operator || has_outcome(entry, Outcome::Accepted))
+                        .filter(visible)
+                        .collect();
+                    if let Some(own) = owners(id).find(|entry| entry.sender() == Some(caller)) {
+                        found.push(own);
+                    } else if others.len() == 1 || !ids[..nth].contains(&id) {
+                        found.extend(others);
+                    }
+                }
+                Found::Transfers(found.into_iter().map(redacted).collect())
+            }
+            Query::TransfersFrom(sender, ref ids) => {
+                let found =
+                    ids.iter().filter_map(|&id| owners(id).find(|entry| entry.sender() == Some(sender)));
+                Found::Transfers(
+                    found.filter(|entry| sender == caller || visible(entry)).map(redacted).collect(),
+                )
             }
             Query::Statement { account: id, before, limit } => {
                 let lines = self.log.iter().rev().filter(|entry| {
@@ -82,14 +111,14 @@ impl Model {
                         && accounts_of(entry).contains(&id)
                         && before.is_none_or(|before| entry.position < before)
                 });
-                let lines = lines.take(limit).cloned().collect();
+                let lines = lines.take(limit).map(redacted).collect();
                 account(id).map_or(Found::NoAccount, |state| Found::Statement(state, lines))
             }
             Query::Log { after, limit } => {
                 let page = self.log.iter().skip(after.0 as usize).take(limit);
                 Found::Log {
                     through: after + page.len() as u64,
-                    entries: page.filter(visible).cloned().collect(),
+                    entries: page.filter(visible).map(redacted).collect(),
                 }
             }
         }
@@ -101,6 +130,10 @@ pub fn transfer_of(entry: &Entry) -> Option<Transfer> {
         (Operation::Transfer(transfer), _) => Some(transfer),
         (Operation::Account(_), _) => None,
     }
+}
+
+fn has_outcome(entry: &Entry, wanted: Outcome) -> bool {
+    entry.result.is_some_and(|(_, outcome)| outcome == wanted)
 }
 
 fn accounts_of(entry: &Entry) -> Vec<AccountId> {

@@ -102,11 +102,15 @@ impl Traffic {
     }
 
     pub fn query(&mut self, entries: usize) -> Query {
+        let sender = self.caller();
         let rng = &mut self.rng;
         let (position, limit) = (Position(rng.u64(..entries as u64 + 3)), rng.usize(1..40));
         match rng.u8(..4) {
             0 => Query::Accounts((0..5).map(|_| AccountId(rng.u64(1..ACCOUNTS + 2))).collect()),
-            1 => Query::Transfers((0..limit).map(|_| TransferId(rng.u128(1..self.ids + 5))).collect()),
+            1 => {
+                let ids = (0..limit).map(|_| TransferId(rng.u128(1..self.ids + 5))).collect();
+                if rng.bool() { Query::Transfers(ids) } else { Query::TransfersFrom(sender, ids) }
+            }
             2 => {
                 let (account, before) =
                     (AccountId(rng.u64(1..ACCOUNTS + 2)), rng.choice([None, Some(position), Some(position)]));

@@ -16,3 +16,4 @@ mod permissions;
 mod readme;
 mod simulate;
 mod tls;
+mod transfer_ids;

@@ -197,6 +197,6 @@ async fn a_bank_can_neither_take_anothers_client_id_nor_fetch_its_answers() {
 
     assert_eq!(send(2, &payment(shared, 2, 1)), ["4", "OUTCOME_ACCEPTED"]);
     assert_eq!(send(1, &original), ["5", "OUTCOME_ACCEPTED"]);
-    assert_eq!(send(3, &original), ["6", "OUTCOME_DUPLICATE_ID"]);
+    assert_eq!(send(3, &original), ["6", "OUTCOME_NOT_PERMITTED"]);
     assert_eq!(send(1, &original), ["5", "OUTCOME_ACCEPTED"]);
 }

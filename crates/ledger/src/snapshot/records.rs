@@ -5,7 +5,7 @@ use mendlog_base::{Position, Timestamp, varint};
 use crate::accounts::Figures;
 use crate::codec::{take_array, take_transfer_id, take_u32};
 use crate::holds::{Hold, Turn};
-use crate::{Account, PackedLink};
+use crate::{Account, Caller, PackedLink};
 
 /// What an account counts for, in bytes, however few it takes: walking past it is most of the work.
 pub(super) const ACCOUNT_WEIGHT: u64 = 26;
@@ -111,6 +111,7 @@ pub(super) fn put_hold(out: &mut Vec<u8>, hold: &Hold, previous: Turn) {
     varint::put(out, hold.debit.into());
     varint::put(out, hold.credit.into());
     varint::put(out, hold.amount);
+    varint::put(out, hold.sender.number());
     varint::put(out, hold.turn.deadline.0 - previous.deadline.0);
     varint::put(out, hold.turn.position.0);
 }
@@ -121,6 +122,7 @@ pub(super) fn take_hold(bytes: &mut &[u8], previous: Turn) -> Option<Hold> {
         debit: take_u32(bytes)?,
         credit: take_u32(bytes)?,
         amount: varint::take(bytes)?,
+        sender: Caller::from_number(varint::take(bytes)?)?,
         turn: Turn {
             deadline: Timestamp(previous.deadline.0.checked_add(varint::take(bytes)?)?),
             position: Position(varint::take(bytes)?),

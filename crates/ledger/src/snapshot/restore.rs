@@ -8,7 +8,7 @@ use super::records::{Counts, Digest, take_figures, take_hold};
 use crate::accounts::{Figures, Record};
 use crate::holds::Turn;
 use crate::table::{Burst, Slot};
-use crate::{Account, Ledger, MAX_AMOUNT, PackedLink, TransferId};
+use crate::{Account, Caller, Ledger, MAX_AMOUNT, PackedLink, TransferId};
 
 /// How many accounts wait to be added, while their places in the index are fetched.
 const WINDOW: usize = 64;
@@ -141,7 +141,7 @@ impl Reader {
 
     fn read_hold(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
         let hold = take_hold(bytes, self.last_hold).ok_or(BadSnapshot::UNREADABLE)?;
-        let Ledger { accounts, holds, applied, .. } = &mut self.ledger;
+        let Ledger { accounts, holds, applied, .. } = &self.ledger;
         let currency =
             |slot| (slot < accounts.records.len()).then(|| accounts.records[slot].account.currency);
         let between_accounts = hold.debit != hold.credit
@@ -150,13 +150,16 @@ impl Reader {
         let logged = (1..=applied.0).contains(&hold.turn.position.0);
         require(between_accounts && well_formed && logged, "a hold could never have been opened")?;
         require(hold.turn > self.last_hold, "the holds are out of order")?;
-        require(holds.get(hold.id).is_none(), "two holds have one ID")?;
+        let bank = Caller::Bank(accounts.records[hold.debit].account.bank);
+        require([bank, Caller::Operator].contains(&hold.sender), "a hold was placed by another bank")?;
+        let ambiguous = self.ledger.hold_between(hold.id, hold.debit, hold.credit).is_some();
+        require(holds.get(hold.sender, hold.id).is_none() && !ambiguous, "two holds have one ID")?;
 
-        let held = &mut accounts.records[hold.debit].figures.held;
+        let held = &mut self.ledger.accounts.records[hold.debit].figures.held;
         *held = held.saturating_add(hold.amount);
         self.held_in_all += u128::from(hold.amount);
         self.last_hold = hold.turn;
-        holds.open(hold);
+        self.ledger.holds.open(hold);
         Ok(())
     }
 

@@ -65,6 +65,7 @@ impl Run {
         match self.rng.u8(..100) {
             0..3 => self.open_account(),
             3..45 => self.request(),
+            90..94 => self.request_from_a_party(),
             45..50 => self.expire(),
             50..57 if self.scans.len() < 3 => {
                 self.scans.push((
@@ -99,6 +100,25 @@ impl Run {
         transfers.last_mut().unwrap().linked = false;
         let caller = self.caller();
         self.send(caller, &transfers);
+    }
+
+    /// A bank reuses the ID of an open hold, or closes it, with amounts near the most that banks may move.
+    fn request_from_a_party(&mut self) {
+        let Some((_, held)) = self.rng.choice(self.model.holds()) else { return };
+        let bank = if self.rng.bool() { held.debit.0 } else { held.credit.0 };
+        let other = (bank + self.rng.u64(..ACCOUNTS - 1)) % ACCOUNTS + 1;
+        let large = MAX_BANK_AMOUNT / self.rng.u64(1..3) + self.rng.u64(..2);
+        let choices = [
+            held,
+            Transfer { id: held.id, ..hold(bank, other, 1, 5) },
+            post(held, held.amount.min(large)),
+            void(held),
+            Transfer { kind: void(held).kind, ..pay(other, bank, held.amount) },
+            pay(bank, other, large),
+        ];
+        let [first, second] = [(); 2].map(|()| choices[self.rng.usize(..choices.len())]);
+        let transfers = [Transfer { linked: self.rng.bool(), ..first }, Transfer { linked: false, ..second }];
+        self.send(Caller::Bank(BankId(bank as u32)), &transfers);
     }
 
     fn transfer(&mut self) -> Transfer {

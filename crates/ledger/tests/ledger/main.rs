@@ -7,4 +7,5 @@ mod expiry;
 mod model;
 mod rules;
 mod snapshots;
+mod transfer_ids;
 mod world;

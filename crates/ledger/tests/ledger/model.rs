@@ -10,8 +10,8 @@ use mendlog_ledger::*;
 pub struct Model {
     accounts: BTreeMap<AccountId, Account>,
     /// Every accepted transfer. All else is worked out from these.
-    history: Vec<(Position, Timestamp, Transfer)>,
-    owned: BTreeSet<TransferId>,
+    history: Vec<(Position, Timestamp, Caller, Transfer)>,
+    owned: BTreeSet<(Caller, TransferId)>,
 }
 
 impl Model {
@@ -37,11 +37,11 @@ impl Model {
         for chain in all.split_inclusive(|transfer| !transfer.linked) {
             let (before, start, mut failed) = (self.history.clone(), postings.len(), false);
             for transfer in chain {
-                let duplicate = transfer.id != TransferId::NIL && !self.owned.insert(transfer.id);
+                let duplicate = transfer.id != TransferId::NIL && !self.owned.insert((caller, transfer.id));
                 let outcome = match (duplicate, failed) {
                     (true, _) => DuplicateId,
                     (_, true) => ChainFailed,
-                    _ => self.judge(caller, transfer),
+                    _ => self.judge(caller, transfer, &self.history[before.len()..]),
                 };
                 let trail = |id| {
                     let standing = self.standing(id).filter(|_| outcome == Accepted)?;
@@ -50,7 +50,7 @@ impl Model {
                 let posting =
                     Posting { outcome, debit: trail(transfer.debit), credit: trail(transfer.credit) };
                 if outcome == Accepted {
-                    self.history.push((first + postings.len() as u64, time, *transfer));
+                    self.history.push((first + postings.len() as u64, time, caller, *transfer));
                 } else if !std::mem::replace(&mut failed, true) {
                     self.history = before.clone();
                     postings[start..].fill(ChainFailed.into());
@@ -61,7 +61,13 @@ impl Model {
         postings
     }
 
-    fn judge(&self, caller: Caller, transfer: &Transfer) -> Outcome {
+    /// `chain` is the part of the history that the transfer's chain has added.
+    fn judge(
+        &self,
+        caller: Caller,
+        transfer: &Transfer,
+        chain: &[(Position, Timestamp, Caller, Transfer)],
+    ) -> Outcome {
         let (Some(payer), Some(payee)) = (self.standing(transfer.debit), self.standing(transfer.credit))
         else {
             return AccountNotFound;
@@ -70,14 +76,24 @@ impl Model {
         let owns =
             |state: AccountState| caller == Caller::Operator || caller == Caller::Bank(state.account.bank);
         let closes = transfer.kind.closes().is_some();
-        let hold = self.holds().into_iter().find(|(_, hold)| Some(hold.id) == transfer.kind.closes());
-        let misfit = hold.is_some_and(|(_, hold)| {
+        let holds = self.holds_with_senders();
+        let own = holds
+            .iter()
+            .find(|(_, sender, hold)| *sender == caller && Some(hold.id) == transfer.kind.closes());
+        let hold = holds.iter().find(|(.., hold)| is_closed_by(hold, transfer)).or(own);
+        let twin = holds.iter().any(|(.., hold)| {
+            (hold.id, hold.debit, hold.credit) == (transfer.id, transfer.debit, transfer.credit)
+        });
+        let misfit = hold.is_some_and(|(.., hold)| {
             let short = transfer.amount < hold.amount && !moves(transfer);
             (hold.debit, hold.credit) != (transfer.debit, transfer.credit)
                 || transfer.amount > hold.amount
                 || short
         });
         let left = i128::from(payer.balance) - i128::from(payer.held) - amount;
+        let chain = chain.iter().map(|(.., it)| it).chain([transfer]);
+        let not_voids = chain.filter(|it| !matches!(it.kind, TransferKind::Void { .. }));
+        let total: i128 = not_voids.map(|it| i128::from(it.amount)).sum();
         let refusals = [
             (NotPermitted, !(owns(payer) || closes && owns(payee))),
             (CurrencyMismatch, payer.account.currency != payee.account.currency),
@@ -85,6 +101,8 @@ impl Model {
             (HoldMismatch, misfit),
             (InsufficientFunds, !closes && left < -i128::from(payer.account.overdraft_limit)),
             (Overflow, moves(transfer) && i128::from(payee.balance) + amount > i64::MAX.into()),
+            (Overflow, caller != Caller::Operator && (total > 1 << 56 || !closes && left < -(1 << 56))),
+            (HoldIdInUse, matches!(transfer.kind, TransferKind::Hold { .. }) && twin),
         ];
         refusals
             .into_iter()
@@ -99,7 +117,7 @@ impl Model {
             self.holds().iter().filter(|(_, hold)| hold.debit == id).map(|(_, hold)| hold.amount).sum();
         let state = AccountState { account: *self.accounts.get(&id)?, balance: 0, held };
         let mut standing = Standing { state, newest: None, count: 0 };
-        for (position, _, transfer) in
+        for (position, .., transfer) in
             self.history.iter().filter(|(.., it)| it.debit == id || it.credit == id)
         {
             let (side, sign) = if transfer.debit == id { (Side::Debit, -1) } else { (Side::Credit, 1) };
@@ -112,17 +130,29 @@ impl Model {
 
     /// The open holds with their deadlines, soonest first.
     pub fn holds(&self) -> Vec<(Timestamp, Transfer)> {
+        self.holds_with_senders().into_iter().map(|(deadline, _, hold)| (deadline, hold)).collect()
+    }
+
+    fn holds_with_senders(&self) -> Vec<(Timestamp, Caller, Transfer)> {
         let mut holds = Vec::new();
-        for &(_, time, transfer) in &self.history {
+        for &(_, time, sender, transfer) in &self.history {
             if let TransferKind::Hold { timeout_seconds } = transfer.kind {
-                holds.push((Timestamp(time.0 + u64::from(timeout_seconds) * 1_000_000_000), transfer));
-            } else if let Some(closed) = transfer.kind.closes() {
-                holds.retain(|(_, hold)| hold.id != closed);
+                holds.push((
+                    Timestamp(time.0 + u64::from(timeout_seconds) * 1_000_000_000),
+                    sender,
+                    transfer,
+                ));
+            } else if transfer.kind.closes().is_some() {
+                holds.retain(|(.., hold)| !is_closed_by(hold, &transfer));
             }
         }
-        holds.sort_by_key(|&(deadline, _)| deadline);
+        holds.sort_by_key(|&(deadline, ..)| deadline);
         holds
     }
+}
+
+fn is_closed_by(hold: &Transfer, closing: &Transfer) -> bool {
+    (Some(hold.id), hold.debit, hold.credit) == (closing.kind.closes(), closing.debit, closing.credit)
 }
 
 fn moves(transfer: &Transfer) -> bool {

@@ -85,7 +85,7 @@ fn a_bank_debits_only_its_own_accounts_but_either_party_may_close_a_hold() {
 
     assert_eq!(world.as_bank(3).request([post(holds[0], 5), void(holds[0])]), [NotPermitted; 2]);
     let diverted = Transfer { credit: AccountId(3), ..post(holds[0], 5) };
-    assert_eq!(world.send(diverted), HoldMismatch);
+    assert_eq!(world.send(diverted), HoldNotOpen);
     world.as_bank(2).accept(post(holds[0], 5));
     world.as_bank(1).accept(void(holds[1]));
 }

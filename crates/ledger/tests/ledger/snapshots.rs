@@ -22,7 +22,7 @@ fn the_bytes_are_as_documented() {
         b"\x02\0\0\0\0\0\0\0GBP",
         &[2, 0, 2 * 4 + 1, 6, 2],
         &0xab_u128.to_be_bytes(),
-        &[0, 1, 9, 0x80, 0x94, 0xeb, 0xdc, 0x03, 4],
+        &[0, 1, 9, 0, 0x80, 0x94, 0xeb, 0xdc, 0x03, 4],
     ];
     assert_eq!(small_world().snapshot(), expected.concat());
     assert_eq!(World::new(1).snapshot(), [0, 0, 0]);
@@ -133,7 +133,8 @@ fn a_snapshot_of_a_ledger_that_cannot_be_is_refused() {
         (54, 0, "a hold could never have been opened"),
         (53, 0, "a hold could never have been opened"),
         (53, 2, "a hold could never have been opened"),
-        (60, 5, "a hold could never have been opened"),
+        (55, 3, "placed by another bank"),
+        (61, 5, "a hold could never have been opened"),
     ] {
         let mut bytes = small_world().snapshot();
         bytes[offset] = byte;
@@ -155,7 +156,7 @@ fn a_snapshot_with_a_hold_in_it_twice_is_refused() {
     let mut good = small_world().snapshot();
     good[2] = 2;
     for (id, later, why) in [(0xab_u128, 1, "two holds have one ID"), (0xcd, 0, "out of order")] {
-        let bytes = [&good[..], &id.to_be_bytes(), &[0, 1, 9, later, 4]].concat();
+        let bytes = [&good[..], &id.to_be_bytes(), &[0, 1, 9, 0, later, 4]].concat();
         assert!(restore(&bytes, 5, 1).err().unwrap().to_string().contains(why));
     }
 }
@@ -173,7 +174,8 @@ fn with_any_byte_changed_a_snapshot_is_refused_or_is_exactly_another_ledger() {
         world.ledger = ledger;
         world.next.0 = 1 << 40;
         assert_eq!(world.snapshot(), bytes);
-        let due = world.ledger.due(mendlog_base::Timestamp(u64::MAX), 9);
+        world.time.0 = u64::MAX;
+        let due = world.ledger.due(world.time, 9);
         assert_eq!(world.request(due), [Outcome::Accepted; 3]);
     }
 }

@@ -11,7 +11,7 @@ pub struct World {
     pub caller: Caller,
     pub time: Timestamp,
     pub next: Position,
-    owned: BTreeSet<TransferId>,
+    owned: BTreeSet<(Caller, TransferId)>,
 }
 
 impl World {
@@ -29,8 +29,9 @@ impl World {
 
     pub fn apply(&mut self, operations: &[Operation]) -> Vec<Posting> {
         let transfers = operations.iter().map(Operation::as_transfer);
-        let taken =
-            Vec::from_iter(transfers.map(|it| it.is_some_and(|transfer| !self.owned.insert(transfer.id))));
+        let taken = Vec::from_iter(
+            transfers.map(|it| it.is_some_and(|transfer| !self.owned.insert((self.caller, transfer.id)))),
+        );
         // What is already in `out` must be left alone.
         let mut out = vec![Outcome::Overflow.into()];
         self.ledger.apply(self.caller, self.time, self.next, operations, &taken, &mut out);

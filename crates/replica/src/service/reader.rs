@@ -98,7 +98,7 @@ impl Errand {
         match self {
             _ if self.items() <= LIGHT_ITEMS => Kind::Light,
             _ if self.items() <= PAGE_ITEMS => Kind::Page,
-            Self::Query(_, _, Query::Transfers(_)) => Kind::Search,
+            Self::Query(_, _, Query::Transfers(_) | Query::TransfersFrom(..)) => Kind::Search,
             _ => Kind::Heavy,
         }
     }

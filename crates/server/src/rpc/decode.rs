@@ -34,9 +34,16 @@ pub fn account_ids(request: &api::GetAccountsRequestView) -> Result<Query> {
     list("ids", &request.ids, |&id| Ok(AccountId(id))).map(Query::Accounts)
 }
 
-pub fn transfer_ids(request: &api::GetTransfersRequestView) -> Result<Query> {
+pub fn transfer_ids(caller: Caller, request: &api::GetTransfersRequestView) -> Result<Query> {
     let id = |text: &&str| api::id::parse(text).map(TransferId).ok_or(" must be a UUID, with its hyphens");
-    list("ids", &request.ids, id).map(Query::Transfers)
+    let ids = list("ids", &request.ids, id)?;
+    match (request.own_only, request.sender_bank) {
+        (false, None) => Ok(Query::Transfers(ids)),
+        (true, None) => Ok(Query::TransfersFrom(caller, ids)),
+        (false, Some(0)) => Ok(Query::TransfersFrom(Caller::Operator, ids)),
+        (false, Some(bank)) => Ok(Query::TransfersFrom(Caller::Bank(BankId(bank)), ids)),
+        (true, Some(_)) => Err(ConnectError::invalid_argument("sender_bank must not be set with own_only")),
+    }
 }
 
 pub fn statement(request: &api::GetStatementRequestView) -> Result<Query> {

@@ -155,7 +155,9 @@ fn size_up(call: &Call) -> (CallKind, usize) {
     match call {
         Call::Write(request) => (CallKind::Write, request.size()),
         Call::Read(_, Query::Accounts(ids)) => (CallKind::Read, ids.len() * size_of::<AccountState>()),
-        Call::Read(_, Query::Transfers(ids)) => (CallKind::Read, entries(ids.len())),
+        Call::Read(_, Query::Transfers(ids) | Query::TransfersFrom(_, ids)) => {
+            (CallKind::Read, entries(ids.len()))
+        }
         Call::Read(_, Query::Statement { limit, .. }) => (CallKind::Read, entries(*limit)),
         Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),
         Call::Await(_) => (CallKind::Feed, 0),

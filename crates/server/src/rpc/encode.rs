@@ -47,7 +47,10 @@ pub fn entries(entries: Vec<Entry>) -> Vec<api::Entry> {
 fn entry(entry: Entry) -> api::Entry {
     let mut message = api::Entry { position: entry.position.0, time: entry.time.0, ..Default::default() };
     if let Some(request) = entry.request {
-        message.client_id = api::id::format(request.client.0);
+        // It is nil if it was redacted.
+        if request.client.0 != 0 {
+            message.client_id = api::id::format(request.client.0);
+        }
         message.request_number = request.number;
         if let Caller::Bank(bank) = request.caller {
             message.sender_bank = bank.0;

@@ -102,7 +102,8 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::GetTransfersRequest>,
     ) -> ServiceResult<api::GetTransfersResponse> {
-        let answer = self.read(&context, decode::transfer_ids(request.view())?).await?;
+        let query = decode::transfer_ids(Visitor::of(&context)?.caller, request.view())?;
+        let answer = self.read(&context, query).await?;
         let Found::Transfers(entries) = answer.found else { return Err(encode::mismatch()) };
         let entries = encode::entries(entries);
         Response::ok(api::GetTransfersResponse { position: answer.position.0, entries, ..Default::default() })

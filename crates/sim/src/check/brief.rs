@@ -21,7 +21,9 @@ impl Display for Brief<'_, Call> {
         match self.0 {
             Call::Write(request) => write!(f, "{}, of {} entries", Brief(&request.id()), request.count()),
             Call::Read(_, Query::Accounts(ids)) => write!(f, "look up {} accounts", ids.len()),
-            Call::Read(_, Query::Transfers(ids)) => write!(f, "look up {} transfers", ids.len()),
+            Call::Read(_, Query::Transfers(ids) | Query::TransfersFrom(_, ids)) => {
+                write!(f, "look up {} transfers", ids.len())
+            }
             Call::Read(_, query) => write!(f, "{query:?}"),
             other => write!(f, "{other:?}"),
         }

@@ -230,9 +230,8 @@ impl Replay<'_> {
         let Some((operation @ Operation::Transfer(transfer), _)) = entry.result else {
             Promise::Verified.broken(format_args!("no client sent {entry:?}"));
         };
-        let early =
-            |hold| self.model.deadlines().any(|(open, deadline)| open == hold && entry.time < deadline);
-        let is_due = matches!(transfer.kind, TransferKind::Expire { hold } if !early(hold));
+        let is_due =
+            matches!(transfer.kind, TransferKind::Expire { .. }) && self.model.was_due(transfer, entry.time);
         ensure!(is_due, Promise::Ledger, "the cluster wrote {entry:?}, which is not an expiry that was due");
         if self.run(Caller::Operator, &[operation], tally) == [Outcome::Accepted] {
             tally.reach(Mark::HoldExpired);

@@ -14,14 +14,27 @@ use crate::seconds;
 #[derive(Default)]
 pub(crate) struct Model {
     money: Money,
-    /// The first entry to use each ID.
-    pub(crate) owners: BTreeMap<TransferId, Position>,
+    /// For each ID, the first entry of each sender that has used it, oldest first.
+    owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
+    /// The deadlines of the holds that have ever been accepted under each name.
+    timeouts: BTreeMap<HoldName, Vec<Timestamp>>,
 }
+
+/// What a post, void or expiry names a hold by: its ID, its debit account and its credit account.
+pub(crate) type HoldName = (TransferId, AccountId, AccountId);
+
+/// The hold that a transfer closes or, if it closes none, the one that it would be.
+pub(crate) fn hold_name(transfer: Transfer) -> HoldName {
+    (transfer.kind.closes().unwrap_or(transfer.id), transfer.debit, transfer.credit)
+}
+
+/// The most that a bank may move or hold in one chain, or overdraw an account by.
+const BANK_RANGE: i128 = 1 << 56;
 
 #[derive(Clone, Default)]
 struct Money {
     accounts: BTreeMap<AccountId, AccountState>,
-    open_holds: BTreeMap<TransferId, (Transfer, Timestamp)>,
+    open_holds: BTreeMap<HoldName, (Caller, Transfer, Timestamp)>,
 }
 
 impl Model {
@@ -35,7 +48,17 @@ impl Model {
 
     /// When each open hold times out.
     pub(crate) fn deadlines(&self) -> impl Iterator<Item = (TransferId, Timestamp)> {
-        self.money.open_holds.iter().map(|(&id, &(_, deadline))| (id, deadline))
+        self.money.open_holds.iter().map(|(&(id, ..), &(.., deadline))| (id, deadline))
+    }
+
+    /// Whether a hold that `expiry` names had timed out by `time`. It may have been closed since.
+    pub(crate) fn was_due(&self, expiry: Transfer, time: Timestamp) -> bool {
+        self.timeouts.get(&hold_name(expiry)).is_some_and(|deadlines| deadlines.iter().any(|&it| it <= time))
+    }
+
+    /// Each sender that has used the ID, with the position of its first entry. Oldest first.
+    pub(crate) fn owners(&self, id: TransferId) -> &[(Caller, Position)] {
+        self.owners.get(&id).map_or(&[], Vec::as_slice)
     }
 
     /// Runs one request, or one expiry, whose entries start at `first`.
@@ -50,14 +73,22 @@ impl Model {
         for chain in operations.split_inclusive(|operation| !is_linked(operation)) {
             let (start, before) = (outcomes.len(), (chain.len() > 1).then(|| self.money.clone()));
             let mut failed = false;
+            let mut chain_total = 0;
             for operation in chain {
                 let outcome = match *operation {
                     Operation::Account(account) => self.money.open(account),
-                    Operation::Transfer(transfer) if !self.claim(transfer, first + outcomes.len() as u64) => {
+                    Operation::Transfer(transfer)
+                        if !self.claim(caller, transfer, first + outcomes.len() as u64) =>
+                    {
                         Outcome::DuplicateId
                     }
                     Operation::Transfer(_) if failed => Outcome::ChainFailed,
-                    Operation::Transfer(transfer) => self.money.transfer(caller, time, transfer),
+                    Operation::Transfer(transfer) => {
+                        if !matches!(transfer.kind, TransferKind::Void { .. }) {
+                            chain_total += i128::from(transfer.amount);
+                        }
+                        self.money.transfer(caller, time, transfer, chain_total)
+                    }
                 };
                 failed |= outcome != Outcome::Accepted;
                 outcomes.push(outcome);
@@ -68,11 +99,25 @@ impl Model {
                 undone.for_each(|outcome| *outcome = Outcome::ChainFailed);
             }
         }
+        for (operation, &outcome) in operations.iter().zip(&outcomes) {
+            if let (&Operation::Transfer(hold), Outcome::Accepted) = (operation, outcome)
+                && let TransferKind::Hold { timeout_seconds } = hold.kind
+            {
+                self.timeouts
+                    .entry(hold_name(hold))
+                    .or_default()
+                    .push(time + seconds(timeout_seconds.into()));
+            }
+        }
         outcomes
     }
 
-    fn claim(&mut self, transfer: Transfer, position: Position) -> bool {
-        transfer.id == TransferId::NIL || *self.owners.entry(transfer.id).or_insert(position) == position
+    fn claim(&mut self, caller: Caller, transfer: Transfer, position: Position) -> bool {
+        let is_new = self.owners(transfer.id).iter().all(|&(sender, _)| sender != caller);
+        if is_new && transfer.id != TransferId::NIL {
+            self.owners.entry(transfer.id).or_default().push((caller, position));
+        }
+        is_new
     }
 }
 
@@ -89,18 +134,28 @@ impl Money {
         Outcome::Accepted
     }
 
-    fn transfer(&mut self, caller: Caller, time: Timestamp, transfer: Transfer) -> Outcome {
+    /// `chain_total` is what the chain moves or holds, up to and including this transfer.
+    fn transfer(
+        &mut self,
+        caller: Caller,
+        time: Timestamp,
+        transfer: Transfer,
+        chain_total: i128,
+    ) -> Outcome {
         let accounts = (self.accounts.get(&transfer.debit), self.accounts.get(&transfer.credit));
         let (Some(&(mut debit)), Some(&(mut credit))) = accounts else { return Outcome::AccountNotFound };
-        if let Some(refusal) = self.refusal(caller, transfer, debit, credit) {
+        if let Some(refusal) = self.refusal((caller, time), transfer, debit, credit, chain_total) {
             return refusal;
         }
-        if let Some((hold, _)) = transfer.kind.closes().and_then(|hold| self.open_holds.remove(&hold)) {
+        if let Some((_, hold, _)) =
+            transfer.kind.closes().and_then(|_| self.open_holds.remove(&hold_name(transfer)))
+        {
             debit.held -= hold.amount;
         }
         if let TransferKind::Hold { timeout_seconds } = transfer.kind {
             debit.held += transfer.amount;
-            self.open_holds.insert(transfer.id, (transfer, time + seconds(timeout_seconds.into())));
+            self.open_holds
+                .insert(hold_name(transfer), (caller, transfer, time + seconds(timeout_seconds.into())));
         }
         if moves_money(transfer) {
             debit.balance -= transfer.amount as i64;
@@ -113,13 +168,23 @@ impl Money {
     /// The lowest that applies.
     fn refusal(
         &self,
-        caller: Caller,
+        (caller, time): (Caller, Timestamp),
         transfer: Transfer,
         debit: AccountState,
         credit: AccountState,
+        chain_total: i128,
     ) -> Option<Outcome> {
         let (closes, amount) = (transfer.kind.closes(), i128::from(transfer.amount));
-        let hold = closes.and_then(|hold| self.open_holds.get(&hold)).map(|&(hold, _)| hold);
+        let named = self.open_holds.get(&hold_name(transfer));
+        let own = || {
+            self.open_holds.values().find(|(sender, hold, _)| (*sender, Some(hold.id)) == (caller, closes))
+        };
+        let hold = match transfer.kind {
+            TransferKind::Immediate | TransferKind::Hold { .. } => None,
+            TransferKind::Post { .. } | TransferKind::Void { .. } => named.or_else(own),
+            TransferKind::Expire { .. } => named.filter(|&&(.., deadline)| deadline <= time),
+        };
+        let hold = hold.map(|&(_, hold, _)| hold);
         let fits = |hold: Transfer| {
             let in_part = moves_money(transfer) && transfer.amount < hold.amount;
             (hold.debit, hold.credit) == (transfer.debit, transfer.credit)
@@ -128,6 +193,8 @@ impl Money {
         let available =
             i128::from(debit.balance) - i128::from(debit.held) + i128::from(debit.account.overdraft_limit);
         let room = i128::from(i64::MAX) - i128::from(credit.balance);
+        let overdrawn = amount + i128::from(debit.held) - i128::from(debit.balance);
+        let beyond_banks = chain_total > BANK_RANGE || closes.is_none() && overdrawn > BANK_RANGE;
         let refusals = [
             (Outcome::NotPermitted, !(owns(caller, debit) || closes.is_some() && owns(caller, credit))),
             (Outcome::CurrencyMismatch, debit.account.currency != credit.account.currency),
@@ -135,6 +202,8 @@ impl Money {
             (Outcome::HoldMismatch, hold.is_some_and(|hold| !fits(hold))),
             (Outcome::InsufficientFunds, closes.is_none() && amount > available),
             (Outcome::Overflow, moves_money(transfer) && amount > room),
+            (Outcome::Overflow, caller != Caller::Operator && beyond_banks),
+            (Outcome::HoldIdInUse, matches!(transfer.kind, TransferKind::Hold { .. }) && named.is_some()),
         ];
         refusals.into_iter().find_map(|(outcome, applies)| applies.then_some(outcome))
     }

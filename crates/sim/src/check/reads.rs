@@ -2,7 +2,7 @@
 
 use mendlog_base::Position;
 use mendlog_books::{Entry, Found, Query};
-use mendlog_ledger::{AccountId, Caller, Operation, Outcome};
+use mendlog_ledger::{AccountId, Caller, ClientId, Operation, Outcome, RequestId, TransferId};
 
 use super::model::Model;
 
@@ -14,8 +14,10 @@ pub(crate) fn is_right(model: &Model, log: &[Entry], caller: Caller, query: &Que
             visible.filter_map(|&id| model.account(id)).eq(states.iter().copied())
         }
         (Query::Transfers(ids), Found::Transfers(entries)) => {
-            let owners = ids.iter().filter_map(|id| model.owners.get(id));
-            shows(model, caller, owners.map(|position| &log[position.0 as usize - 1]), entries)
+            look_up(model, log, caller, None, ids) == *entries
+        }
+        (Query::TransfersFrom(sender, ids), Found::Transfers(entries)) => {
+            look_up(model, log, caller, Some(*sender), ids) == *entries
         }
         (&Query::Statement { account, .. }, Found::NoAccount) => !model.may_see(caller, account),
         (&Query::Statement { account, before, limit }, Found::Statement(state, entries)) => {
@@ -25,7 +27,7 @@ pub(crate) fn is_right(model: &Model, log: &[Entry], caller: Caller, query: &Que
                 earlier.filter(|entry| is_accepted_transfer(entry) && names(entry, |id| id == account));
             model.may_see(caller, account)
                 && model.account(account) == Some(*state)
-                && lines.take(limit).eq(entries)
+                && lines.take(limit).map(|entry| shown_to(caller, entry)).eq(entries.iter().cloned())
         }
         (&Query::Log { after, limit }, Found::Log { entries, through }) => {
             let end = Position(log.len() as u64);
@@ -37,6 +39,43 @@ pub(crate) fn is_right(model: &Model, log: &[Entry], caller: Caller, query: &Que
         }
         _ => false,
     }
+}
+
+/// What `GetTransfers` must answer.
+fn look_up(
+    model: &Model,
+    log: &[Entry],
+    caller: Caller,
+    sender: Option<Caller>,
+    ids: &[TransferId],
+) -> Vec<Entry> {
+    let mut answer = Vec::new();
+    for (nth, &id) in ids.iter().enumerate() {
+        let owners = model.owners(id);
+        let only = sender.or(owners.iter().map(|&(owner, _)| owner).find(|&owner| owner == caller));
+        let mut found = Vec::new();
+        for &(owner, position) in owners.iter().filter(|&&(owner, _)| only.is_none_or(|only| only == owner)) {
+            let entry = &log[position.0 as usize - 1];
+            let is_theirs = names(entry, |id| model.may_see(caller, id));
+            let is_wanted = only.is_some() || is_accepted_transfer(entry);
+            if caller == Caller::Operator || caller == owner || is_theirs && is_wanted {
+                found.push(shown_to(caller, entry));
+            }
+        }
+        if found.len() == 1 || !ids[..nth].contains(&id) {
+            answer.extend(found);
+        }
+    }
+    answer
+}
+
+/// A bank is told who sent another's entry, but not under which client ID and request number.
+fn shown_to(caller: Caller, entry: &Entry) -> Entry {
+    let request = entry.request.map(|id| match caller == Caller::Operator || caller == id.caller {
+        true => id,
+        false => RequestId { caller: id.caller, client: ClientId(0), number: 0 },
+    });
+    Entry { request, ..entry.clone() }
 }
 
 /// The operator is shown all of `due`. A bank is shown nothing that does not name one of its accounts, and
@@ -52,8 +91,10 @@ fn shows<'a>(
     }
     let mut shown = shown.iter().peekable();
     let all_in_order = due.all(|entry| {
-        let (is_shown, is_theirs) =
-            (shown.next_if_eq(&entry).is_some(), names(entry, |id| model.may_see(caller, id)));
+        let (is_shown, is_theirs) = (
+            shown.next_if_eq(&&shown_to(caller, entry)).is_some(),
+            names(entry, |id| model.may_see(caller, id)),
+        );
         let is_their_own = entry.request.is_some_and(|request| request.caller == caller);
         let was_accepted = matches!(entry.result, Some((_, Outcome::Accepted)));
         if is_shown { is_theirs || is_their_own } else { !(is_theirs && was_accepted) }

@@ -10,6 +10,7 @@ use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_books::Entry;
 use mendlog_ledger::{Operation, Outcome, RequestId, TransferKind};
 
+use super::model::hold_name;
 use super::{Promise, ensure};
 use crate::{Clock, Mark, Setup, Tally, millis, seconds};
 
@@ -64,11 +65,13 @@ impl Stopwatch {
             let Some((Operation::Transfer(transfer), Outcome::Accepted)) = entry.result else { continue };
             match (transfer.kind, entry.request) {
                 (TransferKind::Hold { timeout_seconds }, Some(request)) => {
-                    deadlines
-                        .insert(transfer.id, self.first_sent[&request] + seconds(timeout_seconds.into()));
+                    deadlines.insert(
+                        hold_name(transfer),
+                        self.first_sent[&request] + seconds(timeout_seconds.into()),
+                    );
                 }
-                (TransferKind::Expire { hold }, _) => {
-                    let early = deadlines[&hold].saturating_sub(committed);
+                (TransferKind::Expire { .. }, _) => {
+                    let early = deadlines[&hold_name(transfer)].saturating_sub(committed);
                     ensure!(
                         early <= TOLERANCE + self.error * 2,
                         Promise::Ledger,

@@ -3,8 +3,8 @@
 use mendlog_base::Position;
 use mendlog_books::Query;
 use mendlog_ledger::{
-    Account, AccountId, BankId, Caller, ClientId, Currency, MAX_AMOUNT, MAX_ITEMS, Operation, Reference,
-    Request, RequestId, Transfer, TransferId, TransferKind,
+    Account, AccountId, BankId, Caller, ClientId, Currency, MAX_AMOUNT, MAX_BANK_AMOUNT, MAX_ITEMS,
+    Operation, Reference, Request, RequestId, Transfer, TransferId, TransferKind,
 };
 
 use crate::Dice;
@@ -63,7 +63,11 @@ impl Workload {
         let (count, somewhere) = (self.dice.scale(1..=12), Position(self.dice.within(0..=end.0 + 2)));
         let query = match self.dice.below(4) {
             0 => Query::Accounts((0..count).map(|_| self.account()).collect()),
-            1 => Query::Transfers((0..count).map(|_| self.old_id()).collect()),
+            1 => {
+                let ids = (0..count).map(|_| self.old_id()).collect();
+                let sender = self.clients[self.dice.below(self.clients.len())].caller;
+                if self.dice.one_in(3) { Query::TransfersFrom(sender, ids) } else { Query::Transfers(ids) }
+            }
             2 => Query::Statement {
                 account: self.account(),
                 before: self.dice.one_in(2).then_some(somewhere + 1),
@@ -114,6 +118,9 @@ impl Workload {
     }
 
     fn transfer(&mut self, caller: Caller) -> Transfer {
+        if !self.holds.is_empty() && self.dice.one_in(20) {
+            return self.rival_hold(caller);
+        }
         let id = if self.dice.one_in(20) { self.old_id() } else { TransferId(self.dice.uuid()) };
         self.transfers.push(id);
         let text = &"invoice 2027/0042, with our thanks."[..self.dice.scale(0..=35) as usize];
@@ -130,12 +137,26 @@ impl Workload {
         Transfer { id, reference: Reference::new(text).expect("it fits"), ..terms }
     }
 
+    /// A hold under the ID of a recent one, which is often another sender's, and sometimes between the same accounts.
+    fn rival_hold(&mut self, caller: Caller) -> Transfer {
+        let original = self.holds[self.holds.len() - self.dice.scale(1..=self.holds.len() as u64) as usize];
+        let elsewhere = Transfer { id: original.id, kind: original.kind, ..self.payment(caller) };
+        let rival = if self.dice.one_in(2) { original } else { elsewhere };
+        self.transfers.push(rival.id);
+        self.holds.push(rival);
+        rival
+    }
+
     fn payment(&mut self, caller: Caller) -> Transfer {
         let is_theirs = |debit: &AccountId| caller == Caller::Operator || caller == bank_of(debit.0);
         let debit = (0..6).map(|_| self.account()).find(is_theirs).unwrap_or(AccountId(1));
         let credit = (0..3).map(|_| self.account()).find(|&credit| credit != debit);
         let huge = self.dice.one_in(30);
-        let amount = if huge { MAX_AMOUNT >> self.dice.below(2) } else { self.dice.scale(1..=1000) };
+        let amount = if huge {
+            self.dice.of(&[MAX_AMOUNT, MAX_AMOUNT / 2, MAX_BANK_AMOUNT])
+        } else {
+            self.dice.scale(1..=1000)
+        };
         crate::transfer(debit.0, credit.map_or(debit.0 + 1, |credit| credit.0), amount)
     }
 

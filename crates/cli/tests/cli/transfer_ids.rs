@@ -1,0 +1,106 @@
+//! A hostile bank against another bank's transfer IDs, balances and request counter, on a real cluster.
+//!
+//! Bank N owns account N. Bank 1 pays bank 2, and bank 3 is hostile.
+
+use std::time::Duration;
+
+use mendlog_client::{Account, AccountId, Client, Entry, Outcome, Transfer, Uuid};
+
+use crate::cluster::Cluster;
+
+fn banks(cluster: &Cluster) -> [Client; 3] {
+    [1, 2, 3].map(|bank| cluster.client_as(&format!("certs/bank-{bank}")))
+}
+
+fn pay(debit: u64, credit: u64, amount: u64) -> Transfer {
+    Transfer::new(AccountId(debit), AccountId(credit), amount)
+}
+
+fn hold(debit: u64, credit: u64, amount: u64) -> Transfer {
+    Transfer::hold(AccountId(debit), AccountId(credit), amount, Duration::from_secs(600))
+}
+
+async fn outcome(client: &Client, transfer: Transfer) -> Outcome {
+    client.submit(vec![transfer]).await.unwrap().outcomes[0]
+}
+
+/// The sender and amount of each entry.
+fn summary(entries: Vec<Entry>) -> Vec<(Option<u32>, u64)> {
+    entries.iter().map(|entry| (entry.sender_bank, entry.transfer().unwrap().amount)).collect()
+}
+
+#[tokio::test]
+async fn a_bank_can_neither_spoil_nor_detect_nor_shadow_another_banks_id() {
+    let cluster = Cluster::secure(1).await;
+    let [payer, payee, hostile] = banks(&cluster);
+    let [refused_first, paid_first, used_first] = [(); 3].map(|()| Uuid::new_v4());
+
+    assert_eq!(outcome(&hostile, pay(1, 2, 1).with_id(refused_first)).await, Outcome::NotPermitted);
+    assert_eq!(outcome(&hostile, pay(3, 2, 1).with_id(paid_first)).await, Outcome::Accepted);
+    for id in [refused_first, paid_first, used_first] {
+        assert_eq!(outcome(&payer, pay(1, 2, 70).with_id(id)).await, Outcome::Accepted);
+        assert_eq!(summary(payer.transfers(&[id]).await.unwrap()), [(Some(1), 70)]);
+    }
+    assert_eq!(hostile.transfers(&[used_first]).await.unwrap(), []);
+    assert_eq!(outcome(&hostile, pay(3, 1, 1).with_id(used_first)).await, Outcome::Accepted);
+
+    assert_eq!(summary(payee.transfers(&[refused_first]).await.unwrap()), [(Some(1), 70)]);
+    assert_eq!(summary(payee.transfers(&[paid_first]).await.unwrap()), [(Some(3), 1), (Some(1), 70)]);
+}
+
+#[tokio::test]
+async fn a_hold_reference_finds_only_a_hold_between_the_accounts_that_it_names() {
+    let cluster = Cluster::secure(1).await;
+    let [payer, payee, hostile] = banks(&cluster);
+    let held = hold(1, 2, 70);
+    payer.pay(held.clone()).await.unwrap();
+
+    for (debit, credit) in [(1, 3), (3, 1), (3, 2)] {
+        let guess = hold(debit, credit, 70).with_id(held.id).void();
+        assert_eq!(outcome(&hostile, guess).await, Outcome::HoldNotOpen);
+    }
+    let decoy = hold(3, 2, 1).with_id(held.id);
+    hostile.pay(decoy.clone()).await.unwrap();
+    payee.pay(held.post(70)).await.unwrap();
+    payee.pay(decoy.void()).await.unwrap();
+}
+
+#[tokio::test]
+async fn overflow_tells_a_bank_nothing_about_the_payees_balance() {
+    const MAX: u64 = i64::MAX as u64;
+    let cluster = Cluster::secure(1).await;
+    let [_, _, hostile] = banks(&cluster);
+    let account = |id, bank| Account::new(AccountId(id), bank, "GBP").with_overdraft_limit(MAX);
+    let operator = cluster.client_as("certs/operator");
+    let accounts = vec![account(10, 1), account(20, 2), account(30, 3)];
+    operator.create_accounts(accounts).await.unwrap().all_accepted().unwrap();
+    operator.pay(pay(10, 20, 1000)).await.unwrap();
+
+    // The second transfer always fails, so the probe costs nothing.
+    let probe = async |client: &Client, amount| {
+        client.submit(vec![pay(30, 20, amount).linked(), pay(30, 99, 1)]).await.unwrap().outcomes
+    };
+    assert_eq!(probe(&hostile, MAX - 1000).await, probe(&hostile, MAX - 999).await);
+    assert_eq!(probe(&operator, MAX - 1000).await[0], Outcome::ChainFailed);
+    assert_eq!(probe(&operator, MAX - 999).await[0], Outcome::Overflow);
+}
+
+#[tokio::test]
+async fn only_the_sender_and_the_operator_see_a_client_id_and_request_number() {
+    let cluster = Cluster::secure(1).await;
+    let [payer, payee, _] = banks(&cluster);
+    let operator = cluster.client_as("certs/operator");
+    let payment = pay(1, 2, 70);
+    let position = payer.pay(payment.clone()).await.unwrap();
+
+    for (reader, account, sees_name) in [(&payer, 1, true), (&operator, 2, true), (&payee, 2, false)] {
+        let mut entries = reader.transfers(&[payment.id]).await.unwrap();
+        entries.extend(reader.statement(AccountId(account), None, 1).await.unwrap().entries);
+        entries.extend(reader.read_log(position - 1).next().await.unwrap().unwrap());
+        assert_eq!(entries.len(), 3);
+        for entry in entries {
+            assert_eq!((entry.position, entry.sender_bank), (position, Some(1)));
+            assert_eq!((!entry.client_id.is_nil(), entry.request_number != 0), (sees_name, sees_name));
+        }
+    }
+}
