@@ -13,7 +13,7 @@ use mendlog_ledger::{
     Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Reference, Request,
     RequestId, Transfer, TransferId, TransferKind,
 };
-use mendlog_store::{BLOCK_SIZE, ClusterId, FileName, Geometry, MemoryDisk, Store, Volume};
+use mendlog_store::{BLOCK_SIZE, FileName, Geometry, LedgerId, MemoryDisk, Store, Volume};
 use parking_lot::Mutex;
 
 const CLIENTS: u64 = 900;
@@ -32,7 +32,7 @@ fn main() {
     let numbers: Vec<u64> = std::env::args().skip(1).map_while(|it| it.parse().ok()).collect();
     let [accounts, transfers, requests, items] =
         numbers.try_into().unwrap_or([1_000_000, 10_000_000, 1, 8000]);
-    let store = Store::new(Arc::new(MemoryDisk::default()), ClusterId(1), Geometry::default(), 16_384);
+    let store = Store::new(Arc::new(MemoryDisk::default()), LedgerId(1), Geometry::default(), 16_384);
     let books = Books::open(&store, None, 1).finish().unwrap();
     let (checkpoint, times) = Default::default();
     let mut bench = Bench { store, books, head: Head::GENESIS, requests: 0, checkpoint, times };
@@ -75,7 +75,7 @@ impl Bench {
 
     fn commit(&mut self, requests: &[Request]) {
         let [sealing, resolving, applying] = &mut self.times;
-        let batch = timed(sealing, || seal(ClusterId(1), self.head, View(1), Timestamp(1), requests, &[]));
+        let batch = timed(sealing, || seal(LedgerId(1), self.head, View(1), Timestamp(1), requests, &[]));
         self.store.write(&Vec::from_iter(batch.blocks().iter().map(|it| it.block().clone()))).unwrap();
         self.head = batch.head();
         let resolved = timed(resolving, || self.books.resolve(batch).unwrap());

@@ -13,7 +13,7 @@ use mendlog_base::Position;
 use mendlog_books::BoxedWork;
 use mendlog_books::index::{Key, Memtable, Run, look_up, schedule};
 use mendlog_ledger::{Caller, TransferId};
-use mendlog_store::{BLOCK_SIZE, ClusterId, Disk, Fault, FileName, Geometry, MemoryDisk, Store};
+use mendlog_store::{BLOCK_SIZE, Disk, Fault, FileName, Geometry, LedgerId, MemoryDisk, Store};
 
 const BATCH: u64 = 8000;
 const PREFETCH_DISTANCE: usize = 16;
@@ -102,7 +102,7 @@ struct Index {
 impl Index {
     fn new() -> Self {
         let disk = Arc::new(MemoryDisk::default());
-        let store = Store::new(disk.clone(), ClusterId(0), Geometry::default(), 16_384);
+        let store = Store::new(disk.clone(), LedgerId(0), Geometry::default(), 16_384);
         let (memtable, costs) = (Memtable::new(0), Costs::default());
         Self { disk, store, memtable, runs: Vec::new(), chapters: 0, keys: 0, costs }
     }

@@ -5,7 +5,7 @@
 
 use mendlog_base::{Head, Position, Timestamp, View, varint};
 use mendlog_ledger::{Caller, ClientId, Operation, Request, RequestId, Transfer};
-use mendlog_store::{Batch, BatchWriter, ClusterId, LogBlock};
+use mendlog_store::{Batch, BatchWriter, LedgerId, LogBlock};
 
 /// The next item of the same request as the entry before.
 const FOLLOWING: u8 = 0;
@@ -26,7 +26,7 @@ pub fn weight(request: &Request) -> usize {
 /// Lays requests out as entries, in order, followed by one entry for each expiry. There must be at least
 /// one entry, and the sum of their `weight` at most `MAX_BATCH_WEIGHT`.
 pub fn seal(
-    cluster: ClusterId,
+    ledger: LedgerId,
     parent: Head,
     view: View,
     now: Timestamp,
@@ -34,7 +34,7 @@ pub fn seal(
     expiries: &[Transfer],
 ) -> Batch {
     let entries = requests.iter().map(Request::count).sum::<usize>() + expiries.len();
-    let (mut writer, mut bytes) = (BatchWriter::new(cluster, parent, view, now, entries), Vec::new());
+    let (mut writer, mut bytes) = (BatchWriter::new(ledger, parent, view, now, entries), Vec::new());
     for request in requests {
         for (item, index) in request.items().zip(0..) {
             if index == 0 || writer.would_start_block(1 + item.len()) {

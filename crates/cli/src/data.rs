@@ -109,8 +109,8 @@ pub fn unreadable(data: &Path, error: OpenError) -> Error {
     let failure = Error::new(format!("cannot use {}: {error}", data.display()));
     failure.help(match error {
         OpenError::NotEmpty => {
-            "a replica is formatted only once; to run this one, use `mendlog start`. Only if its cluster has \
-             never taken a write may you empty the directory, and format it again"
+            "a replica is formatted only once; to run this one, use `mendlog start`. To replace its disk, \
+             start it on an empty directory, and it rebuilds from its peers"
         }
         OpenError::Version(..FORMAT_VERSION) => {
             "there is no upgrade between formats: run the older mendlog that wrote it. If it was only a trial, \
@@ -121,7 +121,7 @@ pub fn unreadable(data: &Path, error: OpenError) -> Error {
             "check that --data is one replica's own directory; if it is, start the replica, and it will rebuild \
              from its peers"
         },
-        OpenError::Mismatch { .. } | OpenError::ForeignLog => "check --data and --cluster",
+        OpenError::Mismatch { .. } => "check --data and --cluster",
         OpenError::Io(_) => "check the disk; if it has failed, start the replica on an empty directory",
     })
 }

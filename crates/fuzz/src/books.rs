@@ -10,7 +10,7 @@ use mendlog_sim::Setup;
 use mendlog_store::{BODY_SIZE, Batch, Block, Fault, MemoryDisk, Store, Volume, VolumeWriter};
 
 use crate::Input;
-use crate::sample::{self, CLUSTER};
+use crate::sample::{self, LEDGER};
 
 /// Enough for several chapters, a merge and a checkpoint.
 const BATCHES: u64 = 10;
@@ -23,7 +23,7 @@ pub fn log(input: &mut Input) {
         let block = batch.blocks()[0].block();
         let mut body = block.body().to_vec();
         input.edits().apply(&mut body);
-        let spoiled = Batch::split([Block::seal(CLUSTER, block.address(), block.parent(), &body)]).pop();
+        let spoiled = Batch::split([Block::seal(LEDGER, block.address(), block.parent(), &body)]).pop();
         if let Some(spoiled) = spoiled.filter(|spoiled| spoiled.follows(rig.head)) {
             input.reach("entries");
             batch = spoiled;
@@ -91,7 +91,7 @@ struct Rig {
 
 impl Rig {
     fn blank() -> Self {
-        let store = Store::new(Arc::new(MemoryDisk::default()), CLUSTER, Setup::of(1).tiny().geometry, 64);
+        let store = Store::new(Arc::new(MemoryDisk::default()), LEDGER, Setup::of(1).tiny().geometry, 64);
         let books = Books::open(&store, None, 1).finish().expect("there is nothing to read");
         Self { store, books, head: Head::GENESIS, requests: 0, manifest: None }
     }
@@ -99,7 +99,7 @@ impl Rig {
     fn seal(&self) -> Batch {
         let now: Timestamp = self.head.time + Duration::from_millis(400);
         let expiries = self.books.expiries(now);
-        seal(CLUSTER, self.head, View(1), now, &[sample::request(self.requests)], &expiries)
+        seal(LEDGER, self.head, View(1), now, &[sample::request(self.requests)], &expiries)
     }
 
     fn commit(&mut self, batch: Batch) -> Result<(), Fault> {

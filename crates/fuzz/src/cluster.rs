@@ -13,7 +13,7 @@ use mendlog_ledger::Caller;
 use mendlog_replica::{Call, Config, Effect, Job, Message, Now, Replica, Ticket};
 use mendlog_sim::{Dice, Medium, Packet, Setup, SimulatedDisk, millis};
 use mendlog_store::record::{self, Change};
-use mendlog_store::{BLOCK_SIZE, FileName};
+use mendlog_store::{BLOCK_SIZE, FileName, LedgerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::input::Edits;
@@ -24,14 +24,14 @@ const TICK: Duration = millis(12);
 /// Exchanges of messages and jobs in one tick.
 const TURNS: usize = 6;
 const CHECKSUM_SIZE: usize = 8;
-/// Where a block's header names its cluster.
-const CLUSTER_OFFSET: usize = 32;
+/// Where a block's header names its ledger.
+const LEDGER_OFFSET: usize = 32;
 
 #[rustfmt::skip]
-pub const MESSAGE_KINDS: [&str; 26] = [
+pub const MESSAGE_KINDS: [&str; 27] = [
     "canvass", "support", "propose", "promise", "recheck", "rechecked", "refuse", "lead", "follow", "resign",
     "poll", "polled", "ask-read", "grant-read", "gossip", "forward", "answer", "prepare", "pull", "pulled",
-    "expect", "passed", "ask", "give", "ack", "placed",
+    "expect", "passed", "ask", "give", "ack", "placed", "announce",
 ];
 
 pub fn run(input: &mut Input) {
@@ -156,8 +156,9 @@ impl World {
 
         let mut bytes = original[..original.len() - CHECKSUM_SIZE].to_vec();
         edits.apply(&mut bytes);
+        let ledger = packet.message.founding().map_or(LedgerId::NONE, |founding| founding.ledger);
         let is_block =
-            |&start: &usize| original[start + CLUSTER_OFFSET..].starts_with(&cluster.0.to_le_bytes());
+            |&start: &usize| original[start + LEDGER_OFFSET..].starts_with(&ledger.0.to_le_bytes());
         for start in (0..bytes.len().min(original.len()).saturating_sub(BLOCK_SIZE - 1)).filter(is_block) {
             sample::rehash(&mut bytes[start..]);
         }

@@ -7,7 +7,7 @@ use mendlog_ledger::{Operation, Request};
 use mendlog_store::{BLOCK_SIZE, Batch, Block, FileName, Lineage, LogBlock, find_entry};
 
 use crate::Input;
-use crate::sample::{self, CLUSTER};
+use crate::sample::{self, LEDGER};
 
 pub fn requests(input: &mut Input) {
     let mut bytes = borsh::to_vec(&sample::request(input.below(3) as u64)).expect("a Vec takes any write");
@@ -33,13 +33,13 @@ pub fn requests(input: &mut Input) {
 /// Spoils three copies of a batch of several blocks, and reads and splices them.
 pub fn blocks(input: &mut Input) {
     let requests: Vec<Request> = (0..30).map(sample::request).collect();
-    let batch = mendlog_books::seal(CLUSTER, Head::GENESIS, View(1), Timestamp(1), &requests, &[]);
+    let batch = mendlog_books::seal(LEDGER, Head::GENESIS, View(1), Timestamp(1), &requests, &[]);
     let originals: Vec<&Block> = batch.blocks().iter().map(LogBlock::block).collect();
-    let mut lineage = Lineage::of(CLUSTER, originals[originals.len() - 1].name());
+    let mut lineage = Lineage::of(LEDGER, originals[originals.len() - 1].name());
     for _ in 0..3 {
         let copies: Vec<Bytes> = originals.iter().map(|block| spoil(input, block)).collect();
         for (copy, index) in copies.iter().zip(0..) {
-            let span = find_entry(CLUSTER, index, copy, Position(input.below(200) as u64));
+            let span = find_entry(LEDGER, index, copy, Position(input.below(200) as u64));
             assert!(span.is_none_or(|span| span.end <= copy.len()));
             lineage.add(index, copy.clone());
         }

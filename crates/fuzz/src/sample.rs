@@ -7,9 +7,9 @@ use mendlog_ledger::{
     TransferKind,
 };
 use mendlog_sim::{account, transfer};
-use mendlog_store::{BLOCK_SIZE, ClusterId};
+use mendlog_store::{BLOCK_SIZE, LedgerId};
 
-pub const CLUSTER: ClusterId = ClusterId(7);
+pub const LEDGER: LedgerId = LedgerId(7);
 
 /// The first opens accounts. Each of the others pays, makes holds, and closes two of the last one's holds.
 pub fn request(nth: u64) -> Request {

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, Timestamp, View};
+use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_books::{Answer, Query, Receipt};
 use mendlog_ledger::{Caller, Request};
 use mendlog_store::{Address, Damage, FileName};
 
-use crate::{Job, Message};
+use crate::{Founding, Job, Message};
 
 /// Both clocks, read together. The wall clock may jump either way; the other only goes forward.
 #[derive(Clone, Copy, Debug, Default)]
@@ -159,6 +159,37 @@ pub enum Note {
     DiskFull,
     #[error("the disk has room again")]
     DiskHasRoom,
+    #[error("all replicas were newly formatted, and have founded the cluster as {0}")]
+    Founded(Founding),
+    #[error("joined founding {0}, and will rebuild from its replicas")]
+    Joined(Founding),
+    #[error("this disk was formatted after the cluster was founded, so it counts as empty")]
+    FormattedTooLate,
+    #[error(
+        "replica {peer} is ignored, as its disk is of founding {theirs} and this one's is of {ours}; give it its own \
+         disk back, or start it on an empty directory"
+    )]
+    ForeignPeer { peer: ReplicaId, theirs: Founding, ours: Founding },
+    #[error("stopped: {0}")]
+    Stopped(StopReason),
+}
+
+/// Why a replica has stopped for good. From then on it acknowledges, answers and writes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StopReason {
+    /// A majority of the cluster belongs to another founding than this disk.
+    #[error(
+        "this disk is of founding {ours}, but replicas {peers:?} are of founding {theirs}, another cluster with the \
+         same name"
+    )]
+    Foreign { ours: Founding, theirs: Founding, peers: ReplicaSet },
+}
+
+impl StopReason {
+    /// What an operator should do about any of them.
+    pub const ADVICE: &str = "check that the right disk is mounted, and that --peers names the right cluster. If \
+        the other replicas have the right ledger, move this directory aside, keep it, and start this replica on \
+        an empty one";
 }
 
 impl Note {
@@ -174,6 +205,8 @@ impl Note {
                 | CaughtUp(_)
                 | Steady
                 | DiskHasRoom
+                | Founded(_)
+                | Joined(_)
         )
     }
 }

@@ -9,11 +9,13 @@ use mendlog_vsr::{BootId, Quorums};
 
 use crate::job::Finished;
 use crate::message::Body;
-use crate::{Counters, Effect, Job, Lane, Message, Note, Tuning};
+use crate::{Counters, Effect, Founding, Job, Lane, Message, Note, Tuning};
 
 pub(crate) struct Context {
     pub me: ReplicaId,
     pub boot: BootId,
+    /// The founding that the record says this replica belongs to.
+    pub founding: Option<Founding>,
     pub quorums: Quorums,
     pub tuning: Tuning,
     pub store: Store,
@@ -52,9 +54,10 @@ impl Context {
             return self.loopback.extend(to.contains(self.me).then_some(body));
         }
         assert!(!to.contains(self.me));
+        let message = Message { body, founding: self.founding };
         self.effects.push(match others.iter().next() {
-            Some(only) if others.len() == 1 => Effect::Send(only, Message(body)),
-            _ => Effect::Broadcast(others, Message(body)),
+            Some(only) if others.len() == 1 => Effect::Send(only, message),
+            _ => Effect::Broadcast(others, message),
         });
     }
 

@@ -6,6 +6,7 @@
 //! | | |
 //! |---|---|
 //! | `service` | a call's way: the door that it comes in by, the primary's desk, the reader |
+//! | `founding` | which ledger it belongs to, and which peers belong to another |
 //! | `log` | this replica's log, and how it comes to match a view's |
 //! | `record` | what it has sworn, and how far its log goes |
 //! | `shelf` | the books: opening them, applying the log, checkpoints |
@@ -21,6 +22,7 @@ mod budget;
 mod clocks;
 mod config;
 mod context;
+mod founding;
 mod health;
 mod hiccups;
 mod job;
@@ -36,8 +38,9 @@ mod shelf;
 mod status;
 mod throttle;
 
-pub use api::{Call, Effect, Note, Now, Refusal, Reply, ScrubReport, Ticket};
+pub use api::{Call, Effect, Note, Now, Refusal, Reply, ScrubReport, StopReason, Ticket};
 pub use config::{Cluster, Config, Tuning};
+pub use founding::Founding;
 pub use job::{Done, Job, Lane};
 pub use message::{Malformed, Message};
 pub use offline::{Finding, Place, Verification, format, inspect, verify};

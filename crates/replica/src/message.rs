@@ -11,12 +11,18 @@ use mendlog_store::{Batch, Block, BlockRef, ClusterId};
 use mendlog_vsr::BootId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Refusal;
+use crate::founding::Announcement;
 use crate::peers::Gossip;
 use crate::service::{CallId, Places};
+use crate::{Founding, Refusal};
 
-#[derive(Clone)]
-pub struct Message(pub(crate) Body);
+/// What one replica sends another.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Message {
+    pub(crate) body: Body,
+    /// The sender's founding, if it has joined one. A replica acts only on messages of its own.
+    pub(crate) founding: Option<Founding>,
+}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Body {
@@ -74,6 +80,8 @@ pub(crate) enum Body {
         head: Head,
         places: Places,
     },
+
+    Announce(Announcement),
 }
 
 /// "Do you have these blocks?"
@@ -111,7 +119,7 @@ impl Message {
     /// Appends its bytes, which end in a checksum keyed by the cluster.
     pub fn encode(&self, cluster: ClusterId, out: &mut Vec<u8>) {
         let start = out.len();
-        self.0.serialize(out).expect("a Vec takes any write");
+        self.serialize(out).expect("a Vec takes any write");
         out.extend(xxh3_64_with_seed(&out[start..], cluster.0).to_le_bytes());
     }
 
@@ -121,17 +129,22 @@ impl Message {
         if u64::from_le_bytes(*checksum) != xxh3_64_with_seed(body, cluster.0) {
             return Err(Malformed);
         }
-        Body::try_from_slice(body).map(Self).map_err(|_| Malformed)
+        Self::try_from_slice(body).map_err(|_| Malformed)
+    }
+
+    /// The founding of the replica that sent it, if that has joined one.
+    pub fn founding(&self) -> Option<Founding> {
+        self.founding
     }
 
     /// Whether it is catch-up or repair, which should travel apart from live traffic.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.0, Body::Pulled { .. } | Body::Give(_))
+        matches!(self.body, Body::Pulled { .. } | Body::Give(_))
     }
 
     /// A short name, for traces, metrics and tests that drop one kind.
     pub fn kind(&self) -> &'static str {
-        match &self.0 {
+        match &self.body {
             Body::Protocol(message) => message.kind(),
             Body::Gossip(_) => "gossip",
             Body::Forward { .. } => "forward",
@@ -144,13 +157,14 @@ impl Message {
             Body::Pulled { .. } => "pulled",
             Body::Ask(_) => "ask",
             Body::Give(_) => "give",
+            Body::Announce(_) => "announce",
         }
     }
 }
 
 impl fmt::Debug for Message {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match &self.0 {
+        match &self.body {
             Body::Protocol(message) => message.fmt(f),
             Body::Forward { requests, .. } => write!(f, "Forward of {}", requests.len()),
             Body::Answer { answers, .. } => write!(f, "Answer to {}", answers.len()),

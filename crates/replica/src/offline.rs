@@ -12,13 +12,14 @@ use crate::log::{last_block, walk_back};
 use crate::mend::Piece;
 use crate::record::{Record, State};
 use crate::shelf::volumes_of;
-use crate::{Cluster, OpenError};
+use crate::{Cluster, Founding, OpenError};
 
 const STRIDE: u64 = 1024;
 /// Enough for the trees of the volumes being read.
 const CACHE_BLOCKS: usize = 1024;
 
-/// Makes a blank disk a founding member of a cluster. Nothing else makes a blank disk that is not marked empty.
+/// Prepares a blank disk to take part in founding a cluster, which happens once all of its replicas have been
+/// formatted and started. Nothing else makes a blank disk that is not marked empty.
 pub fn format(disk: &dyn Disk, cluster: &Cluster, me: ReplicaId) -> Result<(), OpenError> {
     if !disk.list()?.is_empty() {
         return Err(OpenError::NotEmpty);
@@ -32,13 +33,15 @@ pub fn format(disk: &dyn Disk, cluster: &Cluster, me: ReplicaId) -> Result<(), O
 fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
     let reading = record::read(&*disk);
     let (Record { cluster, mut state, .. }, _) = Record::decode(&reading)?;
-    let store = Store::new(disk, cluster.id(), cluster.geometry, CACHE_BLOCKS);
+    let store = Store::new(disk, state.terms.membership.ledger(), cluster.geometry, CACHE_BLOCKS);
     state.resolve(reading.doubt, &store);
     Ok((store, state, reading))
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Verification {
+    /// The founding that the disk belongs to, unless it has yet to join one.
+    pub founding: Option<Founding>,
     pub checked_blocks: u64,
     /// Not yet fetched after a late start: a gap, not damage.
     pub missing_blocks: u64,
@@ -56,7 +59,8 @@ pub struct Finding {
 /// Checks all that a stopped replica needs. It writes nothing.
 pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
     let (store, State { terms, head, hints }, reading) = open(disk)?;
-    let mut found = Verification { checked_blocks: Reading::BLOCKS, ..Verification::default() };
+    let founding = terms.membership.founding();
+    let mut found = Verification { founding, checked_blocks: Reading::BLOCKS, ..Verification::default() };
     for (file, block) in reading.damaged {
         found.damage.push(Finding {
             file,
@@ -180,6 +184,6 @@ fn search(store: &Store, mut blocks: Range<u64>, position: Position) -> Option<(
         }
     }
     blocks.find_map(|index| {
-        Some((index, find_entry(store.cluster(), index, &store.remains(Address::Log(index))?, position)?))
+        Some((index, find_entry(store.ledger(), index, &store.remains(Address::Log(index))?, position)?))
     })
 }

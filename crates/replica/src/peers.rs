@@ -79,7 +79,7 @@ impl Tuning {
     }
 
     /// After this long, a peer is out of touch.
-    fn silence(&self) -> Duration {
+    pub(crate) fn silence(&self) -> Duration {
         self.gossip_period() * 3 + self.timeout
     }
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Position, ReplicaId, View};
+use mendlog_base::{Position, ReplicaId, ReplicaSet, View};
+
+use crate::{Founding, StopReason};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Role {
@@ -39,6 +41,12 @@ pub struct Status {
     pub counters: Counters,
     /// Every other replica that has been heard from since this one started.
     pub peers: Vec<PeerStatus>,
+    /// The founding that this replica belongs to, once it has joined one.
+    pub founding: Option<Founding>,
+    /// The peers that are ignored, because they were last heard with a disk of another founding.
+    pub foreign_peers: ReplicaSet,
+    /// Set once it has stopped for good.
+    pub stopped: Option<StopReason>,
 }
 
 #[derive(Clone, Copy, Debug)]

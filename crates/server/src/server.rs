@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_replica::{Config, OpenError, Replica};
+use mendlog_replica::{Config, OpenError, Replica, StopReason};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime;
@@ -23,6 +23,9 @@ const HANDOVER: Duration = Duration::from_secs(1);
 
 /// Time for the last replies and messages to reach their sockets.
 const LAST_WORDS: Duration = Duration::from_millis(20);
+
+/// How often to look whether the replica has stopped itself. It does nothing in the meantime, so there is no hurry.
+const STOP_CHECK: Duration = Duration::from_millis(500);
 
 /// Nearly all of them are clients' connections.
 const EXPECTED_FILES: u64 = 16_000;
@@ -116,6 +119,16 @@ impl Server {
     /// Where clients connect.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Ends if the replica stops itself, having found that its disk is not its cluster's. The process should then exit.
+    pub async fn stopped(&self) -> StopReason {
+        loop {
+            tokio::time::sleep(STOP_CHECK).await;
+            if let Some(reason) = self.handle.status().await.stopped {
+                return reason;
+            }
+        }
     }
 
     /// Hands over to another replica, if that can be done soon. The process should then exit.

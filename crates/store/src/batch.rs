@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Position, Timestamp, View};
 
 use crate::entry::{Frame, chain_start};
-use crate::{Address, BODY_SIZE, Block, ClusterId, LogBlock, Stamp};
+use crate::{Address, BODY_SIZE, Block, LedgerId, LogBlock, Stamp};
 
 /// The largest request fits with room to spare.
 pub const MAX_BATCH_BLOCKS: usize = 512;
@@ -96,7 +96,7 @@ impl BorshDeserialize for Batch {
 
 /// Packs entries into the blocks of a new batch.
 pub struct BatchWriter {
-    cluster: ClusterId,
+    ledger: LedgerId,
     sealed: Vec<LogBlock>,
     /// Of the open block.
     index: u64,
@@ -111,17 +111,17 @@ pub struct BatchWriter {
 
 impl BatchWriter {
     /// Starts a batch of exactly `entries` entries. Its time is `now`, unless the log is already later.
-    pub fn new(cluster: ClusterId, parent: Head, view: View, now: Timestamp, entries: usize) -> Self {
+    pub fn new(ledger: LedgerId, parent: Head, view: View, now: Timestamp, entries: usize) -> Self {
         assert!(entries > 0);
         Self {
-            cluster,
+            ledger,
             sealed: Vec::new(),
             index: parent.blocks,
             parent: parent.hash,
             stamp: Stamp { first: parent.position + 1, view, time: now.max(parent.time) },
             body: Vec::with_capacity(BODY_SIZE),
             count: 0,
-            chain: chain_start(cluster, parent.blocks),
+            chain: chain_start(ledger, parent.blocks),
             left: entries,
         }
     }
@@ -151,13 +151,13 @@ impl BatchWriter {
     }
 
     fn seal_block(&mut self) {
-        let block = Block::seal(self.cluster, Address::Log(self.index), self.parent, &self.body);
+        let block = Block::seal(self.ledger, Address::Log(self.index), self.parent, &self.body);
         self.index += 1;
         self.parent = block.hash();
         self.sealed.push(LogBlock::written(block, self.stamp, self.count, self.left == 0));
         self.stamp.first = self.stamp.first + u64::from(self.count);
         self.count = 0;
-        self.chain = chain_start(self.cluster, self.index);
+        self.chain = chain_start(self.ledger, self.index);
         self.body.clear();
     }
 }

@@ -1,4 +1,4 @@
-//! The block: 4 KiB that name their cluster and their place, and carry their own hash and their parent's.
+//! The block: 4 KiB that name their ledger and their place, and carry their own hash and their parent's.
 //!
 //! Nothing in the header is original. It can all be worked out from the body and the block's
 //! surroundings, which is why an entry survives the loss of every copy of its block's header.
@@ -9,9 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_base::Hash;
 
-use crate::{Address, ClusterId, VolumeKind, VolumeName};
+use crate::{Address, LedgerId, VolumeKind, VolumeName};
 
-pub const FORMAT_VERSION: u8 = 2;
+pub const FORMAT_VERSION: u8 = 3;
 pub const BLOCK_SIZE: usize = 4096;
 pub const BODY_SIZE: usize = BLOCK_SIZE - HEADER_SIZE;
 pub(crate) const HEADER_SIZE: usize = 64;
@@ -21,7 +21,7 @@ pub(crate) struct Header {
     /// Of all the block's other bytes, padding included.
     pub(crate) hash: Hash,
     pub(crate) parent: Hash,
-    cluster: u64,
+    ledger: u64,
     version: u8,
     /// 0 for the log, or else a `VolumeKind`.
     kind: u8,
@@ -56,7 +56,7 @@ impl Header {
 pub struct Block {
     name: BlockRef,
     parent: Hash,
-    cluster: ClusterId,
+    ledger: LedgerId,
     used: u16,
     bytes: Bytes,
 }
@@ -65,7 +65,7 @@ impl Block {
     /// Beyond any real block, and far enough from `u64::MAX` that arithmetic on indexes cannot overflow.
     const INDEX_LIMIT: u64 = 1 << 48;
 
-    pub fn seal(cluster: ClusterId, address: Address, parent: Hash, body: &[u8]) -> Self {
+    pub fn seal(ledger: LedgerId, address: Address, parent: Hash, body: &[u8]) -> Self {
         assert!(body.len() <= BODY_SIZE);
         let (kind, first_chapter, end_chapter) = match address {
             Address::Log(_) => (0, 0, 0),
@@ -75,7 +75,7 @@ impl Block {
         let header = Header {
             hash: Hash::ZERO,
             parent,
-            cluster: cluster.0,
+            ledger: ledger.0,
             version: FORMAT_VERSION,
             kind,
             used,
@@ -90,7 +90,7 @@ impl Block {
         bytes.resize(BLOCK_SIZE, 0);
         let hash = Hash::of(&bytes);
         bytes[..Hash::SIZE].copy_from_slice(&hash.0);
-        Self { name: BlockRef { address, hash }, parent, cluster, used, bytes: bytes.into() }
+        Self { name: BlockRef { address, hash }, parent, ledger, used, bytes: bytes.into() }
     }
 
     /// The one place where bytes from a disk or a peer become a block.
@@ -106,8 +106,8 @@ impl Block {
             && header.index < Self::INDEX_LIMIT
             && header.hash == Hash::of(&unhashed);
         let address = header.address().filter(|_| sound).ok_or(Flaw::Garbled)?;
-        let (name, cluster) = (BlockRef { address, hash: header.hash }, ClusterId(header.cluster));
-        Ok(Self { name, parent: header.parent, cluster, used: header.used, bytes })
+        let (name, ledger) = (BlockRef { address, hash: header.hash }, LedgerId(header.ledger));
+        Ok(Self { name, parent: header.parent, ledger, used: header.used, bytes })
     }
 
     pub fn name(&self) -> BlockRef {
@@ -127,8 +127,8 @@ impl Block {
         self.parent
     }
 
-    pub fn cluster(&self) -> ClusterId {
-        self.cluster
+    pub fn ledger(&self) -> LedgerId {
+        self.ledger
     }
 
     pub fn body(&self) -> &[u8] {
@@ -194,6 +194,8 @@ pub enum Flaw {
     Garbled,
     #[error("a block that belongs elsewhere is in its place")]
     Misplaced,
+    #[error("a block of another founding is in its place")]
+    Foreign,
     #[error("an older block is in its place")]
     Stale,
 }

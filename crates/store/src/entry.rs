@@ -8,7 +8,7 @@ use mendlog_base::{Head, Position, Timestamp, View};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::block::HEADER_SIZE;
-use crate::{Address, Block, ClusterId};
+use crate::{Address, Block, LedgerId};
 
 const PREFIX_SIZE: usize = 3;
 const STAMP_SIZE: usize = 24;
@@ -94,9 +94,9 @@ fn checksum(bytes: &[u8], chain: u32) -> u32 {
     xxh3_64_with_seed(bytes, u64::from(chain)) as u32
 }
 
-/// What a block's first entry is chained to, which ties every entry to its cluster and its block.
-pub(crate) fn chain_start(cluster: ClusterId, index: u64) -> u32 {
-    xxh3_64_with_seed(&index.to_le_bytes(), cluster.0) as u32
+/// What a block's first entry is chained to, which ties every entry to its ledger and its block.
+pub(crate) fn chain_start(ledger: LedgerId, index: u64) -> u32 {
+    xxh3_64_with_seed(&index.to_le_bytes(), ledger.0) as u32
 }
 
 /// A block of the log, whose body has been found to be a row of entries.

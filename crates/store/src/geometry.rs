@@ -1,5 +1,7 @@
 //! The sizes that decide which bytes go in which block, and so must be the same on every replica.
 
+use std::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::Hash;
 
@@ -55,7 +57,23 @@ impl Geometry {
     }
 }
 
-/// Stands for all that replicas must agree on before they can talk. Every block and message carries it.
+/// The random number that a ledger gets when its cluster is founded. Every block carries it, and it never
+/// changes, so a block of another ledger fails verification even if the two clusters have the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct LedgerId(pub u64);
+
+impl LedgerId {
+    /// For the store of a replica that belongs to no founding yet. No block carries it.
+    pub const NONE: Self = Self(0);
+}
+
+impl fmt::Display for LedgerId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// Stands for all that replicas must agree on before they can talk. Every link and message is tied to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClusterId(pub u64);
 

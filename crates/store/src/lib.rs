@@ -28,7 +28,7 @@ pub use batch::{Batch, BatchWriter, MAX_BATCH_BLOCKS};
 pub use block::{BLOCK_SIZE, BODY_SIZE, Block, BlockRef, Damage, FORMAT_VERSION, Fault, Flaw};
 pub use disk::Disk;
 pub use entry::{LogBlock, RawEntry, Stamp};
-pub use geometry::{ClusterId, Geometry};
+pub use geometry::{ClusterId, Geometry, LedgerId};
 pub use lineage::Lineage;
 pub use memory::MemoryDisk;
 pub use splice::{find_entry, splice};

@@ -11,7 +11,7 @@ use mendlog_base::{Hash, Position, View};
 
 use crate::block::Header;
 use crate::splice::{bodies, intact_through, splice};
-use crate::{Address, BLOCK_SIZE, Block, BlockRef, ClusterId, LogBlock};
+use crate::{Address, BLOCK_SIZE, Block, BlockRef, LedgerId, LogBlock};
 
 /// The most different copies of one block that are kept, and the most parents tried for one body.
 const COPIES: usize = 16;
@@ -19,7 +19,7 @@ const GUESSES: usize = 16;
 
 /// Whatever some replicas have in the place of a wanted block, and of the blocks before it.
 pub struct Lineage {
-    cluster: ClusterId,
+    ledger: LedgerId,
     wanted: BlockRef,
     parent: Option<Hash>,
     copies: BTreeMap<u64, Vec<Bytes>>,
@@ -33,8 +33,8 @@ struct Guess {
 }
 
 impl Lineage {
-    pub fn of(cluster: ClusterId, wanted: BlockRef) -> Self {
-        Self { cluster, wanted, parent: None, copies: BTreeMap::new() }
+    pub fn of(ledger: LedgerId, wanted: BlockRef) -> Self {
+        Self { ledger, wanted, parent: None, copies: BTreeMap::new() }
     }
 
     /// If the hash of the block before is known, nothing need be guessed.
@@ -53,7 +53,7 @@ impl Lineage {
     pub fn splice(&self) -> Vec<Block> {
         let index = self.wanted.address.index();
         if let Some(parent) = self.parent {
-            return splice(self.cluster, self.wanted, self.at(index), &[parent]).into_iter().collect();
+            return splice(self.ledger, self.wanted, self.at(index), &[parent]).into_iter().collect();
         }
         let first =
             self.anchor().unwrap_or_else(|| self.copies.keys().next().map_or(index, |&it| it.min(index)));
@@ -64,7 +64,7 @@ impl Lineage {
         let (mut blocks, mut wanted) = (Vec::new(), self.wanted);
         for (index, parents) in (first..=index).rev().zip(parents.iter().rev()) {
             let parents: Vec<Hash> = parents.iter().map(|parent| parent.hash).collect();
-            let Some(block) = splice(self.cluster, wanted, self.at(index), &parents) else { break };
+            let Some(block) = splice(self.ledger, wanted, self.at(index), &parents) else { break };
             wanted = BlockRef { address: Address::Log(index.wrapping_sub(1)), hash: block.parent() };
             blocks.push(block);
             if self.sound(wanted.address.index()).any(|hash| hash == wanted.hash) {
@@ -77,14 +77,14 @@ impl Lineage {
     /// Having failed with the copies of `reach` earlier blocks, whether those of more could help.
     pub fn needs_more_than(&self, reach: u64) -> bool {
         let index = self.wanted.address.index();
-        let hopeless = self.parent.is_some() || bodies(self.cluster, index, self.at(index)).is_empty();
+        let hopeless = self.parent.is_some() || bodies(self.ledger, index, self.at(index)).is_empty();
         !hopeless && reach < index && self.anchor().is_none_or(|anchor| anchor < index - reach)
     }
 
     /// The last of the wanted block's entries that can be reached.
     pub fn intact_through(&self) -> Option<Position> {
         let index = self.wanted.address.index();
-        intact_through(self.cluster, index, self.at(index))
+        intact_through(self.ledger, index, self.at(index))
     }
 
     fn at(&self, index: u64) -> &[Bytes] {
@@ -100,7 +100,7 @@ impl Lineage {
     /// rival from another view, or none of its entries is left.
     fn anchor(&self) -> Option<u64> {
         let mut earlier = self.copies.range(..self.wanted.address.index()).rev();
-        let settled = earlier.find(|&(&index, copies)| match bodies(self.cluster, index, copies).len() {
+        let settled = earlier.find(|&(&index, copies)| match bodies(self.ledger, index, copies).len() {
             0 => true,
             rivals => rivals == 1 && self.sound(index).next().is_some(),
         });
@@ -113,8 +113,8 @@ impl Lineage {
         let headers = copies.iter().filter_map(|copy| Header::claimed(copy));
         let headers = headers.filter(|header| (header.hash, header.parent) != (Hash::ZERO, Hash::ZERO));
         let mut guesses = Vec::new();
-        for body in bodies(self.cluster, index, copies) {
-            let seal = |parent| Block::seal(self.cluster, address, parent, &body);
+        for body in bodies(self.ledger, index, copies) {
+            let seal = |parent| Block::seal(self.ledger, address, parent, &body);
             let view = LogBlock::parse(seal(Hash::ZERO)).map(|block| block.stamp().view);
             // A view has only one log, so a block of the same view is the likeliest parent.
             let mut parents = parents.to_vec();

@@ -11,34 +11,34 @@ use mendlog_base::{Hash, Position};
 
 use crate::block::{HEADER_SIZE, Header};
 use crate::entry::{Frame, chain_start};
-use crate::{Address, Block, BlockRef, ClusterId, LogBlock};
+use crate::{Address, Block, BlockRef, LedgerId, LogBlock};
 
 /// `parents` are guesses at the hash of the block before, tried along with what the copies claim.
-pub fn splice(cluster: ClusterId, wanted: BlockRef, copies: &[Bytes], parents: &[Hash]) -> Option<Block> {
+pub fn splice(ledger: LedgerId, wanted: BlockRef, copies: &[Bytes], parents: &[Hash]) -> Option<Block> {
     let claimed = copies.iter().filter_map(|copy| Header::claimed(copy)).map(|header| header.parent);
     let mut parents: Vec<Hash> = claimed.chain(parents.iter().copied()).collect();
     parents.sort();
     parents.dedup();
-    bodies(cluster, wanted.address.index(), copies)
+    bodies(ledger, wanted.address.index(), copies)
         .iter()
-        .flat_map(|body| parents.iter().map(|&parent| Block::seal(cluster, wanted.address, parent, body)))
+        .flat_map(|body| parents.iter().map(|&parent| Block::seal(ledger, wanted.address, parent, body)))
         .find(|block| block.hash() == wanted.hash)
 }
 
 /// The last entry that splicing these copies can reach. If it fails, the next is the one that is lost.
-pub(crate) fn intact_through(cluster: ClusterId, index: u64, copies: &[Bytes]) -> Option<Position> {
-    let bodies = bodies(cluster, index, copies);
-    let blocks = bodies.iter().map(|body| Block::seal(cluster, Address::Log(index), Hash::ZERO, body));
+pub(crate) fn intact_through(ledger: LedgerId, index: u64, copies: &[Bytes]) -> Option<Position> {
+    let bodies = bodies(ledger, index, copies);
+    let blocks = bodies.iter().map(|body| Block::seal(ledger, Address::Log(index), Hash::ZERO, body));
     blocks.filter_map(LogBlock::parse).map(|block| block.last()).max()
 }
 
 /// Where an entry's own bytes are, or were, in one damaged copy of its block.
-pub fn find_entry(cluster: ClusterId, index: u64, copy: &[u8], position: Position) -> Option<Range<usize>> {
+pub fn find_entry(ledger: LedgerId, index: u64, copy: &[u8], position: Position) -> Option<Range<usize>> {
     let body = copy.get(HEADER_SIZE..)?;
     let padding = body.iter().rposition(|&byte| byte != 0)? + 1;
     let chained_at = |offset: usize| {
         let before = body.get(..offset)?.last_chunk().map(|&checksum| u32::from_le_bytes(checksum));
-        Frame::at(body, offset)?.follows(before.unwrap_or(chain_start(cluster, index)))
+        Frame::at(body, offset)?.follows(before.unwrap_or(chain_start(ledger, index)))
     };
     // An entry after a ruined one has nothing to be chained to, but the next is still chained to it,
     // or else only padding follows.
@@ -58,7 +58,7 @@ pub fn find_entry(cluster: ClusterId, index: u64, copy: &[u8], position: Positio
 
 /// The longest row of intact entries from each intact first entry. There can be several, because one
 /// replica may hold an abandoned view's block in this place.
-pub(crate) fn bodies(cluster: ClusterId, index: u64, copies: &[Bytes]) -> Vec<Vec<u8>> {
+pub(crate) fn bodies(ledger: LedgerId, index: u64, copies: &[Bytes]) -> Vec<Vec<u8>> {
     let copies: Vec<&[u8]> =
         copies.iter().filter_map(|copy| copy.get(HEADER_SIZE..crate::BLOCK_SIZE)).collect();
     let entry_in = |copy: &[u8], body: &mut Vec<u8>, chain: u32| {
@@ -68,7 +68,7 @@ pub(crate) fn bodies(cluster: ClusterId, index: u64, copies: &[Bytes]) -> Vec<Ve
     let mut bodies = Vec::new();
     for first in &copies {
         let mut body = Vec::new();
-        let mut chain = entry_in(first, &mut body, chain_start(cluster, index));
+        let mut chain = entry_in(first, &mut body, chain_start(ledger, index));
         while let Some(last) = chain {
             chain = copies.iter().find_map(|copy| entry_in(copy, &mut body, last));
         }

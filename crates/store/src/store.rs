@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::cache::Cache;
 use crate::{
-    Address, BLOCK_SIZE, Batch, Block, BlockRef, ClusterId, Damage, Disk, Flaw, Geometry, VolumeKind,
+    Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, Flaw, Geometry, LedgerId, VolumeKind,
     VolumeName,
 };
 
@@ -21,7 +21,7 @@ pub struct Store(Arc<Shared>);
 
 struct Shared {
     disk: Arc<dyn Disk>,
-    cluster: ClusterId,
+    ledger: LedgerId,
     geometry: Geometry,
     cache: Cache,
     /// The newest runs of the index, as they were written. In `cache`, the log would crowd them out in seconds.
@@ -30,9 +30,14 @@ struct Shared {
 }
 
 impl Store {
-    pub fn new(disk: Arc<dyn Disk>, cluster: ClusterId, geometry: Geometry, cache_blocks: usize) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, ledger: LedgerId, geometry: Geometry, cache_blocks: usize) -> Self {
         let (cache, written) = (Cache::new(cache_blocks), AtomicU64::new(0));
-        Self(Arc::new(Shared { disk, cluster, geometry, cache, fresh_runs: Cache::new(0), written }))
+        Self(Arc::new(Shared { disk, ledger, geometry, cache, fresh_runs: Cache::new(0), written }))
+    }
+
+    /// A store on the same disk for a replica that has just learned its ledger ID. Its cache starts empty.
+    pub fn for_ledger(&self, ledger: LedgerId, cache_blocks: usize) -> Self {
+        Self::new(self.0.disk.clone(), ledger, self.0.geometry, cache_blocks)
     }
 
     /// Keeps up to so many bytes of the index's newest runs in memory, from now on.
@@ -44,8 +49,8 @@ impl Store {
         &*self.0.disk
     }
 
-    pub fn cluster(&self) -> ClusterId {
-        self.0.cluster
+    pub fn ledger(&self) -> LedgerId {
+        self.0.ledger
     }
 
     pub fn geometry(&self) -> Geometry {
@@ -247,10 +252,12 @@ impl Store {
 
     fn verify(&self, address: Address, bytes: Bytes) -> Result<Block, Flaw> {
         let block = Block::verify(bytes)?;
-        if block.address() == address && block.cluster() == self.0.cluster {
-            Ok(block)
-        } else {
+        if block.ledger() != self.0.ledger {
+            Err(Flaw::Foreign)
+        } else if block.address() != address {
             Err(Flaw::Misplaced)
+        } else {
+            Ok(block)
         }
     }
 

@@ -97,7 +97,7 @@ impl VolumeWriter {
     pub fn push(&mut self, body: &[u8]) {
         assert!(self.volume.is_none());
         let (index, parent) = (self.hashes.len() as u64, self.hashes.last().copied().unwrap_or(Hash::ZERO));
-        let block = Block::seal(self.store.cluster(), Address::Volume(self.name, index), parent, body);
+        let block = Block::seal(self.store.ledger(), Address::Volume(self.name, index), parent, body);
         self.hashes.push(block.hash());
         self.unwritten.push(block);
     }

@@ -93,6 +93,13 @@ impl Node {
         self.seat.oath
     }
 
+    /// Call when a replica that belonged to no cluster has joined one. It is `empty` unless it helped to found
+    /// it. Turns to stand for election are counted from now.
+    pub fn join(&mut self, empty: bool) {
+        self.seat.oath.empty |= empty;
+        self.watch = Watch::lapsed(&self.seat);
+    }
+
     pub fn is_confirmed(&self) -> bool {
         self.seat.confirmed
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use mendlog_base::{Hash, Position};
 use mendlog_ledger::{AccountId, BankId, Caller, ClientId, RequestId, TransferId};
 use mendlog_store::{
-    Address, BLOCK_SIZE, ClusterId, Damage, Disk, Fault, FileName, Flaw, Geometry, MemoryDisk, Store, Volume,
+    Address, BLOCK_SIZE, Damage, Disk, Fault, FileName, Flaw, Geometry, LedgerId, MemoryDisk, Store, Volume,
     VolumeWriter,
 };
 
@@ -60,7 +60,7 @@ impl Disk for TestDisk {
 
 fn store_on(disk: TestDisk, cache_blocks: usize) -> (Store, Arc<TestDisk>) {
     let disk = Arc::new(disk);
-    (Store::new(disk.clone(), ClusterId(7), Geometry::default(), cache_blocks), disk)
+    (Store::new(disk.clone(), LedgerId(7), Geometry::default(), cache_blocks), disk)
 }
 
 fn store() -> Store {

@@ -9,7 +9,7 @@ use mendlog_ledger::{
     AccountId, BankId, Caller, ClientId, MAX_AMOUNT, Operation, Outcome, Reference, Request, RequestId,
     Transfer, TransferId, TransferKind,
 };
-use mendlog_store::{ClusterId, Geometry, MAX_BATCH_BLOCKS};
+use mendlog_store::{Geometry, LedgerId, MAX_BATCH_BLOCKS};
 
 use crate::model::transfer_of;
 use crate::rig::{Rig, TINY};
@@ -167,7 +167,7 @@ fn the_heaviest_batches_fit() {
         let request = Request::new(id, &vec![Operation::Transfer(transfer); count]).unwrap();
         let requests = vec![request.clone(); MAX_BATCH_WEIGHT / weight(&request)];
         let batch =
-            seal(ClusterId(1), Head::GENESIS, View(1), Timestamp(1), &requests, &[expiry; MAX_EXPIRIES]);
+            seal(LedgerId(1), Head::GENESIS, View(1), Timestamp(1), &requests, &[expiry; MAX_EXPIRIES]);
         assert!(batch.blocks().len() <= MAX_BATCH_BLOCKS);
     }
 }

@@ -147,7 +147,7 @@ fn a_committed_entry_that_makes_no_sense_only_holds_its_place() {
         let payloads: Vec<_> =
             batch.blocks().iter().flat_map(|it| it.entries()).map(|it| it.payload).collect();
         let mut writer =
-            BatchWriter::new(rig.store.cluster(), rig.head(), View(1), batch.stamp().time, payloads.len());
+            BatchWriter::new(rig.store.ledger(), rig.head(), View(1), batch.stamp().time, payloads.len());
         for payload in &payloads {
             let (rng, mut payload) = (&mut traffic.rng, payload.to_vec());
             let place = rng.usize(..payload.len());

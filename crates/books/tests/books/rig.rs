@@ -8,7 +8,7 @@ use fastrand::Rng;
 use mendlog_base::{Hash, Head, Position, View};
 use mendlog_books::{Books, Checkpoint, Chore, Found, Manifest, Query, Resolved, Verdict, seal};
 use mendlog_ledger::{Caller, Request};
-use mendlog_store::{Batch, ClusterId, Damage, Disk, Fault, FileName, Geometry, MemoryDisk, Store};
+use mendlog_store::{Batch, Damage, Disk, Fault, FileName, Geometry, LedgerId, MemoryDisk, Store};
 
 use crate::model::Model;
 use crate::traffic::Traffic;
@@ -38,7 +38,7 @@ pub struct Rig {
 impl Rig {
     pub fn new(geometry: Geometry) -> Self {
         let disk = Arc::new(MemoryDisk::default());
-        let store = Store::new(disk.clone(), ClusterId(7), geometry, 0);
+        let store = Store::new(disk.clone(), LedgerId(7), geometry, 0);
         let books = Books::open(&store, None, 1).finish().unwrap();
         let (log, checkpoints, chores) = Default::default();
         Self { disk, store, books, model: Model::new(), log, checkpoints, chores }
@@ -62,7 +62,7 @@ impl Rig {
     pub fn seal(&mut self, requests: &[Request]) -> Batch {
         let now = self.head().time + Duration::from_millis(200);
         let expiries = self.books.expiries(now);
-        let batch = seal(self.store.cluster(), self.head(), View(1), now, requests, &expiries);
+        let batch = seal(self.store.ledger(), self.head(), View(1), now, requests, &expiries);
         let verdicts = self.model.apply(now, requests, &expiries);
         self.append(batch.clone(), verdicts);
         batch

@@ -6,8 +6,8 @@ use crate::output::print;
 
 /// Make the data directory of one founding member of a new cluster
 ///
-/// A cluster is founded by formatting and starting all of its replicas. Never format again: to replace a
-/// disk, start the replica on an empty directory, and it rebuilds from its peers.
+/// A cluster is founded by formatting and starting all of its replicas, and then gets a random identity.
+/// Never format again: to replace a disk, start the replica on an empty directory, and it rebuilds from its peers.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -4,6 +4,7 @@ use futures::future::join_all;
 use mendlog_client::Replica;
 use serde::Serialize;
 
+use super::status;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
@@ -11,7 +12,8 @@ use crate::output::{self, Format};
 /// Have running replicas read back all that they store, and mend what is damaged
 #[derive(clap::Args)]
 #[command(after_help = "\
-It waits for as long as the reading takes, and exits 1 if any damage is left. Only the operator may scrub.
+It waits for as long as the reading takes, and exits 1 if any damage is left, or if the replicas do not all
+hold the same ledger. Only the operator may scrub.
 
 Examples:
   mendlog scrub
@@ -56,6 +58,14 @@ pub async fn run(args: Args) -> Result {
         return Err(Error::new(format!("{left} damaged blocks are not yet mended"))
             .help("replicas keep looking for intact copies; `mendlog status` says what they lack")
             .exit(Exit::Failed));
+    }
+    // Each replica checks its disk against its own hashes, which says nothing of whose ledger that is.
+    let mismatches = status::mismatches(&status::ask(&replicas).await);
+    if !mismatches.is_empty() {
+        last_failure.inspect(|error| eprintln!("error: {error}"));
+        return Err(mismatches
+            .into_iter()
+            .fold(Error::new("not every disk holds the same ledger"), Error::help));
     }
     last_failure.map_or(Ok(()), |error| Err(error.into()))
 }

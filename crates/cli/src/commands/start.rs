@@ -77,7 +77,13 @@ pub async fn run(args: Args) -> Result {
     let (replica, http, tls) = (args.member.replica, args.http, !args.security.insecure);
     tracing::info!(cluster = cluster.name, replica, %listen, http, tls, version, "started");
 
-    stop.await;
+    tokio::select! {
+        () = stop => {}
+        reason = server.stopped() => {
+            let error = Error::new(format!("cannot use {}: {reason}", args.member.data.display()));
+            return Err(error.help(mendlog_replica::StopReason::ADVICE));
+        }
+    }
     server.retire().await;
     tracing::info!("stopped");
     Ok(())

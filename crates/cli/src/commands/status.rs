@@ -1,5 +1,6 @@
 //! `mendlog status`: a table of all replicas.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -14,6 +15,8 @@ use crate::output::{Format, table};
 
 /// A replica answers from memory, so one that takes longer is worth showing as silent.
 const PATIENCE: Duration = Duration::from_secs(2);
+
+const MISMATCH_SECTION: &str = "A disk with another ledger";
 
 /// Show each replica's role, progress and health
 ///
@@ -101,7 +104,40 @@ fn describe(reports: &[Report]) -> String {
         Some(status) => remarks(status),
         None => report.error.iter().cloned().collect(),
     });
-    [table(headings, reports.iter().map(row))].into_iter().chain(remarks).collect::<Vec<_>>().join("\n")
+    let table = table(headings, reports.iter().map(row));
+    [table].into_iter().chain(remarks).chain(mismatches(reports)).collect::<Vec<_>>().join("\n")
+}
+
+/// A line for each sign that the replicas do not all hold the same ledger. Empty in good health.
+pub fn mismatches(reports: &[Report]) -> Vec<String> {
+    let statuses = reports.iter().flat_map(|report| &report.status);
+    let mut members = BTreeMap::<&str, BTreeSet<u32>>::new();
+    let mut foreign = BTreeMap::<u32, BTreeSet<u32>>::new();
+    for status in statuses.filter(|status| !status.founding.is_empty()) {
+        members.entry(&status.founding).or_default().insert(status.replica);
+        for &peer in &status.foreign_replicas {
+            foreign.entry(peer).or_default().insert(status.replica);
+        }
+    }
+    let mut lines = Vec::new();
+    if members.len() > 1 {
+        let groups =
+            members.iter().map(|(founding, replicas)| format!("{replicas:?} are of founding {founding}"));
+        let groups = groups.collect::<Vec<_>>().join(", and ");
+        lines.push(format!("the replicas hold different ledgers under one name: {groups}"));
+    }
+    // Each side ignores the other, but only the smaller is worth a line.
+    let size_of_side =
+        |replica| members.values().find(|side| side.contains(replica)).map_or(0, BTreeSet::len);
+    for (peer, others) in foreign.iter().filter(|(peer, others)| size_of_side(peer) <= others.len()) {
+        lines.push(format!(
+            "replica {peer}: replicas {others:?} ignore it, as its disk is of another founding"
+        ));
+    }
+    if !lines.is_empty() {
+        lines.push(format!("erase no disk; docs/operations.md says what to do, under {MISMATCH_SECTION:?}"));
+    }
+    lines
 }
 
 fn row(report: &Report) -> [String; 11] {

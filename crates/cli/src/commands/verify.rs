@@ -41,6 +41,7 @@ pub fn run(Args { data, format }: Args) -> Result {
         .iter()
         .map(|at| json!({"file": at.file.to_string(), "offset": at.offset, "what": at.what}));
     let report = json!({
+        "founding": found.founding.map(|founding| founding.to_string()),
         "checked_blocks": found.checked_blocks,
         "missing_blocks": found.missing_blocks,
         "damage": damage.collect::<Vec<_>>(),
@@ -54,13 +55,19 @@ pub fn run(Args { data, format }: Args) -> Result {
         .help("start the replica and run `mendlog scrub`, and it will mend itself from its peers"))
 }
 
-fn describe(Verification { checked_blocks, missing_blocks, damage }: &Verification) -> String {
+fn describe(Verification { founding, checked_blocks, missing_blocks, damage }: &Verification) -> String {
     let mut lines = Vec::new();
     if !damage.is_empty() {
         let rows = damage.iter().map(|at| [at.file.to_string(), at.offset.to_string(), at.what.clone()]);
         lines.push(table(["FILE", ">OFFSET", "DAMAGE"], rows));
     }
     lines.push(format!("Checked {checked_blocks} blocks: {} damaged.", damage.len()));
+    lines.push(match founding {
+        Some(founding) => {
+            format!("It belongs to founding {founding}, which must be the same on every replica.")
+        }
+        None => "It has not yet joined a founding, and holds no ledger.".into(),
+    });
     if *missing_blocks > 0 {
         lines.push(format!("It has yet to fetch {missing_blocks} more, which is a gap and not damage."));
     }

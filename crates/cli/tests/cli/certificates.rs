@@ -74,7 +74,7 @@ async fn pay(client: &Client, bank: u64) -> Result<u64, Error> {
 fn pose_as_peer(cluster: &Cluster, holder: &str, claim: u8) {
     let id = mendlog_replica::Cluster { name: NAME.into(), replicas: 3, geometry: Default::default() }.id();
     let mut wire = dial(cluster, holder, &cluster.peer_address(0));
-    let hello = [&b"mendlog\x03"[..], &id.0.to_le_bytes(), &[claim, 0, 0], &[0]].concat();
+    let hello = [&b"mendlog\x04"[..], &id.0.to_le_bytes(), &[claim, 0, 0], &[0]].concat();
     wire.write_all(&[&hello[..], &[0, 0, 0, 2, 0, 0]].concat()).ok();
     assert_closed(wire);
 }
@@ -232,7 +232,8 @@ async fn idle_connections_with_or_without_a_certificate_crowd_out_neither_banks_
 
     assert_served(&mut modest);
     assert_served(&mut dial(&cluster, "certs/bank-3", &cluster.address(0)));
-    cluster.start([1]).settle().await;
+    cluster.start([1, 2]).settle().await;
+    cluster.stop([2]).settle().await;
     crate::load::open_accounts(&cluster.client_of(0)).await;
     assert!(!cluster.log(0).contains("open files"), "{}", cluster.log(0));
 }

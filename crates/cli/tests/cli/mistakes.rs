@@ -159,7 +159,7 @@ async fn a_replica_that_was_never_formatted_says_so_in_its_log() {
     let mut cluster = Cluster::formatted(1);
     fs::remove_dir_all(cluster.data(0)).unwrap();
     cluster.start([0]);
-    let says_so = || cluster.log(0).contains("were they all formatted");
+    let says_so = || cluster.log(0).contains("started on empty directories");
     eventually(async || says_so().then_some(()).ok_or(cluster.log(0))).await;
     cluster.run("status").assert_fails(5, "they say why above");
 }

@@ -193,7 +193,7 @@ impl Want {
         self.tried = ReplicaSet::NONE;
         self.denied = ReplicaSet::NONE;
         self.lineage.take_if(|_| self.reach == 0);
-        self.lineage.get_or_insert_with(|| Lineage::of(cx.store.cluster(), examined.block).after(parent));
+        self.lineage.get_or_insert_with(|| Lineage::of(cx.store.ledger(), examined.block).after(parent));
         self.add_remains(examined.remains)
     }
 

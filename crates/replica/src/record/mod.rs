@@ -18,6 +18,7 @@ use mendlog_vsr::Oath;
 pub(crate) use recorder::Recorder;
 
 use crate::Cluster;
+use crate::founding::Membership;
 use crate::shelf::Gap;
 
 /// A start gives up on a disk whose flushes fail this many times in a row.
@@ -47,6 +48,7 @@ pub(crate) struct Terms {
     pub previous: Option<Checkpoint>,
     pub gap: Option<Gap>,
     pub loss: Option<Loss>,
+    pub membership: Membership,
 }
 
 /// What only saves work, and can be written at leisure.
@@ -70,8 +72,6 @@ pub(crate) struct Loss {
 pub enum OpenError {
     #[error("it belongs to replica {replica} of {:?}, a cluster of {}", cluster.name, cluster.replicas)]
     Mismatch { cluster: Cluster, replica: ReplicaId },
-    #[error("its record is unreadable, and its log is another cluster's")]
-    ForeignLog,
     #[error("it has format version {0}, and this mendlog reads only version {FORMAT_VERSION}")]
     Version(u8),
     #[error("it holds no readable record")]
@@ -106,6 +106,7 @@ impl Record {
             && terms.oath.log_view <= terms.oath.view
             && checkpoints.all(|checkpoint| checkpoint.head.blocks <= hints.commit.blocks)
             && hints.commit.blocks <= head.blocks
+            && (terms.membership.founding().is_some() || head == Head::GENESIS)
     }
 }
 
@@ -198,6 +199,7 @@ mod tests {
         };
         assert!(reads_back(|_| {}));
         assert!(!reads_back(|record| record.me = ReplicaId(6)));
+        assert!(!reads_back(|record| record.state.head = one_block()));
         assert!(!reads_back(|record| record.cluster.replicas = ReplicaId::LIMIT + 1));
         assert!(!reads_back(|record| record.cluster.geometry.segment_blocks = 0));
         assert!(!reads_back(|record| record.state.terms.oath.log_view = View(1)));

@@ -37,6 +37,9 @@ impl Replica {
             free_bytes: self.health.free_bytes(),
             counters: self.cx.counters,
             peers: self.peers.statuses(&self.cx),
+            founding: self.cx.founding,
+            foreign_peers: self.founder.foreign_peers(&self.cx),
+            stopped: self.stopped,
         }
     }
 
@@ -189,6 +192,7 @@ impl Replica {
 
     fn role(&self) -> Role {
         match self.node.working_view() {
+            _ if self.stopped.is_some() => Role::Recovering,
             _ if !self.node.is_confirmed() || self.keeper.applied().is_none() => Role::Recovering,
             Some(_) if self.desk.is_some() => Role::Primary,
             Some(_) => Role::Backup,

@@ -18,6 +18,12 @@ const MAX_BLOCK_INDEX: u64 = 1 << 40;
 impl Replica {
     pub fn call(&mut self, now: Now, ticket: Ticket, call: Call) {
         self.tick(now);
+        if let Some(call) = self.defer(ticket, call) {
+            self.dispatch(ticket, call);
+        }
+    }
+
+    pub(super) fn dispatch(&mut self, ticket: Ticket, call: Call) {
         let cx = &mut self.cx;
         match call {
             Call::Write(request) => {
@@ -34,14 +40,17 @@ impl Replica {
     /// `from` is who the connection was found to be from.
     pub fn receive(&mut self, now: Now, from: ReplicaId, message: Message) {
         self.tick(now);
-        if self.cx.peers().contains(from) {
+        if self.cx.peers().contains(from) && self.accepts(from, &message) {
             self.peers.hear(&self.cx, from);
-            self.deliver(from, message.0);
+            self.deliver(from, message.body);
         }
     }
 
     pub fn finish(&mut self, now: Now, done: Done) {
         self.tick(now);
+        if self.stopped.is_some() {
+            return;
+        }
         let (cx, keeper, mender) = (&mut self.cx, &mut self.keeper, &mut self.mender);
         match done.0 {
             Finished::Nothing => {}
@@ -178,6 +187,8 @@ impl Replica {
             }
             Body::Ask(ask) => self.on_ask(from, ask),
             Body::Give(give) if give.asker == cx.boot => self.mender.on_give(cx, from, give),
+            // The founder has dealt with it.
+            Body::Announce(_) => {}
             // From a stranger to the view, or for an earlier boot.
             Body::Answer { .. }
             | Body::Placed { .. }

@@ -2,18 +2,21 @@
 
 mod condition;
 mod inputs;
+mod standby;
 mod trouble;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mendlog_base::{Head, Instant, Timestamp, View};
 use mendlog_store::record::{self, Doubt};
-use mendlog_store::{Disk, FileName, Store};
+use mendlog_store::{Disk, Store};
 use mendlog_vsr::{self as vsr, BootId, Local, Node, Office, Quorums, Timing};
 
 use crate::budget::Budget;
 use crate::clocks::Clocks;
 use crate::context::Context;
+use crate::founding::{Founder, ledgers_in_log};
 use crate::health::Health;
 use crate::log::{Audience, Donor, Fetch, Follower, Log, Misses, Router};
 use crate::mend::{Cause, Mender, Scrubber};
@@ -22,11 +25,15 @@ use crate::peers::{Alarms, Peers};
 use crate::record::{Hints, Record, Recorder, State, Terms};
 use crate::service::{Desk, Door, Lead, Reader};
 use crate::shelf::{Keeper, Need, Remedies, Remedy};
-use crate::{Config, Counters, Effect, Note, Now, OpenError, Refusal};
+use crate::{Call, Config, Counters, Effect, Note, Now, OpenError, Refusal, StopReason, Ticket};
 
 pub struct Replica {
     cx: Context,
     clocks: Clocks,
+    founder: Founder,
+    /// Scrubs and state hashes that were asked for during [standby](standby), and when each runs out of time.
+    deferred: VecDeque<(Instant, Ticket, Call)>,
+    stopped: Option<StopReason>,
     node: Node,
     recorder: Recorder,
     log: Log,
@@ -64,22 +71,24 @@ impl Replica {
     /// rebuilds from its peers. `seed` must be fresh randomness: it gives the boot ID.
     pub fn open(config: Config, disk: Arc<dyn Disk>, seed: u64, now: Now) -> Result<Self, OpenError> {
         let Config { cluster, me, tuning } = config;
-        let store = Store::new(disk, cluster.id(), cluster.geometry, tuning.cache_blocks);
-        let reading = record::read(store.disk());
+        let reading = record::read(&*disk);
         let (found, sequence) = match Record::decode(&reading) {
             Ok((found, _)) if (&found.cluster, found.me) != (&cluster, me) => {
                 return Err(OpenError::Mismatch { cluster: found.cluster, replica: found.me });
             }
-            Err(OpenError::NoRecord) if has_foreign_log(&store)? => return Err(OpenError::ForeignLog),
             Err(OpenError::NoRecord) => (None, reading.newest.as_ref().map_or(0, |copy| copy.sequence)),
             other => other.map(|(found, sequence)| (Some(found.state), sequence))?,
         };
+        let membership = found.unwrap_or_default().terms.membership;
+        let logged = if found.is_none() { ledgers_in_log(&*disk)? } else { Vec::new() };
+        let store = Store::new(disk, membership.ledger(), cluster.geometry, tuning.cache_blocks);
         let state =
             found.unwrap_or_default().recover(found.map_or(Doubt::Anything, |_| reading.doubt), &store)?;
 
         let mut cx = Context {
             me,
             boot: BootId(seed),
+            founding: membership.founding(),
             quorums: Quorums::of(cluster.replicas),
             tuning,
             store,
@@ -100,10 +109,10 @@ impl Replica {
         } else if reading.doubt == Doubt::Growth {
             cx.note(Note::RecordRebuilt);
         }
-        Ok(Self::assemble(cx, recorder, now.wall))
+        Ok(Self::assemble(cx, recorder, Founder::new(membership, logged), now.wall))
     }
 
-    fn assemble(mut cx: Context, recorder: Recorder, wall: Timestamp) -> Self {
+    fn assemble(mut cx: Context, recorder: Recorder, founder: Founder, wall: Timestamp) -> Self {
         let (state, tuning) = (*recorder.state(), &cx.tuning);
         let (heartbeat, timeout, grace) = (tuning.heartbeat, tuning.timeout, tuning.grace);
         let timing = Timing {
@@ -124,6 +133,9 @@ impl Replica {
         }
         Self {
             clocks: Clocks::new(Now { instant: cx.now, wall }),
+            founder,
+            deferred: VecDeque::new(),
+            stopped: None,
             node: Node::new(cx.me, cx.quorums, timing, cx.boot, state.terms.oath, cx.now),
             recorder,
             keeper: Keeper::new(&state.terms, &log, cx.boot.0.rotate_left(29)),
@@ -158,6 +170,14 @@ impl Replica {
     pub fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) -> Instant {
         self.tick(now);
         self.cx.wake = Instant(u64::MAX);
+        if self.poll_standby() {
+            self.poll_parts();
+        }
+        effects.append(&mut self.cx.effects);
+        self.cx.wake
+    }
+
+    fn poll_parts(&mut self) {
         self.poll_mending();
         // Before any ack, so that a primary hears of a lost entry no later than that it may commit.
         self.poll_condition();
@@ -166,8 +186,6 @@ impl Replica {
         self.poll_service();
         self.poll_background();
         self.poll_disk();
-        effects.append(&mut self.cx.effects);
-        self.cx.wake
     }
 
     /// The most that this replica knows to be committed, and holds.
@@ -416,19 +434,10 @@ impl Replica {
             previous: shelf.previous,
             gap: shelf.gap,
             loss: self.mender.summary().loss.map(|(loss, _)| loss),
+            membership: self.founder.membership(),
         };
         let hints =
             Hints { commit: self.log.commit().min(self.log.flushed()), scrubbed: self.scrubber.reached };
         State { terms, head: self.log.recordable(), hints }
     }
-}
-
-/// Whether a directory with no readable record holds some other cluster's blocks, and none of ours.
-fn has_foreign_log(store: &Store) -> Result<bool, OpenError> {
-    let segments = store.disk().list()?.into_iter().filter(|file| matches!(file, FileName::Segment(_)));
-    let firsts = segments
-        .take(8)
-        .filter_map(|file| mendlog_store::Block::verify(store.disk().read(file, 0, 1).ok()?).ok());
-    let clusters: Vec<_> = firsts.map(|block| block.cluster()).collect();
-    Ok(!clusters.is_empty() && !clusters.contains(&store.cluster()))
 }

@@ -4,8 +4,8 @@ use mendlog_base::{Position, ReplicaSet};
 use mendlog_store::{BLOCK_SIZE, BlockRef};
 
 use super::Replica;
-use crate::Refusal;
 use crate::peers::Alarms;
+use crate::{Refusal, StopReason};
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
 const OWN_DISK_FULL: &str =
@@ -13,6 +13,9 @@ const OWN_DISK_FULL: &str =
 
 impl Replica {
     pub(super) fn trouble(&self) -> Option<String> {
+        if let Some(reason) = self.stopped {
+            return Some(format!("this replica has stopped: {reason}; {}", StopReason::ADVICE));
+        }
         let why = match self.why_halted() {
             Some(why) => why,
             None if self.health.must_not_grow(&self.cx) => return Some(OWN_DISK_FULL.into()),
@@ -43,6 +46,9 @@ impl Replica {
         if self.working.is_some() || cx.now - self.working_since < cx.tuning.grace + cx.tuning.timeout * 2 {
             return None;
         }
+        if let Some(why) = self.founder.obstacle(cx, self.node.oath().empty) {
+            return Some(why);
+        }
         let (in_touch, needed) = (self.peers.in_touch(cx).with(cx.me), cx.quorums.majority());
         Some(if in_touch.len() < needed {
             format!(
@@ -57,7 +63,7 @@ impl Replica {
             let advice = if in_touch != cx.quorums.everyone() {
                 "start the others"
             } else {
-                "if this is a new cluster, were they all formatted first?"
+                "give the empty ones their own disks back"
             };
             format!(
                 "replicas {in_touch:?} have not been able to form a view; it takes {needed} whose disks are not \

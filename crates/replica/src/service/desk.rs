@@ -194,7 +194,7 @@ impl Desk {
             cx.wake = cx.now; // They were all holds, and others may be waiting.
             return None;
         }
-        let batch = seal(cx.store.cluster(), lead.head, self.view, self.time, &requests, &expiries);
+        let batch = seal(cx.store.ledger(), lead.head, self.view, self.time, &requests, &expiries);
         if !expiries.is_empty() {
             let more = expiries.len() == mendlog_books::MAX_EXPIRIES;
             self.expiries = Expiries::NotBefore(if more { cx.now } else { cx.now + EXPIRY_GAP });

@@ -87,6 +87,8 @@ fn status(config: &Config, status: Status) -> api::GetStatusResponse {
         stored_bytes: status.stored_bytes,
         free_bytes: status.free_bytes,
         peers: status.peers.into_iter().map(peer).collect(),
+        founding: status.founding.map(|founding| founding.to_string()).unwrap_or_default(),
+        foreign_replicas: status.foreign_peers.iter().map(|peer| peer.0.into()).collect(),
         ..Default::default()
     }
 }

@@ -11,7 +11,7 @@ use super::Cluster;
 use crate::{
     Dice, Drive, Ending, Fate, Fault, Files, Image, Lie, Link, Medium, Messages, Packet, Spot, World,
 };
-use crate::{SECTOR_SIZE, replicas};
+use crate::{SECTOR_SIZE, Setup, Trace, replicas};
 
 /// A way to damage some of a block's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -183,6 +183,24 @@ impl Cluster {
     /// Cuts their power, and leaves them blank disks.
     pub fn wipe(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         self.each(whom, World::wipe)
+    }
+
+    /// Cuts their power, and leaves them newly formatted disks.
+    pub fn format(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
+        self.each(whom, World::format)
+    }
+
+    /// The disks of an earlier founding under the same name, whose log grew by so many blocks before it was stopped.
+    pub fn rehearsal(&self, blocks: usize) -> Vec<Image> {
+        let setup = &self.world.setup;
+        let mut earlier = Self::with(Setup { seed: !setup.seed, trace: Trace::Off, ..setup.clone() });
+        earlier.pass_blocks(blocks).assert_converges().settle().crash(self.all());
+        self.all().into_iter().map(|replica| earlier.snapshot(replica)).collect()
+    }
+
+    /// Cuts their power, and gives each its disk from among those of another ledger.
+    pub fn mount_foreign(&mut self, whom: impl IntoIterator<Item = u8>, disks: &[Image]) -> &mut Self {
+        self.each(whom, |world, replica| world.mount_foreign(replica, &disks[replica.index()]))
     }
 
     /// A copy of a disk as it is now, running or not.

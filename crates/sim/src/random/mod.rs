@@ -7,6 +7,7 @@
 
 mod ambush;
 mod clients;
+mod foundings;
 mod nemesis;
 mod siege;
 mod trials;
@@ -64,7 +65,10 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
 
     let mut nemesis = Nemesis::draw(dice.fork(), replicas);
     // Usually there is a log to damage before the first fault, but founding must survive them too.
-    cluster.run_for(dice.of(&[Duration::ZERO, seconds(1), seconds(1)]));
+    match dice.of(&[Duration::ZERO, seconds(1), seconds(1)]) {
+        Duration::ZERO => nemesis.disturb_founding(&mut cluster),
+        head_start => _ = cluster.run_for(head_start),
+    }
     let (mut entries_in_storms, mut slowest_recovery) = (0, Duration::ZERO);
     for _ in 0..dice.within(1..=3) {
         let before = cluster.world.truth.commit_position();
@@ -118,6 +122,7 @@ impl Nemesis {
         }
         world.tell(format_args!("== a calm among {core:?}"));
         self.spare(cluster, core);
+        self.replace_foreign_disks(&mut cluster.world, core);
         self.put_back_what_is_needed(&mut cluster.world, core);
         core.iter().for_each(|replica| self.start(cluster, replica));
         core

@@ -17,7 +17,7 @@ use crate::{millis, numbers, seconds};
 
 /// The faults that are dealt one at a time, in families. The rest are weather, or follow from a crash.
 #[rustfmt::skip]
-const DECK: [&[Fault]; 5] = {
+const DECK: [&[Fault]; 6] = {
     use Fault::*;
     [
         &[BitFlip, GarbledSector, ZeroedBlock, UnreadableSector, DamageOnEveryCopy, MissingFile, TruncatedFile,
@@ -28,6 +28,7 @@ const DECK: [&[Fault]; 5] = {
           StalledJobs],
         &[Partition, OneWayPartition, FlappingLink, SlowLink, StrandedPrimary, StrandedPrimary, HeldMessages,
           HeldMessages, ReplayedMessage],
+        &[MistakenFormat, ForeignDisk, ForeignBlocks],
     ]
 };
 const IMAGES: usize = 5;
@@ -44,6 +45,10 @@ pub(super) struct Nemesis {
     pub(super) reckless: bool,
     /// Earlier copies of each disk.
     pub(super) images: Vec<Vec<Image>>,
+    /// The disks of an earlier founding, made when they are first needed.
+    pub(super) rehearsal: Vec<Image>,
+    /// The replicas that have been given blocks from those.
+    pub(super) given_foreign_blocks: ReplicaSet,
     plans: Vec<(Duration, Plan)>,
 }
 
@@ -85,6 +90,8 @@ impl Nemesis {
             longest: millis(dice.of(&[100, 600, 600, 3000])),
             reckless: dice.one_in(6),
             images: vec![Vec::new(); usize::from(replicas)],
+            rehearsal: Vec::new(),
+            given_foreign_blocks: ReplicaSet::NONE,
             plans: Vec::new(),
             dice,
         }
@@ -196,6 +203,9 @@ impl Nemesis {
     }
 
     pub(super) fn take_image(&mut self, world: &World, replica: ReplicaId) {
+        if world.machines[replica.index()].foreign {
+            return;
+        }
         let (images, image) = (&mut self.images[replica.index()], world.machines[replica.index()].image());
         if images.len() == IMAGES {
             images.remove(self.dice.below(IMAGES));
@@ -260,6 +270,7 @@ impl Nemesis {
             Partition | OneWayPartition | FlappingLink | SlowLink => {
                 self.sever(&mut cluster.world, fault, victim)
             }
+            MistakenFormat | ForeignDisk | ForeignBlocks => self.mix_foundings(cluster, fault, victim),
             StrandedPrimary => self.strand_primary(cluster),
             HeldMessages => self.hold_messages(&mut cluster.world, victim),
             StalledJobs => self.stall_jobs(&mut cluster.world, victim),

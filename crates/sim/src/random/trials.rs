@@ -14,9 +14,10 @@ impl Nemesis {
     pub(super) fn hold_trial(&mut self, cluster: &mut Cluster) {
         self.restore(cluster, cluster.world.setup.everyone());
         await_health(cluster);
-        match self.dice.below(5) {
+        match self.dice.below(6) {
             0 | 1 => self.lose_an_entry(cluster),
             2 | 3 => self.roll_several_back(cluster),
+            4 => self.format_a_majority(cluster),
             _ => fill_every_disk(cluster),
         }
     }
@@ -181,7 +182,7 @@ fn fill_every_disk(cluster: &mut Cluster) {
 }
 
 /// Waits until every replica counts, has all of history, and is neither old nor empty.
-fn await_health(cluster: &mut Cluster) {
+pub(super) fn await_health(cluster: &mut Cluster) {
     let is_healthy =
         |cluster: &Cluster| {
             cluster.all().into_iter().map(|replica| cluster.status(replica)).all(|status| {

@@ -133,7 +133,12 @@ impl Nemesis {
     /// may be beyond repair but is not old.
     fn ruin_record(&mut self, world: &mut World, victim: ReplicaId) {
         let whole = world.drive(victim).medium.record_is_whole();
-        if !whole || !world.may_worsen(victim, Condition { old: false, empty: true }) {
+        // With no record, a disk on which only foreign blocks can be read is rightly taken for a foreign disk.
+        let could_pass_for_foreign = self.given_foreign_blocks.contains(victim);
+        if !whole
+            || could_pass_for_foreign
+            || !world.may_worsen(victim, Condition { old: false, empty: true })
+        {
             return;
         }
         world.inject(Fault::RuinedRecord, format_args!("r{victim}"));
@@ -159,6 +164,7 @@ impl Nemesis {
         let condition = match (fault, image) {
             (Fault::WipedDisk, _) => Condition { old: false, empty: true },
             (Fault::RolledBackDisk, Some(image)) => Condition { old: true, ..image.condition },
+            (Fault::RolledBackFiles, _) if world.machine(victim).foreign => return,
             (Fault::RolledBackFiles, Some(_)) if only_blocks => Condition::default(),
             // An old record over a newer log may speak of blocks that no disk has any more.
             (Fault::RolledBackFiles, Some(_)) | (Fault::LostRecordWrites, _) => {
@@ -196,7 +202,7 @@ impl Nemesis {
     }
 
     /// Takes back just so much of the damage that no committed entry is lost: the very edge of the contract.
-    fn keep_a_copy_of_each_entry(&mut self, world: &mut World) {
+    pub(super) fn keep_a_copy_of_each_entry(&mut self, world: &mut World) {
         for loss in world.committed_losses(world.setup.everyone()) {
             if let Some(holder) = self.dice.pick(loss.holders.iter()) {
                 world.put_back(holder, &loss);
@@ -207,7 +213,7 @@ impl Nemesis {
 
 impl World {
     /// Whether the contract still holds if this disk is put in such a condition.
-    fn may_worsen(&self, victim: ReplicaId, condition: Condition) -> bool {
+    pub(super) fn may_worsen(&self, victim: ReplicaId, condition: Condition) -> bool {
         let (replicas, quorum) = (self.machines.len(), self.setup.quorum());
         let old = self.those(|machine| machine.condition.old).with(victim);
         let empty = self.those(|machine| machine.condition.empty).with(victim);

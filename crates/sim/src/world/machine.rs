@@ -28,6 +28,8 @@ pub struct Machine {
     pub doom: Ending,
     /// A script has forged its books, so it is right to find that they differ from the others'.
     pub forged: bool,
+    /// Its disk holds another ledger than the cluster's, so it must never count, answer or be believed.
+    pub foreign: bool,
     pub(super) stalled_lanes: Vec<Lane>,
     pub(super) process: Option<Process>,
     pub(super) boots: u64,
@@ -112,6 +114,7 @@ impl Machine {
             stalled_until: Duration::ZERO,
             doom: Ending::PowerCut,
             forged: false,
+            foreign: false,
             stalled_lanes: Vec::new(),
             process: None,
             boots: 0,
@@ -279,6 +282,27 @@ impl World {
         self.inject(Fault::WipedDisk, format_args!("r{me}"));
         self.drive(me).medium = Medium::default();
         self.machine(me).condition.empty = true;
+        self.machine(me).foreign = false;
+    }
+
+    /// Cuts the power, and leaves a newly formatted disk. Once the cluster is founded, that is an empty one.
+    pub fn format(&mut self, me: ReplicaId) {
+        self.end(me, Ending::PowerCut);
+        self.inject(Fault::MistakenFormat, format_args!("r{me}"));
+        let disk = SimulatedDisk::new(Medium::default(), Dice::new(0));
+        mendlog_replica::format(&disk, &self.setup.cluster(), me).expect("a blank disk can be formatted");
+        self.drive(me).medium = disk.drive().medium.clone();
+        self.machine(me).condition.empty = true;
+        self.machine(me).foreign = false;
+    }
+
+    /// Cuts the power, and mounts a disk that holds another ledger. To the cluster that is no better than an empty one.
+    pub fn mount_foreign(&mut self, me: ReplicaId, image: &Image) {
+        self.end(me, Ending::PowerCut);
+        self.inject(Fault::ForeignDisk, format_args!("r{me}"));
+        self.drive(me).medium = image.medium.clone();
+        self.machine(me).condition.empty = true;
+        self.machine(me).foreign = true;
     }
 
     /// Cuts the power, and leaves the disk as it was when the image was taken.
@@ -287,5 +311,6 @@ impl World {
         self.inject(Fault::RolledBackDisk, format_args!("r{me}"));
         self.drive(me).medium = image.medium.clone();
         self.machine(me).condition = Condition { old: true, ..image.condition };
+        self.machine(me).foreign = false;
     }
 }

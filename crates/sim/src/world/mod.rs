@@ -19,7 +19,7 @@ use std::time::Duration;
 pub use disk::{Drive, Files, Lie, SimulatedDisk};
 pub use machine::{Clock, Condition, Ending, Image, Machine};
 pub use medium::{Medium, SECTOR_SIZE, Spot, is_record};
-use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_replica::{Call, Done, Effect, Job, Lane, Message, Note, Refusal, Reply, Role, Ticket};
 use mendlog_store::{ClusterId, FileName, VolumeKind};
 pub use network::{Fate, Link, Messages, Network, Packet, Weather};
@@ -266,7 +266,8 @@ impl World {
         if process.confirmed {
             self.truth.observe_confirmed(me);
         }
-        self.truth.observe_commit(me, process.replica.committed(), || {
+        let committed = if machine.foreign { Head::GENESIS } else { process.replica.committed() };
+        self.truth.observe_commit(me, committed, || {
             let status = process.replica.status();
             if status.role == Role::Backup {
                 self.tally.reach(Mark::AcksCountedByBackup);
@@ -321,6 +322,14 @@ impl World {
         let some_disk_is_old = !self.those(|machine| machine.is_up() && machine.condition.old).is_empty();
         let machine = &mut self.machines[me.index()];
         match note {
+            Note::Confirmed(_) if machine.foreign => {
+                Promise::Wary.broken(format_args!("replica {me} counts, with another ledger on its disk"))
+            }
+            Note::Stopped(reason) => {
+                ensure!(machine.foreign, Promise::Live, "replica {me} stopped on its own disk: {reason}")
+            }
+            // Its disk was too badly damaged to tell whose it was, and is now simply an empty one.
+            Note::Joined(_) => machine.foreign = false,
             Note::Confirmed(_) => {
                 let process = machine.process.as_ref().expect("it has just been polled");
                 let (holds, owes) = (process.replica.status().durable, process.committed_at_start);
@@ -336,7 +345,7 @@ impl World {
                     self.tally.reach(Mark::ColdStartWithOldDisk);
                 }
             }
-            Note::Empty => {
+            Note::Empty | Note::FormattedTooLate => {
                 ensure!(machine.condition.empty, Promise::Durable, "replica {me} gave up a sound disk")
             }
             Note::Diverged(position) if !machine.forged => {

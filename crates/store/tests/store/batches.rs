@@ -3,7 +3,7 @@
 use mendlog_base::{Hash, Head, Position, Timestamp, View};
 use mendlog_store::{Address, BODY_SIZE, Batch, BatchWriter, Block, LogBlock, MAX_BATCH_BLOCKS};
 
-use crate::{CLUSTER, batch, blocks_of, flip};
+use crate::{LEDGER, batch, blocks_of, flip};
 
 fn heads(blocks: impl IntoIterator<Item = Block>) -> Vec<Head> {
     Batch::split(blocks).iter().map(Batch::head).collect()
@@ -24,7 +24,7 @@ fn entries_of_every_length_come_back_in_order_in_blocks_that_are_full() {
     let parent =
         Head { blocks: 9, position: Position(65_500), time: Timestamp(77), hash: Hash::of(b"parent") };
     let payloads: Vec<Vec<u8>> = (0..=255).map(|length| vec![length; length.into()]).collect();
-    let mut writer = BatchWriter::new(CLUSTER, parent, View(4), Timestamp(70), payloads.len());
+    let mut writer = BatchWriter::new(LEDGER, parent, View(4), Timestamp(70), payloads.len());
     let written: Vec<_> = payloads.iter().map(|payload| (writer.push(&[payload]), &payload[..])).collect();
     let sealed = writer.finish();
 
@@ -103,7 +103,7 @@ fn the_longest_batch_is_taken_and_a_longer_is_not() {
 #[test]
 fn no_body_however_wrong_makes_parsing_panic() {
     let body = blocks_of(&batch(Head::GENESIS, 1, 3))[0].body().to_vec();
-    let parse = |body: &[u8]| LogBlock::parse(Block::seal(CLUSTER, Address::Log(0), Hash::ZERO, body));
+    let parse = |body: &[u8]| LogBlock::parse(Block::seal(LEDGER, Address::Log(0), Hash::ZERO, body));
     let whole: Vec<usize> = (0..=body.len()).filter(|&length| parse(&body[..length]).is_some()).collect();
     assert_eq!(whole, [124, 224, 324]);
 

@@ -2,10 +2,10 @@
 
 use mendlog_base::{Hash, Head};
 use mendlog_store::{
-    Address, BLOCK_SIZE, Block, BlockRef, ClusterId, Damage, Disk, FileName, Flaw, VolumeKind, VolumeName,
+    Address, BLOCK_SIZE, Block, BlockRef, Damage, Disk, FileName, Flaw, LedgerId, VolumeKind, VolumeName,
 };
 
-use crate::{Bench, CLUSTER, SNAPSHOT, batch, blocks_of, flip};
+use crate::{Bench, LEDGER, SNAPSHOT, batch, blocks_of, flip};
 
 impl Bench {
     /// What is wrong with each of some blocks.
@@ -64,11 +64,11 @@ fn another_clusters_block_is_refused_even_when_nothing_vouches_for_ours() {
     let ours = bench.log(&batch(Head::GENESIS, 1, 5));
     bench.plant(
         Address::Log(0),
-        &Block::seal(ClusterId(CLUSTER.0 + 1), Address::Log(0), Hash::ZERO, ours[0].body()),
+        &Block::seal(LedgerId(LEDGER.0 + 1), Address::Log(0), Hash::ZERO, ours[0].body()),
     );
 
-    assert_eq!(bench.flaws(&ours), [Some(Flaw::Misplaced)]);
-    assert_eq!(bench.store.survey(Address::Log(0), 1).remove(0).unwrap_err(), Flaw::Misplaced);
+    assert_eq!(bench.flaws(&ours), [Some(Flaw::Foreign)]);
+    assert_eq!(bench.store.survey(Address::Log(0), 1).remove(0).unwrap_err(), Flaw::Foreign);
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn a_pinned_block_can_be_read_before_it_is_written() {
 
 #[test]
 fn a_header_that_no_replica_would_write_is_garbled_whatever_its_hash() {
-    let block = Block::seal(CLUSTER, Address::Log(0), Hash::ZERO, b"body");
+    let block = Block::seal(LEDGER, Address::Log(0), Hash::ZERO, b"body");
     let forge = |offset: usize, value: u8| {
         let mut bytes = block.bytes().to_vec();
         bytes[..Hash::SIZE].fill(0);

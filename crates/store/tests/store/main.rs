@@ -12,12 +12,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mendlog_base::{Head, Timestamp, View};
 use mendlog_store::{
-    Address, BLOCK_SIZE, Batch, BatchWriter, Block, ClusterId, Disk, FileName, Geometry, MemoryDisk, Store,
+    Address, BLOCK_SIZE, Batch, BatchWriter, Block, Disk, FileName, Geometry, LedgerId, MemoryDisk, Store,
     Volume, VolumeKind, VolumeName, VolumeWriter,
 };
 use parking_lot::Mutex;
 
-const CLUSTER: ClusterId = ClusterId(0x4a77);
+const LEDGER: LedgerId = LedgerId(0x4a77);
 const SNAPSHOT: VolumeName = VolumeName { kind: VolumeKind::Snapshot, first: 0, end: 3 };
 
 /// One replica's store, with no cache to hide what is on its disk.
@@ -34,7 +34,7 @@ impl Bench {
     fn with_cache(blocks: usize) -> Self {
         let (disk, geometry) =
             (Arc::<FallibleDisk>::default(), Geometry { segment_blocks: 4, ..Geometry::default() });
-        Self { store: Store::new(disk.clone(), CLUSTER, geometry, blocks), disk }
+        Self { store: Store::new(disk.clone(), LEDGER, geometry, blocks), disk }
     }
 
     /// Changes the bytes in a block's place.
@@ -66,7 +66,7 @@ impl Bench {
 
 /// A batch whose entries have 93 bytes of payload and take 100, so that 40 fill a block.
 fn batch(parent: Head, view: u64, entries: usize) -> Batch {
-    let mut writer = BatchWriter::new(CLUSTER, parent, View(view), Timestamp(1000), entries);
+    let mut writer = BatchWriter::new(LEDGER, parent, View(view), Timestamp(1000), entries);
     for nth in 0..entries {
         writer.push(&[&[nth as u8; 90], b"end"]);
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use mendlog_base::{Hash, Head};
 use mendlog_store::{Address, BLOCK_SIZE, Block, Lineage, LogBlock, find_entry, splice};
 
-use crate::{Bench, CLUSTER, batch, flip};
+use crate::{Bench, LEDGER, batch, flip};
 
 const HEADER: Range<usize> = 0..64;
 
@@ -27,7 +27,7 @@ fn without(block: &LogBlock, spans: impl IntoIterator<Item = Range<usize>>) -> B
 
 /// Whether the copies give the block back, byte for byte.
 fn mends(block: &LogBlock, copies: &[Bytes], parents: &[Hash]) -> bool {
-    let spliced = splice(CLUSTER, block.block().name(), copies, parents);
+    let spliced = splice(LEDGER, block.block().name(), copies, parents);
     spliced.inspect(|spliced| assert_eq!(spliced.bytes(), block.block().bytes())).is_some()
 }
 
@@ -93,7 +93,7 @@ fn presumes_rightly(index: u64, damage: impl Fn(&Bench)) -> bool {
     let wanted = bench.log(&batch(Head::GENESIS, 1, 480))[index as usize].name();
     ruin(&bench, index..index + 1, HEADER);
     damage(&bench);
-    let mut lineage = Lineage::of(CLUSTER, wanted);
+    let mut lineage = Lineage::of(LEDGER, wanted);
     bench.store.remains_before(index, index, index + 1).for_each(|(index, copy)| lineage.add(index, copy));
     lineage.splice().first().is_some_and(|block| block.name() == wanted)
 }
@@ -126,7 +126,7 @@ fn a_parent_that_lost_only_its_own_hash_needs_nothing_from_before_it() {
 #[test]
 fn a_row_of_blocks_with_no_header_and_no_whole_body_anywhere_is_spliced_forward() {
     let log = batch(Head::GENESIS, 1, 480);
-    let (log, mut lineage) = (log.blocks(), Lineage::of(CLUSTER, log.blocks()[9].block().name()));
+    let (log, mut lineage) = (log.blocks(), Lineage::of(LEDGER, log.blocks()[9].block().name()));
     for (reach, block) in log[4..=9].iter().rev().enumerate() {
         (0..2).for_each(|nth| lineage.add(block.index(), without(block, [HEADER, entry(block, nth)])));
         assert!(lineage.splice().is_empty() && lineage.needs_more_than(reach as u64));
@@ -146,7 +146,7 @@ fn an_abandoned_views_blocks_beside_a_long_row_do_not_crowd_the_right_guess_out(
         batches.skip(1).take(40).map(|batch| batch.blocks()[0].clone()).collect::<Vec<_>>()
     };
     let (abandoned, kept) = (row(2), row(3));
-    let mut lineage = Lineage::of(CLUSTER, kept[39].block().name());
+    let mut lineage = Lineage::of(LEDGER, kept[39].block().name());
     lineage.add(0, root.blocks()[0].block().bytes().clone());
     abandoned.iter().for_each(|block| lineage.add(block.index(), block.block().bytes().clone()));
     kept.iter().for_each(|block| lineage.add(block.index(), without(block, [HEADER])));
@@ -160,9 +160,9 @@ fn an_entrys_place_is_found_in_a_damaged_copy_even_if_it_or_a_neighbour_is_what_
     for ruined in block.entries() {
         let copy = without(&block, [HEADER, ruined.span]);
         for entry in block.entries() {
-            assert_eq!(find_entry(CLUSTER, block.index(), &copy, entry.position), Some(entry.span));
+            assert_eq!(find_entry(LEDGER, block.index(), &copy, entry.position), Some(entry.span));
         }
-        assert_eq!(find_entry(CLUSTER, block.index(), &copy, block.last() + 2), None);
+        assert_eq!(find_entry(LEDGER, block.index(), &copy, block.last() + 2), None);
     }
 }
 
@@ -170,7 +170,7 @@ fn an_entrys_place_is_found_in_a_damaged_copy_even_if_it_or_a_neighbour_is_what_
 fn only_so_many_different_copies_of_a_block_are_kept() {
     let block = block_of_view(1);
     let splices_after = |junk: &[u8]| {
-        let mut lineage = Lineage::of(CLUSTER, block.block().name());
+        let mut lineage = Lineage::of(LEDGER, block.block().name());
         junk.iter().for_each(|&byte| lineage.add(1, vec![byte; BLOCK_SIZE].into()));
         lineage.add(1, without(&block, Some(0..Hash::SIZE)));
         !lineage.splice().is_empty()

@@ -5,7 +5,7 @@ use mendlog_store::{
     Address, BLOCK_SIZE, Block, Damage, FileName, Flaw, Volume, VolumeKind, VolumeName, VolumeWriter,
 };
 
-use crate::{Bench, CLUSTER, SNAPSHOT};
+use crate::{Bench, LEDGER, SNAPSHOT};
 
 #[test]
 fn every_block_can_be_named_and_read_on_each_side_of_a_new_level() {
@@ -71,7 +71,7 @@ fn what_a_failed_flush_lost_is_written_again() {
 #[test]
 fn a_tree_with_too_few_hashes_is_damage() {
     let bench = Bench::new();
-    let root = Block::seal(CLUSTER, Address::Volume(SNAPSHOT, 5), Hash::ZERO, &[1; 4 * Hash::SIZE]);
+    let root = Block::seal(LEDGER, Address::Volume(SNAPSHOT, 5), Hash::ZERO, &[1; 4 * Hash::SIZE]);
     bench.store.write(std::slice::from_ref(&root)).unwrap();
 
     let volume = Volume { name: SNAPSHOT, leaves: 5, root: root.hash() };

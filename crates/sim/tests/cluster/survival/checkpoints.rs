@@ -122,8 +122,9 @@ fn a_replica_whose_checkpoint_differs_from_the_rest_rebuilds() {
 /// Turns an account's pounds into dollars, as bad memory might have, and makes every hash agree with that.
 fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
     let files = [VolumeKind::Snapshot, VolumeKind::Manifest].map(|kind| newest(cluster, replica, kind));
+    let ledger = cluster.verify(replica).founding.unwrap().ledger;
     let (setup, machine) = (cluster.world.setup.cluster(), cluster.world.machine(ReplicaId(replica)));
-    let store = Store::new(Arc::clone(&machine.disk) as _, setup.id(), setup.geometry, 0);
+    let store = Store::new(Arc::clone(&machine.disk) as _, ledger, setup.geometry, 0);
     machine.forged = true;
 
     let (mut old, mut new) = (b"GBP".to_vec(), b"USD".to_vec());

@@ -1,0 +1,402 @@
+//! Which ledger a replica belongs to, and how it finds out (rule 16).
+//!
+//! A cluster's name does not identify its ledger, since a rehearsal or a staging cluster may have had the same
+//! one. So each [`Founding`] gets a random identity, which is in the record, in every block and in every message.
+//!
+//! | The record says | The replica hears | So it |
+//! |---|---|---|
+//! | formatted | all others say, since it started, that they belong to no founding | records replica 0's proposal |
+//! | proposed | that all have recorded the proposal, or that one is a member of it | is a founding member |
+//! | anything but member | enough members of one founding to rebuild from | joins it, and counts as empty |
+//! | member | a majority of another founding, and too few of its own | stops, having written nothing |
+//!
+//! Founding takes all replicas, so a single survivor keeps mistakenly formatted ones from starting a second
+//! ledger. The recorded proposal tells a founder that crashed halfway from a disk that was formatted later.
+//!
+//! [`Founder`] only decides. `replica/standby.rs` applies its decisions, and keeps the rest of the replica idle
+//! until it may run.
+
+use std::time::Duration;
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Hash, Instant, ReplicaId, ReplicaSet};
+use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, LedgerId};
+use mendlog_vsr::BootId;
+
+use crate::context::Context;
+use crate::message::Body;
+use crate::{Message, Note, StopReason, Tuning};
+
+/// The replica that draws the identity of a new founding.
+const PROPOSER: ReplicaId = ReplicaId(0);
+
+/// How many log files, and how many blocks of each, are read to learn whose log a disk without a record holds.
+/// One block would not do, as it could be a misdirected one.
+const SAMPLED_FILES: usize = 8;
+const SAMPLED_BLOCKS: usize = 8;
+
+/// The identity of one founding of a cluster. Replicas work together only if theirs are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Founding {
+    /// Stamps every block, and never changes.
+    pub ledger: LedgerId,
+    /// 0 when the cluster is first founded. A cluster that is restored from a copy of the ledger keeps the
+    /// ledger ID, so that the blocks stay valid, and takes another incarnation.
+    pub incarnation: u64,
+}
+
+impl Founding {
+    /// A new identity, made from the randomness of a boot ID.
+    fn draw(boot: BootId) -> Self {
+        let ledger = Hash::of(&boot.0.to_le_bytes()).short().max(LedgerId::NONE.0 + 1);
+        Self { ledger: LedgerId(ledger), incarnation: 0 }
+    }
+}
+
+impl fmt::Display for Founding {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.incarnation {
+            0 => write!(f, "{}", self.ledger),
+            incarnation => write!(f, "{}-{incarnation:x}", self.ledger),
+        }
+    }
+}
+
+/// How far a replica has got in joining a founding. It is kept in the record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Membership {
+    /// The disk is newly formatted, or empty.
+    #[default]
+    None,
+    /// It has seen that no replica belonged to any founding, and has agreed to this one.
+    Proposed(Founding),
+    /// Final.
+    Member(Founding),
+}
+
+impl Membership {
+    /// The founding that it is a member of.
+    pub fn founding(self) -> Option<Founding> {
+        if let Self::Member(founding) = self { Some(founding) } else { None }
+    }
+
+    /// The ID that its blocks carry.
+    pub fn ledger(self) -> LedgerId {
+        self.founding().map_or(LedgerId::NONE, |founding| founding.ledger)
+    }
+}
+
+/// What a replica says of its own disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Claim {
+    /// It belongs to no founding, and may have lost one's data, so it cannot help to found another.
+    Empty,
+    Formatted,
+    Proposed(Founding),
+    Member(Founding),
+}
+
+/// Sent to every peer by a replica on standby, and in reply by one that is running.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Announcement {
+    claim: Claim,
+    boot: BootId,
+    /// The receiver's boot ID, as the sender last heard it. It shows that the claim was made after the receiver
+    /// started, and is not a delayed message from the time when the cluster was really founded.
+    echo: Option<BootId>,
+    is_reply: bool,
+}
+
+/// What [`Founder::poll`] has decided.
+pub(crate) enum Decision {
+    /// The replica is now a member. Unless it helped to found the cluster, it counts as `empty`.
+    Join {
+        founding: Founding,
+        empty: bool,
+    },
+    Stop(StopReason),
+}
+
+/// What is known of one peer.
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    /// Its latest claim, and when that arrived.
+    claim: Option<(Claim, Instant)>,
+    /// Whether that claim was made after this replica started.
+    is_fresh: bool,
+    boot: Option<BootId>,
+    /// When it was last heard as a member of this replica's founding.
+    matched_at: Option<Instant>,
+}
+
+/// Tracks which founding this replica and each peer belong to.
+pub(crate) struct Founder {
+    /// What the record should say.
+    membership: Membership,
+    /// The ledgers whose blocks were found on a disk that has no record.
+    logged: Vec<LedgerId>,
+    peers: [Peer; ReplicaId::LIMIT as usize],
+    /// Whether it has left standby.
+    running: bool,
+    announced: Option<Claim>,
+    announce_at: Instant,
+    /// Since when a majority has been of another founding.
+    outvoted_since: Option<Instant>,
+}
+
+impl Tuning {
+    /// How long a member that hears of no founding at all stays on standby. Its peers are probably down.
+    fn standby(&self) -> Duration {
+        self.grace
+    }
+
+    /// How long a majority of another founding must be heard before a replica stops. Peers of its own get this
+    /// long to connect, in case the others are a second cluster that was given this replica's address.
+    fn outvoted_for(&self) -> Duration {
+        self.grace * 4
+    }
+}
+
+impl Founder {
+    /// `logged` is the result of [`ledgers_in_log`] if the disk has no record, and is otherwise empty.
+    pub fn new(membership: Membership, logged: Vec<LedgerId>) -> Self {
+        Self {
+            membership,
+            logged,
+            peers: Default::default(),
+            running: false,
+            announced: None,
+            announce_at: Instant(0),
+            outvoted_since: None,
+        }
+    }
+
+    /// What the record should say.
+    pub fn membership(&self) -> Membership {
+        self.membership
+    }
+
+    /// Whether the replica has left standby, and so may write to its disk and take part in the protocol.
+    pub fn is_running(&self) -> bool {
+        self.running
+    }
+
+    /// Notes what a message shows of its sender's founding, and replies if the sender is waiting to hear ours.
+    pub fn observe(&mut self, cx: &mut Context, from: ReplicaId, message: &Message) {
+        let was_foreign = self.is_foreign(cx, from);
+        let peer = &mut self.peers[from.index()];
+        if let Some(founding) = message.founding {
+            peer.claim = Some((Claim::Member(founding), cx.now));
+            if self.membership.founding() == Some(founding) {
+                peer.matched_at = Some(cx.now);
+            }
+        }
+        if let Body::Announce(announcement) = message.body {
+            peer.claim = Some((announcement.claim, cx.now));
+            peer.is_fresh = announcement.echo == Some(cx.boot);
+            if peer.boot.replace(announcement.boot) != Some(announcement.boot) {
+                self.announce_at = cx.now;
+            }
+            if let Some(ours) = cx.founding.filter(|_| self.running && !announcement.is_reply) {
+                self.announce_to(cx, from, Claim::Member(ours));
+            }
+        }
+        if let (Some(ours), Some(theirs)) = (cx.founding, message.founding)
+            && !was_foreign
+            && self.is_foreign(cx, from)
+        {
+            cx.note(Note::ForeignPeer { peer: from, theirs, ours });
+        }
+    }
+
+    /// For a replica on standby. `recorded` is what its record durably says, and `empty` whether it counts as empty.
+    pub fn poll(&mut self, cx: &mut Context, recorded: Membership, empty: bool) -> Option<Decision> {
+        let claim = match recorded {
+            Membership::Member(founding) => Claim::Member(founding),
+            _ if empty => Claim::Empty,
+            Membership::Proposed(founding) => Claim::Proposed(founding),
+            Membership::None => Claim::Formatted,
+        };
+        if self.announced.replace(claim) != Some(claim) || cx.now >= self.announce_at {
+            self.announce_at = cx.now + cx.tuning.heartbeat;
+            cx.peers().iter().for_each(|peer| self.announce_to(cx, peer, claim));
+        }
+        cx.due(self.announce_at);
+
+        if self.membership.founding().is_none() {
+            if let Some(proposal) = self.proposal(cx).filter(|_| !empty) {
+                self.membership = Membership::Proposed(proposal);
+            }
+            if let Some((founding, empty)) = self.founding_to_join(cx) {
+                self.membership = Membership::Member(founding);
+                return Some(Decision::Join { founding, empty });
+            }
+        }
+        self.running = recorded.founding().is_some() && self.may_run(cx);
+        if self.running { None } else { self.reason_to_stop(cx).map(Decision::Stop) }
+    }
+
+    /// The peers that were last heard with a disk of another founding.
+    pub fn foreign_peers(&self, cx: &Context) -> ReplicaSet {
+        cx.peers().iter().filter(|&peer| self.is_foreign(cx, peer)).collect()
+    }
+
+    /// Why no view can form, in an operator's words, if the replicas' foundings are to blame.
+    ///
+    /// None of this may suggest formatting: a disk that is not mounted looks empty, and formatting the last such
+    /// replica would let a second ledger be founded.
+    pub fn obstacle(&self, cx: &Context, empty: bool) -> Option<String> {
+        let foreign: ReplicaSet =
+            self.members(cx).filter(|&(_, it)| self.excludes(it)).map(|it| it.0).collect();
+        if !foreign.is_empty() {
+            return Some(format!(
+                "replicas {foreign:?} have disks of another founding than this replica's, and ignore it; check which \
+                 disks are mounted, and erase none of them"
+            ));
+        }
+        let is_member = self.membership.founding().is_some();
+        let members: ReplicaSet =
+            self.members(cx).map(|(peer, _)| peer).chain(is_member.then_some(cx.me)).collect();
+        let in_touch: ReplicaSet = self.claims(cx).map(|(peer, _)| peer).chain([cx.me]).collect();
+        let (blank, absent) = (in_touch.minus(members), cx.quorums.everyone().minus(in_touch));
+        if blank.is_empty() {
+            return None;
+        }
+        if !members.is_empty() {
+            let advice = if absent.is_empty() { "" } else { "start or reconnect the others, or " };
+            return Some(format!(
+                "replicas {members:?} hold a ledger, and must be left as they are; replicas {blank:?} are empty or \
+                 newly formatted, and too few others count for them to rebuild; {advice}give them their own disks back"
+            ));
+        }
+        let empty: ReplicaSet =
+            self.claiming(cx, Claim::Empty).iter().chain(empty.then_some(cx.me)).collect();
+        if !absent.is_empty() {
+            Some(format!(
+                "only replicas {in_touch:?} are in touch, and none holds a ledger; start or reconnect the others, as \
+                 it takes all of them to found a cluster"
+            ))
+        } else if !empty.is_empty() {
+            Some(format!(
+                "no replica holds a ledger, and replicas {empty:?} were started on empty directories, which never \
+                 found one; if this cluster has ever run, check --data and that its disks are mounted; if it is new, \
+                 see \"Founding a cluster\" in docs/operations.md"
+            ))
+        } else {
+            None
+        }
+    }
+
+    /// The founding to agree to, once every replica has said since we started that it belongs to none. That also
+    /// shows that this replica cannot have acknowledged anything before it was formatted.
+    fn proposal(&self, cx: &Context) -> Option<Founding> {
+        let is_unfounded = |&(peer, claim): &(ReplicaId, Claim)| {
+            self.peers[peer.index()].is_fresh && matches!(claim, Claim::Formatted | Claim::Proposed(_))
+        };
+        if self.claims(cx).filter(is_unfounded).count() < cx.peers().len() {
+            return None;
+        }
+        match (self.membership, self.peers[PROPOSER.index()].claim) {
+            (Membership::None, _) if cx.me == PROPOSER => Some(Founding::draw(cx.boot)),
+            (_, Some((Claim::Proposed(founding), _))) => Some(founding),
+            _ => None,
+        }
+    }
+
+    /// The founding to become a member of, and whether to count as empty in it.
+    fn founding_to_join(&self, cx: &Context) -> Option<(Founding, bool)> {
+        if let Membership::Proposed(proposal) = self.membership
+            && (self.claiming(cx, Claim::Proposed(proposal)) == cx.peers()
+                || !self.claiming(cx, Claim::Member(proposal)).is_empty())
+        {
+            return Some((proposal, false));
+        }
+        // Fewer members could be stray disks, and could not confirm us anyway. No two foundings can have so many.
+        let (founding, _) = self.founding_with(cx, cx.quorums.witnesses())?;
+        (!self.excludes(founding)).then_some((founding, true))
+    }
+
+    /// Whether a member may leave standby. Waiting for its own founding's peers keeps a stray disk unchanged.
+    fn may_run(&self, cx: &mut Context) -> bool {
+        let matched = self.peers.iter().filter(|peer| peer.matched_at.is_some()).count();
+        matched + 1 >= cx.quorums.witnesses()
+            || self.foreign_peers(cx).is_empty() && cx.due(cx.started + cx.tuning.standby())
+    }
+
+    /// Gives a reason once a majority has been of another founding for long enough, with none of ours to be heard.
+    pub fn reason_to_stop(&mut self, cx: &mut Context) -> Option<StopReason> {
+        let majority = self.founding_with(cx, cx.quorums.majority()).filter(|&(it, _)| self.excludes(it));
+        self.outvoted_since = majority.map(|_| self.outvoted_since.unwrap_or(cx.now));
+        let ((theirs, peers), since) = majority.zip(self.outvoted_since)?;
+        let logged = self.logged.first().map(|&ledger| Founding { ledger, incarnation: 0 });
+        let ours = self.membership.founding().or(logged)?;
+        cx.due(since + cx.tuning.outvoted_for()).then_some(StopReason::Foreign { ours, theirs, peers })
+    }
+
+    /// Whether this replica's disk holds data of another founding than this one.
+    fn excludes(&self, founding: Founding) -> bool {
+        match self.membership {
+            Membership::Member(ours) => ours != founding,
+            _ => !self.logged.is_empty() && !self.logged.contains(&founding.ledger),
+        }
+    }
+
+    fn is_foreign(&self, cx: &Context, peer: ReplicaId) -> bool {
+        matches!(self.claim_of(cx, peer), Some((Claim::Member(founding), _)) if self.excludes(founding))
+    }
+
+    /// A peer's latest claim. If two processes speak under one number, the one of our own founding counts.
+    fn claim_of(&self, cx: &Context, peer: ReplicaId) -> Option<(Claim, Instant)> {
+        let Peer { claim, matched_at, .. } = self.peers[peer.index()];
+        match (claim?, self.membership.founding().zip(matched_at)) {
+            ((_, at), Some((ours, matched_at))) if at - matched_at < cx.tuning.silence() => {
+                Some((Claim::Member(ours), matched_at))
+            }
+            (latest, _) => Some(latest),
+        }
+    }
+
+    /// The claims of the peers that are in touch.
+    fn claims(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, Claim)> {
+        cx.peers().iter().filter_map(move |peer| {
+            let (claim, at) = self.claim_of(cx, peer)?;
+            (cx.now - at < cx.tuning.silence()).then_some((peer, claim))
+        })
+    }
+
+    fn claiming(&self, cx: &Context, claim: Claim) -> ReplicaSet {
+        self.claims(cx).filter(|&(_, theirs)| theirs == claim).map(|(peer, _)| peer).collect()
+    }
+
+    fn members(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, Founding)> {
+        self.claims(cx).filter_map(|(peer, claim)| match claim {
+            Claim::Member(founding) => Some((peer, founding)),
+            _ => None,
+        })
+    }
+
+    /// A founding that at least so many peers are members of, and those peers.
+    fn founding_with(&self, cx: &Context, least: usize) -> Option<(Founding, ReplicaSet)> {
+        let with_peers = |(_, founding)| (founding, self.claiming(cx, Claim::Member(founding)));
+        self.members(cx).map(with_peers).find(|(_, peers)| peers.len() >= least)
+    }
+
+    fn announce_to(&self, cx: &mut Context, peer: ReplicaId, claim: Claim) {
+        let echo = self.peers[peer.index()].boot;
+        cx.send(peer, Body::Announce(Announcement { claim, boot: cx.boot, echo, is_reply: self.running }));
+    }
+}
+
+/// The ledgers whose blocks are in a sample of a disk's log. It is for a disk whose record is lost, which must not
+/// be overwritten by another founding just because it cannot say which it belongs to.
+pub(crate) fn ledgers_in_log(disk: &dyn Disk) -> io::Result<Vec<LedgerId>> {
+    let mut ledgers = Vec::new();
+    let files = disk.list()?.into_iter().filter(|file| matches!(file, FileName::Segment(_)));
+    for file in files.take(SAMPLED_FILES) {
+        let bytes = disk.read(file, 0, SAMPLED_BLOCKS).unwrap_or_default();
+        let blocks = bytes.chunks(BLOCK_SIZE).filter_map(|block| Block::verify(bytes.slice_ref(block)).ok());
+        ledgers.extend(blocks.map(|block| block.ledger()));
+    }
+    Ok(ledgers)
+}

@@ -1,0 +1,97 @@
+//! What a replica does before it may run, and after it has stopped for good.
+//!
+//! Every boot starts on standby, in which the replica only exchanges announcements. It stays there until it belongs
+//! to a founding and has reason to think that its peers do too (see [`founding`](crate::founding)). A disk of
+//! another founding therefore stops without having been written to.
+
+use mendlog_base::ReplicaId;
+
+use super::Replica;
+use crate::founding::{Decision, Membership};
+use crate::message::Body;
+use crate::{Call, Effect, Founding, Message, Note, Refusal, StopReason, Ticket};
+
+impl Replica {
+    /// Gives whether the other parts of the replica may be polled.
+    pub(super) fn poll_standby(&mut self) -> bool {
+        if self.stopped.is_none() {
+            self.poll_founder();
+        }
+        let stopped = self.stopped.is_some();
+        if self.founder.is_running() && !stopped {
+            while let Some((_, ticket, call)) = self.deferred.pop_front() {
+                self.dispatch(ticket, call);
+            }
+            return true;
+        }
+        self.door.expire(&mut self.cx, None, stopped);
+        self.door.release_reads(&mut self.cx, &self.node, None, &mut self.reader);
+        while let Some((_, ticket, _)) = self.deferred.pop_front_if(|call| stopped || self.cx.due(call.0)) {
+            self.cx.effects.push(Effect::Reply(ticket, Err(Refusal::Unavailable)));
+        }
+        false
+    }
+
+    /// Gives a call back if it can be dispatched now. The door can hold its own calls through standby, but a scrub
+    /// or a state hash has no deadline there, and would wait for ever on a replica that never runs.
+    pub(super) fn defer(&mut self, ticket: Ticket, call: Call) -> Option<Call> {
+        let has_deadline = !matches!(call, Call::Scrub | Call::StateHash);
+        if self.stopped.is_none() && (self.founder.is_running() || has_deadline) {
+            return Some(call);
+        }
+        self.deferred.push_back((self.cx.now + self.cx.tuning.patience, ticket, call));
+        None
+    }
+
+    /// Notes who sent a message, and gives whether to act on it. Nothing from another founding is acted on.
+    pub(super) fn accepts(&mut self, from: ReplicaId, message: &Message) -> bool {
+        if self.stopped.is_some() {
+            return false;
+        }
+        self.founder.observe(&mut self.cx, from, message);
+        let is_ours = message.founding.is_some() && message.founding == self.cx.founding;
+        is_ours && !matches!(message.body, Body::Announce(_))
+    }
+
+    /// Stops for good. Jobs that are under way run to their end, and their results are dropped.
+    pub(super) fn stop(&mut self, reason: StopReason) {
+        self.stopped = Some(reason);
+        self.cx.note(Note::Stopped(reason));
+        self.cx.wake = self.cx.now;
+    }
+
+    fn poll_founder(&mut self) {
+        if self.founder.is_running() {
+            // It may have started while its peers were down.
+            if let Some(reason) = self.founder.reason_to_stop(&mut self.cx) {
+                self.stop(reason);
+            }
+            return;
+        }
+        let recorded = match self.recorder.state().terms.membership {
+            // What a start reads may not have been flushed, and others found the cluster on the strength of this.
+            Membership::Proposed(_) if !self.recorder.has_booted() => Membership::None,
+            recorded => recorded,
+        };
+        self.cx.founding = recorded.founding();
+        match self.founder.poll(&mut self.cx, recorded, self.node.oath().empty) {
+            Some(Decision::Join { founding, empty }) => self.join(founding, empty),
+            Some(Decision::Stop(reason)) => return self.stop(reason),
+            None => {}
+        }
+        // A member writes nothing on standby, and nor does a replica that has agreed to nothing.
+        if recorded.founding().is_none() && self.founder.membership() != Membership::None {
+            let wanted = self.wanted_record();
+            self.recorder.poll(&mut self.cx, wanted);
+        }
+    }
+
+    fn join(&mut self, founding: Founding, empty: bool) {
+        if empty && !self.node.oath().empty {
+            self.cx.note(Note::FormattedTooLate);
+        }
+        self.cx.note(if empty { Note::Joined(founding) } else { Note::Founded(founding) });
+        self.cx.store = self.cx.store.for_ledger(founding.ledger, self.cx.tuning.cache_blocks);
+        self.node.join(empty);
+    }
+}
