@@ -70,6 +70,7 @@ impl Books {
         self.0.watches.tell(&decoded.operations);
         state.position = head.position;
         let glance = Glance::at(&state.ledger);
+        self.0.published.lock().limits.clone_from(state.ledger.limits());
         let rosters = roster::count(&state.ledger, self.0.store.geometry());
         drop(state);
 

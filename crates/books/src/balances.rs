@@ -37,6 +37,7 @@ impl Watches {
                 match operation {
                     Operation::Account(account) => named.push(account.id),
                     Operation::Transfer(transfer) => named.extend([transfer.debit, transfer.credit]),
+                    Operation::Control(_) => {}
                 }
             }
         }

@@ -16,6 +16,7 @@ use crate::catalog::Catalog;
 use crate::chores::Agenda;
 use crate::draft::Draft;
 use crate::index::Run;
+use crate::limits::Published;
 use crate::reader::LogReader;
 use crate::snapshot::{self, Mark, Scan};
 use crate::work::{self, BoxedWork};
@@ -34,6 +35,7 @@ pub(crate) struct Shared {
     pub watches: Watches,
     pub agenda: Mutex<Agenda>,
     pub glance: Mutex<Glance>,
+    pub published: Mutex<Published>,
 }
 
 /// What can be learned of the ledger without waiting for its lock, as of the last batch applied.
@@ -102,6 +104,7 @@ impl Books {
         Self(Arc::new(Shared {
             agenda: Mutex::new(Agenda::new(store.geometry(), Catalog { chapters, runs, drafts }, rosters)),
             glance: Mutex::new(Glance::at(&ledger)),
+            published: Mutex::new(Published { limits: ledger.limits().clone(), ..Published::default() }),
             state: Arc::new(RwLock::new(State { ledger, position: head.position, last_due })),
             clients: RwLock::new(clients),
             watches: Watches::default(),
@@ -120,12 +123,12 @@ impl Books {
         *self.0.glance.lock()
     }
 
-    /// Expiries for the `MAX_EXPIRIES` holds that are longest overdue, or fewer. Seal them at `now` or later.
+    /// Expiries for up to `MAX_EXPIRIES` overdue holds, shared fairly among banks. Seal them at `now` or later.
     pub fn expiries(&self, now: Timestamp) -> Vec<Transfer> {
         self.with_ledger(|ledger| ledger.due(now, MAX_EXPIRIES)).1
     }
 
-    /// Hashes the accounts with all their terms, the holds and clients as they stand when its first step is made.
+    /// Hashes the accounts with all their terms, the holds, limits and clients as they stand at its first step.
     pub fn state_hash(&self) -> BoxedWork<(Position, Hash)> {
         self.lazily(|books| Scan::begin(&books.0, 0).hash())
     }

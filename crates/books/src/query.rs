@@ -4,12 +4,12 @@
 //! The rest comes from history up to that position, which never changes, so it takes its time unlocked.
 
 use mendlog_base::Position;
-use mendlog_ledger::{AccountId, AccountState, Caller, Operation, TransferId};
+use mendlog_ledger::{AccountId, AccountState, BankId, Caller, Operation, TransferId};
 use mendlog_store::Damage;
 
 use crate::balances::ITEMS_PER_TURN;
 use crate::reader::LogReader;
-use crate::{Books, Entry, statement};
+use crate::{BankLimits, Books, Entry, limits, statement};
 
 /// The most positions in a page of the log.
 const MAX_PAGE: usize = 10_000;
@@ -32,6 +32,9 @@ pub enum Query {
         after: Position,
         limit: usize,
     },
+    /// One bank's limits and usage. With `None` a bank gets its own, and the operator gets the defaults and every
+    /// bank that has a limit of its own or an open hold.
+    Limits(Option<BankId>),
 }
 
 impl Query {
@@ -41,6 +44,7 @@ impl Query {
             Self::Accounts(ids) => ids.len(),
             Self::Transfers(ids) | Self::TransfersFrom(_, ids) => ids.len(),
             Self::Statement { limit, .. } | Self::Log { limit, .. } => *limit,
+            Self::Limits(_) => 1,
         }
     }
 }
@@ -65,6 +69,8 @@ pub enum Found {
         entries: Vec<Entry>,
         through: Position,
     },
+    /// Empty if a bank asked about another.
+    Limits(Vec<BankLimits>),
 }
 
 impl Books {
@@ -102,6 +108,9 @@ impl Books {
                 let through = after + entries.len() as u64;
                 (position, Found::Log { entries: self.visible_entries(caller, entries), through })
             }
+            Query::Limits(bank) => {
+                self.with_ledger(|ledger| Found::Limits(limits::query(ledger, caller, bank)))
+            }
         };
         Ok(Answer { position, found })
     }
@@ -116,7 +125,7 @@ impl Books {
                 visible.extend(entries.iter().map(|entry| match entry.result {
                     Some((Operation::Account(account), _)) => owns(account.id),
                     Some((Operation::Transfer(transfer), _)) => owns(transfer.debit) || owns(transfer.credit),
-                    None => false,
+                    Some((Operation::Control(_), _)) | None => false,
                 }));
             });
         }

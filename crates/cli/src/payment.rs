@@ -124,6 +124,9 @@ fn refusal(transfer: &Transfer, verdict: Verdict) -> Error {
             format!("it was refused, posted, voided or has expired: see `mendlog statement {debit}`")
         }
         (Outcome::HoldMismatch, Some(hold)) => format!("`mendlog lookup {hold}` shows how much is held"),
+        (Outcome::TooManyHolds, _) => {
+            "see `mendlog limits show`; close some holds, or ask the operator for more".to_owned()
+        }
         (Outcome::NotPermitted, _) => "--tls-cert must be the certificate of the account's bank".to_owned(),
         _ => format!("see `mendlog account show {debit} {credit}`"),
     });

@@ -17,8 +17,8 @@ use crate::request::{Items, Numbering};
 use crate::route::Route;
 use crate::transfer::id_to_wire;
 use crate::{
-    Account, AccountId, AccountState, Entry, Error, Feed, Options, Receipts, Result, Stats, Transfer,
-    Unresolved,
+    Account, AccountId, AccountState, BankLimits, Control, Entry, Error, Feed, Options, Receipts, Result,
+    Stats, Transfer, Unresolved,
 };
 
 /// Keeps sums of times from overflowing for those who ask for `Duration::MAX`.
@@ -87,7 +87,18 @@ impl Client {
     /// Opens from 1 to 10,000 accounts. Only the operator may.
     pub async fn create_accounts(&self, accounts: Vec<Account>) -> Result<Receipts> {
         check_all(&accounts, Account::check)?;
-        let request = self.numbering.request(Items::Accounts(accounts));
+        self.write(Items::Accounts(accounts)).await
+    }
+
+    /// Applies from 1 to 10,000 controls, which take effect together. Only the operator may.
+    pub async fn apply_controls(&self, controls: Vec<Control>) -> Result<Receipts> {
+        check_all(&controls, Control::check)?;
+        self.write(Items::Controls(controls)).await
+    }
+
+    /// Sends a write as a call of its own, outside the pipeline.
+    async fn write(&self, items: Items) -> Result<Receipts> {
+        let request = self.numbering.request(items);
         request.call(&self.route, self.due()).await.map_err(|gave_up| match gave_up.may_have_run {
             true => request.in_doubt(0..request.len(), gave_up.error),
             false => gave_up.error,
@@ -161,6 +172,18 @@ impl Client {
                 account: AccountState::from_wire(&page.account),
                 entries,
             })
+        })
+        .await
+    }
+
+    /// A bank's limits, and how many holds it has open. A bank may ask only about itself, which is also what `None`
+    /// gives it. For the operator, `None` gives the defaults, and then every bank that has a limit of its own or an
+    /// open hold.
+    pub async fn limits(&self, bank: Option<u32>) -> Result<Vec<BankLimits>> {
+        self.read(1, |services| async move {
+            let answer =
+                services.ledger.get_limits(api::GetLimitsRequest { bank, ..Default::default() }).await?;
+            Ok(answer.view().banks.iter().map(BankLimits::from_wire).collect())
         })
         .await
     }

@@ -8,7 +8,7 @@ use serde::Serialize;
 use uuid::Uuid;
 
 use crate::transfer::id_from_wire;
-use crate::{Account, Error, Result, Transfer};
+use crate::{Account, Control, Error, Result, Transfer};
 
 /// The ledger's final word on one account or transfer. It is displayed as a sentence for a person.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -25,6 +25,7 @@ pub enum Outcome {
     InsufficientFunds,
     Overflow,
     ChainFailed,
+    TooManyHolds,
     HoldIdInUse,
 }
 
@@ -41,6 +42,7 @@ impl fmt::Display for Outcome {
             Self::InsufficientFunds => "insufficient funds",
             Self::Overflow => "the amount or a balance would be too large",
             Self::ChainFailed => "another transfer of its chain was refused",
+            Self::TooManyHolds => "a limit on open holds has been reached",
             Self::HoldIdInUse => "another sender has an open hold with this ID between these accounts",
         })
     }
@@ -60,6 +62,7 @@ impl Outcome {
             api::Outcome::InsufficientFunds => Self::InsufficientFunds,
             api::Outcome::Overflow => Self::Overflow,
             api::Outcome::ChainFailed => Self::ChainFailed,
+            api::Outcome::TooManyHolds => Self::TooManyHolds,
             api::Outcome::HoldIdInUse => Self::HoldIdInUse,
         })
     }
@@ -126,6 +129,8 @@ pub enum Operation {
     Account(Account),
     /// To move or reserve money.
     Transfer(Transfer),
+    /// To change how the ledger treats banks. Only the operator is shown these.
+    Control(Control),
 }
 
 /// One position of the log.
@@ -166,6 +171,9 @@ impl Entry {
             }
             Some(api::entry::OperationView::Transfer(transfer)) => {
                 Some(Operation::Transfer(Transfer::from_wire(transfer)?))
+            }
+            Some(api::entry::OperationView::Control(control)) => {
+                Some(Operation::Control(Control::from_wire(control)?))
             }
         };
         Some(Self {

@@ -35,6 +35,7 @@ mod account;
 mod batcher;
 mod cadence;
 mod client;
+mod control;
 mod entry;
 mod error;
 mod feed;
@@ -49,6 +50,7 @@ mod transfer;
 
 pub use account::{Account, AccountId, AccountState};
 pub use client::{Client, Statement};
+pub use control::{BankLimits, Control, Limit, LimitValue};
 pub use entry::{Entry, Operation, Outcome, Receipt, Receipts};
 pub use error::{Error, Result, Unresolved};
 pub use feed::Feed;

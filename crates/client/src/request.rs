@@ -11,7 +11,7 @@ use uuid::Uuid;
 use crate::link::Failure;
 use crate::route::{GaveUp, Route};
 use crate::transfer::id_to_wire;
-use crate::{Account, Error, Receipts, Result, Transfer, Unresolved};
+use crate::{Account, Control, Error, Receipts, Result, Transfer, Unresolved};
 
 /// Names a client's requests. The client ID is random, so no number is ever used twice, even after a crash.
 pub(crate) struct Numbering {
@@ -37,6 +37,7 @@ impl Numbering {
 pub(crate) enum Items {
     Accounts(Vec<Account>),
     Transfers(Vec<Transfer>),
+    Controls(Vec<Control>),
 }
 
 pub(crate) struct Request {
@@ -50,6 +51,7 @@ impl Request {
         match &self.items {
             Items::Accounts(accounts) => accounts.len(),
             Items::Transfers(transfers) => transfers.len(),
+            Items::Controls(controls) => controls.len(),
         }
     }
 
@@ -65,6 +67,7 @@ impl Request {
             let answer = match &self.items {
                 Items::Accounts(all) => services.ledger.create_accounts(self.accounts_to_wire(all)).await?,
                 Items::Transfers(_) => services.ledger.create_transfers(self.transfers_to_wire()).await?,
+                Items::Controls(all) => services.ledger.apply_controls(self.controls_to_wire(all)).await?,
             };
             Receipts::from_wire(answer.view(), self.len()).ok_or_else(Failure::nonsense)
         };
@@ -92,6 +95,15 @@ impl Request {
             client_id: id_to_wire(self.client_id),
             request_number: self.number,
             transfers: transfers.iter().map(Transfer::to_wire).collect(),
+            ..Default::default()
+        }
+    }
+
+    fn controls_to_wire(&self, controls: &[Control]) -> api::ApplyControlsRequest {
+        api::ApplyControlsRequest {
+            client_id: id_to_wire(self.client_id),
+            request_number: self.number,
+            controls: controls.iter().map(Control::to_wire).collect(),
             ..Default::default()
         }
     }

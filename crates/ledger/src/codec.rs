@@ -6,7 +6,10 @@
 
 use mendlog_base::varint;
 
-use crate::{Account, AccountId, BankId, Currency, Operation, Reference, Transfer, TransferId, TransferKind};
+use crate::{
+    Account, AccountId, BankId, Control, Currency, Limit, Operation, Reference, SetLimit, Transfer,
+    TransferId, TransferKind,
+};
 
 const IMMEDIATE: u8 = 0;
 const HOLD: u8 = 1;
@@ -14,7 +17,12 @@ const POST: u8 = 2;
 const VOID: u8 = 3;
 const EXPIRE: u8 = 4;
 const ACCOUNT: u8 = 5;
+/// Followed by the code of a kind of control.
+const CONTROL: u8 = 6;
 const LINKED: u8 = 8;
+
+/// The kinds of control.
+const SET_LIMIT: u8 = 0;
 
 impl Operation {
     /// The size of the longest: a post of the largest amount, with the longest reference.
@@ -27,6 +35,10 @@ impl Operation {
                 account.encode(out);
             }
             Self::Transfer(transfer) => transfer.encode(out),
+            Self::Control(Control::SetLimit(change)) => {
+                out.extend_from_slice(&[CONTROL, SET_LIMIT]);
+                change.encode(out);
+            }
         }
     }
 
@@ -34,9 +46,48 @@ impl Operation {
     pub fn decode(mut bytes: &[u8]) -> Option<Self> {
         let operation = match *bytes.split_off_first()? {
             ACCOUNT => Self::Account(Account::take(&mut bytes).filter(|_| bytes.is_empty())?),
+            CONTROL => Self::Control(Control::take(&mut bytes).filter(|_| bytes.is_empty())?),
             flags => Self::Transfer(Transfer::decode(flags, bytes)?),
         };
         operation.flaw().is_none().then_some(operation)
+    }
+
+    /// Whether the bytes name a kind of operation, control or limit that this version does not have. A newer version
+    /// may give such an entry a meaning, so a replica that skipped it would silently diverge.
+    pub fn is_of_unknown_kind(bytes: &[u8]) -> bool {
+        match *bytes {
+            [] | [ACCOUNT, ..] | [CONTROL] | [CONTROL, SET_LIMIT] => false,
+            [CONTROL, SET_LIMIT, limit, ..] => Limit::from_number(limit).is_none(),
+            [flags, ..] => flags & !LINKED > EXPIRE,
+        }
+    }
+}
+
+impl Control {
+    fn take(bytes: &mut &[u8]) -> Option<Self> {
+        match *bytes.split_off_first()? {
+            SET_LIMIT => SetLimit::take(bytes).map(Self::SetLimit),
+            _ => None,
+        }
+    }
+}
+
+impl SetLimit {
+    /// The limit, and then the bank and the value, each after a byte that says whether it is there.
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        out.push(self.limit as u8);
+        for number in [self.bank.map(|bank| bank.0.into()), self.value] {
+            out.push(number.is_some().into());
+            number.into_iter().for_each(|number| varint::put(out, number));
+        }
+    }
+
+    pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self {
+            limit: Limit::from_number(*bytes.split_off_first()?)?,
+            bank: if take_flag(bytes)? { Some(BankId(take_u32(bytes)?)) } else { None },
+            value: if take_flag(bytes)? { Some(varint::take(bytes)?) } else { None },
+        })
     }
 }
 
@@ -119,6 +170,10 @@ pub(crate) fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
 #[inline]
 pub(crate) fn take_u32(bytes: &mut &[u8]) -> Option<u32> {
     varint::take(bytes)?.try_into().ok()
+}
+
+pub(crate) fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
+    take_array(bytes).filter(|&[flag]| flag <= 1).map(|[flag]| flag == 1)
 }
 
 pub(crate) fn take_transfer_id(bytes: &mut &[u8]) -> Option<TransferId> {

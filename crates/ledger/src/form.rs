@@ -3,7 +3,9 @@
 //! A new request and the decoder both ask here, so whatever was let in can be read back, and the rules of money
 //! never meet an amount of 0 or a transfer from an account to itself.
 
-use crate::{Account, Operation, Reference, Transfer, TransferId, TransferKind};
+use crate::{
+    Account, BankId, Control, Limit, Operation, Reference, SetLimit, Transfer, TransferId, TransferKind,
+};
 
 /// The largest amount, balance or overdraft limit.
 pub const MAX_AMOUNT: u64 = i64::MAX as u64;
@@ -26,6 +28,7 @@ impl Operation {
         match self {
             Self::Account(account) => account.flaw(),
             Self::Transfer(transfer) => transfer.flaw(),
+            Self::Control(Control::SetLimit(change)) => change.flaw(),
         }
     }
 }
@@ -42,6 +45,18 @@ impl Account {
             "overdraft_limit must be at most 2^63 - 1"
         } else {
             return None;
+        })
+    }
+}
+
+impl SetLimit {
+    pub(crate) fn flaw(&self) -> Option<Flaw> {
+        Some(match self.bank {
+            Some(BankId(0)) => "set_limit.bank must not be 0",
+            Some(_) if self.limit == Limit::TotalOpenHolds => {
+                "set_limit.bank must not be set for the limit on all banks' holds together"
+            }
+            _ => return None,
         })
     }
 }

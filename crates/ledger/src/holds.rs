@@ -3,21 +3,11 @@
 //! Which slot a hold has depends on what was freed before it, which a restored ledger does not know. So nothing
 //! outside sees slots: expiries and snapshots both go by [`Turn`].
 
-use std::collections::BTreeMap;
-use std::ops::Bound;
+use mendlog_base::Timestamp;
 
-use mendlog_base::{Position, Timestamp};
-
+use crate::expiry::{ExpiryQueues, Turn};
 use crate::table::{Burst, Hasher, Index, Pages, Slab, Slot, Tag};
 use crate::{Caller, TransferId};
-
-/// A hold's place in the queue for expiry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Turn {
-    pub deadline: Timestamp,
-    /// Of the entry that opened the hold.
-    pub position: Position,
-}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Hold {
@@ -36,7 +26,7 @@ pub(crate) struct Holds {
     vacant: Option<Slot>,
     index: Index,
     hasher: Hasher<3>,
-    queue: BTreeMap<Turn, Slot>,
+    queues: ExpiryQueues,
 }
 
 impl Holds {
@@ -47,12 +37,12 @@ impl Holds {
             vacant: None,
             index: Index::new(Pages::Small),
             hasher,
-            queue: BTreeMap::new(),
+            queues: ExpiryQueues::default(),
         }
     }
 
     pub fn len(&self) -> usize {
-        self.queue.len()
+        self.queues.len()
     }
 
     pub fn get(&self, sender: Caller, id: TransferId) -> Option<&Hold> {
@@ -69,19 +59,28 @@ impl Holds {
             None => self.records.push(hold),
         };
         self.index.insert(self.tag(hold.sender, hold.id), slot);
-        self.queue.insert(hold.turn, slot);
+        self.queues.insert(hold.turn, slot);
     }
 
     pub fn close(&mut self, hold: &Hold) {
         let slot = self.find(hold.sender, hold.id).expect("only an open hold is closed");
         self.index.remove(self.tag(hold.sender, hold.id), slot);
-        self.queue.remove(&self.records[slot].turn);
+        self.queues.remove(self.records[slot].turn);
         self.records[slot].debit = self.vacant.replace(slot).unwrap_or(slot);
     }
 
-    /// The holds in order of expiry, starting at `start`.
-    pub fn in_turn(&self, start: Bound<Turn>) -> impl Iterator<Item = &Hold> {
-        self.queue.range((start, Bound::Unbounded)).map(|(_, &slot)| &self.records[slot])
+    pub fn queues(&self) -> &ExpiryQueues {
+        &self.queues
+    }
+
+    /// The holds that come after `turn`, in order.
+    pub fn after(&self, turn: Turn) -> impl Iterator<Item = &Hold> {
+        self.queues.after(turn).map(|slot| &self.records[slot])
+    }
+
+    /// See [`ExpiryQueues::due`].
+    pub fn due(&self, now: Timestamp, limit: usize) -> impl Iterator<Item = &Hold> {
+        self.queues.due(now, limit).into_iter().map(|slot| &self.records[slot])
     }
 
     pub fn prefetch_index(&self, sender: Caller, id: TransferId, burst: &mut Burst) {

@@ -1,6 +1,6 @@
 //! The ledger as others see it: entries go in, postings come out.
 
-use std::ops::Bound::Unbounded;
+use std::sync::Arc;
 
 use mendlog_base::{Position, Timestamp};
 
@@ -10,16 +10,19 @@ use crate::rules::Occasion;
 use crate::snapshot::Scans;
 use crate::table::Burst;
 use crate::{
-    AccountId, BankId, Caller, Operation, Posting, Reference, Standing, Transfer, TransferId, TransferKind,
+    AccountId, BankId, Caller, Limits, Operation, Posting, Reference, Standing, Transfer, TransferId,
+    TransferKind,
 };
 
 /// How many operations are prefetched at a time: enough to overlap their misses, and few enough to stay in cache.
 const WINDOW: usize = 32;
 
-/// The accounts and the open holds.
+/// The accounts, the open holds and the banks' limits.
 pub struct Ledger {
     pub(crate) accounts: Accounts,
     pub(crate) holds: Holds,
+    /// Copied on write, so that a scan or the primary can keep a version.
+    pub(crate) limits: Arc<Limits>,
     pub(crate) scans: Scans,
     /// No entry after this position has changed anything.
     pub(crate) applied: Position,
@@ -31,6 +34,7 @@ impl Ledger {
         Self {
             accounts: Accounts::new(seed),
             holds: Holds::new(seed),
+            limits: Arc::default(),
             scans: Scans::default(),
             applied: Position(0),
         }
@@ -45,7 +49,7 @@ impl Ledger {
     ///
     /// The operations must be well-formed, as those of a [`Request`](crate::Request) and decoded ones are. `taken`
     /// says for each whether an earlier entry from the same caller, in this request or another, owns its transfer
-    /// ID. It is ignored for accounts and expiries.
+    /// ID. It is ignored for accounts, controls and expiries.
     pub fn apply(
         &mut self,
         caller: Caller,
@@ -70,6 +74,7 @@ impl Ledger {
             match chain {
                 [Operation::Account(account)] => out.push(self.open_account(caller, *account).into()),
                 [Operation::Transfer(transfer)] => out.push(self.run_alone(occasion, transfer, taken[done])),
+                [Operation::Control(control)] => out.push(self.run_control(caller, *control).into()),
                 _ => self.run_chain(occasion, chain, &taken[done..end], out),
             }
             done = end;
@@ -104,6 +109,7 @@ impl Ledger {
                 self.accounts.prefetch_index(transfer.debit, burst);
                 self.accounts.prefetch_index(transfer.credit, burst);
             }
+            Operation::Control(_) => {}
         }
     }
 
@@ -151,10 +157,26 @@ impl Ledger {
         self.holds.len()
     }
 
+    /// How many open holds this bank has opened. Those that the operator opened on its accounts do not count.
+    pub fn holds_opened_by(&self, bank: BankId) -> usize {
+        self.holds.queues().opened_by(bank)
+    }
+
+    /// [`Self::holds_opened_by`] for each bank that has any, in order of bank.
+    pub fn hold_counts_by_bank(&self) -> impl Iterator<Item = (BankId, usize)> {
+        self.holds.queues().counts_by_bank()
+    }
+
+    /// The limits that are in force.
+    pub fn limits(&self) -> &Arc<Limits> {
+        &self.limits
+    }
+
     /// Expiries for up to `limit` holds whose time is up, longest overdue first. Log them at `now` or later.
+    ///
+    /// If more are due, each bank gets an equal share of `limit`, so that one bank's backlog delays no other.
     pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Transfer> {
-        let overdue = self.holds.in_turn(Unbounded).take_while(|hold| hold.turn.deadline <= now).take(limit);
-        let expiries = overdue.map(|hold| Transfer {
+        let expiries = self.holds.due(now, limit).map(|hold| Transfer {
             id: TransferId::NIL,
             kind: TransferKind::Expire { hold: hold.id },
             debit: self.accounts.records[hold.debit].account.id,
@@ -168,7 +190,7 @@ impl Ledger {
 
     /// When `due` will next have something to give.
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.holds.in_turn(Unbounded).next().map(|hold| hold.turn.deadline)
+        self.holds.queues().next_deadline()
     }
 }
 

@@ -9,9 +9,12 @@
 mod accounts;
 mod clients;
 mod codec;
+mod control;
+mod expiry;
 mod form;
 mod holds;
 mod ledger;
+mod limits;
 mod operation;
 mod posting;
 mod request;
@@ -20,8 +23,10 @@ mod snapshot;
 mod table;
 
 pub use clients::{ClientLimits, Clients, ClientsRestore, ClientsScan, Noted, Seen};
+pub use control::{Control, SetLimit};
 pub use form::{MAX_AMOUNT, MAX_BANK_AMOUNT, MAX_TIMEOUT_SECONDS};
 pub use ledger::Ledger;
+pub use limits::{Limit, Limits};
 pub use operation::{
     Account, AccountId, AccountState, BankId, Caller, Currency, Operation, Outcome, Reference, Transfer,
     TransferId, TransferKind,

@@ -2,6 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::Control;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct AccountId(pub u64);
 
@@ -124,12 +126,13 @@ pub struct Transfer {
 pub enum Operation {
     Account(Account),
     Transfer(Transfer),
+    Control(Control),
 }
 
 impl Operation {
     pub fn as_transfer(&self) -> Option<&Transfer> {
         match self {
-            Self::Account(_) => None,
+            Self::Account(_) | Self::Control(_) => None,
             Self::Transfer(transfer) => Some(transfer),
         }
     }
@@ -150,6 +153,7 @@ pub enum Outcome {
     InsufficientFunds = 8,
     Overflow = 9,
     ChainFailed = 10,
+    TooManyHolds = 11,
     HoldIdInUse = 15,
 }
 
@@ -166,6 +170,7 @@ impl Outcome {
             8 => Self::InsufficientFunds,
             9 => Self::Overflow,
             10 => Self::ChainFailed,
+            11 => Self::TooManyHolds,
             15 => Self::HoldIdInUse,
             _ => return None,
         })

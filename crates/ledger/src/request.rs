@@ -27,7 +27,7 @@ pub struct RequestId {
 #[error("{0}")]
 pub struct Invalid(pub String);
 
-/// A well-formed write: all accounts, or all transfers.
+/// A well-formed write: all accounts, all transfers, or all controls.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Request {
     id: RequestId,
@@ -126,6 +126,9 @@ fn check_item(operation: &Operation, first: &Operation, index: usize, count: usi
         (Operation::Account(_), Operation::Transfer(_)) | (Operation::Transfer(_), Operation::Account(_)) => {
             return Err(Invalid("a request must have accounts or transfers, not both".into()));
         }
+        _ if std::mem::discriminant(first) != std::mem::discriminant(operation) => {
+            return Err(Invalid("a request with controls must have nothing else".into()));
+        }
         (_, Operation::Transfer(Transfer { kind: TransferKind::Expire { .. }, .. })) => {
             Some("kind must not be TRANSFER_KIND_EXPIRE, which only the cluster logs; void the hold instead")
         }
@@ -134,6 +137,10 @@ fn check_item(operation: &Operation, first: &Operation, index: usize, count: usi
         }
         _ => operation.flaw(),
     };
-    let list = if matches!(operation, Operation::Account(_)) { "accounts" } else { "transfers" };
+    let list = match operation {
+        Operation::Account(_) => "accounts",
+        Operation::Transfer(_) => "transfers",
+        Operation::Control(_) => "controls",
+    };
     flaw.map_or(Ok(()), |flaw| Err(Invalid(format!("{list}[{index}].{flaw}"))))
 }

@@ -3,16 +3,18 @@
 //! A transfer is first judged, which changes nothing and tries the refusals in the order of their numbers. If it
 //! passes, it has become a [`Change`], which can be made without further checks and undone exactly.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Position, Timestamp};
 
 use crate::accounts::{Figures, Record};
-use crate::holds::{Hold, Turn};
+use crate::expiry::{QueueId, Turn};
+use crate::holds::Hold;
 use crate::table::Slot;
 use crate::{
-    Account, Caller, Ledger, MAX_BANK_AMOUNT, Operation, Outcome, Posting, Side, Transfer, TransferId,
-    TransferKind,
+    Account, BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Operation, Outcome, Posting, Side,
+    Transfer, TransferId, TransferKind,
 };
 
 /// Who asked for an entry, and where and when it was logged.
@@ -43,6 +45,16 @@ impl Ledger {
                 if added { Outcome::Accepted } else { Outcome::DuplicateId }
             }
         }
+    }
+
+    pub(crate) fn run_control(&mut self, caller: Caller, control: Control) -> Outcome {
+        if caller != Caller::Operator {
+            return Outcome::NotPermitted;
+        }
+        match control {
+            Control::SetLimit(change) => Arc::make_mut(&mut self.limits).set(change),
+        }
+        Outcome::Accepted
     }
 
     /// Runs a transfer that is no part of a chain.
@@ -130,9 +142,13 @@ impl Ledger {
 
         let opened = match kind {
             TransferKind::Hold { timeout_seconds } => {
+                if let Caller::Bank(bank) = occasion.caller {
+                    refuse_if(!self.has_room_for_hold(bank), Outcome::TooManyHolds)?;
+                }
                 refuse_if(self.hold_between(id, debit, credit).is_some(), Outcome::HoldIdInUse)?;
                 let deadline = occasion.time + Duration::from_secs(timeout_seconds.into());
-                let turn = Turn { deadline, position: occasion.position };
+                let queue = QueueId::of(occasion.caller, payer.account.bank);
+                let turn = Turn { queue, deadline, position: occasion.position };
                 Some(Hold { sender: occasion.caller, id, debit, credit, amount, turn })
             }
             _ => None,
@@ -169,6 +185,16 @@ impl Ledger {
             None if !is_expiry && self.holds.get(occasion.caller, id).is_some() => Err(Outcome::HoldMismatch),
             None => Err(Outcome::HoldNotOpen),
         }
+    }
+
+    /// Whether a bank may open another hold. The limit on the total bounds what many banks can take together, and
+    /// each bank's reserve keeps them from shutting the others out altogether.
+    fn has_room_for_hold(&self, bank: BankId) -> bool {
+        let limit = |limit| self.limits.get(Some(bank), limit);
+        let open = self.holds_opened_by(bank) as u64;
+        let total = self.holds.queues().opened_by_banks() as u64;
+        open < limit(Limit::OpenHolds)
+            && (open < limit(Limit::ReservedHolds) || total < limit(Limit::TotalOpenHolds))
     }
 
     /// No sum here can overflow: `balance - held` stays at or above `-overdraft_limit`, and both fit in 63 bits.

@@ -90,6 +90,14 @@ pub enum Refusal {
         "no replica in reach holds an intact copy of some committed data; the replicas' status says which"
     )]
     DataLoss,
+    /// RESOURCE_EXHAUSTED.
+    #[error("the bank is over its limit of transfers a second; send the same request again later")]
+    TransferRateLimit,
+    /// RESOURCE_EXHAUSTED.
+    #[error(
+        "the bank is over its limit of new client IDs an hour; send the same request again later, and reuse client IDs"
+    )]
+    NewClientLimit,
 }
 
 #[derive(Debug)]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Position, ReplicaId, ReplicaSet, View};
+use mendlog_books::HoldCounts;
 
 use crate::{Founding, StopReason};
 
@@ -27,6 +28,8 @@ pub struct Status {
     /// Both are zero while the books are being opened.
     pub accounts: u64,
     pub open_holds: u64,
+    /// Each bank that has holds open, and how many. It may be a little older than the rest.
+    pub holds_by_bank: HoldCounts,
     pub damaged_blocks: u64,
     pub missing_blocks: u64,
     /// Why writes are refused and what would end that. Empty in good health.

@@ -113,6 +113,8 @@ pub enum Mark {
     RefusedDisksFull,
     RefusedUnavailable,
     RefusedDataLoss,
+    RefusedTransferRate,
+    RefusedNewClient,
 }
 
 impl Mark {
@@ -158,6 +160,8 @@ impl Mark {
             Refusal::DisksFull => Self::RefusedDisksFull,
             Refusal::Unavailable => Self::RefusedUnavailable,
             Refusal::DataLoss => Self::RefusedDataLoss,
+            Refusal::TransferRateLimit => Self::RefusedTransferRate,
+            Refusal::NewClientLimit => Self::RefusedNewClient,
         }
     }
 }

@@ -114,6 +114,7 @@ impl Model {
                 let lines = lines.take(limit).map(redacted).collect();
                 account(id).map_or(Found::NoAccount, |state| Found::Statement(state, lines))
             }
+            Query::Limits(_) => unreachable!("the simulator has the model of limits"),
             Query::Log { after, limit } => {
                 let page = self.log.iter().skip(after.0 as usize).take(limit);
                 Found::Log {
@@ -128,7 +129,7 @@ impl Model {
 pub fn transfer_of(entry: &Entry) -> Option<Transfer> {
     match entry.result? {
         (Operation::Transfer(transfer), _) => Some(transfer),
-        (Operation::Account(_), _) => None,
+        (Operation::Account(_) | Operation::Control(_), _) => None,
     }
 }
 
@@ -140,6 +141,6 @@ fn accounts_of(entry: &Entry) -> Vec<AccountId> {
     match entry.result {
         Some((Operation::Account(account), _)) => vec![account.id],
         Some((Operation::Transfer(transfer), _)) => vec![transfer.debit, transfer.credit],
-        None => Vec::new(),
+        Some((Operation::Control(_), _)) | None => Vec::new(),
     }
 }

@@ -74,7 +74,7 @@ struct Opened {
     verdict: Verdict,
 }
 
-fn parse_bank(text: &str) -> Result<u32, &'static str> {
+pub(super) fn parse_bank(text: &str) -> Result<u32, &'static str> {
     text.parse().map_err(|_| "a bank is named by a whole number, from 1")
 }
 

@@ -63,6 +63,7 @@ fn line(entry: &Entry) -> String {
             format!("open    account {id} of bank {bank} in {currency}, overdraft limit {overdraft_limit}")
         }
         Some(Operation::Transfer(transfer)) => describe(transfer),
+        Some(Operation::Control(control)) => format!("set     {}", super::limits::describe(control)),
     };
     let refusal = entry.outcome.filter(|&outcome| outcome != Outcome::Accepted);
     let refusal = refusal.map(|outcome| format!("  REFUSED: {outcome}")).unwrap_or_default();

@@ -10,6 +10,7 @@ mod format;
 mod hold;
 mod import;
 mod inspect;
+mod limits;
 mod log;
 mod lookup;
 mod pay;
@@ -37,6 +38,7 @@ pub enum Command {
     Statement(statement::Args),
     Log(log::Args),
     Import(import::Args),
+    Limits(limits::Args),
     Certs(certs::Args),
     Format(format::Args),
     Start(start::Args),
@@ -63,6 +65,7 @@ impl Command {
             Self::Statement(args) => block_on(statement::run(args)),
             Self::Log(args) => block_on(log::run(args)),
             Self::Import(args) => block_on(import::run(args)),
+            Self::Limits(args) => block_on(limits::run(args)),
             Self::Certs(args) => certs::run(args),
             Self::Format(args) => format::run(args),
             Self::Start(args) => block_on(start::run(args)),

@@ -9,8 +9,12 @@ use serde_json::{Value, json};
 use crate::cluster::{Cluster, eventually};
 use crate::curl;
 
-const OPERATORS_ALONE: [&str; 3] =
-    ["LedgerService/CreateAccounts", "ReplicaService/GetStateHash", "ReplicaService/Scrub"];
+const OPERATORS_ALONE: [&str; 4] = [
+    "LedgerService/CreateAccounts",
+    "LedgerService/ApplyControls",
+    "ReplicaService/GetStateHash",
+    "ReplicaService/Scrub",
+];
 
 /// Taken from the proto, so that a new call cannot go untried.
 fn every_call() -> Vec<String> {
@@ -37,6 +41,11 @@ fn request(call: &str) -> Value {
             json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "accounts": [{"id": 9, "bank": 1, "currency": "GBP"}]})
         }
         "CreateTransfers" | "StreamTransfers" => payment(Uuid::new_v4(), 1, 2),
+        "ApplyControls" => {
+            let control = json!({"setLimit": {"bank": 1, "limit": "LIMIT_OPEN_HOLDS", "value": 9}});
+            json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "controls": [control]})
+        }
+        "GetLimits" => json!({"bank": 1}),
         "GetAccounts" => json!({"ids": [1]}),
         "GetTransfers" => json!({"ids": [Uuid::new_v4()]}),
         "GetStatement" => json!({"account": 1}),
@@ -48,7 +57,7 @@ fn request(call: &str) -> Value {
 #[tokio::test]
 async fn each_identity_may_make_its_own_calls_and_no_others() {
     let cluster = Cluster::secure(1).await;
-    assert_eq!(every_call().len(), 10);
+    assert_eq!(every_call().len(), 12);
     for call in every_call() {
         let [operator, owner, other] = ["operator", "bank-1", "bank-3"]
             .map(|who| cluster.curl(&format!("certs/{who}"), &call, &request(&call)));
@@ -69,6 +78,7 @@ async fn each_identity_may_make_its_own_calls_and_no_others() {
                 assert!(owner["accounts"][0].is_object() && other["accounts"][0].is_null(), "{other}")
             }
             "GetStatement" => assert!(owner["entries"][0].is_object() && other == "not_found", "{other}"),
+            "GetLimits" => assert!(owner["banks"][0]["bank"] == 1 && other == "permission_denied", "{other}"),
             _ => assert!(other.is_object(), "{call}: {other}"),
         }
     }

@@ -222,6 +222,22 @@ impl LedgerService for Replica {
         self.on_cue(|| Ok(GetStatementResponse::default())).await.map(Response::new)
     }
 
+    async fn apply_controls(
+        &self,
+        _: RequestContext,
+        _: ServiceRequest<'_, ApplyControlsRequest>,
+    ) -> ServiceResult<WriteResponse> {
+        Err(ConnectError::unimplemented("controls are tested against a real cluster"))
+    }
+
+    async fn get_limits(
+        &self,
+        _: RequestContext,
+        _: ServiceRequest<'_, GetLimitsRequest>,
+    ) -> ServiceResult<GetLimitsResponse> {
+        Err(ConnectError::unimplemented("limits are tested against a real cluster"))
+    }
+
     async fn create_transfers(
         &self,
         _: RequestContext,

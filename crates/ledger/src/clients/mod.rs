@@ -85,6 +85,11 @@ impl Clients {
         }
     }
 
+    /// Whether this client is in the table. One that was turned away for lack of room is not.
+    pub fn contains(&self, caller: Caller, client: ClientId) -> bool {
+        self.find(caller, client).is_some()
+    }
+
     /// Notes that a request has run.
     pub fn insert(&mut self, id: RequestId) -> Noted {
         if let Some(place) = self.find(id.caller, id.client) {

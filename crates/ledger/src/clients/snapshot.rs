@@ -8,7 +8,7 @@ use mendlog_base::varint;
 
 use super::numbers::{Numbers, Span};
 use super::{Client, ClientLimits, Clients};
-use crate::codec::{take_array, take_u32};
+use crate::codec::{take_array, take_flag, take_u32};
 use crate::snapshot::{Feed, require};
 use crate::{BadSnapshot, Caller, ClientId};
 
@@ -149,8 +149,4 @@ fn put_span(out: &mut Vec<u8>, span: Span, floor: u64) {
 fn take_span(bytes: &mut &[u8], floor: u64) -> Option<Span> {
     let first = floor.checked_add(varint::take(bytes)?)?;
     Some(Span { first, last: first.checked_add(varint::take(bytes)?)? })
-}
-
-fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
-    take_array(bytes).filter(|&[flag]| flag <= 1).map(|[flag]| flag == 1)
 }

@@ -1,7 +1,7 @@
 //! The ledger as a stream of bytes, written a slice at a time while payments go on.
 //!
 //! The stream is a function of the state alone: some counts, the accounts in the order in which they were opened,
-//! and the holds in the order in which they will expire. Its layout is in `records.rs`.
+//! the holds by queue and deadline, and the limits that the operator has set. Its layout is in `records.rs`.
 //!
 //! Most of an account's bytes are its *terms*, which never change. So those of the older accounts can be written
 //! once, as a *roster*, and left out of every snapshot.

@@ -4,8 +4,10 @@ use mendlog_base::{Position, Timestamp, varint};
 
 use crate::accounts::Figures;
 use crate::codec::{take_array, take_transfer_id, take_u32};
-use crate::holds::{Hold, Turn};
-use crate::{Account, Caller, PackedLink};
+use crate::expiry::{QueueId, Turn};
+use crate::holds::Hold;
+use crate::table::Slot;
+use crate::{Account, BankId, Caller, Limits, PackedLink};
 
 /// What an account counts for, in bytes, however few it takes: walking past it is most of the work.
 pub(super) const ACCOUNT_WEIGHT: u64 = 26;
@@ -105,29 +107,39 @@ impl Digest {
     }
 }
 
-/// Accounts are named by their place in the snapshot, and the deadline by how much later it is than the last.
+/// Accounts are named by their place in the snapshot, and the deadline by how much later it is than the last in the
+/// same queue.
 pub(super) fn put_hold(out: &mut Vec<u8>, hold: &Hold, previous: Turn) {
     out.extend_from_slice(&hold.id.0.to_be_bytes());
     varint::put(out, hold.debit.into());
     varint::put(out, hold.credit.into());
     varint::put(out, hold.amount);
     varint::put(out, hold.sender.number());
-    varint::put(out, hold.turn.deadline.0 - previous.deadline.0);
+    varint::put(out, hold.turn.deadline.0 - deadline_before(hold.turn.queue, previous).0);
     varint::put(out, hold.turn.position.0);
 }
 
-pub(super) fn take_hold(bytes: &mut &[u8], previous: Turn) -> Option<Hold> {
-    Some(Hold {
-        id: take_transfer_id(bytes)?,
-        debit: take_u32(bytes)?,
-        credit: take_u32(bytes)?,
-        amount: varint::take(bytes)?,
-        sender: Caller::from_number(varint::take(bytes)?)?,
-        turn: Turn {
-            deadline: Timestamp(previous.deadline.0.checked_add(varint::take(bytes)?)?),
-            position: Position(varint::take(bytes)?),
-        },
-    })
+/// `bank_of` gives the owner of the account in a slot.
+pub(super) fn take_hold(bytes: &mut &[u8], previous: Turn, bank_of: impl Fn(Slot) -> BankId) -> Option<Hold> {
+    let id = take_transfer_id(bytes)?;
+    let debit = take_u32(bytes)?;
+    let credit = take_u32(bytes)?;
+    let amount = varint::take(bytes)?;
+    let sender = Caller::from_number(varint::take(bytes)?)?;
+    let queue = QueueId::of(sender, bank_of(debit));
+    let deadline = Timestamp(deadline_before(queue, previous).0.checked_add(varint::take(bytes)?)?);
+    let position = Position(varint::take(bytes)?);
+    Some(Hold { sender, id, debit, credit, amount, turn: Turn { queue, deadline, position } })
+}
+
+fn deadline_before(queue: QueueId, previous: Turn) -> Timestamp {
+    if previous.queue == queue { previous.deadline } else { Timestamp(0) }
+}
+
+/// A count, and then each setting as it would be logged.
+pub(super) fn put_limits(out: &mut Vec<u8>, limits: &Limits) {
+    varint::put(out, limits.settings().len() as u64);
+    limits.settings().for_each(|setting| setting.encode(out));
 }
 
 #[cfg(test)]

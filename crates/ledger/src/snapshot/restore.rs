@@ -3,12 +3,15 @@
 //! Whatever the rules of money take for granted is checked here: that no account is beyond its limit, and that
 //! what an account says it holds is the sum of its holds. A ledger that comes out is safe to apply entries to.
 
+use std::sync::Arc;
+
 use super::feed::{BadSnapshot, Feed, require};
 use super::records::{Counts, Digest, take_figures, take_hold};
 use crate::accounts::{Figures, Record};
-use crate::holds::Turn;
+use crate::codec::take_u32;
+use crate::expiry::Turn;
 use crate::table::{Burst, Slot};
-use crate::{Account, Caller, Ledger, MAX_AMOUNT, PackedLink, TransferId};
+use crate::{Account, BankId, Caller, Ledger, Limit, MAX_AMOUNT, PackedLink, SetLimit, TransferId};
 
 /// How many accounts wait to be added, while their places in the index are fetched.
 const WINDOW: usize = 64;
@@ -31,6 +34,8 @@ impl Restore {
             held: Vec::new(),
             held_in_all: 0,
             last_hold: Turn::default(),
+            settings_left: None,
+            last_setting: None,
         };
         Self { feed: Feed::default(), reader }
     }
@@ -67,6 +72,9 @@ struct Reader {
     held: Vec<(Slot, u64)>,
     held_in_all: u128,
     last_hold: Turn,
+    /// How many settings of limits are still to come. `None` until their count has been read.
+    settings_left: Option<u32>,
+    last_setting: Option<(Option<BankId>, Limit)>,
 }
 
 impl Reader {
@@ -96,8 +104,23 @@ impl Reader {
                 *left -= 1;
                 self.read_hold(bytes)
             }
-            Some(_) => Err(BadSnapshot::TOO_LONG),
+            Some(_) => self.read_limits(bytes),
         }
+    }
+
+    /// Reads the count of settings, or the next of them.
+    fn read_limits(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
+        let Some(left) = &mut self.settings_left else {
+            self.settings_left = Some(take_u32(bytes).ok_or(BadSnapshot::UNREADABLE)?);
+            return Ok(());
+        };
+        *left = left.checked_sub(1).ok_or(BadSnapshot::TOO_LONG)?;
+        let setting = SetLimit::take(bytes).ok_or(BadSnapshot::UNREADABLE)?;
+        require(setting.flaw().is_none() && setting.value.is_some(), "a limit could never have been set")?;
+        let key = Some((setting.bank, setting.limit));
+        require(std::mem::replace(&mut self.last_setting, key) < key, "the limits are out of order")?;
+        Arc::make_mut(&mut self.ledger.limits).set(setting);
+        Ok(())
     }
 
     #[inline]
@@ -140,10 +163,12 @@ impl Reader {
     }
 
     fn read_hold(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
-        let hold = take_hold(bytes, self.last_hold).ok_or(BadSnapshot::UNREADABLE)?;
         let Ledger { accounts, holds, applied, .. } = &self.ledger;
-        let currency =
-            |slot| (slot < accounts.records.len()).then(|| accounts.records[slot].account.currency);
+        let account = |slot| (slot < accounts.records.len()).then(|| accounts.records[slot].account);
+        // A hold on an account that does not exist is refused below.
+        let bank_of = |slot| account(slot).map_or(BankId(0), |account| account.bank);
+        let hold = take_hold(bytes, self.last_hold, bank_of).ok_or(BadSnapshot::UNREADABLE)?;
+        let currency = |slot| account(slot).map(|account| account.currency);
         let between_accounts = hold.debit != hold.credit
             && currency(hold.debit).is_some_and(|it| Some(it) == currency(hold.credit));
         let well_formed = hold.id != TransferId::NIL && (1..=MAX_AMOUNT).contains(&hold.amount);
@@ -164,9 +189,9 @@ impl Reader {
     }
 
     fn finish(self) -> Result<Ledger, BadSnapshot> {
-        let Some(Counts { accounts: 0, holds: 0, .. }) = self.left else {
+        if self.settings_left != Some(0) {
             return Err(BadSnapshot::TOO_SHORT);
-        };
+        }
         let each =
             self.held.iter().all(|&(slot, held)| self.ledger.accounts.records[slot].figures.held == held);
         let no_other = self.held.iter().map(|&(_, held)| u128::from(held)).sum::<u128>() == self.held_in_all;

@@ -6,16 +6,17 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::sync::Arc;
 
 use mendlog_base::Position;
 
-use super::records::{ACCOUNT_WEIGHT, Counts, Digest, USUAL_HOLD_SIZE, put_figures, put_hold};
+use super::records::{ACCOUNT_WEIGHT, Counts, Digest, USUAL_HOLD_SIZE, put_figures, put_hold, put_limits};
 use crate::accounts::{Accounts, Figures};
-use crate::holds::{Hold, Holds, Turn};
+use crate::expiry::Turn;
+use crate::holds::{Hold, Holds};
 use crate::rules::Change;
 use crate::table::Slot;
-use crate::{Ledger, PackedLink};
+use crate::{Ledger, Limits, PackedLink};
 
 /// Old figures are put aside unsorted, in a pile for each run of this many accounts.
 const PILE: Slot = 2048;
@@ -63,6 +64,7 @@ impl Ledger {
             last_written: Turn::default(),
             holds_left: counts.holds,
             closed_holds: BTreeMap::new(),
+            limits: Some(self.limits.clone()),
         });
         id
     }
@@ -86,7 +88,11 @@ impl Ledger {
         // Passing over newer holds takes time too, so it has a bound: one that outruns their arrival.
         let arrived = self.applied - std::mem::replace(&mut scan.last_slice, self.applied);
         scan.write_holds(&self.holds, out, end, arrived + budget / USUAL_HOLD_SIZE + 1);
-        scan.next_account == scan.counts.accounts && scan.holds_left == 0
+        let ended = scan.next_account == scan.counts.accounts && scan.holds_left == 0;
+        if let Some(limits) = scan.limits.take_if(|_| ended) {
+            put_limits(out, &limits);
+        }
+        ended
     }
 
     /// Forgets a scan, finished or not.
@@ -118,6 +124,8 @@ struct Scan {
     last_written: Turn,
     holds_left: u32,
     closed_holds: BTreeMap<Turn, Hold>,
+    /// As they were when the scan began. `None` once they have been written.
+    limits: Option<Arc<Limits>>,
 }
 
 impl Scan {
@@ -166,7 +174,7 @@ impl Scan {
 
     /// Merges the holds that are still open with those that have closed since, passing over up to `skips` newer ones.
     fn write_holds(&mut self, holds: &Holds, out: &mut Vec<u8>, end: usize, mut skips: u64) {
-        let mut open = holds.in_turn(Bound::Excluded(self.last_hold)).peekable();
+        let mut open = holds.after(self.last_hold).peekable();
         while self.holds_left > 0 && out.len() < end && skips > 0 {
             let next_closed = self.closed_holds.first_key_value().map(|(&turn, _)| turn);
             let hold = match open.next_if(|hold| next_closed.is_none_or(|closed| hold.turn < closed)) {

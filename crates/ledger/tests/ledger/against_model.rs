@@ -80,6 +80,8 @@ impl Run {
                     restore_after(&roster, &snapshot, self.rng.usize(1..300), self.rng.u64(..)).unwrap();
                 self.scans.clear();
             }
+            58..60 => self.set_limit(),
+            60..66 => self.request_of_holds(),
             _ => self.scan(),
         }
         for id in (1..=ACCOUNTS).map(AccountId) {
@@ -121,6 +123,24 @@ impl Run {
         self.send(Caller::Bank(BankId(bank as u32)), &transfers);
     }
 
+    fn set_limit(&mut self) {
+        let limit = [Limit::OpenHolds, Limit::ReservedHolds, Limit::TotalOpenHolds][self.rng.usize(..3)];
+        let bank = (limit != Limit::TotalOpenHolds && self.rng.bool()).then(|| BankId(self.rng.u32(2..5)));
+        let change = SetLimit { bank, limit, value: (self.rng.u8(..5) > 0).then(|| self.rng.u64(..5)) };
+        let caller = self.caller();
+        let expected = self.model.set_limit(caller, change);
+        self.apply(caller, &[Operation::Control(Control::SetLimit(change))], &[expected.into()]);
+    }
+
+    /// A bank's holds on its own account, which other requests seldom are.
+    fn request_of_holds(&mut self) {
+        let bank = self.rng.u32(2..5);
+        let mut holds =
+            Vec::from_iter((0..self.rng.usize(1..4)).map(|_| hold(bank.into(), 5, 1, self.rng.u32(1..9))));
+        holds[0].linked = holds.len() > 1 && self.rng.bool();
+        self.send(Caller::Bank(BankId(bank)), &holds);
+    }
+
     fn transfer(&mut self) -> Transfer {
         let debit = self.rng.u64(1..=ACCOUNTS);
         let credit = (debit + self.rng.u64(..ACCOUNTS - 1)) % ACCOUNTS + 1;
@@ -144,9 +164,12 @@ impl Run {
         let (seconds, limit) = (self.rng.u64(..5), self.rng.usize(1..4));
         self.busy.wait(seconds);
         self.calm.wait(seconds);
-        let (now, holds) = (self.busy.time, self.model.holds());
-        let overdue = holds.iter().filter(|&&(deadline, _)| deadline <= now).take(limit);
-        let expected = Vec::from_iter(overdue.map(|&(_, hold)| expire(hold)));
+        let now = self.busy.time;
+        assert_eq!(
+            self.busy.ledger.next_deadline(),
+            self.model.holds().first().map(|&(deadline, _)| deadline)
+        );
+        let expected = Vec::from_iter(self.model.due(now, limit).into_iter().map(expire));
         let due = self.busy.ledger.due(now, limit);
         assert_eq!(due, expected, "seed {}", self.seed);
         self.send(Caller::Operator, &due);

@@ -55,3 +55,14 @@ fn a_hold_that_commits_after_its_own_deadline_is_not_left_behind() {
     assert_eq!(world.ledger.next_deadline(), Some(Timestamp(SECOND)));
     assert_eq!(world.ledger.due(Timestamp(6 * SECOND), 9), [expire(stalled)]);
 }
+
+#[test]
+fn one_banks_backlog_does_not_keep_anothers_holds_waiting() {
+    let mut world = World::with_limits([10_000, 10_000, 0]);
+    let operators = Vec::from_iter((0..1000).map(|_| world.accept(hold(2, 3, 1, 1))));
+    let flood = Vec::from_iter((0..1000).map(|_| world.as_bank(1).accept(hold(1, 3, 1, 2))));
+    let honest = [3, 4, 99].map(|timeout| world.as_bank(2).accept(hold(2, 3, 1, timeout)));
+
+    let expected = [&operators[..4], &flood[..4], &honest[..2]].concat();
+    assert_eq!(world.ledger.due(Timestamp(9 * SECOND), 10), Vec::from_iter(expected.into_iter().map(expire)));
+}

@@ -12,6 +12,8 @@ pub struct Model {
     /// Every accepted transfer. All else is worked out from these.
     history: Vec<(Position, Timestamp, Caller, Transfer)>,
     owned: BTreeSet<(Caller, TransferId)>,
+    /// Every accepted change of a limit.
+    changes: Vec<SetLimit>,
 }
 
 impl Model {
@@ -24,6 +26,50 @@ impl Model {
             self.accounts.insert(account.id, account);
             Accepted
         }
+    }
+
+    pub fn set_limit(&mut self, caller: Caller, change: SetLimit) -> Outcome {
+        if caller != Caller::Operator {
+            return NotPermitted;
+        }
+        self.changes.push(change);
+        Accepted
+    }
+
+    fn limit(&self, bank: BankId, limit: Limit) -> usize {
+        let last = |bank| self.changes.iter().rfind(|it| (it.bank, it.limit) == (bank, limit))?.value;
+        last(Some(bank)).or(last(None)).unwrap_or(limit.built_in()) as usize
+    }
+
+    fn is_at_hold_limit(&self, caller: Caller) -> bool {
+        let Caller::Bank(bank) = caller else { return false };
+        let senders = Vec::from_iter(self.holds_with_senders().into_iter().map(|(_, sender, _)| sender));
+        let own = senders.iter().filter(|&&sender| sender == caller).count();
+        let total = senders.iter().filter(|&&sender| sender != Caller::Operator).count();
+        own >= self.limit(bank, Limit::OpenHolds)
+            || own >= self.limit(bank, Limit::ReservedHolds)
+                && total >= self.limit(bank, Limit::TotalOpenHolds)
+    }
+
+    /// The holds to expire next: every queue's first overdue hold, then every queue's second, and so on. The queue
+    /// that has been overdue longest goes first in each round.
+    pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Transfer> {
+        let mut queues = BTreeMap::<_, Vec<_>>::new();
+        for (deadline, sender, hold) in
+            self.holds_with_senders().into_iter().filter(|&(deadline, ..)| deadline <= now)
+        {
+            let &(position, ..) = self.history.iter().find(|it| (it.2, it.3) == (sender, hold)).unwrap();
+            let queue = (sender == Caller::Operator, self.accounts[&hold.debit].bank);
+            queues.entry(queue).or_default().push((deadline, position, hold));
+        }
+        let mut ranked = Vec::new();
+        for (queue, holds) in &queues {
+            ranked.extend(holds.iter().enumerate().map(|(round, hold)| ((round, holds[0].0, queue), hold)));
+        }
+        ranked.sort_by_key(|&(rank, _)| rank);
+        ranked.truncate(limit);
+        ranked.sort_by_key(|&(_, &(deadline, position, _))| (deadline, position));
+        ranked.into_iter().map(|(_, &(.., hold))| hold).collect()
     }
 
     pub fn request(
@@ -103,6 +149,10 @@ impl Model {
             (Overflow, moves(transfer) && i128::from(payee.balance) + amount > i64::MAX.into()),
             (Overflow, caller != Caller::Operator && (total > 1 << 56 || !closes && left < -(1 << 56))),
             (HoldIdInUse, matches!(transfer.kind, TransferKind::Hold { .. }) && twin),
+            (
+                TooManyHolds,
+                matches!(transfer.kind, TransferKind::Hold { .. }) && self.is_at_hold_limit(caller),
+            ),
         ];
         refusals
             .into_iter()

@@ -63,6 +63,13 @@ impl World {
         self
     }
 
+    /// Sets a limit as the operator, whoever the caller is. Bank 0 stands for the default.
+    pub fn set_limit(&mut self, bank: u32, limit: Limit, value: impl Into<Option<u64>>) {
+        let caller = std::mem::replace(&mut self.caller, Caller::Operator);
+        assert_eq!(self.apply(&[set_limit(bank, limit, value.into())]), [Outcome::Accepted.into()]);
+        self.caller = caller;
+    }
+
     pub fn wait(&mut self, seconds: u64) {
         self.time = self.time + Duration::from_secs(seconds);
     }
@@ -138,6 +145,12 @@ pub fn void(hold: Transfer) -> Transfer {
 
 pub fn expire(hold: Transfer) -> Transfer {
     Transfer { id: TransferId::NIL, kind: TransferKind::Expire { hold: hold.id }, ..void(hold) }
+}
+
+/// Bank 0 stands for the default.
+pub fn set_limit(bank: u32, limit: Limit, value: Option<u64>) -> Operation {
+    let bank = (bank != 0).then_some(BankId(bank));
+    Operation::Control(Control::SetLimit(SetLimit { bank, limit, value }))
 }
 
 pub fn linked(transfer: Transfer) -> Transfer {

@@ -25,6 +25,7 @@ impl Replica {
             checkpoint: shelf.current.map_or(Position(0), |checkpoint| checkpoint.head.position),
             accounts: ledger.accounts,
             open_holds: ledger.open_holds,
+            holds_by_bank: shelf.books().map(|books| books.hold_counts()).unwrap_or_default(),
             damaged_blocks: self.damaged_blocks(),
             missing_blocks: self.missing_blocks(),
             trouble: self.trouble().unwrap_or_default(),

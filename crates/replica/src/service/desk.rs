@@ -14,6 +14,7 @@ use mendlog_vsr::BootId;
 
 use super::echoes::Echoes;
 use super::pace::Pace;
+use super::rate_limits::RateLimits;
 use super::{Answers, ByDoor, CallId, Door, Errand, Origin, Reader, is_small};
 use crate::clocks::Time;
 use crate::context::Context;
@@ -35,6 +36,7 @@ pub(crate) struct Desk {
     flights: VecDeque<Flight>,
     pace: Pace,
     echoes: Echoes,
+    rate_limits: RateLimits,
     seal_at: Instant,
     expiries: Expiries,
     /// Expiries are sought only in books that have applied this many blocks. Others, such as books that are
@@ -100,6 +102,7 @@ impl Desk {
             flights: VecDeque::new(),
             pace: Pace::default(),
             echoes: Echoes::default(),
+            rate_limits: RateLimits::default(),
             seal_at: Instant(0),
             expiries: Expiries::NotBefore(Instant(0)),
             seek_from: 0,
@@ -148,6 +151,12 @@ impl Desk {
             let sluggish = queue.waiting.front().is_some_and(|&(_, _, since)| cx.now - since > wait);
             if sluggish || queue.weight > cx.tuning.queue_bytes {
                 answers.add(origin, Err(halt.unwrap_or(Refusal::Overloaded)));
+            } else if let Err(over) = self.rate_limits.charge(cx.now, books, &request) {
+                if over.may_have_run {
+                    recalls.push(Errand::OverLimit(origin, request, over.refusal));
+                } else {
+                    answers.add(origin, Err(over.refusal));
+                }
             } else {
                 self.echoes.expect(&request);
                 queue.weight += weight(&request);

@@ -10,6 +10,7 @@ mod door;
 mod echoes;
 mod pace;
 mod placings;
+mod rate_limits;
 mod reader;
 
 use borsh::{BorshDeserialize, BorshSerialize};

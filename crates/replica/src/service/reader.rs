@@ -28,6 +28,8 @@ const WAITING_ITEMS: usize = 400_000;
 pub(crate) enum Errand {
     Query(CallId, Caller, Query),
     Recall(Origin, Request),
+    /// A `Recall` that gets this refusal if the request has never run.
+    OverLimit(Origin, Request, Refusal),
 }
 
 /// Each kind waits in a queue of its own, so that a flood of one holds up no other.
@@ -90,7 +92,7 @@ impl Errand {
     fn items(&self) -> usize {
         match self {
             Self::Query(_, _, query) => query.items(),
-            Self::Recall(_, request) => request.count(),
+            Self::Recall(_, request) | Self::OverLimit(_, request, _) => request.count(),
         }
     }
 
@@ -106,7 +108,9 @@ impl Errand {
     fn run(&self, books: &Books) -> Result<Finding, Damage> {
         match self {
             Self::Query(_, caller, query) => books.query(*caller, query).map(Finding::Answer),
-            Self::Recall(_, request) => books.recall(request).map(Finding::Recall),
+            Self::Recall(_, request) | Self::OverLimit(_, request, _) => {
+                books.recall(request).map(Finding::Recall)
+            }
         }
     }
 
@@ -120,6 +124,12 @@ impl Errand {
         match (self, finding) {
             (Self::Query(call, ..), Ok(Finding::Answer(answer))) => {
                 door.answer(cx, call, Ok(Reply::Read(answer)))
+            }
+            (Self::OverLimit(origin, _, refusal), Ok(Finding::Recall(Recall::NeverRan))) => {
+                answers.add(origin, Err(refusal))
+            }
+            (Self::OverLimit(origin, request, _), finding) => {
+                Self::Recall(origin, request).conclude(cx, finding, door, answers)
             }
             (Self::Query(call, ..), Err(refusal)) => door.answer(cx, call, Err(refusal)),
             (Self::Recall(origin, _), Ok(Finding::Recall(Recall::Same(receipt)))) => {

@@ -103,6 +103,9 @@ impl CallerMetrics {
             self.accepted_entries.fetch_add(accepted as u64, Relaxed);
             if accepted < receipt.outcomes.len() {
                 self.refused_entries.fetch_add((receipt.outcomes.len() - accepted) as u64, Relaxed);
+                if receipt.outcomes.contains(&Outcome::TooManyHolds) {
+                    self.refused("open_hold_limit");
+                }
             }
         }
     }

@@ -54,7 +54,9 @@ impl Default for Calls {
             ["accepted", "refused"].map(|it| entries.get_or_create_owned(&[("outcome", it)]));
         // A rate sees nothing of a series' first value, so each starts at 0.
         use Refusal::*;
-        for refusal in [NumberUsed, Overloaded, DisksFull, Unavailable, DataLoss] {
+        for refusal in
+            [NumberUsed, Overloaded, DisksFull, Unavailable, DataLoss, TransferRateLimit, NewClientLimit]
+        {
             failures.get_or_create_owned(&label(refusal));
         }
         Self { durations, failures, entries, by_kind, accepted, refused, waits: Mutex::new(no_waits()) }
@@ -112,5 +114,7 @@ pub fn refusal_reason(refusal: Refusal) -> &'static str {
         Refusal::DisksFull => "disks_full",
         Refusal::Unavailable => "unavailable",
         Refusal::DataLoss => "data_loss",
+        Refusal::TransferRateLimit => "transfer_rate_limit",
+        Refusal::NewClientLimit => "new_client_limit",
     }
 }

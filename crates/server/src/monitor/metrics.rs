@@ -49,6 +49,7 @@ pub fn scrape(monitor: &Monitor, status: &Status) -> String {
     disk(&mut page, monitor, status);
     connections(&mut page, monitor);
     callers(&mut page, monitor);
+    holds_by_bank(&mut page, status);
     monitor.calls.register(&mut page.0);
 
     let mut text = String::new();
@@ -169,4 +170,13 @@ fn callers(page: &mut Page, monitor: &Monitor) {
         }
     }
     page.0.register("refusals", "Calls and connections turned away, by caller and by rule", refusals);
+}
+
+/// Unlike the other metrics by bank, this is of the whole ledger, and so the same on every replica.
+fn holds_by_bank(page: &mut Page, status: &Status) {
+    let family = Family::<[(&str, u32); 1], Gauge>::default();
+    for &(bank, count) in status.holds_by_bank.iter() {
+        family.get_or_create(&[("bank", bank.0)]).set(count as i64);
+    }
+    page.0.register("bank_open_holds", "Open holds that a bank has sent; absent if it has none", family);
 }

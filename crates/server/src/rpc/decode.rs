@@ -30,6 +30,21 @@ pub fn transfers(caller: Caller, request: &api::CreateTransfersRequestView) -> R
     write(id, &list("transfers", &request.transfers, transfer)?)
 }
 
+pub fn controls(caller: Caller, request: &api::ApplyControlsRequestView) -> Result<Request> {
+    let id = request_id(caller, request.client_id, request.request_number)?;
+    write(id, &list("controls", &request.controls, super::controls::decode)?)
+}
+
+pub fn limits(caller: Caller, request: &api::GetLimitsRequestView) -> Result<Query> {
+    match (caller, request.bank.map(BankId)) {
+        (_, Some(BankId(0))) => Err(ConnectError::invalid_argument("bank must not be 0")),
+        (Caller::Bank(own), Some(other)) if other != own => {
+            Err(ConnectError::permission_denied("only the operator may read another bank's limits"))
+        }
+        (_, bank) => Ok(Query::Limits(bank)),
+    }
+}
+
 pub fn account_ids(request: &api::GetAccountsRequestView) -> Result<Query> {
     list("ids", &request.ids, |&id| Ok(AccountId(id))).map(Query::Accounts)
 }

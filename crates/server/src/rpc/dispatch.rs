@@ -8,7 +8,7 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mendlog_books::{Entry, Query};
+use mendlog_books::{BankLimits, Entry, Query};
 use mendlog_ledger::{AccountState, RequestId};
 use mendlog_replica::{Call, Refusal, Reply};
 use parking_lot::Mutex;
@@ -160,6 +160,7 @@ fn size_up(call: &Call) -> (CallKind, usize) {
         }
         Call::Read(_, Query::Statement { limit, .. }) => (CallKind::Read, entries(*limit)),
         Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),
+        Call::Read(_, Query::Limits(_)) => (CallKind::Read, size_of::<BankLimits>()),
         Call::Await(_) => (CallKind::Feed, 0),
         Call::StateHash | Call::Scrub => (CallKind::Upkeep, 0),
     }

@@ -12,7 +12,9 @@ use mendlog_replica::{Refusal, Reply};
 pub fn refusal(refusal: Refusal) -> ConnectError {
     let code = match refusal {
         Refusal::NumberUsed => ErrorCode::AlreadyExists,
-        Refusal::Overloaded | Refusal::DisksFull => ErrorCode::ResourceExhausted,
+        Refusal::Overloaded | Refusal::DisksFull | Refusal::TransferRateLimit | Refusal::NewClientLimit => {
+            ErrorCode::ResourceExhausted
+        }
         Refusal::Unavailable => ErrorCode::Unavailable,
         Refusal::DataLoss => ErrorCode::DataLoss,
     };
@@ -61,6 +63,7 @@ fn entry(entry: Entry) -> api::Entry {
         message.operation = match operation {
             Operation::Account(opened) => account(opened).into(),
             Operation::Transfer(made) => transfer(made).into(),
+            Operation::Control(control) => super::controls::encode(control).into(),
         };
     }
     message

@@ -18,7 +18,7 @@ use super::dispatch::Dispatcher;
 use super::feed::Feed;
 use super::pipeline::Pipeline;
 use super::upload::Meter;
-use super::{Visitor, decode, encode};
+use super::{Visitor, controls, decode, encode};
 
 pub struct Ledger {
     pub dispatcher: Arc<Dispatcher>,
@@ -84,6 +84,27 @@ impl api::LedgerService for Ledger {
             decode::transfers(caller, message?.view())
         });
         Response::stream_ok(Pipeline::new(self.dispatcher.clone(), visitor, requests))
+    }
+
+    async fn apply_controls(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::ApplyControlsRequest>,
+    ) -> ServiceResult<api::WriteResponse> {
+        let visitor = Visitor::operator(&context, "apply controls, such as limits")?;
+        self.write(visitor, decode::controls(visitor.caller, request.view())?).await
+    }
+
+    async fn get_limits(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::GetLimitsRequest>,
+    ) -> ServiceResult<api::GetLimitsResponse> {
+        let query = decode::limits(Visitor::of(&context)?.caller, request.view())?;
+        let answer = self.read(&context, query).await?;
+        let Found::Limits(banks) = answer.found else { return Err(encode::mismatch()) };
+        let banks = banks.into_iter().map(controls::encode_limits).collect();
+        Response::ok(api::GetLimitsResponse { position: answer.position.0, banks, ..Default::default() })
     }
 
     async fn get_accounts(

@@ -6,6 +6,7 @@
 
 mod back_room;
 mod connections;
+mod controls;
 mod crowd;
 mod decode;
 mod dispatch;

@@ -96,6 +96,12 @@ impl History {
                 );
             }
             (Call::Await(_), Ok(Reply::Awaited)) | (Call::Scrub, Ok(Reply::Scrubbed(_))) => {}
+            (_, &Err(refusal @ (Refusal::TransferRateLimit | Refusal::NewClientLimit))) => {
+                let is_banks_write =
+                    matches!(call, Call::Write(request) if request.id().caller != Caller::Operator);
+                ensure!(is_banks_write, Promise::Prompt, "{} has no limit, but got {refusal:?}", Brief(call));
+                tally.reach(Mark::of_refusal(refusal));
+            }
             (_, &Err(refusal)) if refusal != Refusal::NumberUsed => tally.reach(Mark::of_refusal(refusal)),
             _ => {
                 Promise::Prompt.broken(format_args!("{} was answered with {}", Brief(call), Brief(response)))

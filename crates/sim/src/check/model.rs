@@ -2,11 +2,13 @@
 //!
 //! It shares the product's vocabulary and none of its rules. A chain is undone by putting back a copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::{Position, Timestamp};
+use mendlog_books::{BankLimits, LimitValue};
 use mendlog_ledger::{
-    Account, AccountId, AccountState, Caller, Operation, Outcome, Transfer, TransferId, TransferKind,
+    Account, AccountId, AccountState, BankId, Caller, Control, Limit, Operation, Outcome, SetLimit, Transfer,
+    TransferId, TransferKind,
 };
 
 use crate::seconds;
@@ -35,6 +37,8 @@ const BANK_RANGE: i128 = 1 << 56;
 struct Money {
     accounts: BTreeMap<AccountId, AccountState>,
     open_holds: BTreeMap<HoldName, (Caller, Transfer, Timestamp)>,
+    /// Every accepted change of a limit, in order.
+    limit_changes: Vec<SetLimit>,
 }
 
 impl Model {
@@ -61,6 +65,34 @@ impl Model {
         self.owners.get(&id).map_or(&[], Vec::as_slice)
     }
 
+    /// What a read of limits should find.
+    pub(crate) fn limits(&self, caller: Caller, asked: Option<BankId>) -> Vec<BankLimits> {
+        let money = &self.money;
+        let view = |bank: Option<BankId>| BankLimits {
+            bank,
+            limits: Limit::ALL.map(|limit| LimitValue {
+                limit,
+                value: money.limit(bank, limit),
+                is_set: money.setting(bank, limit).is_some(),
+            }),
+            open_holds: money.holds_of(bank),
+        };
+        match (caller, asked) {
+            (Caller::Bank(own), _) if asked.is_some_and(|asked| asked != own) => Vec::new(),
+            (Caller::Bank(bank), _) | (Caller::Operator, Some(bank)) => vec![view(Some(bank))],
+            (Caller::Operator, None) => {
+                let changed = money.limit_changes.iter().filter_map(|change| change.bank);
+                let banks: BTreeSet<BankId> = changed.chain(money.hold_senders()).collect();
+                let is_listed =
+                    |it: &BankLimits| it.open_holds > 0 || it.limits.iter().any(|limit| limit.is_set);
+                [view(None)]
+                    .into_iter()
+                    .chain(banks.into_iter().map(Some).map(view).filter(is_listed))
+                    .collect()
+            }
+        }
+    }
+
     /// Runs one request, or one expiry, whose entries start at `first`.
     pub(crate) fn run(
         &mut self,
@@ -77,6 +109,7 @@ impl Model {
             for operation in chain {
                 let outcome = match *operation {
                     Operation::Account(account) => self.money.open(account),
+                    Operation::Control(control) => self.money.control(caller, control),
                     Operation::Transfer(transfer)
                         if !self.claim(caller, transfer, first + outcomes.len() as u64) =>
                     {
@@ -132,6 +165,42 @@ impl Money {
         }
         self.accounts.insert(account.id, AccountState { account, balance: 0, held: 0 });
         Outcome::Accepted
+    }
+
+    fn control(&mut self, caller: Caller, Control::SetLimit(change): Control) -> Outcome {
+        if caller != Caller::Operator {
+            return Outcome::NotPermitted;
+        }
+        self.limit_changes.push(change);
+        Outcome::Accepted
+    }
+
+    fn setting(&self, bank: Option<BankId>, limit: Limit) -> Option<u64> {
+        self.limit_changes.iter().rfind(|change| change.bank == bank && change.limit == limit)?.value
+    }
+
+    fn limit(&self, bank: Option<BankId>, limit: Limit) -> u64 {
+        self.setting(bank, limit).or(self.setting(None, limit)).unwrap_or(limit.built_in())
+    }
+
+    /// The bank that sent each open hold, leaving out the operator's.
+    fn hold_senders(&self) -> impl Iterator<Item = BankId> {
+        self.open_holds.values().filter_map(|&(sender, ..)| match sender {
+            Caller::Bank(bank) => Some(bank),
+            Caller::Operator => None,
+        })
+    }
+
+    /// How many open holds one bank has sent, or with `None` all banks.
+    fn holds_of(&self, bank: Option<BankId>) -> u64 {
+        self.hold_senders().filter(|&sender| bank.is_none_or(|bank| bank == sender)).count() as u64
+    }
+
+    fn is_at_hold_limit(&self, caller: Caller) -> bool {
+        let Caller::Bank(bank) = caller else { return false };
+        let has_reached = |limit| self.holds_of(Some(bank)) >= self.limit(Some(bank), limit);
+        let total_reached = self.holds_of(None) >= self.limit(None, Limit::TotalOpenHolds);
+        has_reached(Limit::OpenHolds) || has_reached(Limit::ReservedHolds) && total_reached
     }
 
     /// `chain_total` is what the chain moves or holds, up to and including this transfer.
@@ -203,6 +272,10 @@ impl Money {
             (Outcome::InsufficientFunds, closes.is_none() && amount > available),
             (Outcome::Overflow, moves_money(transfer) && amount > room),
             (Outcome::Overflow, caller != Caller::Operator && beyond_banks),
+            (
+                Outcome::TooManyHolds,
+                matches!(transfer.kind, TransferKind::Hold { .. }) && self.is_at_hold_limit(caller),
+            ),
             (Outcome::HoldIdInUse, matches!(transfer.kind, TransferKind::Hold { .. }) && named.is_some()),
         ];
         refusals.into_iter().find_map(|(outcome, applies)| applies.then_some(outcome))

@@ -37,6 +37,7 @@ pub(crate) fn is_right(model: &Model, log: &[Entry], caller: Caller, query: &Que
             let is_a_page = after < *through && *through <= end.min(after + limit as u64);
             is_a_page && shows(model, caller, log[after.0 as usize..through.0 as usize].iter(), entries)
         }
+        (&Query::Limits(bank), Found::Limits(found)) => model.limits(caller, bank) == *found,
         _ => false,
     }
 }
@@ -110,6 +111,6 @@ fn names(entry: &Entry, wanted: impl Fn(AccountId) -> bool) -> bool {
     match entry.result {
         Some((Operation::Account(account), _)) => wanted(account.id),
         Some((Operation::Transfer(transfer), _)) => wanted(transfer.debit) || wanted(transfer.credit),
-        None => false,
+        Some((Operation::Control(_), _)) | None => false,
     }
 }

@@ -8,6 +8,7 @@ use mendlog_books::{Found, Query};
 use mendlog_ledger::{Caller, Request};
 use mendlog_replica::{Call, Refusal, Reply, Ticket};
 
+use super::limits::LimitChanges;
 use super::workload::Workload;
 use crate::{Dice, Fault, Response, World, micros, millis, seconds};
 
@@ -26,12 +27,16 @@ pub(crate) struct Clients {
     in_flight: BTreeMap<Ticket, Errand>,
     answered: Vec<Request>,
     errands: u64,
+    /// Unless the limits keep their defaults in this run.
+    limits: Option<LimitChanges>,
 }
 
 #[derive(Clone)]
 enum Errand {
     /// Sent until it is answered.
     Write(Request),
+    /// A change of limits. It is sent until it is answered, and only then is the next one made.
+    Limits(Request),
     /// Sent once.
     Once(Call),
     /// The consumer of the feed: it reads a page, or waits for there to be one.
@@ -48,12 +53,20 @@ impl Clients {
             in_flight: BTreeMap::new(),
             answered: Vec::new(),
             errands: 0,
+            limits: None,
             dice,
         };
         if clients.dice.one_in(2) {
             clients.plan(Duration::ZERO, Self::page_after(Position(0)));
         }
         clients
+    }
+
+    /// Adds an operator who keeps changing the banks' limits.
+    pub(super) fn change_limits(&mut self, dice: Dice) {
+        let mut limits = LimitChanges::new(dice);
+        self.plan(Duration::ZERO, Errand::Limits(limits.next_change()));
+        self.limits = Some(limits);
     }
 
     pub(crate) fn next_due(&self) -> Duration {
@@ -113,7 +126,7 @@ impl Clients {
         while let Some(due) = self.waiting.first_entry().filter(|first| first.key().0 <= now) {
             let (errand, door) = due.remove();
             let call = match &errand {
-                Errand::Write(request) => Call::Write(request.clone()),
+                Errand::Write(request) | Errand::Limits(request) => Call::Write(request.clone()),
                 Errand::Once(call) | Errand::Feed(call, _) => call.clone(),
             };
             let replica = door.unwrap_or(ReplicaId(self.dice.below(world.machines.len()) as u8));
@@ -168,6 +181,19 @@ impl Clients {
         Errand::Once(Call::Read(caller, query))
     }
 
+    /// The last change lifts the rate limits, so that every request can get through in the end.
+    fn plan_next_limits(&mut self, now: Duration, later: Duration) {
+        let Some(mut limits) = self.limits.take() else { return };
+        let (caller, query) = limits.read();
+        self.plan(later, Errand::Once(Call::Read(caller, query)));
+        if self.next.is_some() {
+            self.plan(later, Errand::Limits(limits.next_change()));
+            self.limits = Some(limits);
+        } else {
+            self.plan(now, Errand::Limits(limits.lift_rates()));
+        }
+    }
+
     fn page_after(after: Position) -> Errand {
         Errand::Feed(Call::Read(Caller::Operator, Query::Log { after, limit: 500 }), after)
     }
@@ -188,7 +214,8 @@ impl Clients {
                     self.plan(now, read);
                 }
             }
-            (errand @ Errand::Write(_), Err(_)) => self.plan(later, errand),
+            (Errand::Limits(_), Ok(_)) => self.plan_next_limits(now, later),
+            (errand @ (Errand::Write(_) | Errand::Limits(_)), Err(_)) => self.plan(later, errand),
             (Errand::Feed(..), _) if self.next.is_none() => {}
             (Errand::Feed(_, after), Ok(Reply::Read(answer))) => match answer.found {
                 Found::Log { through, .. } if through > after => self.plan(later, Self::page_after(through)),

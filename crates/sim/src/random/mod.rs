@@ -8,6 +8,7 @@
 mod ambush;
 mod clients;
 mod foundings;
+mod limits;
 mod nemesis;
 mod siege;
 mod trials;
@@ -59,6 +60,10 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     let mut clients = Clients::draw(dice.fork());
     if dice.one_in(100) {
         clients.send_largest(dice.about(seconds(2)));
+    }
+    // Not drawn from the dice, so that the other seeds keep their choices.
+    if seed % 7 < 3 {
+        clients.change_limits(Dice::new(seed.rotate_left(32) ^ u64::from(replicas)));
     }
     cluster.clients = Some(clients);
     cluster.start(cluster.all());

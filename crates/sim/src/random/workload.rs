@@ -9,7 +9,7 @@ use mendlog_ledger::{
 
 use crate::Dice;
 
-const BANKS: u64 = 3;
+pub(super) const BANKS: u64 = 3;
 
 pub(super) struct Workload {
     dice: Dice,

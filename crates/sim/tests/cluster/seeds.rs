@@ -31,6 +31,8 @@ fn clusters_of_six_keep_every_promise_through_every_kind_of_fault() {
         Mark::AdoptedLackingRosters,
         Mark::ExpiryTimed,
         Mark::TimeInDoubt,
+        Mark::RefusedTransferRate,
+        Mark::RefusedNewClient,
     ] {
         assert!(tally.reached(mark) > 0, "never reached: {mark:?}");
     }

@@ -1,0 +1,142 @@
+//! The operator's controls, and the limits that they set on banks.
+
+use std::fmt;
+
+use mendlog_api as api;
+use serde::Serialize;
+
+use crate::error::{Result, require};
+
+/// An instruction from the operator, which is logged like any other write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Control {
+    /// Changes one limit.
+    SetLimit {
+        /// `None` changes the default, which applies to every bank that has no value of its own.
+        bank: Option<u32>,
+        /// Which limit.
+        limit: Limit,
+        /// `None` returns a bank to the default, or the default to its built-in value.
+        value: Option<u64>,
+    },
+}
+
+/// A kind of limit on a bank. The operator has none. It is displayed as a few words for a person.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Limit {
+    /// The most holds that a bank may have open.
+    OpenHolds,
+    /// How many holds a bank may have open even when [`Limit::TotalOpenHolds`] has been reached.
+    ReservedHolds,
+    /// The most holds that all banks together may have open, apart from their reserves. It has only a default.
+    TotalOpenHolds,
+    /// Transfers of every kind that a bank may send in a second.
+    TransfersPerSecond,
+    /// Client IDs that a bank may use for the first time in an hour. Each [`Client::new`](crate::Client::new) makes one.
+    NewClientsPerHour,
+}
+
+/// The limits of one bank, or the defaults.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct BankLimits {
+    /// `None` for the defaults.
+    pub bank: Option<u32>,
+    /// One for each kind of limit.
+    pub limits: Vec<LimitValue>,
+    /// How many holds the bank has open. For the defaults, how many all banks have.
+    pub open_holds: u64,
+}
+
+/// The value of a limit, and where it comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct LimitValue {
+    /// Which limit.
+    pub limit: Limit,
+    /// The value that is in force.
+    pub value: u64,
+    /// Whether the operator set it. If not, a bank has the default, and the default its built-in value.
+    pub is_set: bool,
+}
+
+impl Control {
+    /// Checks the rules of form, as sending it would.
+    pub fn check(&self) -> Result<()> {
+        let Self::SetLimit { bank, limit, .. } = *self;
+        require(bank != Some(0), "a bank's number cannot be 0")?;
+        require(
+            bank.is_none() || limit != Limit::TotalOpenHolds,
+            "the limit on all banks' holds together cannot be set for one bank",
+        )
+    }
+
+    pub(crate) fn to_wire(&self) -> api::Control {
+        let Self::SetLimit { bank, limit, value } = *self;
+        let change = api::SetLimit { bank, limit: limit.to_wire().into(), value, ..Default::default() };
+        api::Control { kind: change.into(), ..Default::default() }
+    }
+
+    /// `None` if it is of a kind that this client does not know.
+    pub(crate) fn from_wire(wire: &api::ControlView) -> Option<Self> {
+        let api::control::KindView::SetLimit(change) = wire.kind.as_ref()?;
+        let limit = Limit::from_wire(change.limit.as_known()?)?;
+        Some(Self::SetLimit { bank: change.bank, limit, value: change.value })
+    }
+}
+
+impl Limit {
+    /// Every kind.
+    pub const ALL: [Self; 5] = [
+        Self::OpenHolds,
+        Self::ReservedHolds,
+        Self::TotalOpenHolds,
+        Self::TransfersPerSecond,
+        Self::NewClientsPerHour,
+    ];
+
+    fn to_wire(self) -> api::Limit {
+        match self {
+            Self::OpenHolds => api::Limit::OpenHolds,
+            Self::ReservedHolds => api::Limit::ReservedHolds,
+            Self::TotalOpenHolds => api::Limit::TotalOpenHolds,
+            Self::TransfersPerSecond => api::Limit::TransfersPerSecond,
+            Self::NewClientsPerHour => api::Limit::NewClientsPerHour,
+        }
+    }
+
+    fn from_wire(wire: api::Limit) -> Option<Self> {
+        Self::ALL.into_iter().find(|limit| limit.to_wire() == wire)
+    }
+}
+
+impl fmt::Display for Limit {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::OpenHolds => "open holds",
+            Self::ReservedHolds => "reserved holds",
+            Self::TotalOpenHolds => "open holds of all banks",
+            Self::TransfersPerSecond => "transfers a second",
+            Self::NewClientsPerHour => "new clients an hour",
+        })
+    }
+}
+
+impl BankLimits {
+    /// The value that is in force, if the cluster has this kind of limit.
+    pub fn get(&self, limit: Limit) -> Option<u64> {
+        self.limits.iter().find(|it| it.limit == limit).map(|it| it.value)
+    }
+
+    /// Leaves out any kind of limit that this client does not know.
+    pub(crate) fn from_wire(wire: &api::BankLimitsView) -> Self {
+        let limits = wire.limits.iter().filter_map(|it| {
+            Some(LimitValue {
+                limit: Limit::from_wire(it.limit.as_known()?)?,
+                value: it.value,
+                is_set: it.is_set,
+            })
+        });
+        Self { bank: wire.bank, limits: limits.collect(), open_holds: wire.open_holds }
+    }
+}

@@ -1,0 +1,25 @@
+//! Controls: entries by which the operator changes how the ledger treats banks.
+//!
+//! A control is logged, numbered and retried like any other write, so it takes effect at one position on every
+//! replica. To add a kind, add a variant here, give it a new code in `codec.rs`, its rules of form in `form.rs` and its
+//! effect in `Ledger::run_control`. A replica that does not know the code stops instead of skipping the entry.
+
+use crate::{BankId, Limit};
+
+/// One instruction from the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Control {
+    /// Changes one limit.
+    SetLimit(SetLimit),
+}
+
+/// A change to one limit of one bank, or to its default.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SetLimit {
+    /// `None` changes the default, which applies to every bank that has no value of its own.
+    pub bank: Option<BankId>,
+    /// Which limit.
+    pub limit: Limit,
+    /// `None` removes the setting: a bank returns to the default, and the default to its built-in value.
+    pub value: Option<u64>,
+}

@@ -1,0 +1,91 @@
+//! How much of the cluster each bank may use.
+//!
+//! The operator changes limits with [`SetLimit`] entries, so they are part of the replicated state, of snapshots and
+//! of the state hash. The limits on holds are rules of the ledger (`rules.rs`). The two rates are only stored here:
+//! the primary enforces them before a request is logged. The operator has no limits.
+
+use std::collections::BTreeMap;
+
+use crate::{BankId, SetLimit};
+
+/// A kind of limit. Numbered as in the API and the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(u8)]
+pub enum Limit {
+    /// The most holds that a bank may have open.
+    OpenHolds = 1,
+    /// How many holds a bank may have open even when [`Self::TotalOpenHolds`] has been reached.
+    ReservedHolds = 2,
+    /// The most holds that all banks together may have open, apart from their reserves. It has only a default.
+    TotalOpenHolds = 3,
+    /// Transfers of every kind that a bank may send in a second.
+    TransfersPerSecond = 4,
+    /// Client IDs that a bank may use for the first time in an hour.
+    NewClientsPerHour = 5,
+}
+
+impl Limit {
+    /// Every kind, in order of number.
+    pub const ALL: [Self; 5] = [
+        Self::OpenHolds,
+        Self::ReservedHolds,
+        Self::TotalOpenHolds,
+        Self::TransfersPerSecond,
+        Self::NewClientsPerHour,
+    ];
+
+    /// `None` if this version knows no such limit.
+    pub fn from_number(number: u8) -> Option<Self> {
+        Self::ALL.into_iter().find(|&limit| limit as u8 == number)
+    }
+
+    /// The value until the operator sets another.
+    ///
+    /// Those for holds decide outcomes, so changing one changes what an existing log means, and needs a new format
+    /// version.
+    pub const fn built_in(self) -> u64 {
+        match self {
+            // A bank that opens 48,000 holds a second can keep each for 40 s. They take about 250 MB.
+            Self::OpenHolds => 2_000_000,
+            // The reserves of 900 banks come to about 1.1 GB.
+            Self::ReservedHolds => 10_000,
+            // Ten banks at their limits, or about 2.5 GB.
+            Self::TotalOpenHolds => 20_000_000,
+            // Leaves room for a bulk upload on top of the busiest bank's 120,000.
+            Self::TransfersPerSecond => 1_000_000,
+            // Each run of the command line is a new client. This allows one every 36 ms, all day.
+            Self::NewClientsPerHour => 100_000,
+        }
+    }
+}
+
+/// The limits that the operator has set.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Limits(BTreeMap<(Option<BankId>, Limit), u64>);
+
+impl Limits {
+    /// The limit that applies to a bank, or with `None` the default.
+    #[inline]
+    pub fn get(&self, bank: Option<BankId>, limit: Limit) -> u64 {
+        self.setting(bank, limit).or_else(|| self.setting(None, limit)).unwrap_or(limit.built_in())
+    }
+
+    /// The value that was set for exactly this bank, or with `None` for the default.
+    #[inline]
+    pub fn setting(&self, bank: Option<BankId>, limit: Limit) -> Option<u64> {
+        self.0.get(&(bank, limit)).copied()
+    }
+
+    /// Every setting, as the entry that would make it: the defaults first, and then by bank.
+    pub fn settings(&self) -> impl ExactSizeIterator<Item = SetLimit> {
+        self.0.iter().map(|(&(bank, limit), &value)| SetLimit { bank, limit, value: Some(value) })
+    }
+
+    /// Makes one change.
+    pub fn set(&mut self, SetLimit { bank, limit, value }: SetLimit) {
+        match value {
+            Some(value) => self.0.insert((bank, limit), value),
+            None => self.0.remove(&(bank, limit)),
+        };
+    }
+}

@@ -1,0 +1,47 @@
+//! Controls and limits, to and from the API's messages. The calls that use them are in `ledger.rs`.
+
+use mendlog_api as api;
+use mendlog_books::BankLimits;
+use mendlog_ledger::{BankId, Control, Limit, Operation, SetLimit};
+
+/// An error begins with the rest of the field's name, as in `decode.rs`.
+pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
+    let control = match control.kind.as_ref().ok_or(".kind must be one that this version knows")? {
+        api::control::KindView::SetLimit(change) => {
+            let limit = u8::try_from(change.limit.to_i32()).ok().and_then(Limit::from_number);
+            Control::SetLimit(SetLimit {
+                bank: change.bank.map(BankId),
+                limit: limit.ok_or(".set_limit.limit must be one that this version knows")?,
+                value: change.value,
+            })
+        }
+    };
+    Ok(Operation::Control(control))
+}
+
+pub fn encode(control: Control) -> api::Control {
+    let kind = match control {
+        Control::SetLimit(SetLimit { bank, limit, value }) => api::SetLimit {
+            bank: bank.map(|bank| bank.0),
+            limit: i32::from(limit as u8).into(),
+            value,
+            ..Default::default()
+        },
+    };
+    api::Control { kind: kind.into(), ..Default::default() }
+}
+
+pub fn encode_limits(BankLimits { bank, limits, open_holds }: BankLimits) -> api::BankLimits {
+    let values = limits.into_iter().map(|it| api::LimitValue {
+        limit: i32::from(it.limit as u8).into(),
+        value: it.value,
+        is_set: it.is_set,
+        ..Default::default()
+    });
+    api::BankLimits {
+        bank: bank.map(|bank| bank.0),
+        limits: values.collect(),
+        open_holds,
+        ..Default::default()
+    }
+}
