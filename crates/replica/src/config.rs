@@ -38,6 +38,9 @@ pub struct Tuning {
     pub timeout: Duration,
     /// How long a cold start waits for more replicas to bear witness.
     pub grace: Duration,
+    /// How many timeouts a primary must go without a quick round of heartbeats before its backups count acks
+    /// too. That takes five times as many messages, so a passing slowness should not set it off.
+    pub far_after_timeouts: u32,
     /// How long a call may wait before it is refused.
     pub patience: Duration,
     /// The least time between two batches, unless the first is large. Longer waits waste less on padding.
@@ -67,6 +70,7 @@ impl Default for Tuning {
             heartbeat: Duration::from_millis(25),
             timeout: Duration::from_millis(130),
             grace: Duration::from_millis(500),
+            far_after_timeouts: 4,
             patience: Duration::from_secs(4),
             linger: Duration::from_micros(1500),
             relay_blocks: 16,

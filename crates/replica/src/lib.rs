@@ -44,6 +44,6 @@ pub use founding::Founding;
 pub use job::{Done, Job, Lane};
 pub use message::{Malformed, Message};
 pub use offline::{Finding, Place, Verification, format, inspect, verify};
-pub use record::OpenError;
+pub use record::{OpenError, RecordedLog};
 pub use replica::Replica;
 pub use status::{CatchUp, Counters, PeerStatus, Role, Status};

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use mendlog_base::ReplicaSet;
+use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::{Cluster, Tuning};
 use mendlog_store::Geometry;
 
 use crate::{Dice, Trace, micros, millis, seconds};
+
+/// As in the deployment that mendlog is designed for.
+const SITES: u32 = 3;
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -16,6 +19,8 @@ pub struct Setup {
     pub tuning: Tuning,
     /// The mean time that a message takes, one way.
     pub network_latency: Duration,
+    /// What a message takes on top of that to reach the next site, or zero if there is only one site.
+    pub site_latency: Duration,
     /// The mean time that a call to a disk takes.
     pub disk_latency: Duration,
     /// The share of messages that are encoded and decoded on their way.
@@ -32,6 +37,7 @@ impl Setup {
             geometry: Geometry::default(),
             tuning: Tuning { cache_blocks: 0, ..Tuning::default() },
             network_latency: micros(200),
+            site_latency: Duration::ZERO,
             disk_latency: micros(200),
             encoded: 1.0,
             trace: Trace::OnFailure,
@@ -70,6 +76,7 @@ impl Setup {
             heartbeat,
             timeout: heartbeat * 7,
             grace: heartbeat * dice.of(&[10, 20]),
+            far_after_timeouts: Tuning::default().far_after_timeouts,
             patience: seconds(dice.of(&[1, 2, 4])),
             linger: micros(dice.of(&[0, 700, 5_000])),
             // Nor is this.
@@ -84,16 +91,56 @@ impl Setup {
             // The random runs' clocks drift far more than real ones.
             steadiness: 25,
         };
-        Self {
+        let mut setup = Self {
             seed,
             replicas,
             geometry,
             tuning,
             network_latency: dice.span(micros(30), millis(6)),
+            site_latency: Duration::ZERO,
             disk_latency: dice.span(micros(30), millis(2)),
             encoded: dice.of(&[0.02, 0.02, 0.1, 1.0]),
             trace: Trace::Off,
+        };
+        if dice.one_in(5) {
+            setup.use_shipped_timeouts();
         }
+        if dice.one_in(2) {
+            setup.spread_over_sites(dice);
+        }
+        setup
+    }
+
+    fn use_shipped_timeouts(&mut self) {
+        let Tuning { heartbeat, timeout, grace, patience, linger, .. } = Tuning::default();
+        self.tuning = Tuning { heartbeat, timeout, grace, patience, linger, ..self.tuning.clone() };
+    }
+
+    /// Whether the protocol's timeouts are those that the server runs with.
+    pub fn has_shipped_timeouts(&self) -> bool {
+        let timeouts = |it: &Tuning| (it.heartbeat, it.timeout, it.grace, it.patience, it.linger);
+        timeouts(&self.tuning) == timeouts(&Tuning::default())
+    }
+
+    /// Puts the sites so far apart that no quorum can answer the primary within an eighth of a heartbeat.
+    /// Backups then count acks, and doors answer from their own books.
+    fn spread_over_sites(&mut self, dice: &mut Dice) {
+        let heartbeat = self.tuning.heartbeat;
+        self.site_latency = dice.span(heartbeat / 12, heartbeat / 4);
+        // Few views in a storm last as long as a real primary waits, so mostly the wait is cut short.
+        self.tuning.far_after_timeouts = dice.of(&[0, 0, 1, self.tuning.far_after_timeouts]);
+    }
+
+    /// The part of a message's delay that is due to distance. The replicas are spread evenly over three
+    /// sites in a row, so the outer two are twice as far from each other as from the middle one.
+    pub fn distance(&self, from: ReplicaId, to: ReplicaId) -> Duration {
+        let site = |replica: ReplicaId| u32::from(replica.0) * SITES / u32::from(self.replicas);
+        self.site_latency * site(from).abs_diff(site(to))
+    }
+
+    /// The mean time that a message takes between the two replicas that are furthest apart.
+    pub fn longest_latency(&self) -> Duration {
+        self.network_latency + self.site_latency * (SITES - 1)
     }
 
     pub fn cluster(&self) -> Cluster {

@@ -99,6 +99,7 @@ pub enum Mark {
     ServedWithFaultsInPlace,
     VerifiedAfterCrash,
     AcksCountedByBackup,
+    WriteAnsweredByBackup,
     WriteAcknowledged,
     ReadAnswered,
     RetryAnswered,
@@ -186,6 +187,10 @@ impl Tally {
 
     pub(crate) fn reach(&mut self, mark: Mark) {
         self.marks[mark as usize] += 1;
+    }
+
+    pub(crate) fn reach_times(&mut self, mark: Mark, times: u64) {
+        self.marks[mark as usize] += times;
     }
 
     pub(crate) fn check(&mut self, outcome: Outcome) {

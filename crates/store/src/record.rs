@@ -75,6 +75,13 @@ pub struct Copy {
     pub contents: Vec<u8>,
 }
 
+/// Decodes the first copy in a block of the record, whichever slot it was written to.
+pub fn decode_first_copy(block: &[u8]) -> Option<Copy> {
+    let sector = block.get(..SECTOR_SIZE)?;
+    let slot = sector[Hash::SIZE + MAGIC.len() + 1];
+    decode(slot.into(), sector)
+}
+
 fn decode(slot: usize, sector: &[u8]) -> Option<Copy> {
     let (hash, covered) = sector.split_first_chunk()?;
     let (&[version, written_to], rest) = covered.strip_prefix(&MAGIC)?.split_first_chunk()?;

@@ -17,6 +17,8 @@ pub struct Timing {
     pub read_gap: Duration,
     /// If every round takes this long, backups count acks too.
     pub far: Duration,
+    /// How many timeouts must go by with no quicker round before they do.
+    pub far_after_timeouts: u32,
     /// A replica whose log is this many blocks short of what is committed leaves the lead to others.
     pub reach: u64,
 }

@@ -8,8 +8,7 @@ use mendlog_base::{Head, Instant, ReplicaId, View};
 use crate::seat::Seat;
 use crate::{Effect, Message};
 
-/// How many timeouts must go by with no quick round before a primary takes its backups to be far away.
-const FAR_AFTER: u32 = 4;
+/// How many timeouts must go by with no round inside a timeout before a primary takes itself to be remote.
 const REMOTE_AFTER: u32 = 12;
 
 /// The highest head that each replica has acked in one view. All are from confirmed replicas (rule 12).
@@ -68,7 +67,7 @@ impl Distance {
     }
 
     pub fn is_far(&self, seat: &Seat) -> bool {
-        seat.now - self.near_at > seat.timing.timeout * FAR_AFTER
+        seat.now - self.near_at > seat.timing.timeout * seat.timing.far_after_timeouts
     }
 
     /// So far that no cluster is tuned for it, which means that this replica's own links are probably bad.

@@ -63,6 +63,10 @@ struct Totals {
     slowest_recovery: (Duration, u64),
     /// Clusters that committed nothing while faults were being dealt.
     idle: u64,
+    /// Clusters in which backups counted acks and answered writes.
+    cross_site: u64,
+    /// Clusters that ran with the server's own timeouts.
+    shipped_timeouts: u64,
     failures: BTreeMap<u64, String>,
 }
 
@@ -139,6 +143,8 @@ impl Totals {
         self.busy += took;
         self.slowest_recovery = self.slowest_recovery.max((run.slowest_recovery, seed));
         self.idle += u64::from(run.entries_in_storms == 0);
+        self.cross_site += u64::from(run.committed_across_sites());
+        self.shipped_timeouts += u64::from(run.shipped_timeouts);
     }
 
     /// Simulated time to real time, on one core.
@@ -166,11 +172,14 @@ fn summary(args: &Args, first: u64, totals: &Totals, took: Duration) -> String {
     let mut text = format!(
         "\n{} clusters of {} from seed {first}: {} kept every promise, {failed} failed\n\
          {entries} entries checked; the slowest recovery took {slowest:.1?}, with seed {slowest_seed}\n\
+         {} took the cross-site commit path; {} ran with the shipped timeouts\n\
          {:.1} hours simulated in {took:.1?}, {:.0} times real time on each core\n\
          digest {digest:016x}",
         args.clusters,
         args.replicas,
         args.clusters - failed,
+        totals.cross_site,
+        totals.shipped_timeouts,
         totals.simulated.as_secs_f64() / 3600.0,
         totals.speed(),
     );
@@ -192,6 +201,8 @@ fn to_json(args: &Args, first: u64, totals: &Totals) -> serde_json::Value {
         "failed": totals.failures.len(),
         "failures": failures.collect::<Vec<_>>(),
         "idle": totals.idle,
+        "cross_site": totals.cross_site,
+        "shipped_timeouts": totals.shipped_timeouts,
         "digest": format!("{:016x}", totals.digest),
         "entries": totals.entries,
         "faults": totals.tally.faults().collect::<BTreeMap<_, _>>(),

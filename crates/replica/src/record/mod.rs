@@ -9,7 +9,7 @@ mod recorder;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Head, ReplicaId};
+use mendlog_base::{Head, ReplicaId, View};
 use mendlog_books::Checkpoint;
 use mendlog_store::record::{self, Change, Doubt, Reading};
 use mendlog_store::{Address, BlockRef, Disk, FORMAT_VERSION, Flaw, LogBlock, MAX_BATCH_BLOCKS, Store};
@@ -66,6 +66,26 @@ pub(crate) struct Loss {
     pub block: BlockRef,
     /// There are others, which only a scrub will find again.
     pub more: bool,
+}
+
+/// What one record says about the log. The simulator's durability checker reads this from each flushed record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordedLog {
+    /// The highest view promised or followed.
+    pub view: View,
+    /// The latest view whose starting log the replica has wholly held.
+    pub log_view: View,
+    /// The end of the log.
+    pub head: Head,
+}
+
+impl RecordedLog {
+    /// Reads a block of the record file. `None` if its first copy is not intact.
+    pub fn decode(block: &[u8]) -> Option<Self> {
+        let copy = record::decode_first_copy(block)?;
+        let state = Record::deserialize(&mut &copy.contents[..]).ok()?.state;
+        Some(Self { view: state.terms.oath.view, log_view: state.terms.oath.log_view, head: state.head })
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -182,7 +202,7 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use mendlog_base::{Hash, View};
+    use mendlog_base::Hash;
     use mendlog_store::{Geometry, MemoryDisk, Volume, VolumeKind, VolumeName};
 
     use super::*;

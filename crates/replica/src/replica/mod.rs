@@ -121,6 +121,7 @@ impl Replica {
             grace,
             read_gap: tuning.linger * 2,
             far: heartbeat / 8,
+            far_after_timeouts: tuning.far_after_timeouts,
             reach: tuning.window_blocks,
         };
         let log = Log::open(&mut cx, &state);

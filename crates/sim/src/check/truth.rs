@@ -2,14 +2,17 @@
 //!
 //! Every log block that becomes durable anywhere is noted, with who could have acknowledged it. When a
 //! replica takes a head for committed, that head must lie on the one committed chain, and a quorum of
-//! confirmed replicas must have flushed it. Every view must start from all that earlier views commit. So a
-//! mistake is caught when it is made, and not only if later faults happen to expose it to a client.
+//! confirmed replicas must have flushed both its blocks and, in one and the same view, a record that covers
+//! it. Blocks alone are not enough, because a restart ignores those beyond the record's head. Every view must
+//! start from all that earlier views commit. So a mistake is caught when it is made, and not only if later
+//! faults happen to expose it to a client.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use mendlog_base::{Hash, Head, Position, ReplicaId, ReplicaSet, View};
+use mendlog_replica::RecordedLog;
 use mendlog_store::{Address, Block, FileName, Geometry, LogBlock};
 
 use super::{Promise, ensure};
@@ -22,6 +25,10 @@ pub struct Truth {
     blocks: BTreeMap<Hash, (LogBlock, ReplicaSet)>,
     /// For each replica, what it has flushed since it was last confirmed.
     unvouched: Vec<Vec<Hash>>,
+    /// For each replica, the last record that it has flushed, until it is seen to be confirmed.
+    flushed_records: Vec<Option<RecordedLog>>,
+    /// For each view, the furthest head that each replica has recorded in it while confirmed.
+    recorded: BTreeMap<View, BTreeMap<ReplicaId, Head>>,
     committed: Vec<LogBlock>,
     /// The log that each view started from, and the most that each has committed.
     starts: BTreeMap<View, Head>,
@@ -45,6 +52,8 @@ impl Truth {
             quorum: setup.quorum(),
             blocks: BTreeMap::new(),
             unvouched: vec![Vec::new(); usize::from(setup.replicas)],
+            flushed_records: vec![None; usize::from(setup.replicas)],
+            recorded: BTreeMap::new(),
             committed: Vec::new(),
             starts: BTreeMap::new(),
             commits: BTreeMap::new(),
@@ -75,10 +84,20 @@ impl Truth {
         }
     }
 
+    pub(crate) fn observe_flushed_record(&mut self, replica: ReplicaId, block: &[u8]) {
+        self.flushed_records[replica.index()] = RecordedLog::decode(block);
+    }
+
     /// From now on its word counts for all that it has flushed.
     pub(crate) fn observe_confirmed(&mut self, replica: ReplicaId) {
         for hash in self.unvouched[replica.index()].drain(..) {
             self.blocks.entry(hash).and_modify(|(_, holders)| holders.insert(replica));
+        }
+        // A record counts only for the view that the replica had installed, and had not yet left.
+        let flushed = self.flushed_records[replica.index()].take();
+        if let Some(record) = flushed.filter(|record| record.log_view == record.view) {
+            let head = self.recorded.entry(record.view).or_default().entry(replica).or_insert(record.head);
+            *head = record.head.max(*head);
         }
     }
 
@@ -90,13 +109,26 @@ impl Truth {
         }
     }
 
-    fn check_start(&self, view: View, start: Head, commit: Head) {
+    /// Whether the log that ends at `log` begins with the log that ends at `prefix`.
+    fn includes(&self, log: Head, prefix: Head) -> bool {
         let mut chain =
-            std::iter::successors(Some(start.hash), |hash| Some(self.blocks.get(hash)?.0.block().parent()));
-        let includes = start.blocks.checked_sub(commit.blocks).and_then(|beyond| chain.nth(beyond as usize))
-            == Some(commit.hash);
+            std::iter::successors(Some(log.hash), |hash| Some(self.blocks.get(hash)?.0.block().parent()));
+        log.blocks.checked_sub(prefix.blocks).and_then(|beyond| chain.nth(beyond as usize))
+            == Some(prefix.hash)
+    }
+
+    /// The most replicas whose flushed records covered `head` in any one view up to `latest`.
+    fn covered_by(&self, head: Head, latest: View) -> ReplicaSet {
+        let in_view = |heads: &BTreeMap<ReplicaId, Head>| -> ReplicaSet {
+            heads.iter().filter(|&(_, &log)| self.includes(log, head)).map(|(&replica, _)| replica).collect()
+        };
+        let in_each_view = self.recorded.range(..=latest).map(|(_, heads)| in_view(heads));
+        in_each_view.max_by_key(|replicas| replicas.len()).unwrap_or(ReplicaSet::NONE)
+    }
+
+    fn check_start(&self, view: View, start: Head, commit: Head) {
         ensure!(
-            includes,
+            self.includes(start, commit),
             Promise::Durable,
             "view {view} starts from {start:?}, but an earlier one committed {commit:?}"
         );
@@ -126,6 +158,12 @@ impl Truth {
         );
         if !newly.is_empty() {
             let view = view();
+            let covered_by = self.covered_by(head, view);
+            ensure!(
+                covered_by.len() >= self.quorum,
+                Promise::Durable,
+                "replica {replica} has committed {head:?}, but only {covered_by:?} have flushed a record that covers it"
+            );
             self.committed.extend(newly.into_iter().rev());
             self.commits.insert(view, head);
             self.starts

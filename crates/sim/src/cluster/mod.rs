@@ -147,7 +147,7 @@ impl Cluster {
 
     /// Lets the messages and writes that are under way arrive.
     pub fn settle(&mut self) -> &mut Self {
-        self.run_for(millis(10) + (self.world.setup.network_latency + self.world.setup.disk_latency) * 20)
+        self.run_for(millis(10) + (self.world.setup.longest_latency() + self.world.setup.disk_latency) * 20)
     }
 
     /// A line on each replica, for a complaint.

@@ -10,7 +10,7 @@ pub(super) const LANES: [Lane; 6] =
     [Lane::Log, Lane::Record, Lane::Apply, Lane::Resolve, Lane::Read, Lane::Background];
 
 /// The steps of the protocol between which a replica is most exposed.
-pub(super) const KINDS: [&str; 14] = [
+pub(super) const KINDS: [&str; 16] = [
     "propose",
     "promise",
     "rechecked",
@@ -25,6 +25,8 @@ pub(super) const KINDS: [&str; 14] = [
     "give",
     "forward",
     "answer",
+    "ack",
+    "placed",
 ];
 
 impl Nemesis {

@@ -37,6 +37,17 @@ pub struct Run {
     pub entries_in_storms: u64,
     /// The longest that a calm waited for service.
     pub slowest_recovery: Duration,
+    /// Whether it ran with the timeouts that the server runs with.
+    pub shipped_timeouts: bool,
+}
+
+impl Run {
+    /// Whether it took the cross-site commit path: a backup that counted acks was the first to know of a
+    /// commit, and a backup answered a write from its own state without waiting for the primary.
+    pub fn committed_across_sites(&self) -> bool {
+        self.tally.reached(Mark::AcksCountedByBackup) > 0
+            && self.tally.reached(Mark::WriteAnsweredByBackup) > 0
+    }
 }
 
 /// Runs the cluster that a seed describes.
@@ -53,6 +64,7 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     cluster
         .world
         .tell(format_args!("links take {:?}, and disks {:?}", setup.network_latency, setup.disk_latency));
+    cluster.world.tell(format_args!("the next site is {:?} away", setup.site_latency));
     for machine in &mut cluster.world.machines {
         machine.clock.rate = dice.within(990..=1060);
         machine.clock.skew = dice.scale(1..=2_000_000_000) as i64 * dice.of(&[-1, 1]);
@@ -94,7 +106,16 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     nemesis.finish(&mut cluster);
     let world = &cluster.world;
     let (digest, tally, entries) = (world.digest(), world.tally.clone(), world.truth.commit_position().0);
-    Run { digest, tally, simulated: world.now(), entries, entries_in_storms, slowest_recovery }
+    let shipped_timeouts = setup.has_shipped_timeouts();
+    Run {
+        digest,
+        tally,
+        simulated: world.now(),
+        entries,
+        entries_in_storms,
+        slowest_recovery,
+        shipped_timeouts,
+    }
 }
 
 impl Nemesis {

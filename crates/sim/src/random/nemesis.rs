@@ -186,7 +186,7 @@ impl Nemesis {
 
     /// About how long a write takes from call to reply.
     pub(super) fn round_trip(world: &World) -> Duration {
-        world.setup.network_latency * 4 + world.setup.disk_latency * 8 + world.setup.tuning.linger
+        world.setup.longest_latency() * 4 + world.setup.disk_latency * 8 + world.setup.tuning.linger
     }
 
     fn take_aim(&mut self, cluster: &mut Cluster) {

@@ -12,8 +12,8 @@ use super::nemesis::Nemesis;
 use crate::{Cluster, Ending, Fate, Fault, Link, Machine, Messages, numbers};
 
 /// Messages that do most harm if they arrive after their sender has changed its mind, or lost it.
-const DELICATE: [&str; 8] =
-    ["promise", "promise", "rechecked", "lead", "follow", "prepare", "pulled", "polled"];
+const DELICATE: [&str; 10] =
+    ["promise", "promise", "rechecked", "lead", "follow", "prepare", "pulled", "polled", "ack", "placed"];
 
 impl Nemesis {
     pub(super) fn siege(&mut self, cluster: &mut Cluster, bouts: u64) {

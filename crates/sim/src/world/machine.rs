@@ -11,7 +11,7 @@ use parking_lot::MutexGuard;
 use super::disk::{Drive, SimulatedDisk};
 use super::medium::Medium;
 use super::{Event, Input, World};
-use crate::{Dice, Fault, millis};
+use crate::{Dice, Fault, Mark, millis};
 
 /// The start of 2027.
 const EPOCH: Duration = Duration::from_secs(1_798_761_600);
@@ -203,6 +203,8 @@ impl World {
         let process = self.machine(me).process.take();
         if let Some(process) = process {
             self.tell(format_args!("r{me} ends: {ending:?}"));
+            let early_answers = process.replica.status().counters.early_answers;
+            self.tally.reach_times(Mark::WriteAnsweredByBackup, early_answers);
             let machine = &self.machines[me.index()];
             for job in process.jobs.into_values().filter(|job| !machine.stalled_lanes.contains(&job.lane())) {
                 // Each was on its own thread, and had got somewhere.

@@ -82,6 +82,8 @@ pub struct Medium {
     /// Blocks of the log that have become durable, and faults that have struck, since the world last looked.
     pub(crate) settled: Vec<Bytes>,
     pub(crate) struck: Vec<(Fault, FileName)>,
+    /// The block of the record file that was last flushed, if one was since the world last looked.
+    pub(crate) flushed_record: Option<Bytes>,
 }
 
 /// What a replica's calls do.
@@ -129,6 +131,9 @@ impl Medium {
         let written = std::mem::take(&mut file.earlier);
         if matches!(name, FileName::Segment(_)) {
             self.settled.extend(written.keys().map(|index| file.slots[index].intended.clone()));
+        }
+        if let (FileName::Record, Some(index)) = (name, written.keys().next()) {
+            self.flushed_record = Some(file.slots[index].intended.clone());
         }
         file.durable_length = file.length;
         if !std::mem::replace(&mut file.name_is_durable, true) {

@@ -394,6 +394,9 @@ impl World {
     fn observe_disk(&mut self, me: ReplicaId) {
         let mut drive = self.machines[me.index()].disk.drive();
         drive.medium.settled.drain(..).for_each(|bytes| self.truth.observe_durable(me, bytes));
+        if let Some(block) = drive.medium.flushed_record.take() {
+            self.truth.observe_flushed_record(me, &block);
+        }
         let struck = std::mem::take(&mut drive.medium.struck);
         drop(drive);
         struck.into_iter().for_each(|(fault, file)| self.inject(fault, format_args!("r{me}, {file}")));

@@ -151,7 +151,8 @@ impl World {
 
     /// Hands a message over after the usual latency and `delay`, to whichever process is there by then.
     pub fn deliver(&mut self, packet: Packet, delay: Duration) {
-        let delay = delay + self.dice.about(self.setup.network_latency);
+        let distance = self.setup.distance(packet.from, packet.to);
+        let delay = delay + distance + self.dice.about(self.setup.network_latency);
         self.schedule(delay, packet.to, Event::Input(Input::Message(packet.from, packet.message)));
     }
 

@@ -2,24 +2,31 @@
 
 use std::ops::Range;
 
-use mendlog_sim::{Mark, Tally, Trace, simulate};
+use mendlog_sim::{Mark, Run, Tally, Trace, simulate};
 
-fn run(seeds: Range<u64>, replicas: u8) -> Tally {
-    let mut tally = Tally::default();
+fn run(seeds: Range<u64>, replicas: u8) -> Vec<Run> {
+    let mut runs = Vec::new();
     for seed in seeds {
         let run = std::panic::catch_unwind(|| simulate(seed, replicas, Trace::Off)).unwrap_or_else(|_| {
             panic!(
                 "replay it with: mendlog simulate --clusters 1 --seed {seed} --replicas {replicas} --trace"
             )
         });
-        tally.add(&run.tally);
+        runs.push(run);
     }
-    tally
+    runs
 }
 
 #[test]
 fn clusters_of_six_keep_every_promise_through_every_kind_of_fault() {
-    let tally = run(0..200, 6);
+    let runs = run(0..200, 6);
+    let cross_site = runs.iter().filter(|run| run.committed_across_sites()).count();
+    assert!(cross_site * 3 >= runs.len(), "only {cross_site} took the cross-site commit path");
+    let shipped = runs.iter().filter(|run| run.shipped_timeouts).count();
+    assert!(shipped * 10 >= runs.len(), "only {shipped} ran with the shipped timeouts");
+
+    let mut tally = Tally::default();
+    runs.iter().for_each(|run| tally.add(&run.tally));
     let missed: Vec<_> = tally.faults().filter(|&(_, count)| count == 0).collect();
     assert!(missed.is_empty(), "never injected: {missed:?}");
     for mark in [

@@ -44,8 +44,10 @@ struct Rig {
 impl Rig {
     fn new() -> Self {
         let [heartbeat, timeout, grace, read_gap] = [HEARTBEAT, TIMEOUT, GRACE, 1].map(Duration::from_millis);
-        let (timing, now) =
-            (Timing { heartbeat, timeout, grace, read_gap, far: timeout, reach: REACH }, Instant(0));
+        let (timing, now) = (
+            Timing { heartbeat, timeout, grace, read_gap, far: timeout, far_after_timeouts: 4, reach: REACH },
+            Instant(0),
+        );
         let oath = Oath { view: View(6), log_view: View(6), ..Oath::default() };
         let local = Local {
             durable: Durable { oath, head: head(5) },
