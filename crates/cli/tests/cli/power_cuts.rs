@@ -1,0 +1,195 @@
+//! The real disk layer, alone and under real replicas, on storage that loses whatever was not flushed.
+//!
+//! The simulator replaces the disk layer with its own, and killing a process loses no writes. So these are the
+//! only tests that fail if a flush is missing, or if its error is ignored.
+
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use mendlog_server::FileDisk;
+use mendlog_store::{BLOCK_SIZE, Disk, FileName, VolumeKind, VolumeName};
+use tempfile::TempDir;
+
+use crate::cluster::{Cluster, eventually};
+use crate::load::Load;
+use crate::volatile_storage::VolatileStorage;
+
+/// One of each kind that the disk layer writes in its own way.
+const FILES: [FileName; 4] = [FileName::Segment(0), FileName::Record, FileName::SpareRecord, run(0)];
+
+const fn run(chapter: u32) -> FileName {
+    FileName::Volume(VolumeName { kind: VolumeKind::Run, first: chapter, end: chapter + 1 })
+}
+
+fn block(byte: u8) -> Bytes {
+    vec![byte; BLOCK_SIZE].into()
+}
+
+/// The first byte of each of a file's first blocks, as the disk layer reads them. It is 0 where there is none.
+fn first_bytes<const BLOCKS: usize>(disk: &FileDisk, file: FileName) -> [u8; BLOCKS] {
+    let contents = disk.read(file, 0, BLOCKS).unwrap();
+    std::array::from_fn(|index| contents.get(index * BLOCK_SIZE).copied().unwrap_or(0))
+}
+
+/// A path for a data directory that does not exist yet, and the directory that holds it.
+fn new_path() -> (TempDir, PathBuf) {
+    let root = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let path = root.path().join("data");
+    (root, path)
+}
+
+fn after_power_cut(storage: &VolatileStorage, disk: FileDisk, path: &Path) -> FileDisk {
+    drop(disk);
+    storage.cut_power(path);
+    FileDisk::open(path).unwrap()
+}
+
+#[test]
+fn a_flush_makes_a_files_contents_durable() {
+    VolatileStorage::run(|storage| {
+        for file in FILES {
+            let (_root, path) = new_path();
+            let disk = FileDisk::open(&path).unwrap();
+            disk.write(file, 0, &[block(1), block(1)]).unwrap();
+            disk.flush(file).unwrap();
+            disk.write(file, 1, &[block(2), block(2)]).unwrap();
+            disk.flush(file).unwrap();
+
+            let disk = after_power_cut(storage, disk, &path);
+
+            assert_eq!(first_bytes(&disk, file), [1, 2, 2], "{file}");
+        }
+    });
+}
+
+#[test]
+fn a_flush_makes_a_files_name_durable() {
+    VolatileStorage::run(|storage| {
+        let (_root, path) = new_path();
+        let mut disk = FileDisk::open(&path).unwrap();
+        for file in FILES {
+            disk.write(file, 0, &[block(1)]).unwrap();
+            disk.flush(file).unwrap();
+            disk = after_power_cut(storage, disk, &path);
+            assert!(disk.list().unwrap().contains(&file), "{file} is gone");
+        }
+
+        // A process that made a file may have been killed before it flushed the directory.
+        disk.write(FileName::Segment(1), 0, &[block(2)]).unwrap();
+        drop(disk);
+        disk = FileDisk::open(&path).unwrap();
+        disk.flush(FileName::Segment(1)).unwrap();
+        disk = after_power_cut(storage, disk, &path);
+        assert_eq!(first_bytes(&disk, FileName::Segment(1)), [2]);
+
+        // A new volume gets its name by renaming the file of one that was removed.
+        disk.remove(run(0)).unwrap();
+        disk.write(run(1), 0, &[block(3)]).unwrap();
+        disk.flush(run(1)).unwrap();
+        disk = after_power_cut(storage, disk, &path);
+        assert_eq!(first_bytes(&disk, run(1)), [3]);
+    });
+}
+
+#[test]
+fn a_flush_that_loses_its_writes_is_reported_and_they_can_be_made_again() {
+    VolatileStorage::run(|storage| {
+        for file in FILES {
+            let (_root, path) = new_path();
+            let disk = FileDisk::open(&path).unwrap();
+            let write_durably = |byte| disk.write(file, 0, &[block(byte)]).and_then(|()| disk.flush(file));
+            write_durably(1).unwrap();
+
+            storage.fail_flushes(0);
+            assert!(write_durably(2).is_err(), "a write to {file} was lost, and called durable");
+            assert_eq!(first_bytes(&disk, file), [1], "{file}");
+
+            write_durably(3).unwrap();
+            assert_eq!(first_bytes(&after_power_cut(storage, disk, &path), file), [3], "{file}");
+        }
+    });
+}
+
+/// Otherwise a scrub would check the page cache, and pass a disk that has gone bad under it.
+#[test]
+fn a_read_comes_from_the_medium_and_not_from_the_page_cache() {
+    VolatileStorage::run(|storage| {
+        let (_root, path) = new_path();
+        let disk = FileDisk::open(&path).unwrap();
+        for file in FILES {
+            disk.write(file, 0, &[block(1), block(1)]).unwrap();
+            disk.flush(file).unwrap();
+            assert_eq!(first_bytes(&disk, file), [1, 1]);
+
+            storage.corrupt_medium(&path.join(file.to_string()), BLOCK_SIZE);
+
+            assert_eq!(first_bytes(&disk, file), [1, !1], "{file}");
+        }
+    });
+}
+
+/// Runs an asynchronous test in which every process uses volatile storage.
+fn with_replicas(test: impl AsyncFnOnce(&VolatileStorage) + Send) {
+    VolatileStorage::run(|storage| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(test(storage));
+    });
+}
+
+fn cut_power_to_all(storage: &VolatileStorage, cluster: &mut Cluster) {
+    cluster.kill(cluster.all());
+    cluster.all().for_each(|replica| storage.cut_power(&cluster.data(replica)));
+}
+
+#[test]
+fn a_power_cut_of_every_replica_loses_no_acknowledged_payment() {
+    with_replicas(async |storage| {
+        for replicas in [1, 6] {
+            let mut cluster = Cluster::formatted(replicas);
+            cut_power_to_all(storage, &mut cluster);
+            cluster.start(cluster.all()).settle().await;
+            let load = Load::start(&cluster).await;
+
+            for _ in 0..2 {
+                cut_power_to_all(storage, &mut cluster);
+                for replica in cluster.all() {
+                    cluster.run(&format!("verify --data {replica}")).assert_ok();
+                }
+                cluster.start(cluster.all());
+                load.assert_goes_on().await;
+            }
+            load.assert_nothing_lost(&mut cluster).await;
+        }
+    });
+}
+
+#[test]
+fn failing_flushes_and_then_a_power_cut_lose_no_acknowledged_payment() {
+    /// Seldom enough for payments to get through. It is odd, so that it strikes the log and the record in turn.
+    const FAILURE_PERIOD: u32 = 23;
+    const FAILURES: u32 = 10;
+
+    with_replicas(async |storage| {
+        for replicas in [1, 3] {
+            let mut cluster = Cluster::of(replicas).await;
+            let load = Load::start(&cluster).await;
+
+            let goal = storage.failed_flushes() + FAILURES;
+            storage.fail_flushes(FAILURE_PERIOD);
+            eventually(async || match storage.failed_flushes() {
+                failed if failed < goal => Err(format!("only {failed} flushes have failed")),
+                _ => Ok(()),
+            })
+            .await;
+            cut_power_to_all(storage, &mut cluster);
+            storage.stop_failing_flushes();
+
+            for replica in cluster.all() {
+                cluster.run(&format!("verify --data {replica}")).assert_ok();
+            }
+            cluster.start(cluster.all());
+            load.assert_goes_on().await;
+            load.assert_nothing_lost(&mut cluster).await;
+        }
+    });
+}
