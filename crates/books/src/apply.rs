@@ -54,7 +54,10 @@ struct Results {
 
 impl Books {
     /// Runs the next committed batch, and gives a verdict for each of its requests. One call at a time.
+    ///
+    /// The batch must have no [unknown entry](Resolved::unknown_entry).
     pub fn apply(&self, batch: &Resolved) -> Result<Vec<Verdict>, Damage> {
+        assert_eq!(batch.unknown_entry(), None, "an entry of an unknown kind cannot be applied");
         let (catalog, mut findings) =
             self.with_catalog(|catalog| Ok((catalog.clone(), self.refresh(catalog, batch)?)))?;
         let (open, decoded, head) = (catalog.open(), &batch.decoded, batch.batch().head());

@@ -93,6 +93,14 @@ pub(crate) struct Payload<'a> {
     pub label: Option<Label>,
     /// Empty if the payload makes no sense, and no operation is empty.
     pub operation: &'a [u8],
+    has_unknown_mark: bool,
+}
+
+impl Payload<'_> {
+    /// Whether it is of a kind that only a newer version could have written.
+    pub fn is_of_unknown_kind(&self) -> bool {
+        self.has_unknown_mark || Operation::is_of_unknown_kind(self.operation)
+    }
 }
 
 pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
@@ -107,6 +115,6 @@ pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
         };
         before = label;
         let operation = if label.is_some() || mark == Some(OWN) { rest } else { &[] };
-        Payload { position: entry.position, time, label, operation }
+        Payload { position: entry.position, time, label, operation, has_unknown_mark: mark > Some(OWN) }
     })
 }

@@ -27,6 +27,12 @@ impl Resolved {
     pub fn batch(&self) -> &Batch {
         &self.decoded.batch
     }
+
+    /// The first entry of a kind that this version does not know. A batch that has one must not be applied: a newer
+    /// version gives the entry an effect, and every later outcome could depend on it.
+    pub fn unknown_entry(&self) -> Option<Position> {
+        self.decoded.unknown_entry
+    }
 }
 
 pub(crate) struct Decoded {
@@ -34,6 +40,7 @@ pub(crate) struct Decoded {
     /// Entries that make no sense are in no group, and only hold their places.
     pub groups: Vec<Group>,
     pub operations: Vec<Operation>,
+    pub unknown_entry: Option<Position>,
 }
 
 /// One request, or one entry that the cluster wrote itself.
@@ -147,6 +154,7 @@ impl Decoded {
         let (mut groups, mut operations) = (Vec::<Group>::new(), Vec::with_capacity(entries));
         // The request that is under way, if its entries have all made sense so far, and what must come next.
         let (mut group, mut expected) = (None::<Group>, None::<Label>);
+        let mut unknown_entry = None;
         for payload in batch.blocks().iter().flat_map(payloads) {
             let label = payload.label;
             if label.is_none_or(|label| label.index == 0) {
@@ -161,13 +169,17 @@ impl Decoded {
                     operations.push(operation);
                     group.operations.end += 1;
                 }
-                _ => group = None,
+                _ => {
+                    group = None;
+                    unknown_entry =
+                        unknown_entry.or(payload.is_of_unknown_kind().then_some(payload.position));
+                }
             }
             if expected.is_none() {
                 groups.extend(group.take());
             }
         }
-        Self { batch, groups, operations }
+        Self { batch, groups, operations, unknown_entry }
     }
 
     /// For each group, whether an earlier one in this batch has its name.

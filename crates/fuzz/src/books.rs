@@ -15,7 +15,8 @@ use crate::sample::{self, LEDGER};
 /// Enough for several chapters, a merge and a checkpoint.
 const BATCHES: u64 = 10;
 
-/// Spoils entries and stamps. No damage may come of it: any log that can be committed can be applied.
+/// Spoils entries and stamps. No damage may come of it: any log that can be committed can be applied,
+/// unless it has an entry of an unknown kind, at which a replica stops.
 pub fn log(input: &mut Input) {
     let mut rig = Rig::blank();
     for _ in 0..BATCHES {
@@ -24,7 +25,7 @@ pub fn log(input: &mut Input) {
         let mut body = block.body().to_vec();
         input.edits().apply(&mut body);
         let spoiled = Batch::split([Block::seal(LEDGER, block.address(), block.parent(), &body)]).pop();
-        if let Some(spoiled) = spoiled.filter(|spoiled| spoiled.follows(rig.head)) {
+        if let Some(spoiled) = spoiled.filter(|spoiled| spoiled.follows(rig.head) && rig.knows(spoiled)) {
             input.reach("entries");
             batch = spoiled;
         }
@@ -100,6 +101,10 @@ impl Rig {
         let now: Timestamp = self.head.time + Duration::from_millis(400);
         let expiries = self.books.expiries(now);
         seal(LEDGER, self.head, View(1), now, &[sample::request(self.requests)], &expiries)
+    }
+
+    fn knows(&self, batch: &Batch) -> bool {
+        self.books.resolve(batch.clone()).expect("the disk is sound").unknown_entry().is_none()
     }
 
     fn commit(&mut self, batch: Batch) -> Result<(), Fault> {

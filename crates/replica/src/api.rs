@@ -191,13 +191,26 @@ pub enum StopReason {
          same name"
     )]
     Foreign { ours: Founding, theirs: Founding, peers: ReplicaSet },
+    /// A committed entry is of a kind that only a newer version can apply.
+    #[error("the entry at position {0} is of a kind that this version of mendlog does not know")]
+    UnknownEntry(Position),
 }
 
 impl StopReason {
-    /// What an operator should do about any of them.
-    pub const ADVICE: &str = "check that the right disk is mounted, and that --peers names the right cluster. If \
-        the other replicas have the right ledger, move this directory aside, keep it, and start this replica on \
-        an empty one";
+    /// What an operator should do about it.
+    pub fn advice(self) -> &'static str {
+        match self {
+            Self::UnknownEntry(_) => {
+                "start this replica again on the same directory, with the version of mendlog that the other \
+                 replicas run; its data is intact"
+            }
+            _ => {
+                "check that the right disk is mounted, and that --peers names the right cluster. If the other \
+                 replicas have the right ledger, move this directory aside, keep it, and start this replica on an \
+                 empty one"
+            }
+        }
+    }
 }
 
 impl Note {

@@ -146,8 +146,7 @@ fn a_committed_entry_that_makes_no_sense_only_holds_its_place() {
     for (batch, _) in &source.log {
         let payloads: Vec<_> =
             batch.blocks().iter().flat_map(|it| it.entries()).map(|it| it.payload).collect();
-        let mut writer =
-            BatchWriter::new(rig.store.ledger(), rig.head(), View(1), batch.stamp().time, payloads.len());
+        let mut garbled = Vec::new();
         for payload in &payloads {
             let (rng, mut payload) = (&mut traffic.rng, payload.to_vec());
             let place = rng.usize(..payload.len());
@@ -158,11 +157,19 @@ fn a_committed_entry_that_makes_no_sense_only_holds_its_place() {
                 3 => payload = rng.choice(&payloads).unwrap().to_vec(),
                 _ => {}
             }
-            writer.push(&[&payload]);
+            garbled.push(payload);
         }
-        let batch = writer.finish();
-        let verdicts = rig.books.apply(&rig.books.resolve(batch.clone()).unwrap()).unwrap();
-        rig.append(batch, verdicts);
+        // Some now look like entries of an unknown kind, at which a replica would stop. Those are emptied.
+        let resolved = loop {
+            let mut writer =
+                BatchWriter::new(rig.store.ledger(), rig.head(), View(1), batch.stamp().time, garbled.len());
+            garbled.iter().for_each(|payload| _ = writer.push(&[payload]));
+            let resolved = rig.books.resolve(writer.finish()).unwrap();
+            let Some(position) = resolved.unknown_entry() else { break resolved };
+            garbled[(position - batch.stamp().first) as usize].clear();
+        };
+        let verdicts = rig.books.apply(&resolved).unwrap();
+        rig.append(resolved.batch().clone(), verdicts);
         rig.finish_chores();
     }
 

@@ -81,7 +81,7 @@ pub async fn run(args: Args) -> Result {
         () = stop => {}
         reason = server.stopped() => {
             let error = Error::new(format!("cannot use {}: {reason}", args.member.data.display()));
-            return Err(error.help(mendlog_replica::StopReason::ADVICE));
+            return Err(error.help(reason.advice()));
         }
     }
     server.retire().await;

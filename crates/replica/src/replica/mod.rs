@@ -4,6 +4,8 @@ mod condition;
 mod inputs;
 mod standby;
 mod trouble;
+#[cfg(test)]
+mod unknown_entry_tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

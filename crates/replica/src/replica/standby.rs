@@ -17,6 +17,11 @@ impl Replica {
         if self.stopped.is_none() {
             self.poll_founder();
         }
+        if let Some(position) =
+            self.keeper.unknown_entry(self.log.commit()).filter(|_| self.stopped.is_none())
+        {
+            self.stop(StopReason::UnknownEntry(position));
+        }
         let stopped = self.stopped.is_some();
         if self.founder.is_running() && !stopped {
             while let Some((_, ticket, call)) = self.deferred.pop_front() {

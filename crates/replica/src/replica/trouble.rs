@@ -4,8 +4,8 @@ use mendlog_base::{Position, ReplicaSet};
 use mendlog_store::{BLOCK_SIZE, BlockRef};
 
 use super::Replica;
+use crate::Refusal;
 use crate::peers::Alarms;
-use crate::{Refusal, StopReason};
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
 const OWN_DISK_FULL: &str =
@@ -14,7 +14,7 @@ const OWN_DISK_FULL: &str =
 impl Replica {
     pub(super) fn trouble(&self) -> Option<String> {
         if let Some(reason) = self.stopped {
-            return Some(format!("this replica has stopped: {reason}; {}", StopReason::ADVICE));
+            return Some(format!("this replica has stopped: {reason}; {}", reason.advice()));
         }
         let why = match self.why_halted() {
             Some(why) => why,

@@ -87,6 +87,11 @@ impl Keeper {
         if let Stage::Open(open) = &self.stage { Some(open.pipeline.applied()) } else { None }
     }
 
+    /// See [`Pipeline::unknown_entry`].
+    pub fn unknown_entry(&self, commit: Head) -> Option<Position> {
+        if let Stage::Open(open) = &self.stage { open.pipeline.unknown_entry(commit) } else { None }
+    }
+
     pub fn is_recomputing(&self) -> bool {
         self.replay_through.is_some()
     }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use mendlog_base::{Hash, Head};
+use mendlog_base::{Hash, Head, Position};
 use mendlog_books::{Books, Resolved, Verdict};
 use mendlog_store::{Batch, BlockRef, Damage, MAX_BATCH_BLOCKS};
 
@@ -93,6 +93,14 @@ impl Pipeline {
 
     pub fn applied(&self) -> Head {
         self.applied
+    }
+
+    /// The position of an entry that this version cannot apply, once it is committed and its batch is next.
+    pub fn unknown_entry(&self, commit: Head) -> Option<Position> {
+        match self.slots.front().filter(|slot| slot.batch.head().blocks <= commit.blocks)?.state {
+            State::Resolved(ref resolved) => resolved.unknown_entry(),
+            State::Waiting | State::Resolving => None,
+        }
     }
 
     /// A new view may replace whatever is not committed.
@@ -227,6 +235,9 @@ impl Pipeline {
         let (mut batches, mut blocks) = (Vec::new(), 0);
         for slot in self.slots.iter().take_while(|slot| slot.batch.head().blocks <= commit.blocks) {
             let (State::Resolved(resolved), ..APPLY_BLOCKS) = (&slot.state, blocks) else { break };
+            if resolved.unknown_entry().is_some() {
+                break;
+            }
             blocks += slot.batch.blocks().len();
             batches.push(Arc::clone(resolved));
         }

@@ -4,6 +4,7 @@ mod evaluation;
 mod found;
 mod harness;
 mod hindered;
+mod limits;
 mod relays;
 mod reviewed;
 mod rules;
