@@ -17,7 +17,8 @@ Exit codes:
   2  The command line or the input is malformed; nothing ran
   3  The ledger refused; no money moved
   4  No such account or transfer
-  5  No answer from the cluster; a write may or may not have run";
+  5  No answer from the cluster; a write may or may not have run
+  6  The ID was used for a different transfer, which may have moved money";
 
 /// Why a command failed, as scripts see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +28,7 @@ pub enum Exit {
     Refused = 3,
     NotFound = 4,
     NoAnswer = 5,
+    IdConflict = 6,
 }
 
 /// A failure, told to a person. Any `std::error::Error` becomes one through `?`.
@@ -73,6 +75,7 @@ impl Error {
         use mendlog_client::Error::*;
         match cause {
             Refused(_) => self.exit(Exit::Refused),
+            IdConflict(_) => self.exit(Exit::IdConflict),
             Unknown(_) => self.exit(Exit::NoAnswer),
             Invalid(_) => self.exit(Exit::Usage),
             NotFound(_) => self.exit(Exit::NotFound),

@@ -1,13 +1,12 @@
 //! Writes that can be run again, by a new process, without happening twice.
 //!
-//! The client's own retries end with its process. What outlasts it is that the ledger gives each ID to its
-//! first entry alone. So a duplicate ID is looked up: if the entry that owns it asked for just the same
-//! thing, it is an earlier run's, and its outcome is ours. If not, the refusal stands.
+//! For transfers, the client does this itself ([`Client::resubmit`]). An account is the same as one that is already
+//! open if it has the same attributes. This module gives the commands one way to write both.
 
 use std::collections::HashMap;
 use std::hash::Hash;
 
-use mendlog_client::{Account, AccountId, Client, Operation, Outcome, Receipts, Result, Transfer, Uuid};
+use mendlog_client::{Account, AccountId, Client, Outcome, Receipt, Result, Transfer, Uuid};
 use serde::Serialize;
 
 /// What became of an item, in this run or an earlier one.
@@ -19,62 +18,27 @@ pub struct Verdict {
     pub earlier: bool,
 }
 
+impl From<Receipt> for Verdict {
+    fn from(receipt: Receipt) -> Self {
+        Self { outcome: receipt.outcome, position: Some(receipt.position), earlier: receipt.earlier }
+    }
+}
+
 /// An account or a transfer.
-pub trait Item: Clone + PartialEq {
+pub trait Item: Sized {
     type Id: Copy + Eq + Hash + std::fmt::Display;
+    /// Whether an earlier item that owns an ID may have moved money.
+    const MOVES_MONEY: bool;
 
     fn id(&self) -> Self::Id;
     fn is_linked(&self) -> bool;
-    async fn send(client: &Client, items: Vec<Self>) -> Result<Receipts>;
-    /// The owners of those of `ids` that have one.
-    async fn find(client: &Client, ids: &[Self::Id]) -> Result<Vec<(Self, Verdict)>>;
-}
-
-/// Writes from 1 to 10,000 items, and gives the verdict on each.
-pub async fn write<T: Item>(client: &Client, items: &[T]) -> Result<Vec<Verdict>> {
-    // Looking first keeps a second run from filling the log with refusals.
-    let mut verdicts = earlier(client, items.iter()).await?;
-    let indexes: Vec<usize> = (0..items.len()).collect();
-    let chains = indexes.split_inclusive(|&index| !items[index].is_linked());
-    let new: Vec<usize> = chains
-        .filter(|chain| chain.iter().any(|&index| verdicts[index].is_none()))
-        .flatten()
-        .copied()
-        .collect();
-
-    if !new.is_empty() {
-        let receipts = T::send(client, new.iter().map(|&index| items[index].clone()).collect()).await?;
-        let mut duplicates = Vec::new();
-        for (&index, receipt) in new.iter().zip(receipts.iter()) {
-            let position = Some(receipt.position);
-            verdicts[index] = Some(Verdict { outcome: receipt.outcome, position, earlier: false });
-            if receipt.outcome == Outcome::DuplicateId {
-                duplicates.push(index);
-            }
-        }
-        // The last request of an interrupted run may have landed after we looked.
-        let found = earlier(client, duplicates.iter().map(|&index| &items[index])).await?;
-        for (index, verdict) in duplicates.into_iter().zip(found) {
-            verdicts[index] = verdict.or(verdicts[index]);
-        }
-    }
-    Ok(verdicts.into_iter().map(|verdict| verdict.expect("each item was found or sent")).collect())
-}
-
-/// For each item, the verdict that it got before, if it did.
-async fn earlier<'a, T: Item + 'a>(
-    client: &Client,
-    items: impl Iterator<Item = &'a T> + Clone,
-) -> Result<Vec<Option<Verdict>>> {
-    let ids: Vec<_> = items.clone().map(T::id).collect();
-    let found = if ids.is_empty() { Vec::new() } else { T::find(client, &ids).await? };
-    let owners: HashMap<_, _> = found.into_iter().map(|found| (found.0.id(), found)).collect();
-    let verdict = |item: &T| owners.get(&item.id()).filter(|found| found.0 == *item).map(|found| found.1);
-    Ok(items.map(verdict).collect())
+    /// Writes those of 1 to 10,000 items that have not been written, and gives the verdict on each.
+    async fn write(client: &Client, items: &[Self]) -> Result<Vec<Verdict>>;
 }
 
 impl Item for Transfer {
     type Id = Uuid;
+    const MOVES_MONEY: bool = true;
 
     fn id(&self) -> Uuid {
         self.id
@@ -84,24 +48,14 @@ impl Item for Transfer {
         self.linked
     }
 
-    async fn send(client: &Client, items: Vec<Self>) -> Result<Receipts> {
-        client.submit(items).await
-    }
-
-    async fn find(client: &Client, ids: &[Uuid]) -> Result<Vec<(Self, Verdict)>> {
-        let owners = client.transfers(ids).await?.into_iter().filter_map(|entry| {
-            let Operation::Transfer(transfer) = entry.operation? else { return None };
-            Some((
-                transfer,
-                Verdict { outcome: entry.outcome?, position: Some(entry.position), earlier: true },
-            ))
-        });
-        Ok(owners.collect())
+    async fn write(client: &Client, transfers: &[Self]) -> Result<Vec<Verdict>> {
+        Ok(client.resubmit(transfers).await?.into_iter().map(Verdict::from).collect())
     }
 }
 
 impl Item for Account {
     type Id = AccountId;
+    const MOVES_MONEY: bool = false;
 
     fn id(&self) -> AccountId {
         self.id
@@ -111,12 +65,31 @@ impl Item for Account {
         false
     }
 
-    async fn send(client: &Client, items: Vec<Self>) -> Result<Receipts> {
-        client.create_accounts(items).await
+    async fn write(client: &Client, accounts: &[Self]) -> Result<Vec<Verdict>> {
+        // Looking first keeps a second run from filling the log with refusals.
+        let mut verdicts = already_open(client, accounts).await?;
+        let new: Vec<usize> = (0..accounts.len()).filter(|&index| verdicts[index].is_none()).collect();
+        if !new.is_empty() {
+            let receipts =
+                client.create_accounts(new.iter().map(|&index| accounts[index].clone()).collect()).await?;
+            // The last request of an interrupted run may have landed after we looked.
+            if receipts.outcomes.contains(&Outcome::DuplicateId) {
+                verdicts = already_open(client, accounts).await?;
+            }
+            for (index, receipt) in new.into_iter().zip(receipts.iter()) {
+                let earlier = verdicts[index].filter(|_| receipt.outcome == Outcome::DuplicateId);
+                verdicts[index] = Some(earlier.unwrap_or(receipt.into()));
+            }
+        }
+        Ok(verdicts.into_iter().map(|verdict| verdict.expect("each account was found or sent")).collect())
     }
+}
 
-    async fn find(client: &Client, ids: &[AccountId]) -> Result<Vec<(Self, Verdict)>> {
-        let open = Verdict { outcome: Outcome::Accepted, position: None, earlier: true };
-        Ok(client.accounts(ids).await?.into_iter().map(|state| (state.account, open)).collect())
-    }
+/// A verdict for each account that is open with the same attributes.
+async fn already_open(client: &Client, accounts: &[Account]) -> Result<Vec<Option<Verdict>>> {
+    let ids: Vec<AccountId> = accounts.iter().map(|account| account.id).collect();
+    let states = client.accounts(&ids).await?;
+    let open: HashMap<_, _> = states.iter().map(|state| (state.account.id, &state.account)).collect();
+    let verdict = Verdict { outcome: Outcome::Accepted, position: None, earlier: true };
+    Ok(accounts.iter().map(|account| (open.get(&account.id) == Some(&account)).then_some(verdict)).collect())
 }

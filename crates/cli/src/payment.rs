@@ -1,11 +1,11 @@
 //! What `pay`, `hold`, `post` and `void` share: their flags, and sending one transfer and telling the result.
 
-use mendlog_client::{AccountId, Client, Outcome, Transfer, TransferKind, Uuid};
+use mendlog_client::{AccountId, Client, Entry, Outcome, Sender, Transfer, TransferKind, Uuid};
 use serde::Serialize;
 
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
-use crate::once::{self, Verdict};
+use crate::once::{Item, Verdict};
 use crate::output::Format;
 
 /// Who pays whom how much.
@@ -32,6 +32,33 @@ pub fn parse_account(text: &str) -> Result<AccountId, &'static str> {
 
 pub fn parse_id(text: &str) -> Result<Uuid, &'static str> {
     text.parse().map_err(|_| "a transfer's ID is a UUID, such as 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90")
+}
+
+/// Says whose ID is meant, since each bank has its own.
+#[derive(clap::Args)]
+pub struct SenderFilter {
+    /// Whose ID it is: a bank's number, `operator` or `own` [default: your own, or else any sender's]
+    #[arg(long, value_name = "BANK", value_parser = parse_sender)]
+    sender: Option<Sender>,
+}
+
+impl SenderFilter {
+    /// The entries that own the IDs.
+    pub async fn look_up(&self, client: &Client, ids: &[Uuid]) -> Result<Vec<Entry>> {
+        Ok(match self.sender {
+            Some(sender) => client.transfers_from(sender, ids).await?,
+            None => client.transfers(ids).await?,
+        })
+    }
+}
+
+fn parse_sender(text: &str) -> Result<Sender, &'static str> {
+    match (text, text.parse()) {
+        ("own", _) => Ok(Sender::Own),
+        ("operator", _) => Ok(Sender::Operator),
+        (_, Ok(bank @ 1..)) => Ok(Sender::Bank(bank)),
+        _ => Err("a sender is a bank's number, `operator` or `own`"),
+    }
 }
 
 #[derive(clap::Args)]
@@ -68,7 +95,7 @@ impl Sending {
             transfer.id
         );
         let verdict = tokio::select! {
-            written = once::write(client, std::slice::from_ref(&transfer)) => match written {
+            written = Transfer::write(client, std::slice::from_ref(&transfer)) => match written {
                 Ok(verdicts) => verdicts[0],
                 Err(error @ mendlog_client::Error::Unknown(_)) => return Err(Error::from(error).help(find_out)),
                 Err(error) => return Err(error.into()),
@@ -88,14 +115,26 @@ impl Sending {
 }
 
 /// The hold with this ID, whose accounts its post or void must repeat.
-pub async fn find_hold(client: &Client, id: Uuid) -> Result<Transfer> {
-    match client.transfer(id).await?.and_then(|entry| entry.transfer().cloned()) {
-        Some(hold) if matches!(hold.kind, TransferKind::Hold { .. }) => Ok(hold),
-        Some(_) => Err(Error::new(format!("transfer {id} is not a hold"))
-            .help(format!("see what it is with `mendlog lookup {id}`"))
-            .exit(Exit::NotFound)),
-        None => Err(Error::new(format!("there is no hold {id}"))
+pub async fn find_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Result<Transfer> {
+    let entries = sender.look_up(client, &[id]).await?;
+    let is_hold =
+        |entry: &&Entry| entry.transfer().is_some_and(|it| matches!(it.kind, TransferKind::Hold { .. }));
+    let mut holds: Vec<&Entry> = entries.iter().filter(is_hold).collect();
+    if holds.iter().any(|hold| hold.outcome == Some(Outcome::Accepted)) {
+        holds.retain(|hold| hold.outcome == Some(Outcome::Accepted));
+    }
+    match holds[..] {
+        [hold] => Ok(hold.transfer().expect("a hold is a transfer").clone()),
+        [_, _, ..] => Err(Error::new(format!("{} senders have placed a hold with the ID {id}", holds.len()))
+            .help(format!("`mendlog lookup {id}` shows them; choose one with --sender"))
+            .exit(Exit::Usage)),
+        [] if entries.is_empty() => Err(Error::new(format!("there is no hold {id}"))
             .help("give the ID that `mendlog hold` printed; `mendlog statement ACCOUNT` lists them too")
+            .exit(Exit::NotFound)),
+        [] => Err(Error::new(format!("transfer {id} is not a hold"))
+            .help(format!(
+                "see what it is with `mendlog lookup {id}`; for another sender's hold, give --sender"
+            ))
             .exit(Exit::NotFound)),
     }
 }
@@ -116,10 +155,17 @@ fn sentence(transfer: &Transfer, verdict: Verdict) -> String {
 fn refusal(transfer: &Transfer, verdict: Verdict) -> Error {
     let Transfer { id, debit, credit, .. } = transfer;
     let position = verdict.position.unwrap_or_default();
+    if verdict.outcome == Outcome::DuplicateId {
+        return Error::new("the ID is already used by a different transfer")
+            .help(format!(
+                "this one did not run, but that one may have moved money: see `mendlog lookup {id}`"
+            ))
+            .exit(Exit::IdConflict);
+    }
     let error =
         Error::new(format!("refused at position {position}: {}", verdict.outcome)).exit(Exit::Refused);
     let error = error.help(match (verdict.outcome, transfer.kind.hold_id()) {
-        (Outcome::DuplicateId, _) => format!("`mendlog lookup {id}` shows the other transfer that has it"),
+        (Outcome::HoldIdInUse, _) => format!("`mendlog statement {debit}` shows that hold; use another ID"),
         (Outcome::HoldNotOpen, _) => {
             format!("it was refused, posted, voided or has expired: see `mendlog statement {debit}`")
         }

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::link::Failure;
-use crate::request::{Items, Numbering, Request};
+use crate::request::{Answered, Items, Numbering, Request};
 use crate::{Error, Options, Receipts, Result, Transfer, Unresolved};
 
 /// Enough to keep a cluster busy. More would only lengthen its queues, and what must be sent again.
@@ -32,11 +32,11 @@ const BRISK_GROWTH: usize = 7;
 pub(crate) struct Caller {
     deadline: Instant,
     time_allowed: Duration,
-    reply: oneshot::Sender<Result<Receipts>>,
+    reply: oneshot::Sender<Result<Answered>>,
 }
 
 impl Caller {
-    pub fn new(time_allowed: Duration, reply: oneshot::Sender<Result<Receipts>>) -> Self {
+    pub fn new(time_allowed: Duration, reply: oneshot::Sender<Result<Answered>>) -> Self {
         Self { deadline: Instant::now() + time_allowed, time_allowed, reply }
     }
 
@@ -51,7 +51,7 @@ impl Caller {
         now + answer.min(self.time_allowed / 2) < self.deadline
     }
 
-    fn tell(self, answer: Result<Receipts>) {
+    fn tell(self, answer: Result<Answered>) {
         // A caller may stop listening.
         let _ = self.reply.send(answer);
     }
@@ -88,7 +88,11 @@ impl Flight {
     pub fn land(self, answer: Result<Receipts>) {
         for (items, caller) in self.shares {
             caller.tell(match &answer {
-                Ok(receipts) => Ok(receipts.slice(items)),
+                Ok(receipts) => Ok(Answered {
+                    request: self.request.clone(),
+                    receipts: receipts.slice(items.clone()),
+                    items,
+                }),
                 Err(error) => Err(self.request.in_doubt(items, error.clone())),
             });
         }

@@ -11,14 +11,15 @@ use uuid::Uuid;
 
 use crate::batcher::{Caller, Order, Payment};
 use crate::error::require;
+use crate::idempotency::{Owners, chains, duplicate_ids};
 use crate::link::{Address, Failure, Services};
 use crate::pipeline::Pipeline;
-use crate::request::{Items, Numbering};
+use crate::request::{Answered, Items, Numbering};
 use crate::route::Route;
 use crate::transfer::id_to_wire;
 use crate::{
-    Account, AccountId, AccountState, BankLimits, Control, Entry, Error, Feed, Options, Receipts, Result,
-    Stats, Transfer, Unresolved,
+    Account, AccountId, AccountState, BankLimits, Control, Entry, Error, Feed, Options, Outcome, Receipt,
+    Receipts, Result, Stats, Transfer, Unresolved,
 };
 
 /// Keeps sums of times from overflowing for those who ask for `Duration::MAX`.
@@ -34,6 +35,17 @@ pub struct Client {
     numbering: Arc<Numbering>,
     pipeline: mpsc::UnboundedSender<Order>,
     deadline: Duration,
+}
+
+/// Whose transfer IDs a look-up is about. Each bank has its own, and so has the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sender {
+    /// Whoever makes the look-up.
+    Own,
+    /// The operator.
+    Operator,
+    /// The bank with this number.
+    Bank(u32),
 }
 
 /// A page of an account's history.
@@ -72,16 +84,44 @@ impl Client {
     }
 
     /// Makes one transfer, and returns its position. A refusal is [`Error::Refused`].
+    ///
+    /// If you have sent the same transfer before under its ID, even from another process, this gives its first
+    /// outcome. If you have sent a different one, it is [`Error::IdConflict`].
     pub async fn pay(&self, transfer: Transfer) -> Result<u64> {
         self.submit(vec![transfer]).await?.all_accepted()
     }
 
     /// Makes from 1 to 10,000 transfers, in order and at adjacent positions. Each is accepted or refused by
-    /// itself, unless [linked](Transfer::linked).
+    /// itself, unless [linked](Transfer::linked). One that you have sent before under its ID gets its first receipt,
+    /// marked [`earlier`](Receipt::earlier).
     pub async fn submit(&self, transfers: Vec<Transfer>) -> Result<Receipts> {
-        check_all(&transfers, Transfer::check)?;
-        require(transfers.last().is_some_and(|last| !last.linked), "the last transfer cannot be linked")?;
-        self.order(|caller| Order::Pay(Payment { transfers, caller })).await
+        check_transfers(&transfers)?;
+        let due = self.due();
+        let answered = self.order(|caller| Order::Pay(Payment { transfers, caller })).await?;
+        self.with_first_outcomes(answered, due).await
+    }
+
+    /// Like [`submit`](Self::submit), for transfers that have probably been sent before. It looks them up first and
+    /// sends only the chains that are not found, so that repeating a large job does not fill the log with duplicates.
+    /// The look-up and the write each have a deadline. After [`Error::Unknown`], call this again.
+    pub async fn resubmit(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
+        check_transfers(transfers)?;
+        let ids: Vec<Uuid> = transfers.iter().map(|transfer| transfer.id).collect();
+        let owners = Owners::new(self.transfers_from(Sender::Own, &ids).await?);
+        let mut receipts = Vec::with_capacity(transfers.len());
+        let mut unsent = Vec::new();
+        for chain in chains(transfers) {
+            let found = owners.first_receipts(&transfers[chain.clone()]);
+            if found.contains(&None) {
+                unsent.extend(chain);
+            }
+            receipts.extend(found);
+        }
+        if !unsent.is_empty() {
+            let sent = self.submit(unsent.iter().map(|&index| transfers[index].clone()).collect()).await?;
+            unsent.into_iter().zip(sent.iter()).for_each(|(index, receipt)| receipts[index] = Some(receipt));
+        }
+        Ok(receipts.into_iter().map(|receipt| receipt.expect("each transfer was found or sent")).collect())
     }
 
     /// Opens from 1 to 10,000 accounts. Only the operator may.
@@ -108,17 +148,22 @@ impl Client {
     /// Finds out what became of a write by sending the very same request again. If it ran, this is its
     /// original answer; if not, it runs now. It may be [`Error::Unknown`] again, and can be asked again.
     pub async fn resolve(&self, write: &Unresolved) -> Result<Receipts> {
+        let due = self.due();
         // After an outage there may be thousands, and only the stream can carry as many as it left in doubt.
         let answer = if self.numbering.streams(&write.request) {
-            self.order(|caller| Order::Resolve(Box::new(write.clone()), caller)).await
+            self.order(|caller| Order::Resolve(Box::new(write.clone()), caller))
+                .await
+                .map(|answered| answered.receipts)
         } else {
-            let answer = write.request.call(&self.route, self.due()).await;
+            let answer = write.request.call(&self.route, due).await;
             answer.map(|receipts| receipts.slice(write.items.clone())).map_err(|gave_up| gave_up.error)
         };
-        answer.map_err(|error| match error {
+        let receipts = answer.map_err(|error| match error {
             Error::Unknown(_) => error,
             error => write.request.in_doubt(write.items.clone(), error),
-        })
+        })?;
+        let answered = Answered { request: write.request.clone(), items: write.items.clone(), receipts };
+        self.with_first_outcomes(answered, due).await
     }
 
     /// The account, if there is one. Like all reads, it reflects every write acknowledged before it began.
@@ -137,20 +182,25 @@ impl Client {
         .await
     }
 
-    /// The entry that owns a transfer ID, accepted or refused, if any does yet.
+    /// What [`transfers`](Self::transfers) gives for one ID. It is [`Error::Invalid`] if that is several entries.
     pub async fn transfer(&self, id: Uuid) -> Result<Option<Entry>> {
-        Ok(self.transfers(&[id]).await?.pop())
+        let mut entries = self.transfers(&[id]).await?;
+        require(entries.len() <= 1, "several senders have used this ID; name one with `transfers_from`")?;
+        Ok(entries.pop())
     }
 
     /// The entries that own any of 1 to 10,000 transfer IDs, in the order asked.
+    ///
+    /// An ID gives your own entry, accepted or refused, if you have one. Otherwise it gives every other sender's, and
+    /// to a bank only those that were accepted and name an account of its own. Check [`Entry::sender_bank`].
     pub async fn transfers(&self, ids: &[Uuid]) -> Result<Vec<Entry>> {
-        self.read(ids.len(), |services| async move {
-            let ids = ids.iter().copied().map(id_to_wire).collect();
-            let request = api::GetTransfersRequest { ids, ..Default::default() };
-            let answer = services.ledger.get_transfers(request).await?;
-            Entry::all_from_wire(&answer.view().entries).ok_or_else(Failure::nonsense)
-        })
-        .await
+        self.look_up(None, ids).await
+    }
+
+    /// The entries, accepted or refused, that own any of 1 to 10,000 of one sender's IDs, in the order asked. A bank
+    /// is shown only those that it sent or that name an account of its own.
+    pub async fn transfers_from(&self, sender: Sender, ids: &[Uuid]) -> Result<Vec<Entry>> {
+        self.look_up(Some(sender), ids).await
     }
 
     /// Up to `limit` (at most 10,000) of an account's transfers, from the newest or from below a position.
@@ -202,7 +252,44 @@ impl Client {
         Feed::new(self.route.clone(), self.deadline, after)
     }
 
-    async fn order(&self, order: impl FnOnce(Caller) -> Order) -> Result<Receipts> {
+    /// Looks up the transfers that the ledger called duplicates, and gives them their first outcomes.
+    async fn with_first_outcomes(&self, answered: Answered, due: Instant) -> Result<Receipts> {
+        let Answered { request, items, mut receipts } = answered;
+        let has_duplicate = receipts.outcomes.contains(&Outcome::DuplicateId);
+        let Some(transfers) = request.transfers().filter(|_| has_duplicate) else { return Ok(receipts) };
+        let transfers = &transfers[items.clone()];
+        let ids = duplicate_ids(transfers, &receipts);
+        let hurried = self.with_deadline(due.saturating_duration_since(Instant::now()));
+        // Boxed, so that the usual payment's future stays small.
+        let cause = match Box::pin(hurried.transfers_from(Sender::Own, &ids)).await.map(Owners::new) {
+            Ok(owners) if ids.iter().all(|&id| owners.contains(id)) => {
+                owners.restore_first_outcomes(transfers, &mut receipts);
+                return Ok(receipts);
+            }
+            Ok(_) => "an ID is used, but its first transfer was not found".to_owned(),
+            Err(error) => format!("an ID is used, and its first transfer could not be looked up: {error}"),
+        };
+        // Whatever went wrong with the look-up, the transfer that owns the ID may have moved money.
+        Err(Error::Unknown(Unresolved { request, items, cause }))
+    }
+
+    async fn look_up(&self, sender: Option<Sender>, ids: &[Uuid]) -> Result<Vec<Entry>> {
+        let own_only = sender == Some(Sender::Own);
+        let sender_bank = match sender {
+            None | Some(Sender::Own) => None,
+            Some(Sender::Operator) => Some(0),
+            Some(Sender::Bank(bank)) => Some(bank),
+        };
+        self.read(ids.len(), |services| async move {
+            let ids = ids.iter().copied().map(id_to_wire).collect();
+            let request = api::GetTransfersRequest { ids, own_only, sender_bank, ..Default::default() };
+            let answer = services.ledger.get_transfers(request).await?;
+            Entry::all_from_wire(&answer.view().entries).ok_or_else(Failure::nonsense)
+        })
+        .await
+    }
+
+    async fn order(&self, order: impl FnOnce(Caller) -> Order) -> Result<Answered> {
         let (reply, answer) = oneshot::channel();
         self.pipeline
             .send(order(Caller::new(self.deadline, reply)))
@@ -225,6 +312,11 @@ impl Client {
 
 fn check_count(items: usize) -> Result<()> {
     require((1..=MAX_ITEMS).contains(&items), "a call must be about 1 to 10,000 items")
+}
+
+fn check_transfers(transfers: &[Transfer]) -> Result<()> {
+    check_all(transfers, Transfer::check)?;
+    require(transfers.last().is_some_and(|last| !last.linked), "the last transfer cannot be linked")
 }
 
 /// Form is checked before sending, so that one caller's mistake cannot spoil a request shared with others.

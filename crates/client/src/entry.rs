@@ -1,5 +1,6 @@
 //! What the ledger says back: outcomes, receipts, and the entries of its log.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
@@ -16,6 +17,8 @@ use crate::{Account, Control, Error, Result, Transfer};
 #[allow(missing_docs, reason = "`Display` below says what each means")]
 pub enum Outcome {
     Accepted,
+    /// In a [`Receipt`] for a transfer: you have sent a *different* transfer under this ID, which may have moved
+    /// money. In an [`Entry`], it may also be the same transfer, sent again.
     DuplicateId,
     AccountNotFound,
     NotPermitted,
@@ -75,12 +78,19 @@ pub struct Receipt {
     pub position: u64,
     /// Accepted, or why not.
     pub outcome: Outcome,
+    /// Whether the same transfer had been sent before under its ID. If so, the position and the outcome are those of
+    /// that first time, and this call did nothing more.
+    pub earlier: bool,
 }
 
 impl Receipt {
-    /// The position if it was accepted, and otherwise [`Error::Refused`].
+    /// The position if it was accepted, and otherwise [`Error::Refused`] or [`Error::IdConflict`].
     pub fn accepted(self) -> Result<u64> {
-        if self.outcome == Outcome::Accepted { Ok(self.position) } else { Err(Error::Refused(self)) }
+        match self.outcome {
+            Outcome::Accepted => Ok(self.position),
+            Outcome::DuplicateId => Err(Error::IdConflict(self)),
+            _ => Err(Error::Refused(self)),
+        }
     }
 }
 
@@ -88,36 +98,57 @@ impl Receipt {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "some of the items may have been refused"]
 pub struct Receipts {
-    /// The first item's position. The others follow it without gaps.
+    /// Where this call's first item was logged. The others follow it without gaps. A transfer that had been sent
+    /// [earlier](Receipt::earlier) ran at another position, which [`iter`](Self::iter) gives.
     pub first_position: u64,
     /// One for each item.
     pub outcomes: Vec<Outcome>,
+    /// By index, the first positions of the transfers that had been sent before.
+    earlier: BTreeMap<usize, u64>,
 }
 
 impl Receipts {
     /// Each item's receipt.
     pub fn iter(&self) -> impl Iterator<Item = Receipt> {
-        (self.first_position..).zip(&self.outcomes).map(|(position, &outcome)| Receipt { position, outcome })
+        self.outcomes.iter().enumerate().map(|(index, &outcome)| match self.earlier.get(&index) {
+            Some(&position) => Receipt { position, outcome, earlier: true },
+            None => Receipt { position: self.first_position + index as u64, outcome, earlier: false },
+        })
     }
 
-    /// The first position if all were accepted, and otherwise [`Error::Refused`] for the first item that was
-    /// refused on its own account. Items outside its chain may well have been accepted.
+    /// The first item's position if all were accepted. Otherwise it is [`Error::IdConflict`] if any item has one, or
+    /// else [`Error::Refused`] for the first that was refused on its own account. Items outside its chain may well
+    /// have been accepted, so do not send them all again under new IDs.
     pub fn all_accepted(&self) -> Result<u64> {
-        let refusals = self.iter().filter(|receipt| receipt.outcome != Outcome::Accepted);
-        let cause = refusals.min_by_key(|receipt| receipt.outcome == Outcome::ChainFailed);
-        cause.map_or(Ok(self.first_position), Receipt::accepted)
+        let decisive = self.iter().min_by_key(|receipt| match receipt.outcome {
+            Outcome::DuplicateId => 0,
+            Outcome::ChainFailed => 2,
+            Outcome::Accepted => 3,
+            _ => 1,
+        });
+        decisive.map_or(Ok(self.first_position), Receipt::accepted)
     }
 
+    pub(crate) fn set_earlier(&mut self, index: usize, first: Receipt) {
+        self.outcomes[index] = first.outcome;
+        self.earlier.insert(index, first.position);
+    }
+
+    /// For an answer as it came from the ledger, before [`set_earlier`](Self::set_earlier).
     pub(crate) fn slice(&self, items: Range<usize>) -> Self {
         let first_position = self.first_position + items.start as u64;
-        Self { first_position, outcomes: self.outcomes[items].to_vec() }
+        Self { first_position, outcomes: self.outcomes[items].to_vec(), earlier: BTreeMap::new() }
     }
 
     /// `None` unless it is an answer for exactly `count` items.
     pub(crate) fn from_wire(wire: &api::WriteResponseView, count: usize) -> Option<Self> {
         let outcomes = wire.outcomes.iter().map(|outcome| Outcome::from_wire(outcome.as_known()?));
         let outcomes: Vec<_> = outcomes.collect::<Option<_>>()?;
-        (outcomes.len() == count).then_some(Self { first_position: wire.first_position, outcomes })
+        (outcomes.len() == count).then_some(Self {
+            first_position: wire.first_position,
+            outcomes,
+            earlier: BTreeMap::new(),
+        })
     }
 }
 

@@ -15,7 +15,7 @@
 //!     Err(Error::Refused(receipt)) => println!("no money moved: {}", receipt.outcome),
 //!     // It may have run. Asking again is safe, however late, and gives the one true answer.
 //!     Err(Error::Unknown(write)) => println!("{:?}", client.resolve(&write).await?),
-//!     Err(error) => println!("nothing ran: {error}"),
+//!     Err(error) => println!("this call moved no money: {error}"),
 //! }
 //! # Ok(()) }
 //! ```
@@ -23,6 +23,9 @@
 //! Make one [`Client`] and clone it. It numbers requests, merges concurrent payments into batches, keeps
 //! several batches in flight, moves to another replica on an error or a silence, and sends again whatever
 //! was unanswered, under the same number, so that it runs once. Every call ends by its deadline.
+//!
+//! To survive a crash of your own process, store each transfer's ID before you send it, and afterwards send the same
+//! transfer again [with that ID](Transfer::with_id). It runs once, and gets its first outcome.
 //!
 //! From the socket up: a `link` is one stay at one replica; the `route` is the link in use and the
 //! rules for leaving it; the `batcher` decides what goes in which request; the `pipeline` carries those
@@ -39,6 +42,7 @@ mod control;
 mod entry;
 mod error;
 mod feed;
+mod idempotency;
 mod link;
 mod options;
 mod outbox;
@@ -49,7 +53,7 @@ mod route;
 mod transfer;
 
 pub use account::{Account, AccountId, AccountState};
-pub use client::{Client, Statement};
+pub use client::{Client, Sender, Statement};
 pub use control::{BankLimits, Control, Limit, LimitValue};
 pub use entry::{Entry, Operation, Outcome, Receipt, Receipts};
 pub use error::{Error, Result, Unresolved};

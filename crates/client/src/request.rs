@@ -34,6 +34,13 @@ impl Numbering {
     }
 }
 
+/// One caller's share of a request, and the ledger's answer to it.
+pub(crate) struct Answered {
+    pub request: Arc<Request>,
+    pub items: Range<usize>,
+    pub receipts: Receipts,
+}
+
 pub(crate) enum Items {
     Accounts(Vec<Account>),
     Transfers(Vec<Transfer>),
@@ -85,6 +92,14 @@ impl Request {
             other => other.to_string(),
         };
         Error::Unknown(Unresolved { request: self.clone(), items, cause })
+    }
+
+    /// `None` for a request of another kind.
+    pub fn transfers(&self) -> Option<&[Transfer]> {
+        match &self.items {
+            Items::Accounts(_) | Items::Controls(_) => None,
+            Items::Transfers(transfers) => Some(transfers),
+        }
     }
 
     pub fn transfers_to_wire(&self) -> api::CreateTransfersRequest {

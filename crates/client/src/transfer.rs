@@ -53,10 +53,11 @@ impl TransferKind {
 /// A movement of money, or a step toward one.
 ///
 /// Each is made with a random ID. If a payment must survive a crash of *your* process, give it an ID that
-/// you have stored ([`Transfer::with_id`]): the ledger lets an ID run once, whoever sends it.
+/// you have stored ([`Transfer::with_id`]): sent again with the same ID and contents, it runs once and gets its
+/// first outcome. That goes for a post or a void too, which has an ID of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Transfer {
-    /// The first entry to use an ID owns it for good, even if it is refused.
+    /// Each bank has its own IDs. Its first entry to use one owns it for good, even if it is refused.
     pub id: Uuid,
     /// What it does.
     #[serde(flatten)]

@@ -1,7 +1,8 @@
 """The Python client of mendlog. Start with `Client`."""
 
-from mendlog._client import Client, Receipt
-from mendlog._errors import Denied, Error, Invalid, NotFound, OutcomeUnknown, Refused, Unavailable
+from mendlog._client import Client
+from mendlog._errors import Denied, Error, IdConflict, Invalid, NotFound, OutcomeUnknown, Refused, Unavailable
+from mendlog._idempotency import Receipt
 from mendlog._route import Tls
 from mendlog._transfers import hold, post, transfer, void
 from mendlog.v1.ledger_pb2 import Account, AccountState, Entry, Outcome, Transfer, TransferKind
@@ -13,6 +14,7 @@ __all__ = [
     "Denied",
     "Entry",
     "Error",
+    "IdConflict",
     "Invalid",
     "NotFound",
     "Outcome",

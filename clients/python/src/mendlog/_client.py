@@ -3,25 +3,15 @@
 import random
 import threading
 from collections.abc import Generator, Iterable
-from typing import NamedTuple
+from typing import Literal
 from uuid import uuid4
 
-from mendlog._errors import Denied, Invalid, OutcomeUnknown, Refused, Unavailable, Write
+from mendlog._errors import Denied, Error, IdConflict, Invalid, OutcomeUnknown, Refused, Unavailable, Write
 from mendlog._feed import read_log
+from mendlog._idempotency import Receipt, duplicate_ids, with_first_outcomes
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route, Tls
 from mendlog._transfers import Id
 from mendlog.v1 import ledger_pb2 as api
-
-
-class Receipt(NamedTuple):
-    """The durable answer for one account or transfer. Refusals have a position too."""
-
-    position: int
-    outcome: api.Outcome
-
-    @property
-    def accepted(self) -> bool:
-        return self.outcome == api.OUTCOME_ACCEPTED
 
 
 class Client:
@@ -61,14 +51,23 @@ class Client:
         self._route.close()
 
     def pay(self, transfer: api.Transfer) -> int:
-        """Makes one transfer, and returns its position. A refusal raises `Refused`."""
+        """Makes one transfer, and returns its position. A refusal raises `Refused`.
+
+        If you have sent the same transfer before under its ID, even from another process, this gives its first
+        outcome. If you have sent a different one, it raises `IdConflict`.
+        """
         [receipt] = self.submit([transfer])
+        if receipt.outcome == api.OUTCOME_DUPLICATE_ID:
+            raise IdConflict(transfer.id)
         if not receipt.accepted:
-            raise Refused(*receipt)
+            raise Refused(receipt.position, receipt.outcome)
         return receipt.position
 
     def submit(self, transfers: Iterable[api.Transfer]) -> list[Receipt]:
-        """Makes from 1 to 10,000 transfers, in order. Each is accepted or refused by itself, unless linked."""
+        """Makes from 1 to 10,000 transfers, in order. Each is accepted or refused by itself, unless linked.
+
+        One that you have sent before under its ID gets its first receipt, marked `earlier`.
+        """
         request = api.CreateTransfersRequest(
             client_id=self._id, request_number=self._next(), transfers=transfers
         )
@@ -91,9 +90,17 @@ class Client:
         attempts = Attempts(self._route, len(request.ids))
         return list(attempts.call("GetAccounts", request, api.GetAccountsResponse).accounts)
 
-    def transfers(self, ids: Iterable[Id]) -> list[api.Entry]:
-        """The entries, accepted or refused, that own any of the transfer IDs, in the order asked."""
-        request = api.GetTransfersRequest(ids=map(str, ids))
+    def transfers(
+        self, ids: Iterable[Id], *, sender: int | Literal["own", "operator"] | None = None
+    ) -> list[api.Entry]:
+        """The entries, accepted or refused, that own any of the transfer IDs, in the order asked.
+
+        Each bank has its own IDs. `sender` says whose are meant: a bank's number, "operator" or "own". Without
+        it, an ID gives your own entry if you have one, and otherwise every other sender's that you may see.
+        """
+        request = api.GetTransfersRequest(ids=map(str, ids), own_only=sender == "own")
+        if sender is not None and sender != "own":
+            request.sender_bank = 0 if sender == "operator" else sender
         attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(request.ids))
         return list(attempts.call("GetTransfers", request, api.GetTransfersResponse).entries)
 
@@ -128,4 +135,24 @@ class Client:
             if sent_before or attempts.may_have_run:
                 raise OutcomeUnknown(request, error) from error
             raise
-        return [Receipt(*item) for item in enumerate(answer.outcomes, answer.first_position)]
+        numbered = enumerate(answer.outcomes, answer.first_position)
+        receipts = [Receipt(position, outcome) for position, outcome in numbered]
+        if isinstance(request, api.CreateTransfersRequest) and api.OUTCOME_DUPLICATE_ID in answer.outcomes:
+            try:
+                owners = self._owners(duplicate_ids(request.transfers, receipts), attempts.due)
+            except Error as error:
+                # Whatever the error says of the look-up, the transfer that owns the ID may have moved money.
+                raise OutcomeUnknown(request, error) from error
+            return with_first_outcomes(request.transfers, receipts, owners)
+        return receipts
+
+    def _owners(self, ids: set[str], due: float) -> dict[str, api.Entry]:
+        """The caller's own entry for each of the IDs, all of which the ledger has said are used."""
+        attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(ids))
+        attempts.due = due
+        request = api.GetTransfersRequest(ids=ids, own_only=True)
+        entries = attempts.call("GetTransfers", request, api.GetTransfersResponse).entries
+        owners = {entry.transfer.id: entry for entry in entries}
+        if missing := ids - owners.keys():
+            raise Error(f"the ID {min(missing)} is used, but its first transfer was not found")
+        return owners

@@ -1,4 +1,8 @@
-"""The ways a call can fail. Only after `OutcomeUnknown` is there any doubt about what happened."""
+"""The ways a call can fail. Only after `OutcomeUnknown` is there any doubt about what the call did.
+
+`Unavailable`, `Invalid` and `Denied` say nothing of an earlier call with the same transfer ID. Only after
+`Refused` is it safe to send a payment again under a new ID.
+"""
 
 from mendlog.v1 import ledger_pb2 as api
 
@@ -10,7 +14,10 @@ class Error(Exception):
 
 
 class Refused(Error):
-    """The ledger considered it and said no. This is final, and the ID is used up."""
+    """The ledger considered it and said no, now or when it was first sent. No money has moved under its ID.
+
+    This is final, and the ID is used up.
+    """
 
     def __init__(self, position: int, outcome: api.Outcome) -> None:
         super().__init__(f"refused at position {position}: {api.Outcome.Name(outcome)}")
@@ -18,8 +25,19 @@ class Refused(Error):
         self.outcome = outcome
 
 
+class IdConflict(Error):
+    """You have sent a different transfer under this ID. This one did not run, but that one may have moved money.
+
+    Look it up with `Client.transfers([id], sender="own")` before you pay again.
+    """
+
+    def __init__(self, id: str) -> None:
+        super().__init__(f"the ID {id} is already used by a different transfer")
+        self.id = id
+
+
 class OutcomeUnknown(Error):
-    """The write was sent and no answer came: it may have run, and may yet.
+    """The write may have run, and may yet: no answer came, or its ID was used and the look-up failed.
 
     Do not send it afresh under new IDs. Pass this to `Client.resolve` to find out.
     """
@@ -30,7 +48,7 @@ class OutcomeUnknown(Error):
 
 
 class Unavailable(Error):
-    """No answer came by the deadline. If it was a write, it was never sent, so nothing ran."""
+    """No answer came by the deadline. If it was a write, this call never sent it. Keep its ID."""
 
 
 class Invalid(Error):

@@ -1,7 +1,8 @@
 """Makers of the four kinds of transfer.
 
 Each gets a random ID unless it is given one. If a payment must survive a crash of your own process, give it
-an ID that you have stored: the ledger lets an ID run once, whoever sends it.
+an ID that you have stored: sent again with the same ID and contents, it runs once and gets its first outcome.
+That goes for a post or a void too, which has an ID of its own.
 """
 
 from uuid import UUID, uuid4

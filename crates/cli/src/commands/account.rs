@@ -5,7 +5,7 @@ use serde::Serialize;
 
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
-use crate::once::{self, Verdict};
+use crate::once::{Item, Verdict};
 use crate::output::{self, Format};
 use crate::payment::{parse_account, parse_amount};
 
@@ -90,7 +90,7 @@ async fn create(args: Create) -> Result {
         |&id| Account::new(id, args.bank, &args.currency).with_overdraft_limit(args.overdraft_limit);
     let accounts: Vec<_> = args.ids.iter().map(account).collect();
     accounts.iter().try_for_each(Account::check)?;
-    let verdicts = once::write(&args.cluster.client()?, &accounts).await?;
+    let verdicts = Account::write(&args.cluster.client()?, &accounts).await?;
 
     let results = accounts.into_iter().zip(verdicts).map(|(account, verdict)| Opened { account, verdict });
     let results: Vec<_> = results.collect();

@@ -5,17 +5,23 @@ use mendlog_client::{Entry, Outcome, TransferKind, Uuid};
 use crate::connect::Cluster;
 use crate::error::{Error, Result};
 use crate::output::{self, Format};
-use crate::payment::parse_id;
+use crate::payment::{SenderFilter, parse_id};
 
 /// Show transfers by their IDs, whether they were accepted or refused
 #[derive(clap::Args)]
 #[command(after_help = "\
+Each bank has its own IDs. This shows your own transfer if you have one, and otherwise every other sender's
+that you may see.
+
 Examples:
+  mendlog lookup 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --sender 17
   mendlog lookup 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90
   mendlog lookup 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --json | jq -r .outcome")]
 pub struct Args {
     #[arg(required = true, value_name = "UUID", value_parser = parse_id)]
     ids: Vec<Uuid>,
+    #[command(flatten)]
+    sender: SenderFilter,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -23,7 +29,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result {
-    let entries = args.cluster.client()?.transfers(&args.ids).await?;
+    let entries = args.sender.look_up(&args.cluster.client()?, &args.ids).await?;
     args.format.print(&entries, |all| all.iter().filter_map(card).collect::<Vec<_>>().join("\n\n"))?;
     let found = |id: Uuid| entries.iter().filter_map(Entry::transfer).any(|transfer| transfer.id == id);
     Error::if_any_missing("transfer", args.ids.iter().filter(|&&id| !found(id)))

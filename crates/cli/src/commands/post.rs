@@ -3,7 +3,7 @@
 use mendlog_client::Uuid;
 
 use crate::error::Result;
-use crate::payment::{Sending, find_hold, parse_amount, parse_id};
+use crate::payment::{SenderFilter, Sending, find_hold, parse_amount, parse_id};
 
 /// Settle a hold: move all or part of its money, and release the rest
 #[derive(clap::Args)]
@@ -19,12 +19,14 @@ pub struct Args {
     #[arg(long, value_parser = parse_amount, allow_negative_numbers = true)]
     amount: Option<u64>,
     #[command(flatten)]
+    sender: SenderFilter,
+    #[command(flatten)]
     sending: Sending,
 }
 
 pub async fn run(args: Args) -> Result {
     let client = args.sending.cluster.client()?;
-    let hold = find_hold(&client, args.hold).await?;
+    let hold = find_hold(&client, args.hold, &args.sender).await?;
     let post = hold.post(args.amount.unwrap_or(hold.amount)).with_reference(hold.reference);
     args.sending.send(&client, post).await
 }

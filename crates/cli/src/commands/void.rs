@@ -3,7 +3,7 @@
 use mendlog_client::Uuid;
 
 use crate::error::Result;
-use crate::payment::{Sending, find_hold, parse_id};
+use crate::payment::{SenderFilter, Sending, find_hold, parse_id};
 
 /// Release a hold, and move nothing
 #[derive(clap::Args)]
@@ -15,11 +15,13 @@ pub struct Args {
     #[arg(value_parser = parse_id)]
     hold: Uuid,
     #[command(flatten)]
+    sender: SenderFilter,
+    #[command(flatten)]
     sending: Sending,
 }
 
 pub async fn run(args: Args) -> Result {
     let client = args.sending.cluster.client()?;
-    let hold = find_hold(&client, args.hold).await?;
+    let hold = find_hold(&client, args.hold, &args.sender).await?;
     args.sending.send(&client, hold.void().with_reference(hold.reference)).await
 }

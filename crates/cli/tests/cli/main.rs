@@ -6,6 +6,7 @@ mod certificates;
 mod cluster;
 mod curl;
 mod faults;
+mod idempotency;
 mod import;
 mod load;
 mod local;

@@ -73,7 +73,7 @@ async fn a_payment_run_again_under_its_id_is_reported_and_not_repeated() {
     let (first, again) = (json_of(&cluster, &format!("{pay} 5")), json_of(&cluster, &format!("{pay} 5")));
 
     assert_eq!((&again["position"], &again["earlier"]), (&first["position"], &json!(true)));
-    cluster.run(&format!("{pay} 6")).assert_fails(3, "the ID is already used");
+    cluster.run(&format!("{pay} 6")).assert_fails(6, "the ID is already used");
     assert_eq!(balance(&cluster, 2), 5);
 }
 

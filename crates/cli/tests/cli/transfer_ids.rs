@@ -4,9 +4,9 @@
 
 use std::time::Duration;
 
-use mendlog_client::{Account, AccountId, Client, Entry, Outcome, Transfer, Uuid};
+use mendlog_client::{Account, AccountId, Client, Entry, Error, Outcome, Sender, Transfer, Uuid};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Ran};
 
 fn banks(cluster: &Cluster) -> [Client; 3] {
     [1, 2, 3].map(|bank| cluster.client_as(&format!("certs/bank-{bank}")))
@@ -46,6 +46,35 @@ async fn a_bank_can_neither_spoil_nor_detect_nor_shadow_another_banks_id() {
 
     assert_eq!(summary(payee.transfers(&[refused_first]).await.unwrap()), [(Some(1), 70)]);
     assert_eq!(summary(payee.transfers(&[paid_first]).await.unwrap()), [(Some(3), 1), (Some(1), 70)]);
+    assert!(matches!(payee.transfer(paid_first).await, Err(Error::Invalid(_))));
+    assert_eq!(summary(payee.transfers_from(Sender::Bank(1), &[paid_first]).await.unwrap()), [(Some(1), 70)]);
+    assert_eq!(payee.transfers_from(Sender::Own, &[paid_first]).await.unwrap(), []);
+    assert_eq!(hostile.transfers_from(Sender::Bank(1), &[paid_first, used_first]).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn the_commands_close_another_senders_hold_and_never_guess_between_two() {
+    let cluster = Cluster::secure(1).await;
+    let [payer, _, hostile] = banks(&cluster);
+    let run_as = |holder: &str, line: String| {
+        let files =
+            format!("--tls-ca certs/ca.pem --tls-cert certs/{holder}.pem --tls-key certs/{holder}.key");
+        Ran::of(cluster.command().args(line.split(' ')).args(files.split(' ')))
+    };
+    let [plain, contested] = [hold(1, 2, 70), hold(1, 2, 80)];
+    hostile.pay(hold(3, 2, 1).with_id(contested.id)).await.unwrap();
+    payer.submit(vec![plain.clone(), contested.clone()]).await.unwrap().all_accepted().unwrap();
+
+    assert!(run_as("bank-2", format!("post {}", plain.id)).assert_ok().contains("posted 70"));
+    for holder in ["bank-2", "operator"] {
+        run_as(holder, format!("post {}", contested.id)).assert_fails(2, "--sender");
+        let shown = run_as(holder, format!("lookup {}", contested.id)).assert_ok();
+        assert!(shown.contains("bank 1") && shown.contains("bank 3"), "{shown}");
+    }
+    assert!(run_as("bank-2", format!("post {} --sender 1", contested.id)).assert_ok().contains("posted 80"));
+    assert!(
+        run_as("operator", format!("void {} --sender 3", contested.id)).assert_ok().contains("released 1")
+    );
 }
 
 #[tokio::test]

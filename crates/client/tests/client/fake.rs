@@ -26,7 +26,10 @@ pub const TOO_MUCH: u64 = 999;
 /// A transfer of this amount is malformed by a rule that the client does not know.
 pub const UNHEARD_OF: u64 = 666;
 
-/// What a replica does with a write, a statement, or with the next message of a feed.
+/// A transfer of this amount has a duplicate ID, whose owner no look-up finds.
+pub const SENT_BEFORE: u64 = 555;
+
+/// What a replica does with a write, a look-up, a statement, or with the next message of a feed.
 #[derive(Clone, Copy)]
 pub enum Cue {
     Answer,
@@ -182,8 +185,11 @@ impl Shared {
         let mut answers = self.answers.lock();
         let answer = answers.entry((client_id.clone(), request_number)).or_insert_with(|| {
             let first_position = self.log.borrow().len() as u64 + 1;
-            let outcome =
-                |amount| if amount == TOO_MUCH { Outcome::InsufficientFunds } else { Outcome::Accepted };
+            let outcome = |amount| match amount {
+                TOO_MUCH => Outcome::InsufficientFunds,
+                SENT_BEFORE => Outcome::DuplicateId,
+                _ => Outcome::Accepted,
+            };
             let outcomes = transfers.iter().map(|transfer| outcome(transfer.amount).into()).collect();
             self.log.send_modify(|log| log.extend(transfers));
             WriteResponse { client_id, request_number, first_position, outcomes, ..Default::default() }
@@ -211,7 +217,14 @@ impl LedgerService for Replica {
     empty_answer! {
         create_accounts(CreateAccountsRequest) -> WriteResponse;
         get_accounts(GetAccountsRequest) -> GetAccountsResponse;
-        get_transfers(GetTransfersRequest) -> GetTransfersResponse;
+    }
+
+    async fn get_transfers(
+        &self,
+        _: RequestContext,
+        _: ServiceRequest<'_, GetTransfersRequest>,
+    ) -> ServiceResult<GetTransfersResponse> {
+        self.on_cue(|| Ok(GetTransfersResponse::default())).await.map(Response::new)
     }
 
     async fn get_statement(

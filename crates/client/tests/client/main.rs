@@ -5,11 +5,11 @@ mod outage;
 
 use std::time::Duration;
 
-use connectrpc::ErrorCode::{PermissionDenied, ResourceExhausted, Unavailable};
+use connectrpc::ErrorCode::{InvalidArgument, PermissionDenied, ResourceExhausted, Unavailable};
 use futures::future::join_all;
 use mendlog_client::{Account, AccountId, Client, Error, MAX_ITEMS, Options, Outcome, Receipt, Transfer};
 
-use crate::fake::{Cue, Fake, TOO_MUCH, UNHEARD_OF};
+use crate::fake::{Cue, Fake, SENT_BEFORE, TOO_MUCH, UNHEARD_OF};
 
 const SOON: Duration = Duration::from_millis(600);
 
@@ -32,9 +32,18 @@ async fn concurrent_payments_share_a_request_and_each_gets_its_own_answer() {
 
     assert_eq!(fake.heard(), [(0, 1)]);
     assert_eq!(first.unwrap(), 1);
-    let refusal = Receipt { position: 2, outcome: Outcome::InsufficientFunds };
+    let refusal = Receipt { position: 2, outcome: Outcome::InsufficientFunds, earlier: false };
     assert!(matches!(refused, Err(Error::Refused(receipt)) if receipt == refusal));
     assert_eq!(chain.unwrap().iter().map(|receipt| receipt.position).collect::<Vec<_>>(), [3, 4]);
+}
+
+#[tokio::test]
+async fn a_duplicate_whose_owner_cannot_be_looked_up_is_unknown() {
+    for look_up in [Cue::Fail(PermissionDenied), Cue::Fail(InvalidArgument), Cue::Swallow, Cue::Answer] {
+        let fake = Fake::start(&[&[Cue::Answer, look_up]]).await;
+        let paid = fake.client(patient()).with_deadline(SOON).pay(of(SENT_BEFORE)).await;
+        assert!(matches!(paid, Err(Error::Unknown(_))), "{paid:?}");
+    }
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use serde::Serialize;
 use self::sheet::{Lines, Sheet};
 use crate::connect::Cluster;
 use crate::error::{Context, Error, Exit, Result};
-use crate::once::{self, Item, Verdict};
+use crate::once::{Item, Verdict};
 use crate::output::{self, Format};
 
 /// Lines to a request, but for the end of a chain.
@@ -93,6 +93,7 @@ async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
     };
 
     let Summary { lines, accepted, accepted_earlier, ref refused } = summary;
+    let conflicts = refused.iter().filter(|refusal| refusal.verdict.outcome == Outcome::DuplicateId).count();
     let refused = refused.len();
     args.format.print_one(&summary, || {
         format!(
@@ -100,6 +101,14 @@ async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
         )
     })?;
     ended.map_err(|error| error.help("run the same command again to finish: no line runs twice"))?;
+    if T::MOVES_MONEY && conflicts > 0 {
+        return Err(Error::new(format!(
+            "{conflicts} of {lines} lines have IDs that belong to different transfers"
+        ))
+        .help("those lines did not run, but a transfer that owns such an ID may have moved money")
+        .help("before you give a line a new ID, see `mendlog lookup ID`")
+        .exit(Exit::IdConflict));
+    }
     if refused > 0 {
         return Err(Error::new(format!("{refused} of {lines} lines were refused"))
             .help(
@@ -116,14 +125,19 @@ async fn send<T: Item>(client: &Client, lines: &Lines<T>, summary: &mut Summary,
     let mut done = 0;
     while done < lines.items.len() {
         let items = next_step(&lines.items[done..]);
-        let verdicts = once::write(client, items).await?;
+        let verdicts = T::write(client, items).await?;
         for ((item, &line), verdict) in items.iter().zip(&lines.numbers[done..]).zip(verdicts) {
             match verdict {
                 Verdict { outcome: Outcome::Accepted, earlier: false, .. } => summary.accepted += 1,
                 Verdict { outcome: Outcome::Accepted, earlier: true, .. } => summary.accepted_earlier += 1,
                 Verdict { outcome, .. } => {
                     if !format.json {
-                        bar.suspend(|| eprintln!("line {line}: refused: {outcome}"));
+                        bar.suspend(|| match outcome {
+                            Outcome::DuplicateId if T::MOVES_MONEY => {
+                                eprintln!("line {line}: conflict: {outcome}: {}", item.id())
+                            }
+                            _ => eprintln!("line {line}: refused: {outcome}"),
+                        });
                     }
                     summary.refused.push(Refusal { line, id: item.id().to_string(), verdict });
                 }

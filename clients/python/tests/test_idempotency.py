@@ -1,0 +1,127 @@
+"""Payments that are sent again under their stored IDs, by a new process, against real replicas."""
+
+import os
+import subprocess
+import sys
+import unittest
+from signal import SIGCONT, SIGKILL, SIGSTOP
+from typing import Any
+from unittest import mock
+from uuid import UUID
+
+from cluster import REPLICAS, Cluster
+
+import mendlog
+from mendlog import Account, Client
+from mendlog._route import Attempts
+from mendlog.v1 import ledger_pb2 as api
+
+ACCOUNTS = [
+    Account(id=1, bank=1, currency="GBP", overdraft_limit=1_000),
+    Account(id=2, bank=2, currency="GBP"),
+    Account(id=3, bank=1, currency="GBP"),
+]
+
+# Sends the request on its standard input, and dies before it can record the answer.
+DYING_CLIENT = """
+import os, signal, sys
+import mendlog
+from mendlog.v1.ledger_pb2 import CreateTransfersRequest
+
+request = CreateTransfersRequest.FromString(sys.stdin.buffer.read())
+mendlog.Client(sys.argv[1], deadline=60).submit(request.transfers)
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def stored_id(number: int) -> str:
+    """In capitals, which the ledger gives back in lower case."""
+    return str(UUID(int=0xABC << 32 | number)).upper()
+
+
+class IdempotencyTest(unittest.TestCase):
+    def send_and_die(self, cluster: Cluster, transfers: list[api.Transfer]) -> None:
+        request = api.CreateTransfersRequest(transfers=transfers).SerializeToString()
+        command = [sys.executable, "-c", DYING_CLIENT, ",".join(cluster.addresses)]
+        died = subprocess.run(command, input=request)
+        self.assertEqual(died.returncode, -SIGKILL)
+
+    def test_after_a_crash_the_same_payment_gets_its_first_outcome_and_another_a_conflict(self) -> None:
+        payment = mendlog.transfer(1, 2, 100, id=stored_id(1))
+        kept = mendlog.hold(1, 2, 30, 600, id=stored_id(2))
+        dropped = mendlog.hold(1, 2, 7, 600, id=stored_id(3))
+        too_much = mendlog.transfer(1, 2, 5_000, id=stored_id(4))
+        chain = [
+            mendlog.transfer(1, 2, 1, id=stored_id(5), linked=True),
+            mendlog.transfer(1, 2, 2, id=stored_id(6)),
+        ]
+        closings = [mendlog.post(kept, 20, id=stored_id(7)), mendlog.void(dropped, id=stored_id(8))]
+        stored = [payment, kept, dropped, too_much, *chain, *closings]
+
+        with Cluster() as cluster, Client(cluster.addresses, deadline=60) as client:
+            client.create_accounts(ACCOUNTS)
+            self.send_and_die(cluster, stored)
+            first = client.transfers(transfer.id for transfer in stored)
+
+            self.assertEqual(client.pay(payment), first[0].position)
+            *again, new = client.submit([*stored, mendlog.transfer(1, 2, 400)])
+            self.assertEqual(again, [(entry.position, entry.outcome, True) for entry in first])
+            self.assertEqual((new.accepted, new.earlier), (True, False))
+            with self.assertRaises(mendlog.Refused) as refused:
+                client.pay(too_much)
+            self.assertEqual(refused.exception.outcome, api.OUTCOME_INSUFFICIENT_FUNDS)
+
+            with self.assertRaises(mendlog.IdConflict) as conflict:
+                client.pay(mendlog.transfer(1, 2, 101, id=payment.id))
+            self.assertNotIsInstance(conflict.exception, mendlog.Refused)
+            changed_chain = client.submit([chain[0], mendlog.transfer(1, 2, 3)])
+            self.assertEqual(
+                [receipt.outcome for receipt in changed_chain],
+                [api.OUTCOME_DUPLICATE_ID, api.OUTCOME_CHAIN_FAILED],
+            )
+            self.assertEqual([(one.balance, one.held) for one in client.accounts([1])], [(-523, 0)])
+
+    def test_a_duplicate_that_cannot_be_looked_up_is_unknown_until_it_is_resolved(self) -> None:
+        payment = mendlog.transfer(1, 2, 100, id=stored_id(1))
+        with Cluster() as cluster, Client(cluster.addresses, deadline=60) as patient:
+            patient.create_accounts(ACCOUNTS)
+            self.send_and_die(cluster, [payment])
+            call = Attempts.call
+
+            def freeze_before_the_look_up(attempts: Attempts, method: str, *rest: Any) -> Any:
+                if method == "GetTransfers":
+                    for replica in cluster.processes:
+                        replica.send_signal(SIGSTOP)
+                        os.waitpid(replica.pid, os.WUNTRACED)
+                return call(attempts, method, *rest)
+
+            with mock.patch.object(Attempts, "call", freeze_before_the_look_up):
+                with self.assertRaises(mendlog.OutcomeUnknown) as raised:
+                    Client(cluster.addresses, deadline=2).pay(payment)
+            cluster.signal(SIGCONT, *range(REPLICAS))
+
+            self.assertEqual(patient.resolve(raised.exception), [(4, api.OUTCOME_ACCEPTED, True)])
+            self.assertEqual(patient.accounts([2])[0].balance, 100)
+
+    def test_a_bank_gets_its_own_first_outcome_whoever_else_used_the_id(self) -> None:
+        with Cluster(tls=True) as cluster:
+            operator, one, two = (
+                Client(cluster.addresses, tls=cluster.tls(holder), deadline=60)
+                for holder in ("operator", "bank-1", "bank-2")
+            )
+            operator.create_accounts(ACCOUNTS)
+            payment = mendlog.transfer(1, 3, 100)
+            for _ in range(2):
+                with self.assertRaises(mendlog.Refused) as refused:
+                    two.pay(payment)
+                self.assertEqual(refused.exception.position, 4)
+                self.assertEqual(refused.exception.outcome, api.OUTCOME_NOT_PERMITTED)
+            self.assertEqual(one.pay(payment), one.pay(payment))
+
+            def senders(entries: list[api.Entry]) -> list[int]:
+                return [entry.sender_bank for entry in entries]
+
+            self.assertEqual(senders(operator.transfers([payment.id])), [2, 1])
+            self.assertEqual(senders(operator.transfers([payment.id], sender=1)), [1])
+            self.assertEqual(senders(operator.transfers([payment.id], sender="own")), [])
+            self.assertEqual(senders(one.transfers([payment.id], sender="operator")), [])
