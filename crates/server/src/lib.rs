@@ -18,14 +18,15 @@
 
 mod disk;
 mod driver;
+mod handshakes;
 mod heap;
-mod lobby;
 mod monitor;
 mod muffler;
 mod peers;
 mod rpc;
 mod security;
 mod server;
+mod status_cache;
 mod threads;
 
 pub use disk::{DirectoryError, FileDisk};

@@ -16,7 +16,7 @@ use crate::driver::{Clock, Driver, Handle};
 use crate::monitor::Monitor;
 use crate::peers::{Links, Runtimes};
 use crate::threads::{Urgency, home, spawn_janitor, spawn_runtime, spawn_warmers, usual_client_threads};
-use crate::{DirectoryError, FileDisk, Security, lobby, monitor, rpc};
+use crate::{DirectoryError, FileDisk, Security, handshakes, monitor, rpc};
 
 /// How long a replica that is told to stop waits for another to take over.
 const HANDOVER: Duration = Duration::from_secs(1);
@@ -74,9 +74,10 @@ impl Server {
         let runtimes = Runtimes {
             live: spawn_runtime("live".into(), Urgency::Commit)?,
             bulk: spawn_runtime("bulk".into(), Urgency::Background)?,
+            handshakes: spawn_runtime("handshakes".into(), Urgency::Background)?,
         };
-        let peer_listener = bind(&runtimes.live, "peers", peer_listen).await?;
-        let client_listener = bind(&runtimes.bulk, "clients", listen).await?;
+        let peer_listener = bind(&runtimes.handshakes, "peers", peer_listen).await?;
+        let client_listener = bind(&runtimes.handshakes, "clients", listen).await?;
         let address = client_listener.local_addr()?;
         let watcher = spawn_runtime("monitor".into(), Urgency::Background)?;
         let http_listener = match http {
@@ -91,10 +92,16 @@ impl Server {
         let handle = Handle::default();
         let connections = rpc::Connections::within(open_files);
         let monitor = Monitor::new(config.clone(), handle.clone(), security.clone(), connections.clone());
-        let house =
-            rpc::House::new(config.clone(), handle.clone(), security.clone(), monitor.clone(), connections);
+        let house = rpc::House::new(
+            config.clone(),
+            handle.clone(),
+            security.clone(),
+            monitor.clone(),
+            connections.clone(),
+        );
         let client_threads = client_threads.map_or_else(usual_client_threads, |threads| threads.get().into());
-        let replies = rpc::start(house, client_threads, client_listener, &runtimes.bulk)?;
+        let replies = rpc::start(house, client_threads, client_listener, &runtimes.handshakes)?;
+        runtimes.bulk.spawn(connections.keep_reclaiming());
         let live = runtimes.live.clone();
         let links =
             Links::start(&config, &peers, security, peer_listener, runtimes, handle.clone(), monitor.clone());
@@ -145,7 +152,7 @@ async fn bind(
     address: String,
 ) -> Result<TcpListener, StartError> {
     let listen = async move {
-        lobby::listen(&address).await.map_err(|source| StartError::Listen { whom, address, source })
+        handshakes::listen(&address).await.map_err(|source| StartError::Listen { whom, address, source })
     };
     runtime.spawn(listen).await.map_err(io::Error::from)?
 }

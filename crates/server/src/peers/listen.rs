@@ -18,11 +18,12 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use super::hello::{self, Mismatch};
 use super::{Class, LENGTH_SIZE, MESSAGE, Mesh, Runtimes, VITALS, watch_for_death};
 use crate::driver::{Handle, Input};
-use crate::lobby::{Lobby, Seat};
+use crate::handshakes::{HandshakePermit, HandshakeQueue};
 use crate::muffler::Muffler;
 use crate::security::{Pass, Wire};
 
-const LOBBY_SEATS: usize = 256;
+/// Peers need two each. The rest is room for a flood, so that it takes long to evict them.
+const PENDING_HANDSHAKES: usize = 512;
 const READ_BUFFER: usize = 128 << 10;
 
 /// The bytes of one connection that may wait for the driver. Beyond that, TCP holds the sender back.
@@ -40,16 +41,17 @@ struct Listener {
 pub async fn accept(mesh: Arc<Mesh>, socket: TcpListener, runtimes: Runtimes, inbox: Handle) {
     let complaints = Mutex::new(Muffler::new(2, Duration::from_secs(30)));
     let listener = Arc::new(Listener { mesh, runtimes, inbox, newest: Mutex::default(), complaints });
-    let mut lobby = Lobby::new(socket, LOBBY_SEATS);
+    let anonymous = listener.mesh.monitor.callers.anonymous.clone();
+    let mut queue = HandshakeQueue::new(socket, PENDING_HANDSHAKES, anonymous);
     loop {
-        let (socket, address, seat) = lobby.accept().await;
-        tokio::spawn(listener.clone().admit(socket, address, seat));
+        let (socket, address, permit) = queue.accept().await;
+        tokio::spawn(listener.clone().admit(socket, address, permit));
     }
 }
 
 impl Listener {
-    async fn admit(self: Arc<Self>, socket: TcpStream, address: SocketAddr, seat: Seat) {
-        match seat.greet(self.identify(socket)).await {
+    async fn admit(self: Arc<Self>, socket: TcpStream, address: SocketAddr, permit: HandshakePermit) {
+        match permit.run(socket, |socket| self.identify(socket)).await {
             Some(Ok((wire, pass, peer, class))) => {
                 self.runtimes.of(class).spawn(self.clone().serve(wire, pass, address, peer, class));
             }

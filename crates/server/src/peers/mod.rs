@@ -61,10 +61,11 @@ struct Mesh {
     links: BTreeMap<(ReplicaId, Class), Link>,
 }
 
-/// The threads that the two classes of link run on.
+/// The threads that the two classes of link run on, and the one that runs a connection until it has authenticated.
 pub struct Runtimes {
     pub live: runtime::Handle,
     pub bulk: runtime::Handle,
+    pub handshakes: runtime::Handle,
 }
 
 impl Runtimes {
@@ -82,7 +83,7 @@ pub struct Links {
 }
 
 impl Links {
-    /// `listener` must belong to the live runtime.
+    /// `listener` must belong to the handshake runtime.
     pub fn start(
         config: &Config,
         addresses: &[String],
@@ -107,7 +108,7 @@ impl Links {
             runtimes.of(class).spawn(encode(mesh.clone(), class, turns));
             (Turn::new(), sender)
         });
-        runtimes.live.clone().spawn(listen::accept(mesh.clone(), listener, runtimes, inbox));
+        runtimes.handshakes.clone().spawn(listen::accept(mesh.clone(), listener, runtimes, inbox));
         Self { mesh, turns }
     }
 

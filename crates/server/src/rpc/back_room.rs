@@ -6,30 +6,51 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
+use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 use tokio::runtime;
 
+use super::turns::Turns;
+use crate::monitor::CallerMetrics;
 use crate::threads;
 
 /// A message of more bytes than this is bulky, and so is an answer of more items.
 pub const BULKY_BYTES: usize = 16 << 10;
 pub const BULKY_ITEMS: usize = 256;
 
+/// About what it takes to decode the largest message.
+const LONGEST_STEP: Duration = Duration::from_millis(30);
+
 #[derive(Clone)]
-pub struct BackRoom(runtime::Handle);
+pub struct BackRoom {
+    runtime: runtime::Handle,
+    /// Set if this handle is a bank's.
+    turns: Option<Arc<Turns>>,
+}
 
 impl BackRoom {
     pub fn open(number: usize) -> io::Result<Self> {
-        threads::spawn_runtime(format!("back-room-{number}"), threads::Urgency::Background).map(Self)
+        let runtime = threads::spawn_runtime(format!("back-room-{number}"), threads::Urgency::Background)?;
+        Ok(Self { runtime, turns: None })
+    }
+
+    /// A handle to the same thread, whose work takes turns with that of other banks.
+    pub fn for_bank(&self, metrics: Arc<CallerMetrics>) -> Self {
+        Self { runtime: self.runtime.clone(), turns: Some(Turns::new(LONGEST_STEP, metrics)) }
     }
 
     /// The work is dropped if its handle is.
     pub fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> RemoteHandle<T> {
         let (work, handle) = work.remote_handle();
-        self.0.spawn(work);
+        match self.turns.clone() {
+            Some(turns) => self.runtime.spawn(async move { turns.run(pin!(work), || ()).await }),
+            None => self.runtime.spawn(work),
+        };
         handle
     }
 

@@ -1,4 +1,5 @@
-//! Connection limits: how many connections and open calls each bank may have, and how fast it may connect.
+//! Connection limits: how many connections and open calls each bank may have, and how fast it may connect
+//! and send control frames.
 //!
 //! [`Connections`] registers every authenticated connection, and keeps what a bank's connections share: its
 //! [`MemoryQuota`] and its [`BankLimits`]. That state outlives the connections, so reconnecting gains a bank
@@ -9,12 +10,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use connectrpc::ConnectError;
+use hyper::Request;
+use hyper::header::{HeaderName, HeaderValue};
 use mendlog_ledger::Caller;
+use mendlog_replica::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::Visitor;
 use super::quota::{BANKS_POOL_BYTES, Charge, MINIMUM_QUOTA, MemoryPool, MemoryQuota, OPERATOR_POOL_BYTES};
+use super::{MAX_HEADER_BYTES, Visitor, encode};
 use crate::monitor::CallerMetrics;
 
 /// For all callers together.
@@ -28,6 +33,19 @@ const CONNECTION_BYTES: usize = 96 << 10;
 
 /// A bank can open all its connections four times at once, and then 100 a second.
 const HANDSHAKES: Rate = Rate { per_second: 100, burst: 4 * MAX_BANK_CONNECTIONS as u32 };
+
+/// Over all of a bank's connections. A stream is one call, however many requests it carries.
+const MAX_BANK_CALLS: usize = 2048;
+
+/// A call's task and its state in the libraries, with the first [`FREE_BYTES`](super::quota::FREE_BYTES) of its body.
+const CALL_BYTES: usize = 12 << 10;
+
+/// The memory that decoded headers take, as a multiple of their size by HTTP/2's rule (32 bytes more for each).
+const HEADER_COST: usize = 6;
+
+/// Pings, resets, window updates and the like, over all of a bank's connections. gRPC clients send up to two for
+/// each round trip. Beyond this rate the connection is not read for a while.
+const CONTROL_FRAMES: Rate = Rate { per_second: 20_000, burst: 2 * MAX_BANK_CALLS as u32 };
 
 /// How often to look whether the banks' pool needs memory back.
 const RECLAIM_PERIOD: Duration = Duration::from_millis(50);
@@ -61,6 +79,7 @@ struct CallerConnections {
 pub struct BankLimits {
     open_calls: AtomicUsize,
     handshakes: Mutex<TokenBucket>,
+    control_frames: Mutex<TokenBucket>,
 }
 
 /// A connection's entry in the register, which is removed when this is dropped.
@@ -153,8 +172,13 @@ impl Connections {
         Some(ConnectionSlot { connections: self.clone(), id, evicted, _buffers: buffers, visitor })
     }
 
-    /// Runs [`Self::reclaim`] for as long as the process lives.
-    pub(super) async fn keep_reclaiming(self: Arc<Self>) {
+    /// Closes all of a caller's connections.
+    pub(super) fn disconnect(&self, caller: Caller, reason: &'static str) {
+        self.register.lock().close_all(caller, reason);
+    }
+
+    /// Reclaims memory whenever that is needed, for as long as the process lives.
+    pub async fn keep_reclaiming(self: Arc<Self>) {
         loop {
             tokio::time::sleep(RECLAIM_PERIOD).await;
             self.reclaim();
@@ -169,8 +193,8 @@ impl Connections {
             return;
         }
         let mut register = self.register.lock();
-        let Register { callers, count, .. } = &mut *register;
-        let mut holders: Vec<_> = callers.values_mut().map(|it| (it.quota.used(), it)).collect();
+        let mut holders: Vec<_> =
+            register.callers.iter().map(|(&bank, it)| (it.quota.used(), bank)).collect();
         holders.sort_by_key(|&(held, _)| std::cmp::Reverse(held));
         let mut being_freed = 0;
         for (held, bank) in holders {
@@ -178,15 +202,19 @@ impl Connections {
                 break;
             }
             being_freed += held;
-            if !bank.open.is_empty() {
-                bank.metrics.refused("memory_reclaimed");
-                *count -= std::mem::take(&mut bank.open).len();
-            }
+            register.close_all(bank, "memory_reclaimed");
         }
     }
 }
 
 impl Register {
+    fn close_all(&mut self, caller: Caller, reason: &'static str) {
+        if let Some(own) = self.callers.get_mut(&caller).filter(|own| !own.open.is_empty()) {
+            own.metrics.refused(reason);
+            self.count -= std::mem::take(&mut own.open).len();
+        }
+    }
+
     fn close_oldest(&mut self, caller: Caller, reason: &'static str) {
         if let Some(own) = self.callers.get_mut(&caller)
             && own.open.pop_first().is_some()
@@ -217,19 +245,53 @@ impl Drop for ConnectionSlot {
 impl BankLimits {
     /// Nothing open, and every burst available.
     pub fn new(now: Instant) -> Self {
-        Self { open_calls: 0.into(), handshakes: Mutex::new(TokenBucket::new(HANDSHAKES, now)) }
+        Self {
+            open_calls: 0.into(),
+            handshakes: Mutex::new(TokenBucket::new(HANDSHAKES, now)),
+            control_frames: Mutex::new(TokenBucket::new(CONTROL_FRAMES, now)),
+        }
+    }
+
+    /// Counts control frames that have been read. If they are too many, gives the time until which to stop reading.
+    pub fn spend_control_frames(&self, frames: u32, now: Instant) -> Option<Instant> {
+        self.control_frames.lock().borrow(frames, now)
     }
 }
 
 /// One call's place among its caller's open calls, which is given up when this is dropped.
 pub(super) struct OpenCall {
     limits: Arc<BankLimits>,
+    charge: Charge,
 }
 
 impl OpenCall {
-    pub fn begin(visitor: &Visitor) -> Self {
-        visitor.limits.open_calls.fetch_add(1, Relaxed);
-        Self { limits: visitor.limits.clone() }
+    /// Counts a call that has arrived. A bank's is charged for, and may have to be refused. Even then it stays
+    /// counted until the refusal has been sent.
+    pub fn begin<B>(visitor: &Visitor, request: &Request<B>) -> (Self, Result<(), ConnectError>) {
+        let others = visitor.limits.open_calls.fetch_add(1, Relaxed);
+        let mut call = Self { limits: visitor.limits.clone(), charge: visitor.quota.overdraw(0) };
+        if !visitor.is_bank() {
+            return (call, Ok(()));
+        }
+        let field_size = |(name, value): (&HeaderName, &HeaderValue)| name.as_str().len() + value.len() + 32;
+        let path_bytes = request.uri().path_and_query().map_or(0, |path| path.as_str().len());
+        let header_bytes = path_bytes + request.headers().iter().map(field_size).sum::<usize>();
+        let bytes = CALL_BYTES + HEADER_COST * header_bytes;
+        let refusal = if header_bytes > MAX_HEADER_BYTES {
+            call.charge.metrics().refused("headers_too_large");
+            ConnectError::resource_exhausted(format!("a call's headers may have {MAX_HEADER_BYTES} bytes"))
+        } else if others >= MAX_BANK_CALLS {
+            call.charge.metrics().refused("open_calls");
+            ConnectError::resource_exhausted(format!(
+                "a bank may have {MAX_BANK_CALLS} calls open at one replica; send the same request again later"
+            ))
+        } else if call.charge.grow(bytes) {
+            return (call, Ok(()));
+        } else {
+            encode::refusal(Refusal::Overloaded)
+        };
+        call.charge.set(bytes);
+        (call, Err(refusal))
     }
 }
 
@@ -258,6 +320,13 @@ impl TokenBucket {
 
     fn time_to_earn(&self, tokens: u32) -> Duration {
         Duration::from_secs(tokens.into()) / self.rate.per_second
+    }
+
+    /// Takes tokens whether or not they are there. If not, gives the time at which they will have been earned.
+    fn borrow(&mut self, tokens: u32, now: Instant) -> Option<Instant> {
+        self.full_at = self.full_at.max(now) + self.time_to_earn(tokens);
+        let debt = (self.full_at - now).checked_sub(self.time_to_earn(self.rate.burst))?;
+        Some(now + debt)
     }
 
     /// Takes a token if there is one.

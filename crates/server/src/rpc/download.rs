@@ -1,49 +1,100 @@
-//! Charges an answer to the quota until it has left for the socket.
+//! Charges an answer to the memory quota until it has left for the socket, and counts the errors in answers.
 //!
-//! HTTP/2 keeps an answer for as long as its caller leaves no room for it. Unmetered, one connection could
+//! HTTP keeps an answer for as long as its caller leaves no room for it. Unmetered, one connection could
 //! ask for a thousand of the largest, read none, and hold a gigabyte. An answer that has been made is never
 //! refused: it is the caller's next calls that are, until it has read what it asked for.
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use hyper::body::{Body, Frame, SizeHint};
+use hyper::{HeaderMap, Response, StatusCode};
 
-use super::quota::{Charge, FREE_BYTES, MemoryQuota};
+use super::connections::OpenCall;
+use super::quota::{Charge, MemoryQuota};
 
-pub struct Download<B> {
-    pub body: B,
-    pub quota: Arc<MemoryQuota>,
+/// What HTTP/2 takes to queue a frame, and to keep its stream after the call has ended.
+const FRAME_OVERHEAD: usize = 1 << 10;
+
+/// The body of an answer. Its call counts as open for as long as this lives.
+pub(super) struct Download<B> {
+    body: B,
+    quota: Arc<MemoryQuota>,
+    _call: OpenCall,
 }
 
-/// The charge goes with the bytes, since HTTP/2 holds them for longer than it holds the body.
-struct Unsent {
+/// Part of an answer. The charge goes with the bytes, since HTTP holds them for longer than it holds the body.
+#[derive(Default)]
+pub struct Unsent {
     bytes: Bytes,
-    _charge: Charge,
+    _charge: Option<Charge>,
 }
 
-impl AsRef<[u8]> for Unsent {
-    fn as_ref(&self) -> &[u8] {
+impl<B> Download<B> {
+    /// Wraps the body of a response.
+    pub fn of(response: Response<B>, quota: Arc<MemoryQuota>, call: OpenCall) -> Response<Self> {
+        if let Some(reason) = http_error(response.status()).or_else(|| grpc_error(response.headers())) {
+            quota.metrics().refused(reason);
+        }
+        response.map(|body| Self { body, quota, _call: call })
+    }
+}
+
+/// The errors that say that a call was wrong in itself. The others are counted where they are decided.
+fn grpc_error(headers: &HeaderMap) -> Option<&'static str> {
+    match headers.get("grpc-status")?.as_bytes() {
+        b"3" => Some("invalid_argument"),
+        b"5" => Some("not_found"),
+        b"7" => Some("permission_denied"),
+        b"12" => Some("unimplemented"),
+        _ => None,
+    }
+}
+
+/// The same errors, as the Connect protocol gives them.
+fn http_error(status: StatusCode) -> Option<&'static str> {
+    match status.as_u16() {
+        400 => Some("invalid_argument"),
+        404 => Some("not_found"),
+        403 => Some("permission_denied"),
+        405 | 415 | 501 => Some("unimplemented"),
+        _ => None,
+    }
+}
+
+impl Buf for Unsent {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
         &self.bytes
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.bytes.advance(count);
     }
 }
 
 impl<B: Body<Data = Bytes> + Unpin> Body for Download<B> {
-    type Data = Bytes;
+    type Data = Unsent;
     type Error = B::Error;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
         context: &mut Context,
-    ) -> Poll<Option<Result<Frame<Bytes>, B::Error>>> {
-        let frame = Pin::new(&mut self.body).poll_frame(context);
-        let charge = |bytes: Bytes| match bytes.len() {
-            ..=FREE_BYTES => bytes,
-            size => Bytes::from_owner(Unsent { bytes, _charge: self.quota.overdraw(size) }),
+    ) -> Poll<Option<Result<Frame<Unsent>, B::Error>>> {
+        let Some(frame) = ready!(Pin::new(&mut self.body).poll_frame(context)?) else {
+            return Poll::Ready(None);
         };
-        frame.map_ok(|frame| frame.map_data(charge))
+        if let Some(reason) = frame.trailers_ref().and_then(grpc_error) {
+            self.quota.metrics().refused(reason);
+        }
+        let charge =
+            |bytes: Bytes| Unsent { _charge: Some(self.quota.overdraw(bytes.len() + FRAME_OVERHEAD)), bytes };
+        Poll::Ready(Some(Ok(frame.map_data(charge))))
     }
 
     fn is_end_stream(&self) -> bool {

@@ -10,12 +10,12 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use buffa::{Message, MessageView};
+use buffa::{DecodeOptions, Message};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use connectrpc::ConnectError;
 use futures::future::RemoteHandle;
 use futures::{Stream, StreamExt};
-use hyper::body::{Body, Frame, Incoming};
+use hyper::body::{Body, Frame};
 use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use hyper::{Method, Version};
 use mendlog_api as api;
@@ -27,7 +27,7 @@ use super::back_room::{BULKY_BYTES, BackRoom};
 use super::dispatch::Dispatcher;
 use super::pipeline::Pipeline;
 use super::quota::{Charge, FREE_BYTES};
-use super::{MAX_MESSAGE, Visitor, decode, encode};
+use super::{MAX_DECODED_BYTES, MAX_MESSAGE, Visitor, decode, encode};
 
 const PATH: &str = "/mendlog.v1.LedgerService/StreamTransfers";
 
@@ -37,10 +37,13 @@ const PREFIX: usize = 5;
 /// Answers share a buffer of this size, and a frame is sent once it holds as much.
 const ANSWER_BYTES: usize = 4096;
 
+/// What a bank's stream holds between messages: a frame with the buffer that it arrived in, and some answers.
+const STREAM_BYTES: usize = (32 << 10) + 2 * ANSWER_BYTES;
+
 /// What gRPC escapes in the text of an error, besides all that is not ASCII.
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
 
-pub fn takes(request: &hyper::Request<Incoming>) -> bool {
+pub fn takes<B>(request: &hyper::Request<B>) -> bool {
     let header = |name| request.headers().get(name).map(HeaderValue::as_bytes);
     request.uri().path() == PATH
         && (request.method(), request.version()) == (&Method::POST, Version::HTTP_2)
@@ -48,12 +51,12 @@ pub fn takes(request: &hyper::Request<Incoming>) -> bool {
         && matches!(header("grpc-encoding"), None | Some(b"identity"))
 }
 
-pub(super) fn serve(
+pub(super) fn serve<B: Body<Data = Bytes> + Unpin>(
     dispatcher: Arc<Dispatcher>,
     back_room: BackRoom,
     visitor: Visitor,
-    body: Incoming,
-) -> hyper::Response<Answers> {
+    body: B,
+) -> hyper::Response<Answers<B>> {
     let pipeline = Pipeline::new(dispatcher, visitor.clone(), Requests::new(body, visitor, back_room));
     let mut response = hyper::Response::new(Answers { pipeline, buffer: BytesMut::new(), end: End::NotYet });
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
@@ -68,6 +71,7 @@ struct Requests<B> {
     /// The start of a message that spans frames.
     gathered: Vec<u8>,
     charge: Option<Charge>,
+    _buffers: Charge,
     back_room: BackRoom,
     /// A bulky message, which those behind it wait for.
     decoding: Option<RemoteHandle<Result<Request, ConnectError>>>,
@@ -77,6 +81,7 @@ impl<B> Requests<B> {
     fn new(body: B, visitor: Visitor, back_room: BackRoom) -> Self {
         Self {
             body,
+            _buffers: visitor.quota.overdraw(if visitor.is_bank() { STREAM_BYTES } else { 0 }),
             visitor,
             frame: Bytes::new(),
             gathered: Vec::new(),
@@ -89,12 +94,12 @@ impl<B> Requests<B> {
     /// The next message with its prefix, or `None` if the frame is used up before its end.
     fn take_message(&mut self) -> Result<Option<Bytes>, ConnectError> {
         if self.gathered.is_empty()
-            && let Some(size) = size_of_message(&self.frame)?.filter(|&size| size <= self.frame.len())
+            && let Some(size) = self.size_of_message(&self.frame)?.filter(|&size| size <= self.frame.len())
         {
             return Ok(Some(self.frame.split_to(size)));
         }
         self.gather(PREFIX);
-        let Some(size) = size_of_message(&self.gathered)? else { return Ok(None) };
+        let Some(size) = self.size_of_message(&self.gathered)? else { return Ok(None) };
         if size > FREE_BYTES && self.charge.is_none() {
             let overloaded = || encode::refusal(Refusal::Overloaded);
             self.charge = Some(self.visitor.quota.charge(size).ok_or_else(overloaded)?);
@@ -106,6 +111,23 @@ impl<B> Requests<B> {
         Ok(Some(std::mem::take(&mut self.gathered).into()))
     }
 
+    /// With its prefix. `None` if the prefix is not all there.
+    fn size_of_message(&self, bytes: &[u8]) -> Result<Option<usize>, ConnectError> {
+        let Some([compressed, length @ ..]) = bytes.first_chunk::<PREFIX>() else { return Ok(None) };
+        match u32::from_be_bytes(*length) as usize {
+            _ if *compressed != 0 => {
+                Err(ConnectError::invalid_argument("compressed, but with no grpc-encoding"))
+            }
+            length @ ..=MAX_MESSAGE => Ok(Some(PREFIX + length)),
+            length => {
+                self.visitor.quota.metrics().refused("message_too_large");
+                Err(ConnectError::resource_exhausted(format!(
+                    "a message may have {MAX_MESSAGE} bytes, not {length}; send fewer transfers in each"
+                )))
+            }
+        }
+    }
+
     fn gather(&mut self, size: usize) {
         let wanted = size.saturating_sub(self.gathered.len());
         self.gathered.reserve_exact(wanted);
@@ -114,21 +136,11 @@ impl<B> Requests<B> {
 }
 
 fn decode_message(caller: Caller, message: &[u8]) -> Result<Request, ConnectError> {
-    let view = api::CreateTransfersRequestView::decode_view(&message[PREFIX..])
+    let view = DecodeOptions::new()
+        .with_element_memory_limit(MAX_DECODED_BYTES)
+        .decode_view(&message[PREFIX..])
         .map_err(|error| ConnectError::invalid_argument(format!("not a CreateTransfersRequest: {error}")))?;
     decode::transfers(caller, &view)
-}
-
-/// With its prefix. `None` if the prefix is not all there.
-fn size_of_message(bytes: &[u8]) -> Result<Option<usize>, ConnectError> {
-    let Some([compressed, length @ ..]) = bytes.first_chunk::<PREFIX>() else { return Ok(None) };
-    match u32::from_be_bytes(*length) as usize {
-        _ if *compressed != 0 => Err(ConnectError::invalid_argument("compressed, but with no grpc-encoding")),
-        length @ ..=MAX_MESSAGE => Ok(Some(PREFIX + length)),
-        length => Err(ConnectError::resource_exhausted(format!(
-            "a message may have {MAX_MESSAGE} bytes, not {length}; send fewer transfers in each"
-        ))),
-    }
 }
 
 impl<B: Body<Data = Bytes> + Unpin> Stream for Requests<B> {
@@ -164,8 +176,8 @@ impl<B: Body<Data = Bytes> + Unpin> Stream for Requests<B> {
     }
 }
 
-pub struct Answers {
-    pipeline: Pipeline<Requests<Incoming>>,
+pub struct Answers<B> {
+    pipeline: Pipeline<Requests<B>>,
     buffer: BytesMut,
     end: End,
 }
@@ -176,7 +188,7 @@ enum End {
     Sent,
 }
 
-impl Answers {
+impl<B> Answers<B> {
     fn append(&mut self, response: &api::WriteResponse) {
         if self.buffer.capacity() == 0 {
             self.buffer.reserve(ANSWER_BYTES);
@@ -187,7 +199,7 @@ impl Answers {
     }
 }
 
-impl Body for Answers {
+impl<B: Body<Data = Bytes> + Unpin> Body for Answers<B> {
     type Data = Bytes;
     type Error = Infallible;
 
@@ -254,8 +266,7 @@ mod tests {
     /// The numbers and sizes of the requests in these bytes, when they come in frames of one size.
     fn read(bytes: &[u8], frame: usize, quota: &Arc<MemoryQuota>) -> Result<Vec<(u64, usize)>, ErrorCode> {
         let frames = bytes.chunks(frame).map(|chunk| Ok::<_, Infallible>(Frame::data(chunk.to_vec().into())));
-        let limits = Arc::new(crate::rpc::BankLimits::new(std::time::Instant::now()));
-        let visitor = Visitor { caller: Caller::Operator, quota: quota.clone(), limits };
+        let visitor = Visitor { quota: quota.clone(), ..Visitor::alone(Caller::Operator) };
         block_on_stream(Requests::new(StreamBody::new(futures::stream::iter(frames)), visitor, ROOM.clone()))
             .map(|request| request.map(|request| (request.id().number, request.count())).map_err(|e| e.code))
             .collect()

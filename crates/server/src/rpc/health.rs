@@ -10,28 +10,34 @@ use connectrpc::{ConnectError, Router};
 use connectrpc_health::{Checker, HealthService, Status, StatusStream, apply_request_limits, request_limits};
 use mendlog_api::{LEDGER_SERVICE_SERVICE_NAME, REPLICA_SERVICE_SERVICE_NAME};
 
-use crate::driver::Handle;
 use crate::monitor::readiness;
+use crate::status_cache::StatusCache;
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 
-pub fn install(router: Router, replica: Handle) -> Router {
-    apply_request_limits(router.add_service(Arc::new(HealthService::new(Health(replica)))), request_limits())
+pub fn install(router: Router, status: StatusCache) -> Router {
+    apply_request_limits(router.add_service(Arc::new(HealthService::new(Health(status)))), request_limits())
 }
 
 #[derive(Clone)]
-struct Health(Handle);
+struct Health(StatusCache);
 
-impl Checker for Health {
-    async fn check(&self, service: &str) -> Result<Status, ConnectError> {
+impl Health {
+    async fn status_of(&self, service: &str, max_age: Duration) -> Result<Status, ConnectError> {
         match service {
             "" | LEDGER_SERVICE_SERVICE_NAME => {
-                let serving = readiness(&self.0.status().await).is_ok();
+                let serving = readiness(&*self.0.no_older_than(max_age).await).is_ok();
                 Ok(if serving { Status::Serving } else { Status::NotServing })
             }
             REPLICA_SERVICE_SERVICE_NAME => Ok(Status::Serving),
             _ => Err(ConnectError::not_found(format!("there is no service {service:?}"))),
         }
+    }
+}
+
+impl Checker for Health {
+    async fn check(&self, service: &str) -> Result<Status, ConnectError> {
+        self.status_of(service, Duration::ZERO).await
     }
 
     async fn watch(&self, service: &str) -> Result<StatusStream, ConnectError> {
@@ -39,7 +45,7 @@ impl Checker for Health {
         let start = (self.clone(), service.to_owned(), None);
         Ok(StatusStream::new(futures::stream::unfold(start, |(health, service, told)| async move {
             loop {
-                let status = health.check(&service).await.ok()?;
+                let status = health.status_of(&service, WATCH_EVERY).await.ok()?;
                 if told != Some(status) {
                     return Some((status, (health, service, Some(status))));
                 }

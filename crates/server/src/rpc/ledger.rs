@@ -11,7 +11,7 @@ use futures::StreamExt;
 use mendlog_api as api;
 use mendlog_books::{Answer, Found, Query};
 use mendlog_ledger::Request;
-use mendlog_replica::{Call, Refusal, Reply};
+use mendlog_replica::{Call, Reply};
 
 use super::back_room::BULKY_ITEMS;
 use super::dispatch::Dispatcher;
@@ -74,13 +74,12 @@ impl api::LedgerService for Ledger {
         messages: InboundStream<api::CreateTransfersRequest>,
     ) -> ServiceResult<ServiceStream<api::WriteResponse>> {
         let visitor = Visitor::of(&context)?.clone();
-        let (caller, meter) =
-            (visitor.caller, context.extensions().get::<Meter>().cloned().unwrap_or_default());
+        let (caller, meter) = (visitor.caller, context.extensions().get::<Meter>().cloned());
+        meter.iter().for_each(Meter::expect_stream);
         let requests = messages.map(move |message| {
-            if meter.is_overdrawn() {
-                return Err(encode::refusal(Refusal::Overloaded));
+            if let Some(failure) = meter.as_ref().and_then(Meter::failure) {
+                return Err(failure);
             }
-            meter.reset();
             decode::transfers(caller, message?.view())
         });
         Response::stream_ok(Pipeline::new(self.dispatcher.clone(), visitor, requests))

@@ -3,6 +3,9 @@
 //! Connections are dealt out among a few client threads. Each does all the work of its
 //! connections, from HTTP to checking each transfer, and reaches the driver through its [`Dispatcher`].
 //! Only what would keep the others waiting goes to its [`BackRoom`].
+//!
+//! Two mechanisms keep one bank from harming the others here: connection limits ([`connections`]) and the memory
+//! quota ([`quota`]). `docs/design/caller-limits.md` explains both.
 
 mod back_room;
 mod connections;
@@ -14,62 +17,64 @@ mod download;
 mod encode;
 mod express;
 mod feed;
+mod frames;
 mod health;
+mod http2;
 mod ledger;
+mod metered;
 mod pipeline;
 mod quota;
 mod replica;
+mod session;
+mod turns;
 mod upload;
 
-use std::convert::Infallible;
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use connectrpc::{ConnectError, ConnectRpcBody, ConnectRpcService, Limits, RequestContext, Router};
+use connectrpc::{CompressionRegistry, ConnectError, ConnectRpcService, Limits, RequestContext, Router};
 use connectrpc_reflection::Reflector;
-use http_body_util::Either;
-use hyper::StatusCode;
-use hyper::body::Incoming;
-use hyper::header::{CONTENT_TYPE, HeaderMap};
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::server::conn::auto;
-use mendlog_ledger::Caller;
-use mendlog_replica::{Config, Refusal};
+use mendlog_ledger::{Caller, MAX_ITEMS};
+use mendlog_replica::Config;
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime;
-use tower_service::Service;
 
 use crate::Security;
 use crate::driver::Handle;
-use crate::lobby::{Lobby, Seat};
+use crate::handshakes::{HandshakePermit, HandshakeQueue};
 use crate::monitor::Monitor;
-use crate::security::Wire;
+use crate::status_cache::StatusCache;
 use crate::threads::{self, Urgency};
 use back_room::BackRoom;
-use connections::{BankLimits, OpenCall};
+use connections::BankLimits;
 pub use connections::{Connections, Usage};
 use dispatch::Dispatcher;
 pub use dispatch::{Replies, Waiter};
-use download::Download;
 use quota::MemoryQuota;
-use upload::Meter;
+use session::Session;
+use turns::Turns;
 
 /// The largest request is 10,000 transfers: 1.6 MB, or about twice that as JSON.
 const MAX_MESSAGE: usize = 4 << 20;
 
-/// HTTP/2 windows in which the largest request crosses in one round trip.
-const STREAM_WINDOW: u32 = 2 << 20;
-const CONNECTION_WINDOW: u32 = 8 << 20;
-const MAX_FRAME: u32 = 256 << 10;
-const MAX_STREAMS: u32 = 1024;
+/// For a message's lists once they are decoded. Two bytes on the wire make a whole empty transfer.
+const MAX_DECODED_BYTES: usize = 2 * MAX_ITEMS * size_of::<mendlog_api::TransferView>();
+
+/// For a bank's call, counting 32 bytes more for each header. It is gRPC's usual limit.
+const MAX_HEADER_BYTES: usize = 8 << 10;
 
 /// A connection that is this silent is asked whether it is still there, and has as long again to answer.
 const SILENCE: Duration = Duration::from_secs(20);
 
-const LOBBY_SEATS: usize = 2048;
+/// Enough for every bank to come at once from a replica that has died.
+const PENDING_HANDSHAKES: usize = 2048;
+
+/// No task runs for longer than this at a time on a client thread, unless the thread is preempted.
+const LONGEST_STEP: Duration = Duration::from_millis(1);
 
 /// What all the client threads share.
 pub struct House {
@@ -105,6 +110,17 @@ impl Visitor {
         context.extensions().get().ok_or_else(|| ConnectError::unauthenticated("the caller is unknown"))
     }
 
+    /// Banks have limits. The operator is trusted.
+    fn is_bank(&self) -> bool {
+        self.caller != Caller::Operator
+    }
+
+    /// A caller who shares nothing with any other.
+    #[cfg(test)]
+    fn alone(caller: Caller) -> Self {
+        Self { caller, quota: MemoryQuota::alone(), limits: Arc::new(BankLimits::new(Instant::now())) }
+    }
+
     /// For a call that no bank may make. What a bank may do with the others is for the ledger to say.
     fn operator<'a>(context: &'a RequestContext, to: &str) -> Result<&'a Self, ConnectError> {
         Some(Self::of(context)?)
@@ -119,9 +135,11 @@ struct ClientThread {
     service: ConnectRpcService,
     dispatcher: Arc<Dispatcher>,
     back_room: BackRoom,
+    /// Each bank's turns on this thread, and its handle to the back room.
+    banks: Mutex<HashMap<Caller, (Arc<Turns>, BackRoom)>>,
 }
 
-/// Starts the client threads, and accepts connections for them on the runtime that `listener` belongs to.
+/// Starts the client threads, and accepts and authenticates their connections on the runtime that `listener` belongs to.
 pub fn start(
     house: Arc<House>,
     count: usize,
@@ -132,112 +150,72 @@ pub fn start(
     let open = |number| {
         let runtime = threads::spawn_runtime(format!("clients-{number}"), Urgency::Commit)?;
         let dispatcher = Dispatcher::open(&house, &runtime, &mut replies);
-        let (service, back_room) = (service(&house, dispatcher.clone()), BackRoom::open(number)?);
-        Ok(Arc::new(ClientThread { house: house.clone(), runtime, service, dispatcher, back_room }))
+        let status = StatusCache::start(house.replica.clone(), &runtime);
+        let (service, back_room) = (service(&house, dispatcher.clone(), status), BackRoom::open(number)?);
+        Ok(Arc::new(ClientThread {
+            house: house.clone(),
+            runtime,
+            service,
+            dispatcher,
+            back_room,
+            banks: Mutex::default(),
+        }))
     };
     let client_threads = (0..count).map(open).collect::<io::Result<Vec<_>>>()?;
-    acceptor.spawn(house.connections.clone().keep_reclaiming());
     acceptor.spawn(async move {
-        let mut lobby = Lobby::new(listener, LOBBY_SEATS);
+        let mut queue =
+            HandshakeQueue::new(listener, PENDING_HANDSHAKES, house.monitor.callers.anonymous.clone());
         for thread in client_threads.iter().cycle() {
-            let (socket, address, seat) = lobby.accept().await;
-            if let Ok(socket) = socket.into_std() {
-                thread.runtime.spawn(thread.clone().admit(socket, address, seat));
-            }
+            let (socket, address, permit) = queue.accept().await;
+            tokio::spawn(thread.clone().authenticate(socket, address, permit));
         }
     });
     Ok(replies)
 }
 
-fn service(house: &Arc<House>, dispatcher: Arc<Dispatcher>) -> ConnectRpcService {
+fn service(house: &Arc<House>, dispatcher: Arc<Dispatcher>, status: StatusCache) -> ConnectRpcService {
     let router = Router::new()
         .add_service(Arc::new(ledger::Ledger { dispatcher: dispatcher.clone() }))
-        .add_service(Arc::new(replica::Replica { house: house.clone(), dispatcher }));
+        .add_service(Arc::new(replica::Replica { house: house.clone(), dispatcher, status: status.clone() }));
     let reflector = Reflector::from_descriptor_set_bytes(mendlog_api::FILE_DESCRIPTOR_SET)
         .expect("the descriptors were made by the build");
-    let router = connectrpc_reflection::install(health::install(router, house.replica.clone()), reflector);
-    let limits = Limits::default().with_max_message_size(MAX_MESSAGE).with_max_request_body_size(MAX_MESSAGE);
-    ConnectRpcService::new(router).with_limits(limits)
+    let router = connectrpc_reflection::install(health::install(router, status), reflector);
+    let limits = Limits::default()
+        .with_max_message_size(MAX_MESSAGE)
+        .with_max_request_body_size(MAX_MESSAGE)
+        .with_element_memory_limit(MAX_DECODED_BYTES);
+    // The library's default is every compression that any crate in the build has turned on. A message would then
+    // take a thousand times the memory that it is charged for.
+    ConnectRpcService::new(router).with_limits(limits).with_compression(CompressionRegistry::new())
 }
 
 impl ClientThread {
-    async fn admit(self: Arc<Self>, socket: std::net::TcpStream, address: SocketAddr, seat: Seat) {
-        let greet = async { self.house.security.accept_client(TcpStream::from_std(socket)?).await };
-        let (wire, caller, pass) = match seat.greet(greet).await {
-            Some(Ok(greeted)) => greeted,
-            Some(Err(error)) => return self.house.monitor.client_handshake_failed(address, &error),
+    /// Runs on the handshake thread, and hands the connection to this one only if it is admitted.
+    async fn authenticate(self: Arc<Self>, socket: TcpStream, address: SocketAddr, permit: HandshakePermit) {
+        let House { security, monitor, connections, .. } = &*self.house;
+        let (wire, caller, pass) = match permit.run(socket, |socket| security.accept_client(socket)).await {
+            Some(Ok(accepted)) => accepted,
+            Some(Err(error)) => return monitor.client_handshake_failed(address, &error),
             None => return,
         };
-        let metrics = self.house.monitor.callers.of(caller);
-        let Some(mut slot) = self.house.connections.register(caller, metrics, Instant::now()) else { return };
-        let visitor = slot.visitor.clone();
-        tokio::select! {
-            biased;
-            () = pass.withdrawn() => {}
-            () = slot.evicted() => {}
-            () = self.serve(wire, visitor) => {}
-        }
+        let metrics = monitor.callers.of(caller);
+        let Some(mut slot) = connections.register(caller, metrics.clone(), Instant::now()) else { return };
+        let (turns, back_room) = if slot.visitor.is_bank() {
+            let new = || (Turns::new(LONGEST_STEP, metrics.clone()), self.back_room.for_bank(metrics));
+            let (turns, back_room) = self.banks.lock().entry(caller).or_insert_with(new).clone();
+            (Some(turns), back_room)
+        } else {
+            (None, self.back_room.clone())
+        };
+        let session =
+            Arc::new(Session { thread: self.clone(), visitor: slot.visitor.clone(), turns, back_room });
+        self.runtime.spawn(async move {
+            tokio::select! {
+                biased;
+                () = pass.withdrawn() => {}
+                () = slot.evicted() => {}
+                () = session.serve(wire) => {}
+            }
+        });
     }
-
-    async fn serve(self: &Arc<Self>, wire: impl Wire, visitor: Visitor) {
-        let mut http = auto::Builder::new(TokioExecutor::new());
-        http.http1().timer(TokioTimer::new()).header_read_timeout(SILENCE);
-        http.http2()
-            .timer(TokioTimer::new())
-            .initial_stream_window_size(STREAM_WINDOW)
-            .initial_connection_window_size(CONNECTION_WINDOW)
-            .max_frame_size(MAX_FRAME)
-            .max_concurrent_streams(MAX_STREAMS)
-            .keep_alive_interval(SILENCE)
-            .keep_alive_timeout(SILENCE);
-        let route = service_fn(|request| self.clone().route(visitor.clone(), request));
-        if let Err(error) = http.serve_connection(TokioIo::new(wire), route).await {
-            tracing::debug!(%error, "a client's connection broke");
-        }
-    }
-
-    async fn route(
-        self: Arc<Self>,
-        visitor: Visitor,
-        request: hyper::Request<Incoming>,
-    ) -> Result<hyper::Response<Either<express::Answers, Download<ConnectRpcBody>>>, Infallible> {
-        let _call = OpenCall::begin(&visitor);
-        if visitor.caller != Caller::Operator && visitor.quota.is_overdrawn() {
-            visitor.quota.metrics().refused("memory_overdraft");
-            let (refusal, quota) = (encode::refusal(Refusal::Overloaded), visitor.quota);
-            let response = refusal.into_http_response(request.headers());
-            return Ok(response.map(|body| Either::Right(Download { body, quota })));
-        }
-        if express::takes(&request) {
-            let (dispatcher, back_room) = (self.dispatcher.clone(), self.back_room.clone());
-            return Ok(express::serve(dispatcher, back_room, visitor, request.into_body()).map(Either::Left));
-        }
-        let is_for_console = request.uri().path() == "/";
-        let (meter, content_type) = (Meter::default(), request.headers().get(CONTENT_TYPE).cloned());
-        let mut request = request.map(|body| meter.watch(body, visitor.quota.clone()));
-        request.extensions_mut().insert(visitor.clone());
-        request.extensions_mut().insert(meter.clone());
-        let call = self.service.clone().call(request);
-        let mut response = self.back_room.run_if(|| meter.is_bulky(), call).await?;
-        // The library calls any body that fails an internal error, which a client would not send again.
-        if meter.is_overdrawn() {
-            let protocol = HeaderMap::from_iter(content_type.map(|value| (CONTENT_TYPE, value)));
-            response = encode::refusal(Refusal::Overloaded).into_http_response(&protocol);
-        }
-        // The library gives no body for this one, and `curl` then shows nothing at all.
-        if response.status() == StatusCode::UNSUPPORTED_MEDIA_TYPE {
-            let why =
-                "content-type must be application/grpc or, for a call that is no stream, application/json";
-            *response.body_mut() = explanation(ConnectError::invalid_argument(why));
-        } else if is_for_console {
-            let why = "this port serves the API; the console is on the port of --http";
-            *response.body_mut() = explanation(ConnectError::unimplemented(why));
-        }
-        Ok(response.map(|body| Either::Right(Download { body, quota: visitor.quota })))
-    }
-}
-
-/// An error as JSON, for a person who has called in the wrong way.
-fn explanation(error: ConnectError) -> ConnectRpcBody {
-    error.into_http_response(&HeaderMap::new()).into_body()
 }

@@ -10,10 +10,12 @@ use mendlog_replica::{Call, CatchUp, Config, PeerStatus, Reply, Role, Status};
 
 use super::dispatch::Dispatcher;
 use super::{House, Visitor, encode};
+use crate::status_cache::StatusCache;
 
 pub struct Replica {
     pub house: Arc<House>,
     pub dispatcher: Arc<Dispatcher>,
+    pub status: StatusCache,
 }
 
 impl Replica {
@@ -29,7 +31,7 @@ impl api::ReplicaService for Replica {
         _: RequestContext,
         _: ServiceRequest<'_, api::GetStatusRequest>,
     ) -> ServiceResult<api::GetStatusResponse> {
-        Response::ok(status(&self.house.config, self.house.replica.status().await))
+        Response::ok(status(&self.house.config, Arc::unwrap_or_clone(self.status.fresh().await)))
     }
 
     async fn get_state_hash(

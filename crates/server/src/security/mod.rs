@@ -6,6 +6,7 @@
 
 mod identity;
 mod shut_out;
+mod socket;
 mod trust;
 mod warden;
 
@@ -23,12 +24,19 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub use identity::{Claim, Identity};
+use socket::Socket;
 use trust::Trust;
 use warden::Warden;
 pub(crate) use warden::{Pass, Standing};
 
 /// Left to itself, rustls makes a system call for each 4 KiB that it reads.
 const READ_BUFFER: usize = 64 << 10;
+
+/// Smaller, because a bank's buffers count against its memory quota.
+const BANK_READ_BUFFER: usize = 24 << 10;
+
+/// The most that the kernel keeps for a bank that does not read, besides what is in flight.
+const BANK_UNSENT_BYTES: u32 = 128 << 10;
 
 /// A connection, after whatever handshake it needs.
 pub trait Wire: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
@@ -114,13 +122,20 @@ impl Security {
         socket: TcpStream,
         config: fn(&Trust) -> &Arc<ServerConfig>,
     ) -> io::Result<(Box<dyn Wire>, Option<Identity>, Pass)> {
-        // A connection that has said nothing stays in the lobby, and costs no buffers.
-        socket.peek(&mut [0]).await?;
+        let socket = Socket::new(socket);
         let Some(warden) = &self.0 else { return Ok((Box::new(socket), None, Pass::default())) };
-        let (trust, socket) = (warden.trust(), BufReader::with_capacity(READ_BUFFER, socket));
+        // Every read bypasses a buffer of one byte. A connection gets a real one once it has authenticated.
+        let (trust, socket) = (warden.trust(), BufReader::with_capacity(1, socket));
         match TlsAcceptor::from(config(&trust).clone()).accept(socket).into_fallible().await {
-            Ok(wire) => {
+            Ok(mut wire) => {
                 let (identity, pass) = warden.issue(&trust, wire.get_ref().1.peer_certificates())?;
+                let mut socket = std::mem::take(wire.get_mut().0.get_mut());
+                let mut buffer = READ_BUFFER;
+                if let Identity::Bank(_) = identity {
+                    buffer = BANK_READ_BUFFER;
+                    socket.limit_unsent(BANK_UNSENT_BYTES)?;
+                }
+                *wire.get_mut().0 = BufReader::with_capacity(buffer, socket);
                 Ok((Box::new(wire), Some(identity), pass))
             }
             Err((error, socket)) => {
@@ -133,7 +148,7 @@ impl Security {
 
 /// Closing a socket with bytes unread resets it, and the other end might then never see the alert that
 /// says why it was refused.
-async fn hear_out(mut socket: TcpStream) {
+async fn hear_out(mut socket: Socket) {
     const AT_MOST: std::time::Duration = std::time::Duration::from_millis(500);
     socket.shutdown().await.ok();
     tokio::time::timeout(AT_MOST, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await.ok();

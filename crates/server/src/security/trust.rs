@@ -24,11 +24,17 @@ use super::identity::{Claim, Identity};
 use super::shut_out::ShutOut;
 use super::{TlsError, TlsFiles};
 
+/// A chain is kept for as long as its connection, and each certificate in it can cost a signature check.
+const MAX_CHAIN_CERTIFICATES: usize = 6;
+const MAX_CHAIN_BYTES: usize = 12 << 10;
+
 /// Why a certificate is not believed.
 #[derive(Debug, thiserror::Error)]
 pub enum Rejection {
     #[error(transparent)]
     Chain(#[from] rustls::Error),
+    #[error("its chain has more than {MAX_CHAIN_CERTIFICATES} certificates or {MAX_CHAIN_BYTES} bytes")]
+    LongChain,
     #[error("{0}")]
     Claim(String),
     #[error("{} ({}) is shut out", .0.identity, .0.serial)]
@@ -63,6 +69,10 @@ impl Keys {
 
     pub fn verify(&self, chain: &[CertificateDer]) -> Result<Claim, Rejection> {
         let (leaf, rest) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+        let bytes: usize = chain.iter().map(|certificate| certificate.len()).sum();
+        if chain.len() > MAX_CHAIN_CERTIFICATES || bytes > MAX_CHAIN_BYTES {
+            return Err(Rejection::LongChain);
+        }
         self.authority.verify_client_cert(leaf, rest, UnixTime::now())?;
         Claim::read(leaf, &self.cluster).map_err(Rejection::Claim)
     }

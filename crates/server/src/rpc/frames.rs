@@ -1,0 +1,258 @@
+//! Reads the outline of a bank's HTTP/2 frames, to count what the library does not report.
+//!
+//! It only observes. The library still parses every frame, and rejects those that are malformed.
+
+/// What a client sends before its first frame.
+const PREFACE_BYTES: usize = 24;
+const FRAME_HEAD_BYTES: usize = 9;
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const PING: u8 = 6;
+const CONTINUATION: u8 = 9;
+
+const END_STREAM: u8 = 0x1;
+const END_HEADERS: u8 = 0x4;
+const PADDED: u8 = 0x8;
+const PRIORITY: u8 = 0x20;
+
+/// The most that one call's headers may take on the wire: twice what they may be once decoded.
+const MAX_HEADER_BLOCK: usize = 2 * super::MAX_HEADER_BYTES;
+
+/// The library keeps a pseudo-header such as `:path` as a slice of the buffer that it arrived in, so an entry of
+/// 40 bytes in HPACK's table can keep this much alive.
+const PINNED_BUFFER_BYTES: usize = 32 << 10;
+
+/// An honest client has its authority and a few paths in the table. The connection's fixed charge covers those.
+const USUAL_PSEUDO_HEADERS: u32 = 8;
+
+/// HPACK's static table has the pseudo-headers first. The dynamic table follows it, newest entry first.
+const LAST_STATIC_PSEUDO_HEADER: usize = 14;
+const FIRST_DYNAMIC_INDEX: usize = 62;
+
+/// Follows one connection's incoming bytes.
+pub struct FrameScanner {
+    /// What is left of the preface, or of the present frame's payload.
+    remaining: usize,
+    /// As much of the next frame's head as has arrived.
+    head: Vec<u8>,
+    /// The present frame, if it is part of a header block.
+    fragment: Option<Fragment>,
+    block: Vec<u8>,
+    /// For each of the last 128 entries of the dynamic table, which is all that it can hold: whether that is a
+    /// pseudo-header. The newest is the lowest bit.
+    pseudo_headers: u128,
+}
+
+struct Fragment {
+    flags: u8,
+    /// Where it starts in the block.
+    offset: usize,
+}
+
+/// What some bytes held.
+#[derive(Debug, Default, PartialEq)]
+pub struct Seen {
+    /// Frames that carry no part of a request: pings, resets, settings, window updates, empty or unknown ones.
+    pub control_frames: u32,
+    /// The reason to give if they are too many, which is named after the last of them.
+    pub control_reason: &'static str,
+    /// Frames of every kind.
+    pub frames: u32,
+}
+
+impl Default for FrameScanner {
+    fn default() -> Self {
+        Self {
+            remaining: PREFACE_BYTES,
+            head: Vec::new(),
+            fragment: None,
+            block: Vec::new(),
+            pseudo_headers: 0,
+        }
+    }
+}
+
+impl FrameScanner {
+    /// Takes the connection's next bytes. An error is the reason for which it must be closed.
+    pub fn scan(&mut self, mut bytes: &[u8]) -> Result<Seen, &'static str> {
+        let mut seen = Seen::default();
+        loop {
+            let payload = take(&mut bytes, self.remaining);
+            self.remaining -= payload.len();
+            if self.fragment.is_some() {
+                self.block.extend_from_slice(payload);
+            }
+            if self.remaining > 0 {
+                return Ok(seen);
+            }
+            if let Some(fragment) = self.fragment.take() {
+                self.end_fragment(&fragment);
+            }
+            let missing = FRAME_HEAD_BYTES - self.head.len();
+            self.head.extend_from_slice(take(&mut bytes, missing));
+            let &[a, b, c, kind, flags, _, _, _, _] = &self.head[..] else { return Ok(seen) };
+            self.head.clear();
+            self.remaining = u32::from_be_bytes([0, a, b, c]) as usize;
+            self.begin_frame(kind, flags, &mut seen)?;
+        }
+    }
+
+    /// The memory that HPACK's table may be keeping alive, beyond the usual.
+    pub fn header_table_bytes(&self) -> usize {
+        self.pseudo_headers.count_ones().saturating_sub(USUAL_PSEUDO_HEADERS) as usize * PINNED_BUFFER_BYTES
+    }
+
+    fn begin_frame(&mut self, kind: u8, flags: u8, seen: &mut Seen) -> Result<(), &'static str> {
+        seen.frames += 1;
+        let reason = match kind {
+            DATA if self.remaining > 0 || flags & END_STREAM != 0 => return Ok(()),
+            HEADERS | CONTINUATION => {
+                if self.block.len() + self.remaining > MAX_HEADER_BLOCK {
+                    return Err("headers_too_large");
+                }
+                let flags = if kind == HEADERS { flags } else { flags & END_HEADERS };
+                self.fragment = Some(Fragment { flags, offset: self.block.len() });
+                return Ok(());
+            }
+            PING => "ping_rate",
+            RST_STREAM => "reset_rate",
+            _ => "control_frame_rate",
+        };
+        seen.control_frames += 1;
+        seen.control_reason = reason;
+        Ok(())
+    }
+
+    fn end_fragment(&mut self, &Fragment { flags, offset }: &Fragment) {
+        let is_padded = flags & PADDED != 0;
+        let padding = self.block.get(offset).filter(|_| is_padded).map_or(0, |&length| usize::from(length));
+        let prefix = usize::from(is_padded) + if flags & PRIORITY != 0 { 5 } else { 0 };
+        self.block.truncate(self.block.len().saturating_sub(padding).max(offset));
+        self.block.drain(offset..self.block.len().min(offset + prefix));
+        if flags & END_HEADERS != 0 {
+            let block = std::mem::take(&mut self.block);
+            let mut fields = &block[..];
+            while self.read_field(&mut fields).is_some() {}
+        }
+    }
+
+    /// Steps over one field of a header block (RFC 7541, section 6). `None` at the block's end.
+    fn read_field(&mut self, bytes: &mut &[u8]) -> Option<()> {
+        let (index_bits, is_added_to_table) = match bytes.first()? {
+            0x80.. => return read_integer(bytes, 7).map(drop),
+            0x40.. => (6, true),
+            0x20.. => return read_integer(bytes, 5).map(drop),
+            _ => (4, false),
+        };
+        let is_pseudo_header = match read_integer(bytes, index_bits)? {
+            0 => read_string(bytes)?,
+            index @ ..FIRST_DYNAMIC_INDEX => index <= LAST_STATIC_PSEUDO_HEADER,
+            index => self.pseudo_headers >> (index - FIRST_DYNAMIC_INDEX).min(127) & 1 == 1,
+        };
+        read_string(bytes)?;
+        if is_added_to_table {
+            self.pseudo_headers = self.pseudo_headers << 1 | u128::from(is_pseudo_header);
+        }
+        Some(())
+    }
+}
+
+fn take<'a>(bytes: &mut &'a [u8], at_most: usize) -> &'a [u8] {
+    let (taken, rest) = bytes.split_at(at_most.min(bytes.len()));
+    *bytes = rest;
+    taken
+}
+
+fn read_integer(bytes: &mut &[u8], prefix_bits: u32) -> Option<usize> {
+    let mask = (1 << prefix_bits) - 1;
+    let mut value = usize::from(*bytes.split_off_first()?) & mask;
+    if value < mask {
+        return Some(value);
+    }
+    for shift in [0, 7, 14, 21] {
+        let byte = *bytes.split_off_first()?;
+        value += usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+/// Steps over a string, and says whether it begins with a colon.
+fn read_string(bytes: &mut &[u8]) -> Option<bool> {
+    const HUFFMAN_COLON: u8 = 0b101_1100;
+    let is_huffman = bytes.first()? & 0x80 != 0;
+    let length = read_integer(bytes, 7)?;
+    let first = take(bytes, length).first();
+    Some(first.is_some_and(|&byte| if is_huffman { byte >> 1 == HUFFMAN_COLON } else { byte == b':' }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn frame(kind: u8, flags: u8, payload: &[u8]) -> Vec<u8> {
+        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags, 0, 0, 0, 1], payload].concat()
+    }
+
+    fn after_preface() -> FrameScanner {
+        FrameScanner { remaining: 0, ..FrameScanner::default() }
+    }
+
+    #[test]
+    fn frames_are_counted_wherever_the_reads_are_cut() {
+        let ping = frame(PING, 0, &[0; 8]);
+        let frames = [
+            vec![0; PREFACE_BYTES],
+            frame(HEADERS, PADDED | PRIORITY, &[2, 0, 0, 0, 0, 9, 0x44, 2, 0x44, 0x44]),
+            frame(CONTINUATION, END_HEADERS, b"/a\x40\x01x\x01y"),
+            frame(DATA, 0, &ping),
+            frame(DATA, END_STREAM, &[]),
+            frame(DATA, 0, &[]),
+            ping.clone(),
+            frame(0xee, 0, &[1; 100]),
+        ];
+        for cut in 1..200 {
+            let mut scanner = FrameScanner::default();
+            let count = |bytes| scanner.scan(bytes).unwrap().control_frames;
+            assert_eq!(frames.concat().chunks(cut).map(count).sum::<u32>(), 3);
+            assert_eq!(scanner.pseudo_headers, 0b10);
+        }
+    }
+
+    #[test]
+    fn a_header_block_is_bounded_over_all_its_frames() {
+        let mut scanner = after_preface();
+        assert!(scanner.scan(&frame(HEADERS, 0, &[0x82; MAX_HEADER_BLOCK])).is_ok());
+        assert_eq!(scanner.scan(&frame(CONTINUATION, 0, &[0x82])), Err("headers_too_large"));
+    }
+
+    #[test]
+    fn pseudo_headers_in_the_table_are_charged_however_they_are_named() {
+        let table_bytes = |field: &[u8]| {
+            let mut scanner = after_preface();
+            scanner.scan(&frame(HEADERS, END_HEADERS, b"\x44\x01/")).unwrap();
+            scanner.scan(&frame(HEADERS, END_HEADERS, field).repeat(500)).unwrap();
+            scanner.header_table_bytes()
+        };
+        let (by_index, by_name, by_entry) = (b"\x44\x01/", b"\x40\x05:path\x01/", b"\x7e\x01/");
+        let by_huffman_name = b"\x40\x84\xb9\x58\xd3\x3f\x01/";
+        for field in [&by_index[..], by_name, by_entry, by_huffman_name] {
+            assert_eq!(table_bytes(field), 120 * PINNED_BUFFER_BYTES);
+        }
+        assert_eq!(table_bytes(b"\x40\x0cgrpc-timeout\x025S"), 0);
+        assert_eq!(table_bytes(b"\x04\x01/"), 0);
+    }
+
+    #[test]
+    fn no_bytes_make_it_panic() {
+        for seed in 0..20_000_u64 {
+            let noise = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes();
+            let payload = &noise[1..1 + seed as usize % 8];
+            after_preface().scan(&frame(HEADERS, noise[0], payload).repeat(2)).unwrap();
+        }
+    }
+}

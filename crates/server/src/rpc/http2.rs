@@ -1,0 +1,278 @@
+//! Serves an HTTP/2 connection, with every buffer in view of the memory quota.
+//!
+//! This uses the `h2` library directly. Under `hyper`, data that a call has not read yet waits out of sight, up
+//! to the whole window, and each frame of it keeps alive the buffer that it arrived in. Here a call's task takes
+//! its frames as they come. What the call does not read at once is copied and charged, and the sender gets its
+//! window back only when the call reads it, so back-pressure works as usual.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker, ready};
+
+use bytes::Bytes;
+use h2::server::SendResponse;
+use h2::{FlowControl, Ping, PingPong, Reason, RecvStream, SendStream};
+use hyper::body::{Body, Frame};
+use hyper::header::CONTENT_LENGTH;
+use hyper::{Request, Response};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use super::download::Unsent;
+use super::metered::Metered;
+use super::quota::Charge;
+use super::{MAX_HEADER_BYTES, SILENCE, Session};
+
+/// Windows in which the largest request crosses in one round trip.
+const STREAM_WINDOW: u32 = 2 << 20;
+const CONNECTION_WINDOW: u32 = 8 << 20;
+
+/// The library buffers a whole frame. A bank gets the protocol's default, which is also the size of a TLS record.
+const BANK_MAX_FRAME: u32 = 16 << 10;
+const OPERATOR_MAX_FRAME: u32 = 256 << 10;
+
+/// Calls at once on one connection. gRPC clients queue any more by themselves.
+const BANK_MAX_STREAMS: u32 = 256;
+const OPERATOR_MAX_STREAMS: u32 = 1024;
+
+/// What it takes to keep a chunk of a body, besides its bytes.
+const CHUNK_OVERHEAD: usize = 128;
+
+/// A call keeps room for this many chunks, which its fixed charge covers.
+const USUAL_CHUNKS: usize = 64;
+
+/// Runs until the connection ends.
+pub(super) async fn serve(session: &Arc<Session>, wire: Metered) -> Result<(), h2::Error> {
+    let (heard, is_bank) = (wire.heard.clone(), session.visitor.is_bank());
+    let handshake = h2::server::Builder::new()
+        .initial_window_size(STREAM_WINDOW)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .max_frame_size(if is_bank { BANK_MAX_FRAME } else { OPERATOR_MAX_FRAME })
+        .max_concurrent_streams(if is_bank { BANK_MAX_STREAMS } else { OPERATOR_MAX_STREAMS })
+        // The library answers for itself beyond this. Leave room for our own limit, whose refusals are counted.
+        .max_header_list_size(2 * MAX_HEADER_BYTES as u32)
+        .handshake(wire);
+    let Ok(connection) = timeout(SILENCE, handshake).await else { return Ok(()) };
+    let mut connection = connection?;
+    let pings = connection.ping_pong().expect("it has not been taken before");
+    let accept = async {
+        while let Some((mut request, respond)) = connection.accept().await.transpose()? {
+            let (session, admission) = (session.clone(), session.admit(&mut request));
+            tokio::spawn(async move {
+                let (head, stream) = request.into_parts();
+                let (mut receiver, body) = Receiver::new(stream, &session);
+                let call = pin!(answer(respond, session.route(admission, Request::from_parts(head, body))));
+                session.run(pin!(receiver.feed(call))).await.ok();
+            });
+        }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        ended = accept => ended,
+        () = keep_alive(pings, &heard) => Ok(()),
+    }
+}
+
+/// Ends when the other end has been silent, and stays silent after a ping.
+async fn keep_alive(mut pings: PingPong, heard: &AtomicBool) {
+    loop {
+        sleep(SILENCE).await;
+        if !heard.swap(false, Relaxed) {
+            let mut pong = pin!(pings.ping(Ping::opaque()));
+            while timeout(SILENCE, &mut pong).await.is_err() {
+                if !heard.swap(false, Relaxed) {
+                    return;
+                }
+            }
+        }
+    }
+}
+
+/// Sends a call's answer. The call is dropped as soon as its caller cancels it.
+async fn answer<B: Body<Data = Unsent> + Unpin>(
+    mut respond: SendResponse<Unsent>,
+    response: impl Future<Output = Response<B>>,
+) -> Result<(), h2::Error> {
+    let (mut head, mut body) = tokio::select! {
+        biased;
+        response = response => response.into_parts(),
+        reset = poll_fn(|context| respond.poll_reset(context)) => return Err(reset?.into()),
+    };
+    let mut has_ended = body.is_end_stream();
+    if let Some(length) = body.size_hint().exact().filter(|_| !has_ended) {
+        head.headers.insert(CONTENT_LENGTH, length.into());
+    }
+    let mut stream = respond.send_response(Response::from_parts(head, ()), has_ended)?;
+    while !has_ended {
+        let next = poll_fn(|context| match stream.poll_reset(context) {
+            Poll::Ready(reset) => Poll::Ready(Err(reset.map_or_else(|error| error, h2::Error::from))),
+            Poll::Pending => Pin::new(&mut body)
+                .poll_frame(context)
+                .map(|frame| frame.transpose().map_err(|_| Reason::INTERNAL_ERROR.into())),
+        });
+        match next.await?.map(Frame::into_data) {
+            Some(Ok(data)) => {
+                has_ended = body.is_end_stream();
+                wait_for_window(&mut stream).await?;
+                stream.send_data(data, has_ended)?;
+            }
+            Some(Err(trailers)) => return stream.send_trailers(trailers.into_trailers().unwrap_or_default()),
+            None => return stream.send_data(Unsent::default(), true),
+        }
+    }
+    Ok(())
+}
+
+/// Claiming a single byte leaves the connection's window to the other streams. `send_data` claims the rest.
+async fn wait_for_window(stream: &mut SendStream<Unsent>) -> Result<(), h2::Error> {
+    stream.reserve_capacity(1);
+    while stream.capacity() == 0 {
+        poll_fn(|context| stream.poll_capacity(context)).await.ok_or(Reason::CANCEL)??;
+    }
+    Ok(())
+}
+
+/// What has arrived of a request's body and has not been read.
+struct Received {
+    chunks: VecDeque<Bytes>,
+    /// How many of the first chunks are copies, and what those take.
+    copies: usize,
+    copied_bytes: usize,
+    /// For the copies, and for the chunk that was read last.
+    charge: Charge,
+    end: Option<End>,
+    reader: Option<Waker>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum End {
+    Complete,
+    Broken,
+}
+
+/// The end of a request's body that takes frames from the connection.
+struct Receiver {
+    stream: RecvStream,
+    received: Arc<Mutex<Received>>,
+    is_bank: bool,
+}
+
+/// The end of a request's body that the call reads, perhaps on another task or thread.
+pub struct RequestBody {
+    window: FlowControl,
+    received: Arc<Mutex<Received>>,
+}
+
+impl Receiver {
+    fn new(mut stream: RecvStream, session: &Session) -> (Self, RequestBody) {
+        let received = Arc::new(Mutex::new(Received {
+            chunks: VecDeque::new(),
+            copies: 0,
+            copied_bytes: 0,
+            charge: session.visitor.quota.overdraw(0),
+            end: None,
+            reader: None,
+        }));
+        let body = RequestBody { window: stream.flow_control().clone(), received: received.clone() };
+        (Self { stream, received, is_bank: session.visitor.is_bank() }, body)
+    }
+
+    /// Runs a call, and receives its body meanwhile.
+    async fn feed<Call: Future>(&mut self, mut call: Pin<&mut Call>) -> Call::Output {
+        poll_fn(|context| {
+            self.receive(context);
+            let poll = call.as_mut().poll(context);
+            if self.is_bank && poll.is_pending() {
+                self.received.lock().copy_unread();
+            }
+            poll
+        })
+        .await
+    }
+
+    fn receive(&mut self, context: &mut Context) {
+        let mut received = self.received.lock();
+        let before = (received.chunks.len(), received.end);
+        while received.end.is_none()
+            && let Poll::Ready(next) = self.stream.poll_data(context)
+        {
+            match next {
+                Some(Ok(chunk)) => received.chunks.push_back(chunk),
+                Some(Err(_)) => received.end = Some(End::Broken),
+                None => {
+                    // No call has a use for trailers, and they would stay in the library's buffer.
+                    drop(self.stream.poll_trailers(context));
+                    received.end = Some(End::Complete);
+                }
+            }
+        }
+        if before != (received.chunks.len(), received.end)
+            && let Some(reader) = received.reader.take_if(|reader| !reader.will_wake(context.waker()))
+        {
+            reader.wake();
+        }
+    }
+}
+
+impl Drop for Receiver {
+    fn drop(&mut self) {
+        let mut received = self.received.lock();
+        received.end = Some(End::Broken);
+        received.chunks.clear();
+        received.reader.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+impl Received {
+    /// Replaces the new chunks by one copy, which lets go of the connection's buffers.
+    fn copy_unread(&mut self) {
+        if self.chunks.len() > self.copies {
+            let copy = Vec::from(self.chunks.split_off(self.copies)).concat();
+            let bytes = copy.len() + CHUNK_OVERHEAD;
+            self.chunks.push_back(copy.into());
+            self.copies += 1;
+            self.copied_bytes += bytes;
+            self.charge.set(self.charge.bytes() + bytes);
+        }
+        self.chunks.shrink_to(USUAL_CHUNKS.max(3 * self.chunks.len()));
+    }
+
+    fn poll_chunk(&mut self, context: &mut Context) -> Poll<Option<io::Result<Bytes>>> {
+        // The reader is done with the last chunk, or has charged for it itself.
+        self.charge.set(self.copied_bytes);
+        if let Some(chunk) = self.chunks.pop_front() {
+            if self.copies > 0 {
+                self.copies -= 1;
+                self.copied_bytes -= chunk.len() + CHUNK_OVERHEAD;
+            }
+            return Poll::Ready(Some(Ok(chunk)));
+        }
+        match self.end {
+            Some(End::Complete) => Poll::Ready(None),
+            Some(End::Broken) => Poll::Ready(Some(Err(io::ErrorKind::ConnectionReset.into()))),
+            None => {
+                self.reader.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
+                Poll::Pending
+            }
+        }
+    }
+}
+
+impl Body for RequestBody {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        let chunk = ready!(self.received.lock().poll_chunk(context));
+        Poll::Ready(chunk.map(|chunk| {
+            let chunk = chunk?;
+            self.window.release_capacity(chunk.len()).ok();
+            Ok(Frame::data(chunk))
+        }))
+    }
+}

@@ -1,0 +1,169 @@
+//! What stands between a client's socket and HTTP: it counts bytes, and applies a bank's connection limits.
+//!
+//! The HTTP/2 library handles pings, resets and the like without telling us, and reads for as long as there is
+//! something to read. So for a bank, [`Metered`] looks at the frames as they pass (see [`frames`](super::frames)),
+//! and slows its reading down. It also charges for what the libraries queue while the bank does not read.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::Instant;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::time::Sleep;
+
+use super::Visitor;
+use super::frames::FrameScanner;
+use super::quota::Charge;
+use crate::security::Wire;
+
+/// How every HTTP/2 connection begins, and no HTTP/1 request.
+const HTTP2_START: [u8; 4] = *b"PRI ";
+
+/// A bank's connection lets other tasks run after so many reads, or so many frames.
+const READS_IN_A_ROW: u32 = 8;
+const FRAMES_IN_A_ROW: u32 = 128;
+
+/// What can wait in TLS, in HTTP/2 and in the kernel while a bank does not read, besides the bodies of answers:
+/// mostly the headers of a full connection's finished calls.
+const STALLED_BYTES: usize = 512 << 10;
+
+/// A client's connection, with its use accounted for.
+pub struct Metered {
+    wire: Box<dyn Wire>,
+    visitor: Visitor,
+    /// The first bytes, which were read to tell the protocol, and have yet to be passed on.
+    start: Vec<u8>,
+    /// Set whenever something is read. The keep-alive clears it.
+    pub heard: Arc<AtomicBool>,
+    /// For a bank that speaks HTTP/2.
+    scanner: Option<FrameScanner>,
+    reads_in_a_row: u32,
+    frames_in_a_row: u32,
+    /// Until the bank may send control frames again.
+    pause: Option<Pin<Box<Sleep>>>,
+    header_table: Charge,
+    stalled: Charge,
+}
+
+impl Metered {
+    /// Waits for the first bytes. Also says whether they are HTTP/2.
+    pub(super) async fn open(mut wire: Box<dyn Wire>, visitor: Visitor) -> io::Result<(Self, bool)> {
+        let mut start = [0; HTTP2_START.len()];
+        wire.read_exact(&mut start).await?;
+        let is_http2 = start == HTTP2_START;
+        let metered = Self {
+            wire,
+            start: start.into(),
+            heard: Arc::default(),
+            scanner: (is_http2 && visitor.is_bank()).then(FrameScanner::default),
+            reads_in_a_row: 0,
+            frames_in_a_row: 0,
+            pause: None,
+            header_table: visitor.quota.overdraw(0),
+            stalled: visitor.quota.overdraw(0),
+            visitor,
+        };
+        Ok((metered, is_http2))
+    }
+
+    fn poll_may_read(&mut self, context: &mut Context) -> Poll<()> {
+        if let Some(pause) = &mut self.pause {
+            ready!(pause.as_mut().poll(context));
+            self.pause = None;
+        }
+        if self.reads_in_a_row >= READS_IN_A_ROW || self.frames_in_a_row >= FRAMES_IN_A_ROW {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        Poll::Ready(())
+    }
+
+    fn poll_wire(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if !self.start.is_empty() {
+            let count = self.start.len().min(buffer.remaining());
+            buffer.put_slice(self.start.drain(..count).as_slice());
+            return Poll::Ready(Ok(()));
+        }
+        ready!(self.poll_may_read(context));
+        Pin::new(&mut self.wire).poll_read(context, buffer)
+    }
+
+    fn on_read(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let metrics = self.visitor.quota.metrics();
+        metrics.received_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        self.heard.store(true, Relaxed);
+        self.reads_in_a_row += u32::from(self.visitor.is_bank());
+        let Some(scanner) = &mut self.scanner else { return Ok(()) };
+
+        let seen = scanner.scan(bytes).map_err(|reason| {
+            metrics.refused(reason);
+            io::Error::other(reason)
+        })?;
+        self.frames_in_a_row += seen.frames;
+        self.header_table.set(scanner.header_table_bytes());
+        if seen.control_frames > 0
+            && let Some(until) = self.visitor.limits.spend_control_frames(seen.control_frames, Instant::now())
+        {
+            metrics.refused(seen.control_reason);
+            self.pause = Some(Box::pin(tokio::time::sleep_until(until.into())));
+        }
+        Ok(())
+    }
+
+    fn on_write(&mut self, poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        match poll {
+            Poll::Ready(Ok(bytes)) => {
+                self.visitor.quota.metrics().sent_bytes.fetch_add(bytes as u64, Relaxed);
+            }
+            Poll::Pending if self.visitor.is_bank() => self.stalled.set(STALLED_BYTES),
+            _ => {}
+        }
+        poll
+    }
+}
+
+impl AsyncRead for Metered {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        if self.poll_wire(cx, buffer)?.is_pending() {
+            self.reads_in_a_row = 0;
+            self.frames_in_a_row = 0;
+            return Poll::Pending;
+        }
+        Poll::Ready(self.on_read(&buffer.filled()[before..]))
+    }
+}
+
+impl AsyncWrite for Metered {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let poll = Pin::new(&mut self.wire).poll_write(cx, bytes);
+        self.on_write(poll)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let poll = Pin::new(&mut self.wire).poll_write_vectored(cx, slices);
+        self.on_write(poll)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.wire.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        let poll = Pin::new(&mut self.wire).poll_flush(cx);
+        let is_stalled = poll.is_pending() && self.visitor.is_bank();
+        self.stalled.set(if is_stalled { STALLED_BYTES } else { 0 });
+        poll
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.wire).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,61 @@
+//! Lets any number of callers ask for the replica's status at a bounded cost to the driver.
+//!
+//! `GetStatus`, health checks and the probes all want the status, and the driver works it out on the thread that
+//! commits. So each thread that serves them has one task that asks the driver, and its callers share the answers.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mendlog_replica::Status;
+use tokio::runtime;
+use tokio::sync::{Notify, watch};
+
+use crate::Handle;
+
+/// The least time between one thread's questions to the driver.
+const PAUSE: Duration = Duration::from_millis(1);
+
+/// One thread's source of the replica's status. Clones share it.
+#[derive(Clone)]
+pub struct StatusCache {
+    wanted: Arc<Notify>,
+    /// The newest status, and when it was asked for.
+    latest: watch::Receiver<Option<(Instant, Arc<Status>)>>,
+}
+
+impl StatusCache {
+    /// Starts the task that asks the driver, on `runtime`.
+    pub fn start(replica: Handle, runtime: &runtime::Handle) -> Self {
+        let (publish, latest) = watch::channel(None);
+        let cache = Self { wanted: Arc::default(), latest };
+        let wanted = cache.wanted.clone();
+        runtime.spawn(async move {
+            loop {
+                wanted.notified().await;
+                let asked = Instant::now();
+                publish.send_replace(Some((asked, Arc::new(replica.status().await))));
+                tokio::time::sleep(PAUSE).await;
+            }
+        });
+        cache
+    }
+
+    /// A status that was worked out after this call began.
+    pub async fn fresh(&self) -> Arc<Status> {
+        self.no_older_than(Duration::ZERO).await
+    }
+
+    /// A status that was worked out at most `age` before this call began.
+    pub async fn no_older_than(&self, age: Duration) -> Arc<Status> {
+        let (began, mut latest) = (Instant::now(), self.latest.clone());
+        loop {
+            if let Some((asked, status)) = &*latest.borrow_and_update()
+                && *asked + age >= began
+            {
+                return status.clone();
+            }
+            self.wanted.notify_one();
+            latest.changed().await.expect("the task runs for as long as the process");
+        }
+    }
+}
