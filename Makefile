@@ -8,7 +8,7 @@ export CARGO_INCREMENTAL ?= 0
 export CARGO_PROFILE_DEV_DEBUG ?= false
 export CARGO_PROFILE_DEV_CODEGEN_UNITS ?= 1
 
-.PHONY: build test evaluation planted-bugs patches fmt clippy proto rust python alerts console binary
+.PHONY: build test attacks evaluation planted-bugs patches fmt clippy proto rust python alerts console binary
 .NOTPARALLEL:
 
 build:
@@ -20,6 +20,10 @@ test: fmt patches proto alerts clippy rust python console
 # PAR's evaluation in full, and proof that the tests can fail. docs/evaluation.md tells of both.
 evaluation:
 	cargo run --release --locked --package mendlog-sim --example evaluation
+
+# Hostile banks and strangers against six replicas. docs/security.md tells of it.
+attacks:
+	cargo test --release --locked --package mendlog --test cli attacks::benchmark -- --ignored --nocapture
 
 planted-bugs:
 	scripts/planted-bugs.sh

@@ -112,8 +112,9 @@ impl Cluster {
     }
 
     pub fn formatted(replicas: usize) -> Self {
+        let parent = std::env::var_os("TEST_CLUSTERS_DIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
         let cluster = Self {
-            root: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
+            root: TempDir::new_in(parent).unwrap(),
             ports: ports(),
             children: (0..replicas).map(|_| None).collect(),
             flags: Box::new(|_| vec!["--insecure".into()]),
@@ -214,6 +215,10 @@ impl Cluster {
             assert!(self.children[replica].replace(child).is_none(), "replica {replica} was running");
         }
         self
+    }
+
+    pub fn pid(&self, replica: usize) -> u32 {
+        self.children[replica].as_ref().expect("it is running").id()
     }
 
     pub fn signal(&self, replica: usize, which: Signal) {

@@ -1,6 +1,7 @@
 //! Tests of the `mendlog` binary, against real processes, sockets and files.
 
 mod api;
+mod attacks;
 mod bench;
 mod certificates;
 mod cluster;

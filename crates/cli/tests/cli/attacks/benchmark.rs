@@ -1,0 +1,165 @@
+//! Measures each attack on six replicas with TLS. `make attacks` runs it.
+//!
+//! The attackers aim at the primary, where an honest bank also pays, places holds, and opens new connections.
+//! These variables change the run:
+//!
+//! - `ATTACKS`: names, with commas between. The default is `none`, which attacks nothing, and then all.
+//! - `ATTACK_BANKS`: how many banks attack at once. The default is 8.
+//! - `ATTACK_SECONDS`: how long the honest bank is measured under each. The default is 10.
+//! - `TEST_CLUSTERS_DIR`: where the replicas keep their data.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use mendlog_client::{AccountId, Client, Options, Transfer, TransferKind};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::catalog::{ALL, Attack};
+use super::{HONEST, Running, cluster_of, evidence, get, peak_memory};
+
+const MAX_MEMORY_MIB: u64 = 1024;
+const MAX_P99: Duration = Duration::from_millis(50);
+const MAX_LATENESS: Duration = Duration::from_secs(1);
+
+const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// An honest call that takes longer than this has failed.
+const DEADLINE: Duration = Duration::from_secs(2);
+
+const NO_ATTACK: Attack =
+    Attack { name: "none", has_certificate: false, reasons: &[], run: |_| Box::pin(async {}) };
+
+/// The waits of one kind of call, each counted from when it was due.
+struct Waits {
+    sorted: Vec<Duration>,
+    failed: usize,
+}
+
+impl Waits {
+    /// Makes calls at a steady rate, whether or not earlier ones have been answered.
+    async fn measure<F>(per_second: u32, seconds: u32, call: impl Fn(u32) -> F) -> Self
+    where
+        F: Future<Output = bool> + Send + 'static,
+    {
+        let (began, mut calls) = (Instant::now(), JoinSet::new());
+        for number in 0..per_second * seconds {
+            let due = began + Duration::from_secs(number.into()) / per_second;
+            sleep_until(due).await;
+            let call = timeout(DEADLINE, call(number));
+            calls.spawn(async move { (call.await == Ok(true), due.elapsed()) });
+        }
+        let calls = calls.join_all().await;
+        let mut sorted: Vec<_> = calls.iter().map(|&(_, wait)| wait).collect();
+        sorted.sort();
+        Self { sorted, failed: calls.iter().filter(|&&(succeeded, _)| !succeeded).count() }
+    }
+
+    fn percentile(&self, percent: usize) -> Duration {
+        self.sorted[self.sorted.len() * percent / 100]
+    }
+}
+
+/// Single payments, with a hold in every twenty and a batch of 300 in every fifty.
+async fn pay(client: Client, number: u32) -> bool {
+    let (from, to) = (AccountId(1), AccountId(2));
+    let transfers = match number % 100 {
+        1 | 51 => (0..300).map(|_| Transfer::new(from, to, 1)).collect(),
+        n if n % 20 == 0 => vec![Transfer::hold(from, to, 1, HOLD_TIMEOUT)],
+        _ => vec![Transfer::new(from, to, 1)],
+    };
+    client.submit(transfers).await.is_ok_and(|receipts| receipts.all_accepted().is_ok())
+}
+
+/// By the log's own times, how late the honest bank's latest hold expired. `None` if one has not.
+async fn worst_lateness(client: &Client) -> Option<Duration> {
+    let (mut feed, mut open, mut worst) = (client.read_log(0), HashMap::new(), Duration::ZERO);
+    while let Some(page) = feed.next().await.ok()? {
+        for entry in page {
+            let Some(transfer) = entry.transfer() else { continue };
+            if let TransferKind::Hold { .. } = transfer.kind
+                && transfer.debit == AccountId(1)
+            {
+                open.insert(transfer.id, entry.time);
+            } else if let Some(placed) = transfer.kind.hold_id().and_then(|hold| open.remove(&hold)) {
+                worst = worst.max(Duration::from_nanos(entry.time - placed).saturating_sub(HOLD_TIMEOUT));
+            }
+        }
+    }
+    open.is_empty().then_some(worst)
+}
+
+/// Prints the attack's row, and says whether all is within its limit.
+async fn measure(attack: &Attack, banks: u32, seconds: u32) -> bool {
+    let mut cluster = cluster_of(6, 1 + banks).await;
+    let primary = cluster.settle().await;
+    let (address, http) = (cluster.address(primary), cluster.http_address(primary));
+    let options = Options { deadline: DEADLINE, ..cluster.options_of(HONEST) };
+    let connect = || Client::new([&address], options.clone()).unwrap();
+    let honest = connect();
+    assert!(pay(honest.clone(), 2).await);
+
+    let running = Running::start(attack, &cluster, primary, 2..=1 + banks);
+    let (payments, connections, probes) = tokio::join!(
+        Waits::measure(1000, seconds, |number| pay(honest.clone(), number)),
+        Waits::measure(10, seconds, |_| pay(connect(), 2)),
+        Waits::measure(20, seconds, |_| {
+            let http = http.clone();
+            async move { get(&http, "/livez").await.is_ok() }
+        }),
+    );
+    sleep(HOLD_TIMEOUT + MAX_LATENESS).await;
+    let page = get(&http, "/metrics").await.unwrap_or_default();
+    drop(running);
+
+    let named: Result<Vec<_>, _> = (2..=1 + banks).map(|bank| evidence(&page, attack, bank)).collect();
+    let lateness = worst_lateness(&cluster.client_as(HONEST)).await;
+    let memory = cluster.all().map(|replica| peak_memory(cluster.pid(replica))).max().unwrap();
+    let failed = payments.failed + connections.failed + probes.failed;
+    let passed = memory < MAX_MEMORY_MIB
+        && payments.percentile(99) < MAX_P99
+        && failed == 0
+        && lateness.is_some_and(|lateness| lateness < MAX_LATENESS)
+        && named.is_ok();
+    let millis = |wait: Duration| format!("{:.1}", wait.as_secs_f64() * 1e3);
+    print_row([
+        attack.name,
+        &memory.to_string(),
+        &millis(payments.percentile(50)),
+        &millis(payments.percentile(99)),
+        &millis(connections.percentile(99)),
+        &format!("{}/{}/{}", payments.failed, connections.failed, probes.failed),
+        &lateness.map_or("never".to_owned(), millis),
+        if passed { "ok" } else { "FAILED" },
+        &named.map_or_else(|why| why, |mut all| all.remove(0)),
+    ]);
+    passed
+}
+
+fn print_row([name, memory, p50, p99, connect, failed, late, verdict, named]: [&str; 9]) {
+    println!(
+        "{name:36} {memory:>5} {p50:>7} {p99:>7} {connect:>8} {failed:>10} {late:>7}  {verdict:7} {named}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a benchmark: run it with `make attacks`"]
+async fn all_attacks() {
+    let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().expect(name));
+    let (banks, seconds) = (number("ATTACK_BANKS", 8), number("ATTACK_SECONDS", 10));
+    let chosen = std::env::var("ATTACKS").unwrap_or_default();
+    let is_chosen = |attack: &&Attack| chosen.is_empty() || chosen.split(',').any(|name| name == attack.name);
+
+    println!(
+        "\n{banks} hostile banks, {seconds} s each. Memory is the largest replica's peak, and times are in ms."
+    );
+    println!("Failures are of payments, of new connections, and of /livez.\n");
+    print_row(["attack", "MiB", "p50", "p99", "connect", "failures", "expiry", "", "named in the metrics"]);
+    let mut failures = Vec::new();
+    for attack in [&NO_ATTACK].into_iter().chain(ALL).filter(is_chosen) {
+        if !measure(attack, banks, seconds).await {
+            failures.push(attack.name);
+        }
+    }
+    assert!(failures.is_empty(), "{failures:?}");
+}

@@ -1,0 +1,245 @@
+//! The attacks. Each entry becomes a test, and a row of the benchmark.
+//!
+//! An entry names who attacks, a `bank` or a `stranger` with no certificate, and the reasons of which
+//! `mendlog_refusals_total` must show one. A bank that breaks no limit must stand out by its busy time instead.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use mendlog_client::AccountId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::sleep;
+
+use super::wire::Answers::{NoWindow, Read, Stalled};
+use super::wire::*;
+
+pub struct Attack {
+    pub name: &'static str,
+    pub has_certificate: bool,
+    pub reasons: &'static [&'static str],
+    /// Goes on until it is dropped.
+    pub run: fn(Attacker) -> BoxFuture<'static, ()>,
+}
+
+macro_rules! attacks {
+    ($($(#[$doc:meta])* $who:ident $name:ident $reasons:tt |$attacker:ident| $body:block)*) => {
+        pub const ALL: &[Attack] = &[$($name::ATTACK),*];
+
+        $($(#[$doc])*
+        pub mod $name {
+            use super::*;
+
+            pub const ATTACK: Attack = Attack {
+                name: stringify!($name),
+                has_certificate: matches!(stringify!($who).as_bytes(), b"bank"),
+                reasons: &$reasons,
+                run: |$attacker| Box::pin(async move { $body }),
+            };
+
+            #[tokio::test]
+            async fn is_withstood() {
+                crate::attacks::assert_withstands(&ATTACK).await;
+            }
+        })*
+    };
+}
+
+const CREATE_TRANSFERS: &str = "mendlog.v1.LedgerService/CreateTransfers";
+const STREAM_TRANSFERS: &str = "mendlog.v1.LedgerService/StreamTransfers";
+const GET_ACCOUNTS: &str = "mendlog.v1.LedgerService/GetAccounts";
+const READ_LOG: &str = "mendlog.v1.LedgerService/ReadLog";
+const GET_STATUS: &str = "mendlog.v1.ReplicaService/GetStatus";
+const WATCH_HEALTH: &str = "grpc.health.v1.Health/Watch";
+const REFLECTION: &str = "grpc.reflection.v1.ServerReflection/ServerReflectionInfo";
+
+const GRPC: &str = "application/grpc";
+const JSON: &str = "application/json";
+
+const ENDLESS: u32 = u32::MAX;
+const FOUR_MIB: usize = (4 << 20) - 100;
+
+/// Thirty bytes that ask for the API's whole description.
+fn reflection_request() -> Vec<u8> {
+    prefixed(b"\x22\x18mendlog.v1.LedgerService")
+}
+
+/// Sends `bytes`, and waits for the first byte of an answer or for the end.
+async fn knock(source: Ipv4Addr, port: SocketAddr, bytes: &[u8]) -> io::Result<()> {
+    let mut socket = dial(source, port).await?;
+    socket.write_all(bytes).await?;
+    socket.read(&mut [0]).await.map(drop)
+}
+
+attacks! {
+    /// 4 KiB on the wire are 4 MiB once decompressed.
+    bank gzip_bombs ["unimplemented"] |attacker| {
+        let bomb = gzip(&[&b"\x08\x01\x7a\x80\x80\xff\x01"[..], &vec![0; 0x3f_c000]].concat());
+        let message = [&[1], &prefixed(&bomb)[1..]].concat();
+        let encoding = field("grpc-encoding", "gzip");
+        let frames = |id| [head(id, GET_ACCOUNTS, GRPC, &encoding), frame(DATA, END_STREAM, id, &message)].concat();
+        attacker.http2(4, 256, Read, frames).await
+    }
+
+    bank calls_with_no_body ["open_calls"] |attacker| {
+        attacker.http2(60, 1024, Read, |id| head(id, CREATE_TRANSFERS, GRPC, &[])).await
+    }
+
+    /// Each byte is a whole header, taken from HPACK's static table.
+    bank header_references ["headers_too_large"] |attacker| {
+        attacker.http2(60, 1024, Read, |id| head(id, CREATE_TRANSFERS, GRPC, &[0x80 | 19; 400])).await
+    }
+
+    /// The same, but each call is just within the limit on headers.
+    bank header_references_within_the_limit ["memory_quota", "memory_pool"] |attacker| {
+        attacker.http2(60, 1024, Read, |id| head(id, CREATE_TRANSFERS, GRPC, &[0x80 | 19; 200])).await
+    }
+
+    bank unfinished_headers ["headers_too_large"] |attacker| {
+        let huge_value = [&[0, 1, b'x', 0x7f, 0xff, 0xff, 0x7f][..], &[b'a'; 16_000]].concat();
+        let more = |id| frame(CONTINUATION, 0, id, &[b'a'; MAX_FRAME]).repeat(4);
+        attacker.http2(60, 1, Read, |id| [frame(HEADERS, 0, id, &huge_value), more(id)].concat()).await
+    }
+
+    /// Each `:path` that goes into HPACK's table keeps alive the buffer that it arrived in.
+    bank header_table_pinning ["memory_overdraft", "memory_quota", "memory_pool"] |attacker| {
+        let block = [&b"\x83\x87\x44\x01/"[..], &field(":authority", "x"), &[0x80 | 19; 10]].concat();
+        let junk = frame(UNKNOWN, 0, 0, &[0; MAX_FRAME]);
+        let frames = |id| [frame(HEADERS, END_HEADERS | END_STREAM, id, &block), junk.clone()].concat();
+        attacker.http2(60, 110, Read, frames).await
+    }
+
+    bank half_sent_requests ["memory_quota", "memory_pool"] |attacker| {
+        let start = &prefixed(&vec![0; FOUR_MIB])[..1 << 20];
+        let method = |id| if id % 4 == 1 { CREATE_TRANSFERS } else { STREAM_TRANSFERS };
+        attacker.http2(60, 7, Read, |id| [head(id, method(id), GRPC, &[]), data(id, start)].concat()).await
+    }
+
+    bank half_sent_http1_requests ["memory_quota", "memory_pool"] |attacker| {
+        attacker.http1(60, &post(CREATE_TRANSFERS, JSON, FOUR_MIB, &vec![b' '; FOUR_MIB - 1])).await
+    }
+
+    /// The streams cannot answer, so they stop reading, and the windows fill.
+    bank full_windows ["memory_quota", "memory_pool", "memory_overdraft"] |attacker| {
+        let requests = reflection_request().repeat(60_000);
+        attacker.http2(60, 4, NoWindow, |id| [head(id, REFLECTION, GRPC, &[]), data(id, &requests)].concat()).await
+    }
+
+    /// Each byte of the body shares a buffer with a large frame that means nothing.
+    bank buffer_pinning ["control_frame_rate", "memory_quota"] |attacker| {
+        let pair = [frame(DATA, 0, 1, b" "), frame(UNKNOWN, 0, 0, &[0; MAX_FRAME - 100])].concat();
+        let frames = |id| if id == 1 { head(1, CREATE_TRANSFERS, JSON, &[]) } else { pair.repeat(10) };
+        attacker.http2(16, 400, Read, frames).await
+    }
+
+    /// 20 KB of request have most of a megabyte of answer.
+    bank unread_answers ["memory_quota", "memory_overdraft", "memory_pool"] |attacker| {
+        let request = serde_json::json!({"ids": vec![attacker.bank; 10_000]}).to_string();
+        attacker.http2(30, 200, NoWindow, |id| call(id, GET_ACCOUNTS, JSON, request.as_bytes())).await
+    }
+
+    bank stalled_connections ["memory_overdraft", "memory_reclaimed"] |attacker| {
+        let requests = reflection_request().repeat(100);
+        attacker.http2(60, 256, Stalled, |id| [head(id, REFLECTION, GRPC, &[]), data(id, &requests)].concat()).await
+    }
+
+    /// Three bytes decode to a whole transfer.
+    bank json_of_empty_objects ["invalid_argument"] |attacker| {
+        let body = format!(r#"{{"transfers": [{}{{}}]}}"#, "{},".repeat(FOUR_MIB / 3 - 10));
+        attacker.http1(4, &post(CREATE_TRANSFERS, JSON, body.len(), body.as_bytes())).await
+    }
+
+    /// Two bytes do.
+    bank protobuf_of_empty_messages ["invalid_argument"] |attacker| {
+        let body = b"\x1a\x00".repeat(FOUR_MIB / 2);
+        attacker.http1(2, &post(CREATE_TRANSFERS, "application/proto", body.len(), &body)).await
+    }
+
+    bank health_watches ["open_calls"] |attacker| {
+        attacker.http2(60, 1024, Read, |id| call(id, WATCH_HEALTH, GRPC, &prefixed(&[]))).await
+    }
+
+    bank many_feeds ["open_calls", "memory_quota", "memory_pool", "open_feeds"] |attacker| {
+        attacker.http2(60, 256, NoWindow, |id| call(id, READ_LOG, "application/grpc+json", &prefixed(br#"{"follow": true}"#))).await
+    }
+
+    bank status_flood [] |attacker| {
+        attacker.http1(60, &post(GET_STATUS, JSON, 2, b"{}")).await
+    }
+
+    /// Ordinary reads, as fast as they are answered.
+    bank read_flood [] |attacker| {
+        let read = |_| async { attacker.client.account(AccountId(attacker.bank.into())).await.map(drop).map_err(io::Error::other) };
+        keep_up(200, read).await
+    }
+
+    bank ping_flood ["ping_rate"] |attacker| {
+        attacker.http2(16, ENDLESS, Read, |_| frame(PING, 0, 0, &[0; 8]).repeat(1000)).await
+    }
+
+    bank settings_flood ["control_frame_rate"] |attacker| {
+        attacker.http2(16, ENDLESS, Read, |_| frame(SETTINGS, 0, 0, &[]).repeat(1000)).await
+    }
+
+    bank rapid_resets ["reset_rate", "http2_abuse"] |attacker| {
+        let cancel = |id| frame(RST_STREAM, 0, id, &8_u32.to_be_bytes());
+        attacker.http2(16, ENDLESS, Read, |id| [call(id, GET_STATUS, JSON, b"{}"), cancel(id)].concat()).await
+    }
+
+    bank idle_connections ["bank_connections"] |attacker| {
+        attacker.http2(1000, 0, Read, |_| Vec::new()).await
+    }
+
+    bank reconnect_flood ["handshake_rate"] |attacker| {
+        keep_up(16, |_| async { attacker.connect().await?.shutdown().await }).await
+    }
+
+    /// As fast as the peer port and the client port take them.
+    stranger hello_flood [] |attacker| {
+        let (hello, ports) = (attacker.hello(), [attacker.peer_port, attacker.client_port]);
+        keep_up(400, |number| knock(SOURCE, ports[number % 2], &hello)).await
+    }
+
+    stranger hello_flood_from_the_honest_address [] |attacker| {
+        let (hello, ports) = (attacker.hello(), [attacker.peer_port, attacker.client_port]);
+        keep_up(64, |number| knock(Ipv4Addr::LOCALHOST, ports[number % 2], &hello)).await
+    }
+
+    stranger hello_flood_from_many_addresses ["handshake_queue_full"] |attacker| {
+        let (hello, ports) = (attacker.hello(), [attacker.peer_port, attacker.client_port]);
+        let next = AtomicU16::new(0);
+        let source = || Ipv4Addr::from_bits(0x7f01_0000 + u32::from(next.fetch_add(1, Relaxed)));
+        keep_up(4400, |number| knock(source(), ports[number % 2], &hello)).await
+    }
+
+    /// From the honest address, at all three ports, and opened again as soon as they are closed.
+    stranger silent_sockets ["handshake_queue_full"] |attacker| {
+        let ports = [attacker.peer_port, attacker.http_port, attacker.client_port, attacker.client_port];
+        keep_up(4400, |number| knock(Ipv4Addr::LOCALHOST, ports[number % 4], b"")).await
+    }
+
+    stranger unfinished_handshakes ["handshake_queue_full"] |attacker| {
+        // Four records of a hello that claims to be 64 KiB long.
+        let record = |start: &[u8]| [&[0x16, 3, 1, 0x3e, 0x80], start, &vec![0; 16_000 - start.len()]].concat();
+        let start = [record(&[1, 0, 0xff, 0xff]), record(&[]).repeat(3)].concat();
+        let ports = [attacker.peer_port, attacker.client_port];
+        keep_up(1200, |number| knock(SOURCE, ports[number % 2], &start)).await
+    }
+
+    /// Most of them never finish their requests, and the rest read nothing.
+    stranger slow_scrapers ["handshake_queue_full"] |attacker| {
+        keep_up(1500, |number| async move {
+            let request = b"GET /metrics HTTP/1.1\r\nhost: x\r\n\r\n";
+            if number % 4 != 0 {
+                return knock(SOURCE, attacker.http_port, &request[..20]).await;
+            }
+            let mut socket = dial(SOURCE, attacker.http_port).await?;
+            socket.write_all(request).await?;
+            sleep(Duration::from_millis(100)).await;
+            Ok(())
+        })
+        .await
+    }
+}

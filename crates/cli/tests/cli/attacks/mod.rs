@@ -1,0 +1,196 @@
+//! Hostile banks and strangers against real replicas.
+//!
+//! [`catalog`] has the attacks. Each is a quick test here, which shows that the replica refuses the attacker by
+//! name, stays small, and goes on serving. [`benchmark`] runs the same attacks for longer, and measures them.
+
+mod benchmark;
+mod catalog;
+mod wire;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::process::Command;
+use std::time::Duration;
+
+use mendlog_client::{Account, AccountId, Transfer};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::cluster::{Cluster, eventually};
+use crate::curl;
+use catalog::Attack;
+use wire::Attacker;
+
+/// Bank 1 is honest, and the attackers follow it. Bank N owns account N.
+const HONEST: &str = "certs/bank-1";
+
+/// A started cluster with TLS, and certificates and accounts for banks 1 to `banks`.
+async fn cluster_of(replicas: usize, banks: u32) -> Cluster {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+    let cluster = Cluster::secure(replicas).await;
+    for bank in 4..=banks {
+        cluster
+            .run(&format!("certs --cluster {} --dir certs --issue bank-{bank}", crate::cluster::NAME))
+            .assert_ok();
+        let account = Account::new(AccountId(bank.into()), bank, "GBP").with_overdraft_limit(1 << 40);
+        cluster.client().create_accounts(vec![account]).await.unwrap().all_accepted().unwrap();
+    }
+    cluster
+}
+
+/// An attack under way, on threads of its own. It ends when this is dropped.
+struct Running(Option<Runtime>);
+
+impl Running {
+    fn start(attack: &Attack, cluster: &Cluster, replica: usize, banks: RangeInclusive<u32>) -> Self {
+        let threads = banks.clone().count().min(4);
+        let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build().unwrap();
+        let _inside = runtime.enter();
+        // Strangers are not counted in banks.
+        for bank in banks.take(if attack.has_certificate { usize::MAX } else { 1 }) {
+            runtime.spawn((attack.run)(Attacker::new(cluster, replica, bank)));
+        }
+        Self(Some(runtime))
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+/// The body of a page on a replica's `--http` port, if its status is 200.
+async fn get(address: &str, path: &str) -> Result<String, String> {
+    let fetch = async {
+        let (mut socket, mut answer) = (TcpStream::connect(address).await?, String::new());
+        socket.write_all(format!("GET {path} HTTP/1.1\r\nhost: x\r\n\r\n").as_bytes()).await?;
+        socket.read_to_string(&mut answer).await.map(|_| answer)
+    };
+    let answer = fetch.await.map_err(|error| error.to_string())?;
+    let body = answer.strip_prefix("HTTP/1.1 200").and_then(|rest| rest.split_once("\r\n\r\n"));
+    body.map(|(_, body)| body.to_owned()).ok_or(answer.clone())
+}
+
+/// One metric's values for a bank, by `reason`. That is empty for a metric with no such label.
+fn samples(page: &str, metric: &str, bank: &str) -> BTreeMap<String, f64> {
+    let (name, label) = (format!("mendlog_{metric}{{"), format!("bank=\"{bank}\""));
+    let sample = |line: &str| {
+        let reason = line.split_once("reason=\"").map_or("", |(_, rest)| rest.split('"').next().unwrap());
+        (reason.to_owned(), line.rsplit(' ').next().unwrap().parse().unwrap())
+    };
+    page.lines().filter(|line| line.starts_with(&name) && line.contains(&label)).map(sample).collect()
+}
+
+/// What the metrics show of an attack by `bank`, if they show what they should.
+fn evidence(page: &str, attack: &Attack, bank: u32) -> Result<String, String> {
+    let label = if attack.has_certificate { bank.to_string() } else { "none".to_owned() };
+    let refusals = samples(page, "refusals_total", &label);
+    let busy = |bank: &str| samples(page, "bank_busy_seconds_total", bank).values().sum::<f64>();
+    match attack.reasons.iter().find(|&&reason| refusals.contains_key(reason)) {
+        Some(reason) => Ok(format!("bank={label} {reason}")),
+        None if !attack.reasons.is_empty() => Err(format!("none of {:?} in {refusals:?}", attack.reasons)),
+        None if !attack.has_certificate => Ok("-".to_owned()),
+        None if busy(&label) > 0.05 + busy("1") => Ok(format!("bank={label} busy_seconds")),
+        None => Err(format!("bank {label} does not stand out")),
+    }
+}
+
+/// The most memory that a process has had resident, in MiB.
+fn peak_memory(pid: u32) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10
+}
+
+/// One bank attacks one replica, which must name it, stay small, and serve a bank that connects meanwhile.
+async fn assert_withstands(attack: &Attack) {
+    // The quota lets a bank hold 96 MiB at most. The rest is for the allocator, and for decoding.
+    const MOST_GROWTH_MIB: u64 = 200;
+    let cluster = cluster_of(1, 2).await;
+    let (http, before) = (cluster.http_address(0), peak_memory(cluster.pid(0)));
+    let _attack = Running::start(attack, &cluster, 0, 2..=2);
+
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let assert_small = || {
+        let growth = peak_memory(cluster.pid(0)) - before;
+        assert!(growth < MOST_GROWTH_MIB, "the replica grew by {growth} MiB");
+    };
+    let page = eventually(async || {
+        assert_small();
+        let page = get(&http, "/metrics").await?;
+        evidence(&page, attack, 2).map(|_| page)
+    })
+    .await;
+    for _ in 0..5 {
+        cluster.client_as(HONEST).pay(Transfer::new(AccountId(1), AccountId(2), 1)).await.unwrap();
+        get(&http, "/livez").await.unwrap();
+    }
+    assert_small();
+    assert_eq!(samples(&page, "refusals_total", "1"), BTreeMap::new());
+    if attack.has_certificate && !attack.reasons.is_empty() {
+        let lines = || cluster.log(0).lines().filter(|line| line.contains("bank=2 reason=")).count();
+        eventually(async || (lines() > 0).then_some(()).ok_or("no log line names the bank".into())).await;
+        assert!(lines() < 50, "the attacker fills the log");
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_compressed_in_either_direction_whatever_the_dependencies_turn_on() {
+    let cluster = Cluster::of(1).await;
+    crate::load::open_accounts(&cluster.client()).await;
+    let url = format!("http://{}/mendlog.v1.LedgerService/GetAccounts", cluster.address(0));
+    let request = serde_json::json!({"ids": vec![1; 1000]}).to_string();
+    let post = |header: &str, body: &[u8]| {
+        let mut curl = Command::new("curl");
+        curl.args(["-H", "content-type: application/json", "-H", header, "--data-binary", "@-", &url]);
+        curl::fetch(&mut curl, body).unwrap()
+    };
+
+    for encoding in ["gzip", "zstd", "br", "deflate"] {
+        let (status, _) = post(&format!("content-encoding: {encoding}"), &wire::gzip(request.as_bytes()));
+        assert_eq!(status, 501, "{encoding}");
+        let (status, answer) = post(&format!("accept-encoding: {encoding}"), request.as_bytes());
+        assert_eq!((status, answer[0]), (200, b'{'), "{encoding}");
+    }
+}
+
+#[tokio::test]
+async fn hellos_cost_no_time_on_the_threads_that_serve_banks_and_peers() {
+    let cluster = cluster_of(1, 2).await;
+    let time_on = |threads: &[&str]| -> u64 {
+        let tasks = std::fs::read_dir(format!("/proc/{}/task", cluster.pid(0))).unwrap().flatten();
+        let stats = tasks.filter_map(|task| std::fs::read_to_string(task.path().join("stat")).ok());
+        let named = stats.filter(|stat| threads.iter().any(|name| stat.contains(&format!("({name}"))));
+        // The 14th and 15th fields are the ticks in user mode and in the kernel.
+        named
+            .map(|stat| stat.split(' ').skip(13).take(2).map(|it| it.parse::<u64>().unwrap()).sum::<u64>())
+            .sum()
+    };
+    let (serving, all) = (["live", "bulk", "clients-"], [""]);
+    let before = (time_on(&serving), time_on(&all));
+    let _attack = Running::start(&catalog::hello_flood::ATTACK, &cluster, 0, 2..=2);
+
+    let total = eventually(async || match time_on(&all) - before.1 {
+        ticks @ 50.. => Ok(ticks),
+        ticks => Err(format!("the flood has cost only {ticks} ticks")),
+    })
+    .await;
+    let on_serving_threads = time_on(&serving) - before.0;
+    assert!(on_serving_threads < total / 4, "{on_serving_threads} of {total} ticks");
+}
+
+#[tokio::test]
+async fn a_peer_joins_while_strangers_flood_its_port() {
+    let mut cluster = Cluster::secure(3).await;
+    cluster.kill([1, 2]);
+    let _attacks = [&catalog::hello_flood::ATTACK, &catalog::silent_sockets::ATTACK]
+        .map(|attack| Running::start(attack, &cluster, 0, 2..=2));
+    tokio::time::sleep(Duration::from_millis(300)).await;
+
+    cluster.start([1]).settle().await;
+    cluster.client_as(HONEST).pay(Transfer::new(AccountId(1), AccountId(2), 1)).await.unwrap();
+}
