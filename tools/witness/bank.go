@@ -192,8 +192,8 @@ func (l *Load) anyAccount() uint64 {
 	return l.firstAccount + uint64(rand.IntN(1+rand.IntN(l.Accounts)))
 }
 
-// payment is any well-formed transfer. Between them they earn every outcome but two: NOT_PERMITTED needs
-// certificates, and OVERFLOW a fortune.
+// payment is any well-formed transfer. Between them they earn every outcome but those that
+// need banks' certificates or a fortune, which are left to members.go.
 func (b *Bank) payment() *api.Transfer {
 	t := &api.Transfer{Id: newID(), DebitAccount: b.anyAccount(), CreditAccount: b.anyAccount(), Amount: 1 + rand.Uint64N(1_000)}
 	if t.DebitAccount == t.CreditAccount {

@@ -83,7 +83,8 @@ func checkPromptness(h *History, v *Verdict) {
 		}
 	}
 	for _, call := range h.calls {
-		if slices.Contains([]Method{StreamTransfers, ReadLog, Scrub, GetStateHash}, call.Method) {
+		// A bank's connection is not the one that the statuses came on.
+		if call.Caller != operator || slices.Contains([]Method{StreamTransfers, ReadLog, Scrub, GetStateHash}, call.Method) {
 			continue
 		}
 		var awake time.Duration

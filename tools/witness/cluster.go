@@ -1,6 +1,6 @@
 // The way to the replicas: single attempts, each of which goes into the record.
 //
-// All calls to a replica share one connection. So a status that is answered shows that the other calls
+// All the operator's calls to a replica share one connection. So a status that is answered shows that the other calls
 // could have been answered too, which is how the five-second promise is judged without knowing the faults.
 
 package main
@@ -15,6 +15,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -35,16 +36,42 @@ const callLimit = 10 * time.Second
 
 type Cluster struct {
 	replicas []*grpc.ClientConn
+	members  map[uint32][]*grpc.ClientConn // the same, as each bank whose certificate we have
 	recorder *Recorder
 	pending  sync.WaitGroup // attempts that nobody waits for
 }
 
 func Dial(addresses []string) (*Cluster, error) {
-	security, err := transportSecurity()
+	replicas, err := dialAs(addresses, os.Getenv("MENDLOG_TLS_CERT"), os.Getenv("MENDLOG_TLS_KEY"))
+	if err != nil {
+		return nil, fmt.Errorf("as the operator, whose files MENDLOG_TLS_CERT and MENDLOG_TLS_KEY must name: %w", err)
+	}
+	return &Cluster{replicas: replicas}, nil
+}
+
+// DialAsMembers adds connections with the certificates in a directory that `mendlog certs` wrote.
+func (c *Cluster) DialAsMembers(directory string) (err error) {
+	if os.Getenv("MENDLOG_TLS_CA") == "" {
+		return errors.New("--bank-certs needs TLS: without it every caller is the operator")
+	}
+	var addresses []string
+	for _, replica := range c.replicas {
+		addresses = append(addresses, strings.TrimPrefix(replica.Target(), "passthrough:///"))
+	}
+	c.members = map[uint32][]*grpc.ClientConn{}
+	for bank := uint32(1); bank <= memberBanks && err == nil; bank++ {
+		files := fmt.Sprintf("%s/bank-%d", directory, bank)
+		c.members[bank], err = dialAs(addresses, files+".pem", files+".key")
+	}
+	return err
+}
+
+func dialAs(addresses []string, certificate, key string) ([]*grpc.ClientConn, error) {
+	security, err := transportSecurity(certificate, key)
 	if err != nil {
 		return nil, err
 	}
-	cluster := new(Cluster)
+	var replicas []*grpc.ClientConn
 	for _, address := range addresses {
 		replica, err := grpc.NewClient("passthrough:///"+address,
 			grpc.WithTransportCredentials(security),
@@ -58,13 +85,13 @@ func Dial(addresses []string) (*Cluster, error) {
 		if err != nil {
 			return nil, err
 		}
-		cluster.replicas = append(cluster.replicas, replica)
+		replicas = append(replicas, replica)
 	}
-	return cluster, nil
+	return replicas, nil
 }
 
-// transportSecurity reads the variables that mendlog's own commands do. The certificate must be the operator's.
-func transportSecurity() (credentials.TransportCredentials, error) {
+// transportSecurity finds the CA as mendlog's own commands do.
+func transportSecurity(certificate, key string) (credentials.TransportCredentials, error) {
 	path := os.Getenv("MENDLOG_TLS_CA")
 	if path == "" {
 		return insecure.NewCredentials(), nil
@@ -73,9 +100,9 @@ func transportSecurity() (credentials.TransportCredentials, error) {
 	if pem, err := os.ReadFile(path); err != nil || !roots.AppendCertsFromPEM(pem) {
 		return nil, errors.Join(fmt.Errorf("MENDLOG_TLS_CA: found no certificate in %s", path), err)
 	}
-	own, err := tls.LoadX509KeyPair(os.Getenv("MENDLOG_TLS_CERT"), os.Getenv("MENDLOG_TLS_KEY"))
+	own, err := tls.LoadX509KeyPair(certificate, key)
 	if err != nil {
-		return nil, fmt.Errorf("MENDLOG_TLS_CERT and MENDLOG_TLS_KEY must name the operator's files: %w", err)
+		return nil, err
 	}
 	return credentials.NewTLS(&tls.Config{RootCAs: roots, Certificates: []tls.Certificate{own}}), nil
 }
@@ -106,7 +133,11 @@ func (c *Cluster) Ask(call Call, limit time.Duration, request, reply proto.Messa
 	ctx, stop := within(limit)
 	defer stop()
 	call.Request, call.Sent = encode(request), now()
-	return c.finish(ctx, call, reply, c.replicas[call.Replica].Invoke(ctx, call.Method.path(), request, reply))
+	replicas := c.replicas
+	if call.Caller != operator {
+		replicas = c.members[call.Caller]
+	}
+	return c.finish(ctx, call, reply, replicas[call.Replica].Invoke(ctx, call.Method.path(), request, reply))
 }
 
 // Stream sends requests on one stream without waiting between them, and returns the answers by number.

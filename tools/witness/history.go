@@ -34,6 +34,7 @@ type History struct {
 	calls     []*Call // by when they were done
 	replicas  int
 	clients   map[string]bool // ours; the log may have others
+	members   map[uint32]bool // the banks that we called as
 	writes    map[Name]*Write
 	reads     []Read // by position
 	sightings []sighting
@@ -41,9 +42,12 @@ type History struct {
 
 func NewHistory(calls []*Call) *History {
 	slices.SortStableFunc(calls, func(a, b *Call) int { return cmp.Compare(a.Done, b.Done) })
-	h := &History{calls: calls, clients: map[string]bool{}, writes: map[Name]*Write{}}
+	h := &History{calls: calls, clients: map[string]bool{}, members: map[uint32]bool{}, writes: map[Name]*Write{}}
 	for _, call := range calls {
 		h.replicas = max(h.replicas, call.Replica+1)
+		if call.Caller != operator {
+			h.members[call.Caller] = true
+		}
 		position := shown(call)
 		if position > h.End() {
 			h.sightings = append(h.sightings, sighting{call.Done, position, call.Replica})

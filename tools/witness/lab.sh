@@ -208,14 +208,16 @@ if [ -n "${APART:-}" ]; then
     "$WITNESS" distance --device miles --round-trip "$APART" &
     priority=20 both_ways "0 1" "2 3 4 5" table 20 && priority=20 both_ways "2 3" "4 5" table 20 || exit 2
 fi
+as_banks=()
 if [ -n "${TLS:-}" ]; then
-    "$MENDLOG" certs --dir "$home/certs" --cluster witness --replicas 6 --hosts "${addresses//:7400/}" >/dev/null || exit 2
+    "$MENDLOG" certs --dir "$home/certs" --cluster witness --replicas 6 --hosts "${addresses//:7400/}" --banks 1-3 >/dev/null || exit 2
     export MENDLOG_TLS_CA=$home/certs/ca.pem MENDLOG_TLS_CERT=$home/certs/operator.pem MENDLOG_TLS_KEY=$home/certs/operator.key
+    as_banks=(--bank-certs "$home/certs")
 fi
 each "$all" act found 6 && sync -f "$home"/disk-? || exit 2
 
 "$WITNESS" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \
-    --clients 900 --accounts "${ACCOUNTS:-5000}" --patience "${PATIENCE:-120}s" &
+    --clients 900 --accounts "${ACCOUNTS:-5000}" --patience "${PATIENCE:-120}s" "${as_banks[@]}" &
 work=($!) end=$((SECONDS + seconds - 10))
 if [ "$singles" != 0 ]; then
     timeout $((seconds + 90)) "$MENDLOG" bench --addresses "$addresses" --rate "$singles" --clients 900 ${BENCH:---holds 0.3} \

@@ -6,6 +6,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,11 @@ func (l *Load) Run(cluster *Cluster) error {
 	for i := range purses * clientsPerPurse {
 		clients.Go(func() { l.newBank().usePurse(1 + i%purses) })
 	}
+	for bank := range l.members {
+		for range clientsPerMember {
+			clients.Go(func() { l.newBank().actAsMember(bank) })
+		}
+	}
 	clients.Go(l.follow)
 	for replica := range l.replicas {
 		clients.Go(func() { l.read(replica) })
@@ -76,7 +82,7 @@ func (l *Load) Run(cluster *Cluster) error {
 }
 
 // openAccounts opens the traders' accounts, many of them poor and a few in another currency, and then two
-// for each purse.
+// for each purse, and one for each bank whose certificate we have.
 func (l *Load) openAccounts() bool {
 	var accounts []*api.Account
 	for i := range l.Accounts + 2*purses {
@@ -87,6 +93,9 @@ func (l *Load) openAccounts() bool {
 			account.Currency = "XXX"
 		}
 		accounts = append(accounts, account)
+	}
+	for bank := range l.members {
+		accounts = append(accounts, &api.Account{Id: l.unlimitedAccount(bank), Bank: bank, Currency: "XTS", OverdraftLimit: math.MaxInt64})
 	}
 	for bank := l.newBank(); len(accounts) > 0; {
 		count, name := min(len(accounts), 10_000), bank.nextName()

@@ -18,6 +18,7 @@ on() {
     for replica in $1; do
         NOTES=$home/notes-$replica MENDLOG_DATA=$home/data-$replica MENDLOG_REPLICA=$replica \
             MENDLOG_PEERS=$(list $((port + 10))) MENDLOG_LISTEN=127.0.0.1:$((port + replica)) \
+            MENDLOG_TLS_CERT=$home/certs/replica-$replica.pem MENDLOG_TLS_KEY=$home/certs/replica-$replica.key \
             "$here/replica.sh" "${@:2}" &
         jobs+=($!)
     done
@@ -37,9 +38,16 @@ primary() {
     "$MENDLOG" status --addresses "$addresses" --json | awk '/"status":[^[]*ROLE_PRIMARY/ { print NR - 1 }' || true
 }
 
+as_banks=()
+if [ -n "${TLS:-}" ]; then
+    "$MENDLOG" certs --dir "$home/certs" --cluster witness --replicas 6 --hosts 127.0.0.1 --banks 1-3 >/dev/null
+    export MENDLOG_TLS_CA=$home/certs/ca.pem MENDLOG_TLS_CERT=$home/certs/operator.pem MENDLOG_TLS_KEY=$home/certs/operator.key
+    as_banks=(--bank-certs "$home/certs")
+fi
+
 trap 'on "${all[*]}" kill; echo "FAILED: see $home"' EXIT
 on "${all[*]}" found 6
-"$WITNESS" record --addresses "$addresses" --record "$home/record" --duration ${seconds}s --rate "$rate" &
+"$WITNESS" record --addresses "$addresses" --record "$home/record" --duration ${seconds}s --rate "$rate" "${as_banks[@]}" &
 recorder=$!
 
 sleep 2

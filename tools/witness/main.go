@@ -67,10 +67,16 @@ func recordCommand(flags *flag.FlagSet) func() error {
 	flags.Float64Var(&load.Rate, "rate", 10_000, "transfers a second to offer")
 	flags.IntVar(&load.Banks, "clients", 200, "writing clients")
 	flags.IntVar(&load.Accounts, "accounts", 5_000, "accounts that they share")
+	bankCerts := flags.String("bank-certs", "", "a directory with the certificates of banks 1 to 3, to call as them too")
 	return func() (err error) {
 		cluster, err := dial()
 		if err != nil {
 			return err
+		}
+		if *bankCerts != "" {
+			if err := cluster.DialAsMembers(*bankCerts); err != nil {
+				return err
+			}
 		}
 		if cluster.recorder, err = NewRecorder(*path); err != nil {
 			return err

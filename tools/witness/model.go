@@ -3,10 +3,12 @@
 package main
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"hash/crc32"
 	"math"
+	"slices"
 
 	"witness/api"
 )
@@ -14,6 +16,9 @@ import (
 const (
 	accepted  = api.Outcome_OUTCOME_ACCEPTED
 	duplicate = api.Outcome_OUTCOME_DUPLICATE_ID
+
+	operator  = 0       // where a bank's number would be
+	bankRange = 1 << 56 // the most that a bank may move or hold in a chain, or overdraw an account by
 )
 
 // An ID is a UUID's bytes, which the collector need not scan however many there are.
@@ -32,7 +37,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func digest(e *api.Entry) uint64 {
 	t, a, bytes := e.GetTransfer(), e.GetAccount(), make([]byte, 0, 256)
 	for _, number := range [...]uint64{
-		e.Position, e.Time, e.RequestNumber, uint64(e.Outcome), a.GetId(), uint64(a.GetBank()), a.GetOverdraftLimit(),
+		e.Position, e.Time, uint64(e.SenderBank), e.RequestNumber, uint64(e.Outcome), a.GetId(), uint64(a.GetBank()), a.GetOverdraftLimit(),
 		uint64(t.GetKind()), t.GetDebitAccount(), t.GetCreditAccount(), t.GetAmount(), uint64(t.GetTimeoutSeconds()),
 	} {
 		bytes = binary.AppendUvarint(bytes, number)
@@ -46,15 +51,38 @@ func digest(e *api.Entry) uint64 {
 	return uint64(crc32.Checksum(bytes, castagnoli))
 }
 
+// A SentID is an ID in the space of its sender.
+type SentID struct {
+	sender uint32
+	id     ID
+}
+
+// A HoldName is what a post, a void or an expiry finds a hold by.
+type HoldName struct {
+	id            ID
+	debit, credit uint64
+}
+
+// holdName names the hold that a transfer closes, or else the one that it places.
+func holdName(t *api.Transfer) HoldName {
+	return HoldName{idOf(cmp.Or(t.HoldId, t.Id)), t.DebitAccount, t.CreditAccount}
+}
+
 type Model struct {
 	accounts map[uint64]*api.AccountState
-	owners   map[ID]uint64     // the position of the first entry with each ID
-	holds    map[ID]*api.Entry // the open ones
-	undo     []func()          // of the chain under way
+	owners   map[SentID]uint64       // the position of the first entry with each ID
+	banks    map[ID][]uint32         // the banks that have used each ID
+	holds    map[HoldName]*api.Entry // the open ones
+	ownHolds map[SentID]bool         // the same, by who placed them
+	undo     []func()                // of the chain under way
+	total    uint64                  // that it has moved or held, if it is a bank's
 }
 
 func NewModel(entries uint64) *Model {
-	return &Model{accounts: map[uint64]*api.AccountState{}, owners: make(map[ID]uint64, entries), holds: map[ID]*api.Entry{}}
+	return &Model{
+		accounts: map[uint64]*api.AccountState{}, owners: make(map[SentID]uint64, entries), banks: map[ID][]uint32{},
+		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]bool{},
+	}
 }
 
 // Run applies one request's entries, or an expiry, and returns the outcomes that they should have.
@@ -78,7 +106,7 @@ func (m *Model) Run(entries []*api.Entry) []api.Outcome {
 		if refused >= 0 {
 			m.failChain(outcomes[chain:i+1], refused-chain)
 		}
-		chain, refused, m.undo = i+1, -1, m.undo[:0]
+		chain, refused, m.undo, m.total = i+1, -1, m.undo[:0], 0
 	}
 	return outcomes
 }
@@ -106,11 +134,14 @@ func (m *Model) claim(entry *api.Entry) bool {
 	if isExpiry(entry) {
 		return true
 	}
-	id := idOf(entry.GetTransfer().Id)
+	id := SentID{entry.SenderBank, idOf(entry.GetTransfer().Id)}
 	if m.owners[id] != 0 {
 		return false
 	}
 	m.owners[id] = entry.Position
+	if id.sender != operator {
+		m.banks[id.id] = append(m.banks[id.id], id.sender)
+	}
 	return true
 }
 
@@ -124,6 +155,10 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	if from == nil || to == nil {
 		return api.Outcome_OUTCOME_ACCOUNT_NOT_FOUND
 	}
+	sender := entry.SenderBank
+	if sender != operator && sender != from.Account.Bank && (t.HoldId == "" || sender != to.Account.Bank) {
+		return api.Outcome_OUTCOME_NOT_PERMITTED
+	}
 	if from.Account.Currency != to.Account.Currency {
 		return api.Outcome_OUTCOME_CURRENCY_MISMATCH
 	}
@@ -131,12 +166,16 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	moves := posts || t.Kind == api.TransferKind_TRANSFER_KIND_IMMEDIATE
 	var closed *api.Entry
 	if t.HoldId != "" {
-		if closed = m.holds[idOf(t.HoldId)]; closed == nil {
+		closed = m.holds[holdName(t)]
+		if closed == nil && !isExpiry(entry) && m.ownHolds[SentID{sender, idOf(t.HoldId)}] {
+			return api.Outcome_OUTCOME_HOLD_MISMATCH
+		}
+		if closed == nil || isExpiry(entry) && entry.Time < deadlineOf(closed) {
 			return api.Outcome_OUTCOME_HOLD_NOT_OPEN
 		}
 		hold := closed.GetTransfer()
 		fits := t.Amount == hold.Amount || posts && t.Amount < hold.Amount
-		if !fits || t.DebitAccount != hold.DebitAccount || t.CreditAccount != hold.CreditAccount {
+		if !fits {
 			return api.Outcome_OUTCOME_HOLD_MISMATCH
 		}
 	} else if t.Amount > uint64(from.Balance)-from.Held+from.Account.OverdraftLimit {
@@ -144,6 +183,16 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	}
 	if moves && to.Balance > math.MaxInt64-int64(t.Amount) {
 		return api.Outcome_OUTCOME_OVERFLOW
+	}
+	if sender != operator && (moves || holds) {
+		m.total += t.Amount
+		// The funds sufficed, so what is left is no lower than -(2^63 - 1).
+		if left := from.Balance - int64(from.Held+t.Amount); m.total > bankRange || closed == nil && left < -bankRange {
+			return api.Outcome_OUTCOME_OVERFLOW
+		}
+	}
+	if holds && m.holds[holdName(t)] != nil {
+		return api.Outcome_OUTCOME_HOLD_ID_IN_USE
 	}
 
 	if moves {
@@ -164,11 +213,29 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 func (m *Model) reserve(hold *api.Entry) {
 	t := hold.GetTransfer()
 	m.accounts[t.DebitAccount].Held += t.Amount
-	m.holds[idOf(t.Id)] = hold
+	m.holds[holdName(t)] = hold
+	m.ownHolds[SentID{hold.SenderBank, idOf(t.Id)}] = true
 }
 
 func (m *Model) release(hold *api.Entry) {
 	t := hold.GetTransfer()
 	m.accounts[t.DebitAccount].Held -= t.Amount
-	delete(m.holds, idOf(t.Id))
+	delete(m.holds, holdName(t))
+	delete(m.ownHolds, SentID{hold.SenderBank, idOf(t.Id)})
+}
+
+// Owners gives the positions of the entries that own an ID, whoever sent them, oldest first.
+func (m *Model) Owners(id ID) (positions []uint64) {
+	for _, sender := range append([]uint32{operator}, m.banks[id]...) {
+		if position := m.owners[SentID{sender, id}]; position != 0 {
+			positions = append(positions, position)
+		}
+	}
+	slices.Sort(positions)
+	return positions
+}
+
+// Parties gives the banks that own a transfer's accounts, as far as those exist.
+func (m *Model) Parties(t *api.Transfer) []uint32 {
+	return []uint32{m.accounts[t.DebitAccount].GetAccount().GetBank(), m.accounts[t.CreditAccount].GetAccount().GetBank()}
 }

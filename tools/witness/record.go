@@ -50,7 +50,8 @@ type Name struct {
 type Call struct {
 	Method     Method
 	Replica    int
-	Sent, Done int64 // nanoseconds
+	Caller     uint32 // the bank whose certificate was shown, or 0 for the operator
+	Sent, Done int64  // nanoseconds
 	Request    []byte
 	Reply      []byte
 	Code       codes.Code

@@ -27,10 +27,11 @@ type Replay struct {
 	model *Model
 
 	position, time uint64
-	sums           []uint64            // up to each position, of digest times position
-	ran            map[numbers]uint64  // the requests seen so far
-	statements     map[uint64][]uint64 // for each of our accounts, the positions of its accepted transfers
-	deadlines      map[ID]uint64       // of every accepted hold, until its expiry
+	sums           []uint64              // up to each position, of digest times position
+	ran            map[numbers]uint64    // the requests seen so far
+	statements     map[uint64][]uint64   // for each of our accounts, the positions of its accepted transfers
+	deadlines      map[HoldName][]uint64 // of every accepted hold, until its expiry
+	membersSee     map[uint64]*api.Entry // by position, the transfers that a bank that we called as sent, or is a party to
 	unread         []Read
 }
 
@@ -38,7 +39,7 @@ func checkLog(h *History, log Log, given Given, v *Verdict) {
 	r := &Replay{
 		History: h, Verdict: v, Given: given, model: NewModel(h.End()), unread: h.reads,
 		sums: make([]uint64, 1, h.End()+1), ran: map[numbers]uint64{}, statements: map[uint64][]uint64{},
-		deadlines: map[ID]uint64{},
+		deadlines: map[HoldName][]uint64{}, membersSee: map[uint64]*api.Entry{},
 	}
 	if r.walk(log) {
 		r.checkNothingIsMissing()
@@ -137,12 +138,28 @@ func (r *Replay) apply(entries []*api.Entry) {
 			r.statements[account.Id] = []uint64{}
 		}
 		if t := entry.GetTransfer(); outcome == accepted && t.GetTimeoutSeconds() > 0 {
-			r.deadlines[idOf(t.Id)] = entry.Time + uint64(timeout(entry))
+			r.deadlines[holdName(t)] = append(r.deadlines[holdName(t)], deadlineOf(entry))
+		}
+		if t := entry.GetTransfer(); t != nil && len(r.members) > 0 {
+			r.noteForMembers(entry)
 		}
 		if t := entry.GetTransfer(); outcome == accepted && t != nil && r.statements[t.DebitAccount] != nil {
 			r.statements[t.DebitAccount] = append(r.statements[t.DebitAccount], entry.Position)
 			r.statements[t.CreditAccount] = append(r.statements[t.CreditAccount], entry.Position)
 		}
+	}
+}
+
+func (r *Replay) noteForMembers(entry *api.Entry) {
+	t := entry.GetTransfer()
+	if slices.ContainsFunc(append(r.model.Parties(t), entry.SenderBank), func(bank uint32) bool { return r.members[bank] }) {
+		r.membersSee[entry.Position] = entry
+	}
+	if entry.SenderBank != operator {
+		r.Count("log: banks' transfers, "+entry.Outcome.String(), 1)
+	}
+	if entry.Outcome == accepted && len(r.model.Owners(idOf(t.Id))) > 1 {
+		r.Count("log: transfers accepted under another sender's ID", 1)
 	}
 }
 
@@ -157,7 +174,7 @@ func (r *Replay) checkRequest(entries []*api.Entry) {
 		return
 	}
 	write := r.writes[name]
-	if write == nil || !slices.Equal(write.first.Request, requestOf(entries)) {
+	if write == nil || write.first.Caller != entries[0].SenderBank || !slices.Equal(write.first.Request, requestOf(entries)) {
 		r.Break(Durable, "the log has at %d what %v did not send", position, name)
 		return
 	}
@@ -217,13 +234,15 @@ func (r *Replay) isTrue(read Read) bool {
 		}
 		return proto.Equal(want, decode[api.GetAccountsResponse](read.Reply))
 	case GetTransfers:
-		var want []uint64
-		for _, id := range decode[api.GetTransfersRequest](read.Request).Ids {
-			if position := r.model.owners[idOf(strings.ToLower(id))]; position != 0 {
-				want = append(want, position)
-			}
+		want := r.lookUp(read.Caller, decode[api.GetTransfersRequest](read.Request))
+		entries := decode[api.GetTransfersResponse](read.Reply).Entries
+		if read.Caller == operator {
+			return r.areAt(entries, want)
 		}
-		return r.areAt(decode[api.GetTransfersResponse](read.Reply).Entries, want)
+		r.Count("entries in banks' look-ups", len(entries))
+		return slices.EqualFunc(entries, want, func(entry *api.Entry, position uint64) bool {
+			return proto.Equal(entry, shownTo(read.Caller, r.membersSee[position]))
+		})
 	}
 	request, reply := decode[api.GetStatementRequest](read.Request), decode[api.GetStatementResponse](read.Reply)
 	all := r.statements[request.Account]
@@ -233,6 +252,48 @@ func (r *Replay) isTrue(read Read) bool {
 	want := slices.Clone(all[max(0, len(all)-int(request.Limit)):])
 	slices.Reverse(want)
 	return proto.Equal(reply.Account, r.model.accounts[request.Account]) && r.areAt(reply.Entries, want)
+}
+
+// lookUp gives the positions of the entries that GetTransfers must answer with.
+func (r *Replay) lookUp(caller uint32, request *api.GetTransfersRequest) (want []uint64) {
+	answered := map[ID]bool{}
+	for _, text := range request.Ids {
+		id := idOf(strings.ToLower(text))
+		var found []uint64
+		if own := r.model.owners[SentID{caller, id}]; request.SenderBank != nil {
+			found = []uint64{r.model.owners[SentID{*request.SenderBank, id}]}
+		} else if request.OwnOnly || own != 0 {
+			found = []uint64{own}
+		} else {
+			found = r.model.Owners(id)
+		}
+		found = slices.DeleteFunc(found, func(position uint64) bool {
+			return position == 0 || !r.maySee(caller, position, request.SenderBank != nil)
+		})
+		if len(found) == 1 || !answered[id] {
+			want = append(want, found...)
+		}
+		answered[id] = true
+	}
+	return want
+}
+
+// maySee knows that a bank is shown another sender's refusal only if it has named that sender.
+func (r *Replay) maySee(caller uint32, position uint64, senderNamed bool) bool {
+	entry := r.membersSee[position]
+	if caller == operator || entry.GetSenderBank() == caller {
+		return true
+	}
+	return entry != nil && slices.Contains(r.model.Parties(entry.GetTransfer()), caller) && (senderNamed || entry.Outcome == accepted)
+}
+
+// shownTo takes out the name of another sender's request.
+func shownTo(bank uint32, entry *api.Entry) *api.Entry {
+	if entry.SenderBank != bank {
+		entry = proto.CloneOf(entry)
+		entry.ClientId, entry.RequestNumber = "", 0
+	}
+	return entry
 }
 
 func (r *Replay) areAt(entries []*api.Entry, positions []uint64) bool {
@@ -256,6 +317,8 @@ func timeout(hold *api.Entry) time.Duration {
 	return time.Duration(hold.GetTransfer().TimeoutSeconds) * time.Second
 }
 
+func deadlineOf(hold *api.Entry) uint64 { return hold.Time + uint64(timeout(hold)) }
+
 func (r *Replay) checkStamp(entry *api.Entry) {
 	ahead := time.Duration(int64(entry.Time) - r.FirstShown(entry.Position))
 	if r.Peak("ms that the log's time was ahead, at most", int(ahead.Milliseconds())); ahead > doubt+r.clockSlack && !r.skewedClocks {
@@ -266,14 +329,15 @@ func (r *Replay) checkStamp(entry *api.Entry) {
 // checkExpiry asks first the cluster's clock, and then the recorder's.
 func (r *Replay) checkExpiry(expiry *api.Entry) {
 	r.Count("log: expiries", 1)
-	id := idOf(expiry.GetTransfer().HoldId)
+	name := holdName(expiry.GetTransfer())
 	// Like any void, it is refused if a post got there first. It must not be early even so, nor be the second.
-	if deadline, known := r.deadlines[id]; !known || expiry.Time < deadline {
+	if due := slices.IndexFunc(r.deadlines[name], func(deadline uint64) bool { return deadline <= expiry.Time }); due < 0 {
 		r.Break(Expiry, "no hold had timed out for %v", expiry)
+	} else if r.deadlines[name] = slices.Delete(r.deadlines[name], due, due+1); len(r.deadlines[name]) == 0 {
+		delete(r.deadlines, name)
 	}
-	delete(r.deadlines, id)
-	hold := r.model.holds[id]
-	if hold == nil {
+	hold := r.model.holds[name]
+	if hold == nil || expiry.Outcome != accepted && expiry.Time < deadlineOf(hold) {
 		r.Count("log: expiries that found the hold closed", 1)
 		return
 	}

@@ -85,11 +85,41 @@ func endsHold(entry *api.Entry) bool { return isExpiry(entry) && entry.Outcome =
 
 func inPurse(call *Call) bool { return call.ok() && call.Purse != 0 }
 
-var lies = []struct {
+type lie struct {
 	story  string
 	breaks Promise
 	tell   func(*Evidence)
-}{
+}
+
+// othersEntry is the index, in the answer to a bank's look-up, of an entry that the bank did not send, or -1.
+func othersEntry(call *Call) int {
+	entries := decode[api.GetTransfersResponse](call.Reply).Entries
+	return slices.IndexFunc(entries, func(entry *api.Entry) bool { return call.Caller != operator && entry.SenderBank != call.Caller })
+}
+
+func showsOthers(call *Call) bool { return othersEntry(call) >= 0 }
+
+// These need a record that was made with --bank-certs.
+var liesAboutBanks = []lie{
+	{"a bank's ID is taken by another bank's transfer", Rules, func(e *Evidence) {
+		e.entry(func(entry *api.Entry) bool { return entry.SenderBank != operator && entry.Outcome == accepted }).Outcome = duplicate
+	}},
+	{"a payee sees the payer's request number", Ordered, func(e *Evidence) {
+		call := e.call(GetTransfers, showsOthers)
+		rewrite(call, func(r *api.GetTransfersResponse) { r.Entries[othersEntry(call)].RequestNumber = 1 })
+	}},
+	{"a bank's look-up shows what only the operator may see", Ordered, func(e *Evidence) {
+		e.call(GetTransfers, func(c *Call) bool { return c.ok() && c.Caller == operator && itemsOf(c) > pageRead }).Caller = 1
+	}},
+	{"a payment is hidden from its payee", Ordered, func(e *Evidence) {
+		call := e.call(GetTransfers, showsOthers)
+		rewrite(call, func(r *api.GetTransfersResponse) {
+			r.Entries = slices.Delete(r.Entries, othersEntry(call), othersEntry(call)+1)
+		})
+	}},
+}
+
+var lies = []lie{
 	{"the log loses its end", Durable, func(e *Evidence) { e.log = e.log[:len(e.log)-1] }},
 	{"the log has a gap", Durable, func(e *Evidence) { e.log = slices.Delete(e.log, 9, 10) }},
 	{"an acknowledged transfer gives way to a blank", Durable, func(e *Evidence) { e.entry(isPayment).Operation = nil }},
@@ -147,8 +177,11 @@ var lies = []struct {
 	{"time runs backward", Rules, func(e *Evidence) { e.entry(isPayment).Time = 1 }},
 	{"a hold expires early", Expiry, func(e *Evidence) { e.entry(endsHold).Time -= uint64(longestHold * time.Second) }},
 	{"a hold expires early in real time alone", Expiry, func(e *Evidence) {
-		id := e.entry(endsHold).GetTransfer().HoldId
-		name := nameOf(e.entry(func(entry *api.Entry) bool { return entry.GetTransfer().GetId() == id && entry.Outcome == accepted }))
+		expiry := e.entry(endsHold)
+		name := nameOf(e.entry(func(entry *api.Entry) bool {
+			t := entry.GetTransfer()
+			return entry.Position < expiry.Position && entry.Outcome == accepted && t.GetTimeoutSeconds() > 0 && holdName(t) == holdName(expiry.GetTransfer())
+		}))
 		for i, call := range e.calls {
 			if call.Name == name {
 				later := *call
@@ -215,6 +248,10 @@ func tamperCommand(flags *flag.FlagSet) func() error {
 
 func (e *Evidence) tellLies() error {
 	var all sync.WaitGroup
+	lies := lies
+	if slices.ContainsFunc(e.calls, func(call *Call) bool { return call.Caller != operator }) {
+		lies = slices.Concat(lies, liesAboutBanks)
+	}
 	missed, turns := make([]error, len(lies)), make(chan struct{}, runtime.NumCPU())
 	for i, lie := range lies {
 		turns <- struct{}{}

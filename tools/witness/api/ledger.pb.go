@@ -82,29 +82,105 @@ func (TransferKind) EnumDescriptor() ([]byte, []int) {
 	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{0}
 }
 
+// Limits apply to banks. The operator has none.
+type Limit int32
+
+const (
+	Limit_LIMIT_UNSPECIFIED Limit = 0
+	// The most holds that a bank may have open. Built in: 2,000,000. Lowering it closes no hold.
+	Limit_LIMIT_OPEN_HOLDS Limit = 1
+	// How many holds a bank may have open even when the next limit has been reached. Built in: 10,000.
+	Limit_LIMIT_RESERVED_HOLDS Limit = 2
+	// The most holds that all banks together may have open, apart from their reserves. It cannot be set
+	// for one bank. Built in: 20,000,000.
+	Limit_LIMIT_TOTAL_OPEN_HOLDS Limit = 3
+	// Transfers of every kind that a bank may send in a second. Built in: 1,000,000. A request that is
+	// over this limit or the next ends with RESOURCE_EXHAUSTED, and is not logged.
+	Limit_LIMIT_TRANSFERS_PER_SECOND Limit = 4
+	// Client IDs that a bank may use for the first time in an hour. Built in: 100,000.
+	Limit_LIMIT_NEW_CLIENTS_PER_HOUR Limit = 5
+)
+
+// Enum value maps for Limit.
+var (
+	Limit_name = map[int32]string{
+		0: "LIMIT_UNSPECIFIED",
+		1: "LIMIT_OPEN_HOLDS",
+		2: "LIMIT_RESERVED_HOLDS",
+		3: "LIMIT_TOTAL_OPEN_HOLDS",
+		4: "LIMIT_TRANSFERS_PER_SECOND",
+		5: "LIMIT_NEW_CLIENTS_PER_HOUR",
+	}
+	Limit_value = map[string]int32{
+		"LIMIT_UNSPECIFIED":          0,
+		"LIMIT_OPEN_HOLDS":           1,
+		"LIMIT_RESERVED_HOLDS":       2,
+		"LIMIT_TOTAL_OPEN_HOLDS":     3,
+		"LIMIT_TRANSFERS_PER_SECOND": 4,
+		"LIMIT_NEW_CLIENTS_PER_HOUR": 5,
+	}
+)
+
+func (x Limit) Enum() *Limit {
+	p := new(Limit)
+	*p = x
+	return p
+}
+
+func (x Limit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Limit) Descriptor() protoreflect.EnumDescriptor {
+	return file_mendlog_v1_ledger_proto_enumTypes[1].Descriptor()
+}
+
+func (Limit) Type() protoreflect.EnumType {
+	return &file_mendlog_v1_ledger_proto_enumTypes[1]
+}
+
+func (x Limit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Limit.Descriptor instead.
+func (Limit) EnumDescriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
 // Where several refusals apply, the lowest number is given.
 type Outcome int32
 
 const (
 	Outcome_OUTCOME_UNSPECIFIED Outcome = 0
 	Outcome_OUTCOME_ACCEPTED    Outcome = 1
-	// An earlier entry owns this account ID or transfer ID.
+	// An earlier entry owns this account ID, or this transfer ID of the sender's. That entry may be the
+	// same payment, sent before a crash, and may have moved money: ask GetTransfers with `own_only`.
 	Outcome_OUTCOME_DUPLICATE_ID      Outcome = 2
 	Outcome_OUTCOME_ACCOUNT_NOT_FOUND Outcome = 3
 	// The caller's bank does not own the debit account or, to close a hold, either account.
 	Outcome_OUTCOME_NOT_PERMITTED     Outcome = 4
 	Outcome_OUTCOME_CURRENCY_MISMATCH Outcome = 5
-	// No accepted hold has this ID, or it is already closed.
+	// No open hold has this ID and these accounts, and the caller has no open hold with this ID.
 	Outcome_OUTCOME_HOLD_NOT_OPEN Outcome = 6
-	// The accounts or the amount do not fit the hold.
+	// The amount does not fit the hold, or the accounts do not fit a hold that the caller placed.
 	Outcome_OUTCOME_HOLD_MISMATCH Outcome = 7
 	// An immediate transfer or a hold would take `balance - held` below `-overdraft_limit`.
 	Outcome_OUTCOME_INSUFFICIENT_FUNDS Outcome = 8
 	// An immediate transfer or a post would take the credit account's balance past 2^63 - 1.
+	// So that this cannot be used to read a balance, a bank also gets it, whatever the payee has, if the
+	// transfer and those before it in its chain move or hold more than 2^56 in all, or if an immediate
+	// transfer or a hold would take `balance - held` below -2^56.
 	Outcome_OUTCOME_OVERFLOW Outcome = 9
 	// A chain runs in order until one transfer is refused, and is then undone. That transfer keeps
 	// its own outcome, and so does any duplicate ID; the chain's other transfers get this one.
 	Outcome_OUTCOME_CHAIN_FAILED Outcome = 10
+	// A hold would take the bank past its limit of open holds. Or it has used its reserve, and all banks
+	// together have reached their limit.
+	Outcome_OUTCOME_TOO_MANY_HOLDS Outcome = 11
+	// A hold has the ID and both accounts of an open hold that another sender placed. Only the operator
+	// and the debit account's bank can meet in this way.
+	Outcome_OUTCOME_HOLD_ID_IN_USE Outcome = 15
 )
 
 // Enum value maps for Outcome.
@@ -121,6 +197,8 @@ var (
 		8:  "OUTCOME_INSUFFICIENT_FUNDS",
 		9:  "OUTCOME_OVERFLOW",
 		10: "OUTCOME_CHAIN_FAILED",
+		11: "OUTCOME_TOO_MANY_HOLDS",
+		15: "OUTCOME_HOLD_ID_IN_USE",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":        0,
@@ -134,6 +212,8 @@ var (
 		"OUTCOME_INSUFFICIENT_FUNDS": 8,
 		"OUTCOME_OVERFLOW":           9,
 		"OUTCOME_CHAIN_FAILED":       10,
+		"OUTCOME_TOO_MANY_HOLDS":     11,
+		"OUTCOME_HOLD_ID_IN_USE":     15,
 	}
 )
 
@@ -148,11 +228,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_mendlog_v1_ledger_proto_enumTypes[1].Descriptor()
+	return file_mendlog_v1_ledger_proto_enumTypes[2].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_mendlog_v1_ledger_proto_enumTypes[1]
+	return &file_mendlog_v1_ledger_proto_enumTypes[2]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -161,7 +241,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{1}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 type Role int32
@@ -204,11 +284,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_mendlog_v1_ledger_proto_enumTypes[2].Descriptor()
+	return file_mendlog_v1_ledger_proto_enumTypes[3].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_mendlog_v1_ledger_proto_enumTypes[2]
+	return &file_mendlog_v1_ledger_proto_enumTypes[3]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -217,7 +297,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 type Account struct {
@@ -356,16 +436,18 @@ func (x *AccountState) GetHeld() uint64 {
 
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A UUID other than nil, such as the payment's UETR. The first entry to use it owns it, whether
-	// accepted or refused. UUIDs are accepted in either case and returned in lower case.
+	// A UUID other than nil, such as the payment's UETR. Each bank has its own IDs, and so has the
+	// operator. The sender's first entry to use one owns it, whether accepted or refused. UUIDs are
+	// accepted in either case and returned in lower case.
 	Id   string       `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Kind TransferKind `protobuf:"varint,2,opt,name=kind,proto3,enum=mendlog.v1.TransferKind" json:"kind,omitempty"`
 	// Two different accounts, neither 0. An entry that closes a hold repeats the hold's accounts.
 	DebitAccount  uint64 `protobuf:"varint,3,opt,name=debit_account,json=debitAccount,proto3" json:"debit_account,omitempty"`
 	CreditAccount uint64 `protobuf:"varint,4,opt,name=credit_account,json=creditAccount,proto3" json:"credit_account,omitempty"`
-	// From 1 to 2^63 - 1.
+	// From 1 to 2^63 - 1. For a bank, see OUTCOME_OVERFLOW.
 	Amount uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
-	// A UUID other than nil. Set when, and only when, the entry closes a hold.
+	// A UUID other than nil. Set when, and only when, the entry closes a hold. With the two accounts,
+	// it names at most one open hold, whoever placed it.
 	HoldId string `protobuf:"bytes,6,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	// Set when, and only when, the entry is a hold. At most 30 days.
 	TimeoutSeconds uint32 `protobuf:"varint,7,opt,name=timeout_seconds,json=timeoutSeconds,proto3" json:"timeout_seconds,omitempty"`
@@ -471,10 +553,139 @@ func (x *Transfer) GetReference() string {
 	return ""
 }
 
+// An instruction from the operator. It is an entry in the log, and takes effect at its position.
+type Control struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Control_SetLimit
+	Kind          isControl_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Control) Reset() {
+	*x = Control{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Control) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Control) ProtoMessage() {}
+
+func (x *Control) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Control.ProtoReflect.Descriptor instead.
+func (*Control) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Control) GetKind() isControl_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Control) GetSetLimit() *SetLimit {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_SetLimit); ok {
+			return x.SetLimit
+		}
+	}
+	return nil
+}
+
+type isControl_Kind interface {
+	isControl_Kind()
+}
+
+type Control_SetLimit struct {
+	SetLimit *SetLimit `protobuf:"bytes,1,opt,name=set_limit,json=setLimit,proto3,oneof"`
+}
+
+func (*Control_SetLimit) isControl_Kind() {}
+
+type SetLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Not 0. If unset, this changes the default, which applies to every bank with no value of its own.
+	Bank  *uint32 `protobuf:"varint,1,opt,name=bank,proto3,oneof" json:"bank,omitempty"`
+	Limit Limit   `protobuf:"varint,2,opt,name=limit,proto3,enum=mendlog.v1.Limit" json:"limit,omitempty"`
+	// 0 allows none. If unset, the bank returns to the default, or the default to its built-in value.
+	Value         *uint64 `protobuf:"varint,3,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLimit) Reset() {
+	*x = SetLimit{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLimit) ProtoMessage() {}
+
+func (x *SetLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLimit.ProtoReflect.Descriptor instead.
+func (*SetLimit) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SetLimit) GetBank() uint32 {
+	if x != nil && x.Bank != nil {
+		return *x.Bank
+	}
+	return 0
+}
+
+func (x *SetLimit) GetLimit() Limit {
+	if x != nil {
+		return x.Limit
+	}
+	return Limit_LIMIT_UNSPECIFIED
+}
+
+func (x *SetLimit) GetValue() uint64 {
+	if x != nil && x.Value != nil {
+		return *x.Value
+	}
+	return 0
+}
+
 // A write is named by its client ID, a UUID other than nil, and its request number. It runs at most
 // once, and every retry gets the original answer, however late it comes. A client may have many
 // requests in flight; they have no order among themselves. Number them upward from 1, with one count
-// for both kinds of write. Gaps are allowed; 0 is not. The case of a UUID is not part of the contents.
+// for all kinds of write. Gaps are allowed; 0 is not. The case of a UUID is not part of the contents.
 type CreateAccountsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClientId      string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
@@ -487,7 +698,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[3]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +710,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[3]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +723,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateAccountsRequest) GetClientId() string {
@@ -548,7 +759,7 @@ type CreateTransfersRequest struct {
 
 func (x *CreateTransfersRequest) Reset() {
 	*x = CreateTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[4]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +771,7 @@ func (x *CreateTransfersRequest) String() string {
 func (*CreateTransfersRequest) ProtoMessage() {}
 
 func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[4]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +784,7 @@ func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CreateTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateTransfersRequest) GetClientId() string {
@@ -597,6 +808,67 @@ func (x *CreateTransfersRequest) GetTransfers() []*Transfer {
 	return nil
 }
 
+type ApplyControlsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClientId      string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	RequestNumber uint64                 `protobuf:"varint,2,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
+	// From 1 to 10,000.
+	Controls      []*Control `protobuf:"bytes,3,rep,name=controls,proto3" json:"controls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyControlsRequest) Reset() {
+	*x = ApplyControlsRequest{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyControlsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyControlsRequest) ProtoMessage() {}
+
+func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyControlsRequest.ProtoReflect.Descriptor instead.
+func (*ApplyControlsRequest) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ApplyControlsRequest) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *ApplyControlsRequest) GetRequestNumber() uint64 {
+	if x != nil {
+		return x.RequestNumber
+	}
+	return 0
+}
+
+func (x *ApplyControlsRequest) GetControls() []*Control {
+	if x != nil {
+		return x.Controls
+	}
+	return nil
+}
+
 type WriteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClientId      string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
@@ -611,7 +883,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[5]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +895,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[5]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +908,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteResponse) GetClientId() string {
@@ -673,7 +945,7 @@ type Entry struct {
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// Nanoseconds since 1970 by the cluster's clock, which never runs backward.
 	Time uint64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	// Empty and 0 on entries that the cluster wrote itself.
+	// Empty and 0 on entries that the cluster wrote itself, and when a bank reads another sender's entry.
 	ClientId      string  `protobuf:"bytes,3,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	RequestNumber uint64  `protobuf:"varint,4,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
 	Outcome       Outcome `protobuf:"varint,5,opt,name=outcome,proto3,enum=mendlog.v1.Outcome" json:"outcome,omitempty"`
@@ -684,6 +956,7 @@ type Entry struct {
 	//
 	//	*Entry_Account
 	//	*Entry_Transfer
+	//	*Entry_Control
 	Operation isEntry_Operation `protobuf_oneof:"operation"`
 	// The bank that sent the request. 0 for the operator, and on entries that the cluster wrote itself.
 	SenderBank    uint32 `protobuf:"varint,8,opt,name=sender_bank,json=senderBank,proto3" json:"sender_bank,omitempty"`
@@ -693,7 +966,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[6]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +978,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[6]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +991,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -781,6 +1054,15 @@ func (x *Entry) GetTransfer() *Transfer {
 	return nil
 }
 
+func (x *Entry) GetControl() *Control {
+	if x != nil {
+		if x, ok := x.Operation.(*Entry_Control); ok {
+			return x.Control
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetSenderBank() uint32 {
 	if x != nil {
 		return x.SenderBank
@@ -800,9 +1082,16 @@ type Entry_Transfer struct {
 	Transfer *Transfer `protobuf:"bytes,7,opt,name=transfer,proto3,oneof"`
 }
 
+type Entry_Control struct {
+	// Only the operator is shown these.
+	Control *Control `protobuf:"bytes,9,opt,name=control,proto3,oneof"`
+}
+
 func (*Entry_Account) isEntry_Operation() {}
 
 func (*Entry_Transfer) isEntry_Operation() {}
+
+func (*Entry_Control) isEntry_Operation() {}
 
 type GetAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -814,7 +1103,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[7]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +1115,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[7]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +1128,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -861,7 +1150,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[8]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1162,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[8]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1175,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetAccountsResponse) GetPosition() uint64 {
@@ -906,14 +1195,18 @@ func (x *GetAccountsResponse) GetAccounts() []*AccountState {
 type GetTransfersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 to 10,000.
-	Ids           []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	Ids []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	// Only the caller's own IDs. Use this to find out what became of a transfer that you sent.
+	OwnOnly bool `protobuf:"varint,2,opt,name=own_only,json=ownOnly,proto3" json:"own_only,omitempty"`
+	// Only the IDs of this bank, or of the operator if 0. Not with `own_only`.
+	SenderBank    *uint32 `protobuf:"varint,3,opt,name=sender_bank,json=senderBank,proto3,oneof" json:"sender_bank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1218,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1231,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetTransfersRequest) GetIds() []string {
@@ -948,11 +1241,30 @@ func (x *GetTransfersRequest) GetIds() []string {
 	return nil
 }
 
+func (x *GetTransfersRequest) GetOwnOnly() bool {
+	if x != nil {
+		return x.OwnOnly
+	}
+	return false
+}
+
+func (x *GetTransfersRequest) GetSenderBank() uint32 {
+	if x != nil && x.SenderBank != nil {
+		return *x.SenderBank
+	}
+	return 0
+}
+
 type GetTransfersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in GetAccountsResponse.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	// The entries that own the IDs, in the order asked. IDs that were never used are left out.
+	// The entries that own the IDs, in the order asked. IDs that were never used are left out. A bank is
+	// shown only entries that it sent or that name an account of its own.
+	//
+	// If the request names no sender, an ID gives the caller's own entry if it has one. Otherwise it gives
+	// every other sender's, oldest first, and to a bank only the accepted ones: check `sender_bank`. An ID
+	// with several entries is answered once, however often it is asked.
 	Entries       []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -960,7 +1272,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1284,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1297,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetTransfersResponse) GetPosition() uint64 {
@@ -1016,7 +1328,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1340,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1353,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -1079,7 +1391,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1403,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1416,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStatementResponse) GetPosition() uint64 {
@@ -1128,6 +1440,230 @@ func (x *GetStatementResponse) GetEntries() []*Entry {
 	return nil
 }
 
+type GetLimitsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A bank may ask only about itself, which is also what it gets if this is unset. The operator then
+	// gets the defaults, followed by every bank that has a limit of its own or an open hold.
+	Bank          *uint32 `protobuf:"varint,1,opt,name=bank,proto3,oneof" json:"bank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLimitsRequest) Reset() {
+	*x = GetLimitsRequest{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLimitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLimitsRequest) ProtoMessage() {}
+
+func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLimitsRequest.ProtoReflect.Descriptor instead.
+func (*GetLimitsRequest) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetLimitsRequest) GetBank() uint32 {
+	if x != nil && x.Bank != nil {
+		return *x.Bank
+	}
+	return 0
+}
+
+type GetLimitsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GetAccountsResponse.
+	Position      uint64        `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Banks         []*BankLimits `protobuf:"bytes,2,rep,name=banks,proto3" json:"banks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLimitsResponse) Reset() {
+	*x = GetLimitsResponse{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLimitsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLimitsResponse) ProtoMessage() {}
+
+func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLimitsResponse.ProtoReflect.Descriptor instead.
+func (*GetLimitsResponse) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetLimitsResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *GetLimitsResponse) GetBanks() []*BankLimits {
+	if x != nil {
+		return x.Banks
+	}
+	return nil
+}
+
+type BankLimits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset for the defaults.
+	Bank *uint32 `protobuf:"varint,1,opt,name=bank,proto3,oneof" json:"bank,omitempty"`
+	// One for each kind of limit.
+	Limits []*LimitValue `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
+	// The open holds that the bank has sent. For the defaults, those of all banks.
+	OpenHolds     uint64 `protobuf:"varint,3,opt,name=open_holds,json=openHolds,proto3" json:"open_holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BankLimits) Reset() {
+	*x = BankLimits{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BankLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BankLimits) ProtoMessage() {}
+
+func (x *BankLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BankLimits.ProtoReflect.Descriptor instead.
+func (*BankLimits) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *BankLimits) GetBank() uint32 {
+	if x != nil && x.Bank != nil {
+		return *x.Bank
+	}
+	return 0
+}
+
+func (x *BankLimits) GetLimits() []*LimitValue {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *BankLimits) GetOpenHolds() uint64 {
+	if x != nil {
+		return x.OpenHolds
+	}
+	return 0
+}
+
+type LimitValue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Limit Limit                  `protobuf:"varint,1,opt,name=limit,proto3,enum=mendlog.v1.Limit" json:"limit,omitempty"`
+	// The value that is in force.
+	Value uint64 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	// Whether the operator set it. If not, a bank has the default, and the default its built-in value.
+	IsSet         bool `protobuf:"varint,3,opt,name=is_set,json=isSet,proto3" json:"is_set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitValue) Reset() {
+	*x = LimitValue{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitValue) ProtoMessage() {}
+
+func (x *LimitValue) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitValue.ProtoReflect.Descriptor instead.
+func (*LimitValue) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LimitValue) GetLimit() Limit {
+	if x != nil {
+		return x.Limit
+	}
+	return Limit_LIMIT_UNSPECIFIED
+}
+
+func (x *LimitValue) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *LimitValue) GetIsSet() bool {
+	if x != nil {
+		return x.IsSet
+	}
+	return false
+}
+
 type ReadLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stream starts after this position, so a consumer resumes from the last one it handled.
@@ -1142,7 +1678,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1690,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1703,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadLogRequest) GetAfterPosition() uint64 {
@@ -1201,7 +1737,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1749,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1762,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadLogResponse) GetEntries() []*Entry {
@@ -1244,7 +1780,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1792,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1805,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 type GetStatusResponse struct {
@@ -1305,14 +1841,19 @@ type GetStatusResponse struct {
 	StoredBytes uint64 `protobuf:"varint,19,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	FreeBytes   uint64 `protobuf:"varint,20,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	// Every other replica that it has heard from since it started.
-	Peers         []*PeerStatus `protobuf:"bytes,21,rep,name=peers,proto3" json:"peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Peers []*PeerStatus `protobuf:"bytes,21,rep,name=peers,proto3" json:"peers,omitempty"`
+	// The random identity that its cluster was given when it was founded. Replicas that differ in it hold different
+	// ledgers, whatever their cluster's name. Empty until it has joined a founding.
+	Founding string `protobuf:"bytes,22,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The replicas that it ignores, because they were last heard with a disk of another founding.
+	ForeignReplicas []uint32 `protobuf:"varint,23,rep,packed,name=foreign_replicas,json=foreignReplicas,proto3" json:"foreign_replicas,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1865,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1878,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStatusResponse) GetCluster() string {
@@ -1487,6 +2028,20 @@ func (x *GetStatusResponse) GetPeers() []*PeerStatus {
 	return nil
 }
 
+func (x *GetStatusResponse) GetFounding() string {
+	if x != nil {
+		return x.Founding
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetForeignReplicas() []uint32 {
+	if x != nil {
+		return x.ForeignReplicas
+	}
+	return nil
+}
+
 type CatchUp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 0 to 1.
@@ -1499,7 +2054,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +2066,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +2079,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -1558,7 +2113,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +2125,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +2138,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PeerStatus) GetReplica() uint32 {
@@ -1650,7 +2205,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +2217,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +2230,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 type GetStateHashResponse struct {
@@ -1691,7 +2246,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +2258,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +2271,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetStateHashResponse) GetPosition() uint64 {
@@ -1741,7 +2296,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +2308,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +2321,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 type ScrubResponse struct {
@@ -1781,7 +2336,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +2348,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +2361,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -1854,7 +2409,16 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\ahold_id\x18\x06 \x01(\tR\x06holdId\x12'\n" +
 	"\x0ftimeout_seconds\x18\a \x01(\rR\x0etimeoutSeconds\x12\x16\n" +
 	"\x06linked\x18\b \x01(\bR\x06linked\x12\x1c\n" +
-	"\treference\x18\t \x01(\tR\treference\"\x8c\x01\n" +
+	"\treference\x18\t \x01(\tR\treference\"F\n" +
+	"\aControl\x123\n" +
+	"\tset_limit\x18\x01 \x01(\v2\x14.mendlog.v1.SetLimitH\x00R\bsetLimitB\x06\n" +
+	"\x04kind\"z\n" +
+	"\bSetLimit\x12\x17\n" +
+	"\x04bank\x18\x01 \x01(\rH\x00R\x04bank\x88\x01\x01\x12'\n" +
+	"\x05limit\x18\x02 \x01(\x0e2\x11.mendlog.v1.LimitR\x05limit\x12\x19\n" +
+	"\x05value\x18\x03 \x01(\x04H\x01R\x05value\x88\x01\x01B\a\n" +
+	"\x05_bankB\b\n" +
+	"\x06_value\"\x8c\x01\n" +
 	"\x15CreateAccountsRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12/\n" +
@@ -1862,12 +2426,16 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x16CreateTransfersRequest\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x122\n" +
-	"\ttransfers\x18\x03 \x03(\v2\x14.mendlog.v1.TransferR\ttransfers\"\xab\x01\n" +
+	"\ttransfers\x18\x03 \x03(\v2\x14.mendlog.v1.TransferR\ttransfers\"\x8b\x01\n" +
+	"\x14ApplyControlsRequest\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
+	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12/\n" +
+	"\bcontrols\x18\x03 \x03(\v2\x13.mendlog.v1.ControlR\bcontrols\"\xab\x01\n" +
 	"\rWriteResponse\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumber\x12%\n" +
 	"\x0efirst_position\x18\x03 \x01(\x04R\rfirstPosition\x12/\n" +
-	"\boutcomes\x18\x04 \x03(\x0e2\x13.mendlog.v1.OutcomeR\boutcomes\"\xbd\x02\n" +
+	"\boutcomes\x18\x04 \x03(\x0e2\x13.mendlog.v1.OutcomeR\boutcomes\"\xee\x02\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x1b\n" +
@@ -1875,7 +2443,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x0erequest_number\x18\x04 \x01(\x04R\rrequestNumber\x12-\n" +
 	"\aoutcome\x18\x05 \x01(\x0e2\x13.mendlog.v1.OutcomeR\aoutcome\x12/\n" +
 	"\aaccount\x18\x06 \x01(\v2\x13.mendlog.v1.AccountH\x00R\aaccount\x122\n" +
-	"\btransfer\x18\a \x01(\v2\x14.mendlog.v1.TransferH\x00R\btransfer\x12\x1f\n" +
+	"\btransfer\x18\a \x01(\v2\x14.mendlog.v1.TransferH\x00R\btransfer\x12/\n" +
+	"\acontrol\x18\t \x01(\v2\x13.mendlog.v1.ControlH\x00R\acontrol\x12\x1f\n" +
 	"\vsender_bank\x18\b \x01(\rR\n" +
 	"senderBankB\v\n" +
 	"\toperation\"&\n" +
@@ -1883,9 +2452,13 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"g\n" +
 	"\x13GetAccountsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
-	"\baccounts\x18\x02 \x03(\v2\x18.mendlog.v1.AccountStateR\baccounts\"'\n" +
+	"\baccounts\x18\x02 \x03(\v2\x18.mendlog.v1.AccountStateR\baccounts\"x\n" +
 	"\x13GetTransfersRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"_\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x19\n" +
+	"\bown_only\x18\x02 \x01(\bR\aownOnly\x12$\n" +
+	"\vsender_bank\x18\x03 \x01(\rH\x00R\n" +
+	"senderBank\x88\x01\x01B\x0e\n" +
+	"\f_sender_bank\"_\n" +
 	"\x14GetTransfersResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12+\n" +
 	"\aentries\x18\x02 \x03(\v2\x11.mendlog.v1.EntryR\aentries\"n\n" +
@@ -1896,14 +2469,32 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x14GetStatementResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x122\n" +
 	"\aaccount\x18\x02 \x01(\v2\x18.mendlog.v1.AccountStateR\aaccount\x12+\n" +
-	"\aentries\x18\x03 \x03(\v2\x11.mendlog.v1.EntryR\aentries\"e\n" +
+	"\aentries\x18\x03 \x03(\v2\x11.mendlog.v1.EntryR\aentries\"4\n" +
+	"\x10GetLimitsRequest\x12\x17\n" +
+	"\x04bank\x18\x01 \x01(\rH\x00R\x04bank\x88\x01\x01B\a\n" +
+	"\x05_bank\"]\n" +
+	"\x11GetLimitsResponse\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
+	"\x05banks\x18\x02 \x03(\v2\x16.mendlog.v1.BankLimitsR\x05banks\"}\n" +
+	"\n" +
+	"BankLimits\x12\x17\n" +
+	"\x04bank\x18\x01 \x01(\rH\x00R\x04bank\x88\x01\x01\x12.\n" +
+	"\x06limits\x18\x02 \x03(\v2\x16.mendlog.v1.LimitValueR\x06limits\x12\x1d\n" +
+	"\n" +
+	"open_holds\x18\x03 \x01(\x04R\topenHoldsB\a\n" +
+	"\x05_bank\"b\n" +
+	"\n" +
+	"LimitValue\x12'\n" +
+	"\x05limit\x18\x01 \x01(\x0e2\x11.mendlog.v1.LimitR\x05limit\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\x12\x15\n" +
+	"\x06is_set\x18\x03 \x01(\bR\x05isSet\"e\n" +
 	"\x0eReadLogRequest\x12%\n" +
 	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\">\n" +
 	"\x0fReadLogResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.mendlog.v1.EntryR\aentries\"\x12\n" +
-	"\x10GetStatusRequest\"\xa0\x06\n" +
+	"\x10GetStatusRequest\"\xe7\x06\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x12\n" +
@@ -1927,7 +2518,9 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x13 \x01(\x04R\vstoredBytes\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x14 \x01(\x04R\tfreeBytes\x12,\n" +
-	"\x05peers\x18\x15 \x03(\v2\x16.mendlog.v1.PeerStatusR\x05peers\"^\n" +
+	"\x05peers\x18\x15 \x03(\v2\x16.mendlog.v1.PeerStatusR\x05peers\x12\x1a\n" +
+	"\bfounding\x18\x16 \x01(\tR\bfounding\x12)\n" +
+	"\x10foreign_replicas\x18\x17 \x03(\rR\x0fforeignReplicas\"^\n" +
 	"\aCatchUp\x12\x1a\n" +
 	"\bprogress\x18\x01 \x01(\x01R\bprogress\x12&\n" +
 	"\fseconds_left\x18\x02 \x01(\x04H\x00R\vsecondsLeft\x88\x01\x01B\x0f\n" +
@@ -1956,7 +2549,14 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x12TRANSFER_KIND_HOLD\x10\x01\x12\x16\n" +
 	"\x12TRANSFER_KIND_POST\x10\x02\x12\x16\n" +
 	"\x12TRANSFER_KIND_VOID\x10\x03\x12\x18\n" +
-	"\x14TRANSFER_KIND_EXPIRE\x10\x04*\xb1\x02\n" +
+	"\x14TRANSFER_KIND_EXPIRE\x10\x04*\xaa\x01\n" +
+	"\x05Limit\x12\x15\n" +
+	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10LIMIT_OPEN_HOLDS\x10\x01\x12\x18\n" +
+	"\x14LIMIT_RESERVED_HOLDS\x10\x02\x12\x1a\n" +
+	"\x16LIMIT_TOTAL_OPEN_HOLDS\x10\x03\x12\x1e\n" +
+	"\x1aLIMIT_TRANSFERS_PER_SECOND\x10\x04\x12\x1e\n" +
+	"\x1aLIMIT_NEW_CLIENTS_PER_HOUR\x10\x05*\xe9\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x18\n" +
@@ -1969,20 +2569,24 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x1aOUTCOME_INSUFFICIENT_FUNDS\x10\b\x12\x14\n" +
 	"\x10OUTCOME_OVERFLOW\x10\t\x12\x18\n" +
 	"\x14OUTCOME_CHAIN_FAILED\x10\n" +
-	"*l\n" +
+	"\x12\x1a\n" +
+	"\x16OUTCOME_TOO_MANY_HOLDS\x10\v\x12\x1a\n" +
+	"\x16OUTCOME_HOLD_ID_IN_USE\x10\x0f*l\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fROLE_PRIMARY\x10\x01\x12\x0f\n" +
 	"\vROLE_BACKUP\x10\x02\x12\x16\n" +
 	"\x12ROLE_CHANGING_VIEW\x10\x03\x12\x13\n" +
-	"\x0fROLE_RECOVERING\x10\x042\xc3\x04\n" +
+	"\x0fROLE_RECOVERING\x10\x042\xdb\x05\n" +
 	"\rLedgerService\x12N\n" +
 	"\x0eCreateAccounts\x12!.mendlog.v1.CreateAccountsRequest\x1a\x19.mendlog.v1.WriteResponse\x12P\n" +
 	"\x0fCreateTransfers\x12\".mendlog.v1.CreateTransfersRequest\x1a\x19.mendlog.v1.WriteResponse\x12T\n" +
-	"\x0fStreamTransfers\x12\".mendlog.v1.CreateTransfersRequest\x1a\x19.mendlog.v1.WriteResponse(\x010\x01\x12N\n" +
+	"\x0fStreamTransfers\x12\".mendlog.v1.CreateTransfersRequest\x1a\x19.mendlog.v1.WriteResponse(\x010\x01\x12L\n" +
+	"\rApplyControls\x12 .mendlog.v1.ApplyControlsRequest\x1a\x19.mendlog.v1.WriteResponse\x12N\n" +
 	"\vGetAccounts\x12\x1e.mendlog.v1.GetAccountsRequest\x1a\x1f.mendlog.v1.GetAccountsResponse\x12Q\n" +
 	"\fGetTransfers\x12\x1f.mendlog.v1.GetTransfersRequest\x1a .mendlog.v1.GetTransfersResponse\x12Q\n" +
-	"\fGetStatement\x12\x1f.mendlog.v1.GetStatementRequest\x1a .mendlog.v1.GetStatementResponse\x12D\n" +
+	"\fGetStatement\x12\x1f.mendlog.v1.GetStatementRequest\x1a .mendlog.v1.GetStatementResponse\x12H\n" +
+	"\tGetLimits\x12\x1c.mendlog.v1.GetLimitsRequest\x1a\x1d.mendlog.v1.GetLimitsResponse\x12D\n" +
 	"\aReadLog\x12\x1a.mendlog.v1.ReadLogRequest\x1a\x1b.mendlog.v1.ReadLogResponse0\x012\xeb\x01\n" +
 	"\x0eReplicaService\x12H\n" +
 	"\tGetStatus\x12\x1c.mendlog.v1.GetStatusRequest\x1a\x1d.mendlog.v1.GetStatusResponse\x12Q\n" +
@@ -2001,79 +2605,98 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_mendlog_v1_ledger_proto_rawDescData
 }
 
-var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
-	(Outcome)(0),                   // 1: mendlog.v1.Outcome
-	(Role)(0),                      // 2: mendlog.v1.Role
-	(*Account)(nil),                // 3: mendlog.v1.Account
-	(*AccountState)(nil),           // 4: mendlog.v1.AccountState
-	(*Transfer)(nil),               // 5: mendlog.v1.Transfer
-	(*CreateAccountsRequest)(nil),  // 6: mendlog.v1.CreateAccountsRequest
-	(*CreateTransfersRequest)(nil), // 7: mendlog.v1.CreateTransfersRequest
-	(*WriteResponse)(nil),          // 8: mendlog.v1.WriteResponse
-	(*Entry)(nil),                  // 9: mendlog.v1.Entry
-	(*GetAccountsRequest)(nil),     // 10: mendlog.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),    // 11: mendlog.v1.GetAccountsResponse
-	(*GetTransfersRequest)(nil),    // 12: mendlog.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 13: mendlog.v1.GetTransfersResponse
-	(*GetStatementRequest)(nil),    // 14: mendlog.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),   // 15: mendlog.v1.GetStatementResponse
-	(*ReadLogRequest)(nil),         // 16: mendlog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),        // 17: mendlog.v1.ReadLogResponse
-	(*GetStatusRequest)(nil),       // 18: mendlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 19: mendlog.v1.GetStatusResponse
-	(*CatchUp)(nil),                // 20: mendlog.v1.CatchUp
-	(*PeerStatus)(nil),             // 21: mendlog.v1.PeerStatus
-	(*GetStateHashRequest)(nil),    // 22: mendlog.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),   // 23: mendlog.v1.GetStateHashResponse
-	(*ScrubRequest)(nil),           // 24: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 25: mendlog.v1.ScrubResponse
+	(Limit)(0),                     // 1: mendlog.v1.Limit
+	(Outcome)(0),                   // 2: mendlog.v1.Outcome
+	(Role)(0),                      // 3: mendlog.v1.Role
+	(*Account)(nil),                // 4: mendlog.v1.Account
+	(*AccountState)(nil),           // 5: mendlog.v1.AccountState
+	(*Transfer)(nil),               // 6: mendlog.v1.Transfer
+	(*Control)(nil),                // 7: mendlog.v1.Control
+	(*SetLimit)(nil),               // 8: mendlog.v1.SetLimit
+	(*CreateAccountsRequest)(nil),  // 9: mendlog.v1.CreateAccountsRequest
+	(*CreateTransfersRequest)(nil), // 10: mendlog.v1.CreateTransfersRequest
+	(*ApplyControlsRequest)(nil),   // 11: mendlog.v1.ApplyControlsRequest
+	(*WriteResponse)(nil),          // 12: mendlog.v1.WriteResponse
+	(*Entry)(nil),                  // 13: mendlog.v1.Entry
+	(*GetAccountsRequest)(nil),     // 14: mendlog.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),    // 15: mendlog.v1.GetAccountsResponse
+	(*GetTransfersRequest)(nil),    // 16: mendlog.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 17: mendlog.v1.GetTransfersResponse
+	(*GetStatementRequest)(nil),    // 18: mendlog.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),   // 19: mendlog.v1.GetStatementResponse
+	(*GetLimitsRequest)(nil),       // 20: mendlog.v1.GetLimitsRequest
+	(*GetLimitsResponse)(nil),      // 21: mendlog.v1.GetLimitsResponse
+	(*BankLimits)(nil),             // 22: mendlog.v1.BankLimits
+	(*LimitValue)(nil),             // 23: mendlog.v1.LimitValue
+	(*ReadLogRequest)(nil),         // 24: mendlog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),        // 25: mendlog.v1.ReadLogResponse
+	(*GetStatusRequest)(nil),       // 26: mendlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 27: mendlog.v1.GetStatusResponse
+	(*CatchUp)(nil),                // 28: mendlog.v1.CatchUp
+	(*PeerStatus)(nil),             // 29: mendlog.v1.PeerStatus
+	(*GetStateHashRequest)(nil),    // 30: mendlog.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),   // 31: mendlog.v1.GetStateHashResponse
+	(*ScrubRequest)(nil),           // 32: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 33: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
-	3,  // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
+	4,  // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
 	0,  // 1: mendlog.v1.Transfer.kind:type_name -> mendlog.v1.TransferKind
-	3,  // 2: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
-	5,  // 3: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	1,  // 4: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
-	1,  // 5: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
-	3,  // 6: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
-	5,  // 7: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
-	4,  // 8: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	9,  // 9: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
-	4,  // 10: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
-	9,  // 11: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
-	9,  // 12: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
-	2,  // 13: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
-	20, // 14: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
-	21, // 15: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
-	2,  // 16: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
-	6,  // 17: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
-	7,  // 18: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	7,  // 19: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	10, // 20: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
-	12, // 21: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
-	14, // 22: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
-	16, // 23: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
-	18, // 24: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
-	22, // 25: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	24, // 26: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
-	8,  // 27: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	8,  // 28: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	8,  // 29: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	11, // 30: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	13, // 31: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	15, // 32: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	17, // 33: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	19, // 34: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	23, // 35: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	25, // 36: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	27, // [27:37] is the sub-list for method output_type
-	17, // [17:27] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 2: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
+	1,  // 3: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
+	4,  // 4: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
+	6,  // 5: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	7,  // 6: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
+	2,  // 7: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
+	2,  // 8: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
+	4,  // 9: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
+	6,  // 10: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
+	7,  // 11: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
+	5,  // 12: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	13, // 13: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
+	5,  // 14: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
+	13, // 15: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
+	22, // 16: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
+	23, // 17: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
+	1,  // 18: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
+	13, // 19: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
+	3,  // 20: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
+	28, // 21: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
+	29, // 22: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
+	3,  // 23: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
+	9,  // 24: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
+	10, // 25: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	10, // 26: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	11, // 27: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
+	14, // 28: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
+	16, // 29: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
+	18, // 30: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
+	20, // 31: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
+	24, // 32: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
+	26, // 33: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
+	30, // 34: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
+	32, // 35: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	12, // 36: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	12, // 37: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	12, // 38: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	12, // 39: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	15, // 40: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	17, // 41: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	19, // 42: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	21, // 43: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	25, // 44: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	27, // 45: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	31, // 46: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	33, // 47: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	36, // [36:48] is the sub-list for method output_type
+	24, // [24:36] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_mendlog_v1_ledger_proto_init() }
@@ -2081,18 +2704,26 @@ func file_mendlog_v1_ledger_proto_init() {
 	if File_mendlog_v1_ledger_proto != nil {
 		return
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{
+	file_mendlog_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{
+		(*Control_SetLimit)(nil),
+	}
+	file_mendlog_v1_ledger_proto_msgTypes[4].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{
 		(*Entry_Account)(nil),
 		(*Entry_Transfer)(nil),
+		(*Entry_Control)(nil),
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   23,
+			NumEnums:      4,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
