@@ -62,3 +62,47 @@ fn compare(reader: &LogReader, first: Position, request: &Request) -> Result<Opt
     let outcomes: Option<_> = reader.records(stretch)?.iter().map(|record| record.outcome()).collect();
     Ok(outcomes.map(|outcomes| Recall::Same(Receipt { first, outcomes })))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use mendlog_base::{Head, Timestamp, View};
+    use mendlog_ledger::{Account, AccountId, BankId, Caller, ClientId, Currency, Operation, RequestId};
+    use mendlog_store::{Geometry, LedgerId, MemoryDisk, Store};
+
+    use super::*;
+    use crate::seal;
+
+    /// `apply` marks a request as used, and then advances the position. A look-up that saw the mark but kept
+    /// the old position would not find the request, and would tell its retry that it had other contents.
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "the test is of a race between two threads")]
+    fn a_retry_that_is_looked_up_while_its_original_is_being_applied_is_found() {
+        let store = Store::new(Arc::new(MemoryDisk::default()), LedgerId(7), Geometry::default(), 0);
+        let books = Books::open(&store, None, 1).finish().unwrap();
+        let account =
+            Account { id: AccountId(1), bank: BankId(1), currency: Currency(*b"GBP"), overdraft_limit: 0 };
+        let id = RequestId { caller: Caller::Operator, client: ClientId(1), number: 1 };
+        let request = Request::new(id, &[Operation::Account(account)]).unwrap();
+        let batch =
+            seal(store.ledger(), Head::GENESIS, View(1), Timestamp(1), std::slice::from_ref(&request), &[]);
+        store.write(&batch.blocks().iter().map(|block| block.block().clone()).collect::<Vec<_>>()).unwrap();
+        books.apply(&books.resolve(batch).unwrap()).unwrap();
+        let applied = books.position();
+
+        // Go back to the middle of `apply`: the look-up begins at the old position, and waits for the clients.
+        let clients = books.0.clients.write();
+        books.0.state.write().position = Position(0);
+        let recall = std::thread::scope(|scope| {
+            let look_up = scope.spawn(|| books.recall(&request));
+            std::thread::sleep(Duration::from_millis(200));
+            books.0.state.write().position = applied;
+            drop(clients);
+            look_up.join().unwrap()
+        });
+
+        assert!(matches!(recall, Ok(Recall::Same(_))), "{recall:?}");
+    }
+}

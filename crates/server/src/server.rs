@@ -88,6 +88,7 @@ impl Server {
         let (disk, clock) = (Arc::new(FileDisk::open(&data)?), Clock::start());
         let seed = getrandom::u64().map_err(io::Error::from)?;
         let replica = Replica::open(config.clone(), disk.clone(), seed, clock.now())?;
+        tracing::info!(boot_id = replica.boot_id(), "opened the data directory");
 
         let handle = Handle::default();
         let connections = rpc::Connections::within(open_files);

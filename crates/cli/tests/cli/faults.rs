@@ -3,6 +3,7 @@
 //! The simulator searches the protocol far more widely. These show that the real sockets, files and signals
 //! give it the world that it expects.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -10,10 +11,10 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use mendlog_client::{AccountId, Transfer};
+use mendlog_client::{AccountId, Client, Options, Transfer};
 use rustix::process::Signal;
 
-use crate::cluster::{Cluster, eventually};
+use crate::cluster::{Cluster, PATIENCE, eventually};
 use crate::load::{Load, assert_restarts_in_turn, open_accounts};
 
 #[tokio::test]
@@ -65,7 +66,50 @@ async fn a_frozen_primary_is_replaced_and_gives_no_stale_answer_when_it_wakes() 
     cluster.signal(primary, Signal::CONT);
 
     assert!(reader.account(AccountId(99)).await.unwrap().is_some());
+
+    // That primary found news of the next view in its sockets when it woke. This one must wake to the read alone.
+    let primary = cluster.settle().await;
+    let backups: Vec<_> = cluster.all().filter(|&replica| replica != primary).collect();
+    let patient = Options { patience: PATIENCE, ..cluster.options.clone() };
+    let reader = Client::new([cluster.address(primary)], patient).unwrap();
+    assert_eq!(reader.account(AccountId(100)).await.unwrap(), None);
+
+    // Restarted backups can send it nothing, because a new link needs its answer to their hello.
+    cluster.signal(primary, Signal::STOP);
+    cluster.kill(backups.clone()).start(backups.clone());
+    let newcomer = mendlog_client::Account::new(AccountId(100), 1, "GBP");
+    cluster.client_of(backups[0]).create_accounts(vec![newcomer]).await.unwrap().all_accepted().unwrap();
+    backups.iter().for_each(|&backup| cluster.signal(backup, Signal::STOP));
+
+    let wake_in_turn = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        cluster.signal(primary, Signal::CONT);
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        backups.iter().for_each(|&backup| cluster.signal(backup, Signal::CONT));
+    };
+    let (answer, ()) = tokio::join!(reader.account(AccountId(100)), wake_in_turn);
+    assert!(answer.unwrap().is_some(), "the replaced primary answered from its own stale state");
     load.assert_nothing_lost(&mut cluster).await;
+}
+
+/// Replies name the boot that asked. If an ID came twice, a replica could take a reply to its earlier self
+/// for a reply to its present one, which is how an old disk comes to count.
+#[tokio::test]
+async fn every_start_has_a_new_boot_id_even_from_the_same_copy_of_the_disk() {
+    let mut cluster = Cluster::of(1).await;
+    cluster.stop([0]);
+    let files = fs::read_dir(cluster.data(0)).unwrap().map(|entry| entry.unwrap().path());
+    let copy: Vec<_> = files.map(|path| (fs::read(&path).unwrap(), path)).collect();
+
+    for _ in 0..2 {
+        copy.iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
+        cluster.start([0]).settle().await;
+        cluster.stop([0]);
+    }
+
+    let log = cluster.log(0);
+    let boot_ids: BTreeSet<_> = log.split_whitespace().filter(|word| word.starts_with("boot_id=")).collect();
+    assert_eq!(boot_ids.len(), 3, "{boot_ids:?}");
 }
 
 #[tokio::test]

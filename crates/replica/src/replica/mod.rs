@@ -191,6 +191,11 @@ impl Replica {
         self.poll_disk();
     }
 
+    /// The random number that tells this start of the replica from every other.
+    pub fn boot_id(&self) -> u64 {
+        self.cx.boot.0
+    }
+
     /// The most that this replica knows to be committed, and holds.
     pub fn committed(&self) -> Head {
         self.log.commit()

@@ -123,3 +123,43 @@ fn a_number_that_two_doors_use_at_once_for_other_contents_is_refused_to_one() {
     let refusals: Vec<_> = tickets.into_iter().filter_map(|ticket| cluster.response(ticket).err()).collect();
     assert_eq!(refusals, [Refusal::NumberUsed]);
 }
+
+#[test]
+fn rule_12_a_backup_counts_no_ack_from_an_earlier_view() {
+    let mut cluster = three_sites();
+    // A and B ack two batches that nobody else gets. Their acks to F are delayed.
+    cluster.hold(Messages::of("ack").from([A, B]).to([F]));
+    cluster.strand(A, [B], transfer(1, 2, 7));
+    cluster.strand(A, [B], transfer(1, 2, 7));
+    let old_acks = cluster.run_for(millis(20)).take_held(Messages::of("ack"));
+    assert!([A, B].iter().all(|&sender| old_acks.iter().any(|ack| ack.from.0 == sender)));
+
+    // The next view leaves those batches out, and is old enough for its backups to count acks.
+    cluster.crash([A, B]).lift("prepare").lift("pulled").nominate(C).run_until_leading(C).run_for(seconds(2));
+    let write = cluster.stall([D, E], Lane::Record).submit(F, transfer(1, 2, 1));
+
+    // F has its own ack and C's. The old acks are for longer logs, so they would make four.
+    cluster.run_for(millis(30)).deliver(old_acks).assert_unanswered(write, millis(60));
+    cluster.unstall([D, E], Lane::Record);
+    assert!(cluster.response(write).is_ok());
+    assert_eq!(cluster.balance(2), 1);
+}
+
+#[test]
+fn a_door_does_not_answer_from_another_views_batch_of_the_same_length() {
+    let mut cluster = three_sites();
+    // C is told where A has put its write, and then A crashes with the only copy of that batch.
+    cluster.lose(Messages::of("prepare")).lose(Messages::of("pulled")).tap(Messages::of("placed").to([C]));
+    let write = cluster.submit(C, transfer(1, 2, 7));
+    cluster.run_until_held(Messages::of("placed")).run_for(millis(30)).crash([A]);
+
+    // B puts another payment in the same place, and C applies it. C's own write has yet to reach B.
+    cluster.lift("prepare").lift("pulled").lose(Messages::of("forward").from([C]));
+    let other = cluster.nominate(B).run_until_leading(B).submit(B, transfer(3, 4, 1));
+    assert!(cluster.response(other).is_ok());
+    cluster.assert_unanswered(write, millis(300));
+    assert_eq!(cluster.status(C).applied, cluster.status(B).applied);
+
+    assert!(cluster.heal().response(write).is_ok());
+    assert_eq!(cluster.assert_promises_kept().balance(2), 7);
+}

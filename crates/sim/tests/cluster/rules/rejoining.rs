@@ -116,3 +116,30 @@ fn rule_11_a_rejoiner_counts_only_once_it_holds_the_log_that_the_primary_reporte
     cluster.crash([A, B]).wipe([D]).heal().start([D]).assert_refuses_writes();
     cluster.start([A, B]).assert_converges().assert_holds(x);
 }
+
+#[test]
+fn rule_11_the_head_of_an_earlier_views_primary_confirms_nobody() {
+    let mut cluster = six();
+    cluster.partition([A, B]).pause([A, B]).nominate(C).run_until_leading(C).run_for(millis(100));
+    let before = cluster.snapshot(F);
+    let x = cluster.commit(transfer(1, 2, 100));
+
+    // F forgets x, and cannot fetch it again. Nor does it hear from C how far the log goes.
+    cluster.roll_back(F, &before).lose(Messages::of("pulled").to([F])).lose(Messages::of("polled").from([C]));
+    // A wakes believing that it leads, and answers F's poll with a head that F does hold.
+    cluster.allow(Messages::of("poll").from([F])).tap(Messages::of("polled").from([A]).to([F]));
+    cluster.start([F]).run_for(millis(40)).resume([A, B]).run_until_held(Messages::of("polled"));
+
+    cluster.assert_stay_suspect([F], millis(100)).heal().assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_04_an_answer_for_an_earlier_boot_answers_no_call() {
+    let mut cluster = six();
+    cluster.reboot([F]).run_until_confirmed(F).hold(Messages::of("answer")).submit(F, transfer(1, 2, 100));
+    cluster.run_until_held(Messages::of("answer")).reboot([F]).lose(Messages::of("forward"));
+
+    // Each boot numbers its calls from the start, so this one has the number of the call that was answered.
+    let y = cluster.run_until_confirmed(F).submit(F, transfer(1, 2, 7));
+    cluster.settle().release(Messages::of("answer")).assert_unanswered(y, millis(100));
+}

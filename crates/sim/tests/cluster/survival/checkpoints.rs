@@ -149,3 +149,20 @@ fn replace(bytes: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
         None => bytes.to_vec(),
     }
 }
+
+/// It would ack the checkpoint to its deposed primary, which would take that for an ack of its own log.
+#[test]
+fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view() {
+    let mut cluster = six_tiny();
+    let x = cluster.partition([A, B]).pause([A, B]).commit(transfer(1, 2, 100));
+    let (view, checkpoint) = (cluster.status(B).view, cluster.pass_blocks(60).status(C).checkpoint);
+    assert!(checkpoint > x.position + 30);
+
+    // B still follows A. All that it hears of the later view is gossip, which offers the checkpoint.
+    cluster.tap(Messages::of("gossip").to([B])).resume([B]).run_for(millis(300));
+    assert!(cluster.held(&Messages::of("gossip")) > 0);
+    assert_eq!(cluster.status(B).view, view);
+    assert!(cluster.status(B).durable < x.position);
+
+    cluster.heal().resume([A]).assert_converges().assert_holds(x);
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mendlog_ledger::Outcome;
-use mendlog_replica::{Call, Reply};
+use mendlog_replica::{Call, Refusal, Reply, Role};
 use mendlog_sim::{Cluster, Messages, Setup, hold, micros, millis, seconds, transfer};
 
 use super::six_with_history;
@@ -51,13 +51,24 @@ fn case_12_a_deaf_backup_and_a_slow_one_cause_no_view_change_and_no_wait() {
 
 #[test]
 fn case_13_a_paused_primary_that_wakes_to_a_read_gives_no_stale_answer() {
-    for clock_stood_still in [false, true] {
+    for (clock_stood_still, cut_off) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut cluster = six();
+        // Otherwise news of the next view is waiting for A when it wakes, and may reach it before the read.
+        if cut_off {
+            cluster.partition([A]);
+        }
         let x = cluster.pause([A]).commit(transfer(1, 2, 100));
         let read = cluster.look_up(A, x.transfer.id);
 
         cluster.world.resume(mendlog_base::ReplicaId(A), clock_stood_still);
-        assert!(cluster.response(read).is_ok());
+        if cut_off {
+            cluster.assert_unanswered(read, millis(50));
+            assert_eq!(cluster.status(A).role, Role::Primary, "it should not know that it was replaced");
+            cluster.heal();
+        }
+        // A replica that finds itself cut off may send its callers elsewhere.
+        let response = cluster.response(read);
+        assert!(response.is_ok() || cut_off && response == Err(Refusal::Unavailable), "{response:?}");
         cluster.assert_holds(x);
     }
 }
