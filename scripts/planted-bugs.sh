@@ -77,7 +77,7 @@ try_bug() {
     if [[ $verdict == FAILED ]]; then
         touch "$3/caught"
         echo "    caught by $test"
-        sed -n "/$test' .*panicked/{n;s/^/    /p;q;}" "$3/output" | cut -c 1-140
+        sed -n '/^thread .* panicked at/{n;s/^/    /p;q;}' "$3/output" | cut -c 1-140
     else
         echo "    MISSED by $test; see $3/output"
         grep -A 12 '^error' "$3/output" || true
