@@ -61,7 +61,8 @@ impl Member {
         if disk.has_spent_files() {
             return Err(unreadable(&self.data, OpenError::NotEmpty));
         }
-        mendlog_replica::format(&disk, cluster, self.id()).map_err(|error| unreadable(&self.data, error))
+        mendlog_replica::format(&disk, cluster, self.id(), rand::random())
+            .map_err(|error| unreadable(&self.data, error))
     }
 
     /// Explains why it cannot start as a member of `wanted`.
@@ -106,7 +107,11 @@ pub fn unusable(data: &Path, error: DirectoryError) -> Error {
 }
 
 pub fn unreadable(data: &Path, error: OpenError) -> Error {
-    let failure = Error::new(format!("cannot use {}: {error}", data.display()));
+    let mut failure = Error::new(format!("cannot use {}: {error}", data.display()));
+    // To `verify` and `inspect`, 1 would mean that there is damage, or that the entry is absent.
+    if matches!(error, OpenError::Io(_)) {
+        failure = failure.exit(Exit::Usage);
+    }
     failure.help(match error {
         OpenError::NotEmpty => {
             "a replica is formatted only once; to run this one, use `mendlog start`. To replace its disk, \
@@ -122,6 +127,9 @@ pub fn unreadable(data: &Path, error: OpenError) -> Error {
              from its peers"
         },
         OpenError::Mismatch { .. } => "check --data and --cluster",
-        OpenError::Io(_) => "check the disk; if it has failed, start the replica on an empty directory",
+        OpenError::Io(error) if error.kind() == ErrorKind::PermissionDenied => {
+            "run mendlog as the user who owns the directory's files"
+        }
+        OpenError::Io(_) => "check the files and the disk; only if the disk has failed, start the replica on an empty directory",
     })
 }

@@ -74,7 +74,7 @@ impl World {
         setup.tuning.relay_blocks = 1;
         let machine = |me| {
             let disk = Arc::new(SimulatedDisk::new(Medium::default(), Dice::new(0)));
-            mendlog_replica::format(&*disk, &setup.cluster(), me).expect("the disk is blank");
+            mendlog_replica::format(&*disk, &setup.cluster(), me, me.0.into()).expect("the disk is blank");
             Machine { disk, replica: None, jobs: Vec::new() }
         };
         let machines = setup.everyone().iter().map(machine).collect();

@@ -139,6 +139,8 @@ pub enum Note {
     RecordDamaged(FileName, u64),
     #[error("the newest record was lost, and has been rebuilt from the log")]
     RecordRebuilt,
+    #[error("waiting to read this replica's disk, and changing nothing: {0}")]
+    Unreadable(String),
     #[error("this disk is empty or cannot vouch for itself, and will not count until it has caught up")]
     Empty,
     #[error("made a checkpoint at position {0}")]
@@ -194,6 +196,9 @@ pub enum StopReason {
     /// A committed entry is of a kind that only a newer version can apply.
     #[error("the entry at position {0} is of a kind that this version of mendlog does not know")]
     UnknownEntry(Position),
+    /// The disk could not be read at first, and then turned out to be one that a start refuses.
+    #[error("it is another replica's or another cluster's directory, or has another format version")]
+    WrongDirectory,
 }
 
 impl StopReason {

@@ -21,7 +21,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Instant, ReplicaId, ReplicaSet};
-use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, LedgerId};
+use mendlog_store::{Block, Disk, FileName, LedgerId};
 use mendlog_vsr::BootId;
 
 use crate::context::Context;
@@ -34,7 +34,7 @@ const PROPOSER: ReplicaId = ReplicaId(0);
 /// How many log files, and how many blocks of each, are read to learn whose log a disk without a record holds.
 /// One block would not do, as it could be a misdirected one.
 const SAMPLED_FILES: usize = 8;
-const SAMPLED_BLOCKS: usize = 8;
+const SAMPLED_BLOCKS: u64 = 8;
 
 /// The identity of one founding of a cluster. Replicas work together only if theirs are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -390,13 +390,23 @@ impl Founder {
 
 /// The ledgers whose blocks are in a sample of a disk's log. It is for a disk whose record is lost, which must not
 /// be overwritten by another founding just because it cannot say which it belongs to.
-pub(crate) fn ledgers_in_log(disk: &dyn Disk) -> io::Result<Vec<LedgerId>> {
+///
+/// If it finds none, and some reads failed, it also names one of those.
+pub(crate) fn ledgers_in_log(disk: &dyn Disk) -> io::Result<(Vec<LedgerId>, Option<String>)> {
     let mut ledgers = Vec::new();
+    let mut failure = None;
     let files = disk.list()?.into_iter().filter(|file| matches!(file, FileName::Segment(_)));
     for file in files.take(SAMPLED_FILES) {
-        let bytes = disk.read(file, 0, SAMPLED_BLOCKS).unwrap_or_default();
-        let blocks = bytes.chunks(BLOCK_SIZE).filter_map(|block| Block::verify(bytes.slice_ref(block)).ok());
-        ledgers.extend(blocks.map(|block| block.ledger()));
+        for index in 0..SAMPLED_BLOCKS {
+            match disk.read(file, index, 1) {
+                Ok(bytes) => ledgers.extend(Block::verify(bytes).map(|block| block.ledger())),
+                Err(error) => {
+                    disk.check_access(file)?;
+                    failure = Some(format!("cannot read {file}: {error}"));
+                }
+            }
+        }
     }
-    Ok(ledgers)
+    let failure = failure.filter(|_| ledgers.is_empty());
+    Ok((ledgers, failure))
 }

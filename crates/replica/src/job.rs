@@ -5,11 +5,12 @@ use std::{fmt, io};
 use mendlog_base::{Hash, Position, View};
 use mendlog_books::{Books, Manifest};
 use mendlog_ledger::Transfer;
-use mendlog_store::record::Reading;
+use mendlog_store::record::{Reading, Writer};
 use mendlog_store::{BlockRef, Damage, FileName};
 
 use crate::log::{Served, Walked};
 use crate::mend::{Examined, StepId, Swept};
+use crate::replica::Attempt;
 use crate::service::Looked;
 use crate::shelf::{Manifests, Progress, Stepped};
 
@@ -86,8 +87,9 @@ pub(crate) struct Edition(pub u64);
 pub(crate) enum Finished {
     Nothing,
     FreeSpace(io::Result<u64>),
-    RecordWritten(io::Result<()>),
-    RecordChecked(Reading),
+    Recovered(Box<Attempt>),
+    RecordWritten(Writer, io::Result<()>),
+    RecordChecked(Writer, Reading),
 
     /// The batches with these hashes were written.
     Appended(io::Result<Vec<Hash>>),

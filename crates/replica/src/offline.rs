@@ -1,16 +1,18 @@
 //! What can be done with a disk while no replica runs on it: founding, verifying and inspecting.
 
+use std::collections::BTreeSet;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_base::{Head, Position, ReplicaId};
 use mendlog_books::Manifest;
-use mendlog_store::record::{self, Change, Reading};
+use mendlog_store::record::{Change, DirectoryId, Reading, Writer};
 use mendlog_store::{Address, BLOCK_SIZE, BlockRef, Disk, FileName, Flaw, LogBlock, Store, find_entry};
 
 use crate::log::{last_block, walk_back};
 use crate::mend::Piece;
-use crate::record::{Record, State};
+use crate::record::{Record, State, first_error, read_record, resolve};
 use crate::shelf::volumes_of;
 use crate::{Cluster, Founding, OpenError};
 
@@ -20,22 +22,27 @@ const CACHE_BLOCKS: usize = 1024;
 
 /// Prepares a blank disk to take part in founding a cluster, which happens once all of its replicas have been
 /// formatted and started. Nothing else makes a blank disk that is not marked empty.
-pub fn format(disk: &dyn Disk, cluster: &Cluster, me: ReplicaId) -> Result<(), OpenError> {
+/// `seed` must be fresh randomness: it gives the directory its ID.
+pub fn format(disk: &dyn Disk, cluster: &Cluster, me: ReplicaId, seed: u64) -> Result<(), OpenError> {
     if !disk.list()?.is_empty() {
         return Err(OpenError::NotEmpty);
     }
     let record = Record { cluster: cluster.clone(), me, state: State::default() };
-    record.write(disk, 1, Change::Other)?;
-    Ok(record.write(disk, 2, Change::Growth)?)
+    let mut writer = Writer::new(DirectoryId(seed));
+    record.write(disk, &mut writer, Change::Other)?;
+    Ok(record.write(disk, &mut writer, Change::Growth)?)
 }
 
 /// The state that a start would find.
 fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
-    let reading = record::read(&*disk);
-    let (Record { cluster, mut state, .. }, _) = Record::decode(&reading)?;
+    let reading = read_record(&*disk)?;
+    if let (None, Some(cause)) = (&reading.newest, first_error(&reading)) {
+        return Err(io::Error::other(cause).into());
+    }
+    let (Record { cluster, state, .. }, _) = Record::decode(&reading)?;
     let store = Store::new(disk, state.terms.membership.ledger(), cluster.geometry, CACHE_BLOCKS);
-    state.resolve(reading.doubt, &store);
-    Ok((store, state, reading))
+    let found = resolve(state, reading, &store)?;
+    Ok((store, found.state, found.reading))
 }
 
 #[derive(Clone, Debug, Default)]
@@ -98,6 +105,9 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
             }
         }
     }
+    // A file that cannot be opened is not known to be damaged.
+    let files: BTreeSet<FileName> = found.damage.iter().map(|finding| finding.file).collect();
+    files.into_iter().try_for_each(|file| store.disk().check_access(file))?;
     found.damage.sort_by_key(|finding| (finding.file, finding.offset));
     found.damage.dedup_by_key(|finding| (finding.file, finding.offset));
     Ok(found)
@@ -163,14 +173,19 @@ pub fn inspect(disk: Arc<dyn Disk>, position: Position) -> Result<Option<Place>,
         blocks =
             chapter.map_or(manifest.checkpoint.head.blocks..blocks.end, |it| it.start.blocks..it.end.blocks);
     }
-    Ok(search(&store, blocks, position).map(|(index, span)| {
+    Ok(search(&store, blocks, position)?.map(|(index, span)| {
         let (file, block) = store.geometry().place(Address::Log(index));
         Place { file, offset: block * BLOCK_SIZE as u64 + span.start as u64, length: span.len() as u64 }
     }))
 }
 
 /// A binary search that steps over damaged blocks, and looks inside them only when nothing else is left.
-fn search(store: &Store, mut blocks: Range<u64>, position: Position) -> Option<(u64, Range<usize>)> {
+/// It fails if the entry could be in a block that cannot be read.
+fn search(
+    store: &Store,
+    mut blocks: Range<u64>,
+    position: Position,
+) -> io::Result<Option<(u64, Range<usize>)>> {
     let sound = |index| store.survey(Address::Log(index), 1).remove(0).ok().and_then(LogBlock::parse);
     loop {
         let middle = blocks.start + (blocks.end - blocks.start) / 2;
@@ -178,12 +193,25 @@ fn search(store: &Store, mut blocks: Range<u64>, position: Position) -> Option<(
             Some(block) if block.last() < position => blocks.start = block.index() + 1,
             Some(block) if position < block.stamp().first => blocks.end = block.index(),
             Some(block) => {
-                return block.entries().find(|it| it.position == position).map(|it| (block.index(), it.span));
+                return Ok(block
+                    .entries()
+                    .find(|it| it.position == position)
+                    .map(|it| (block.index(), it.span)));
             }
             None => break,
         }
     }
-    blocks.find_map(|index| {
-        Some((index, find_entry(store.ledger(), index, &store.remains(Address::Log(index))?, position)?))
-    })
+    let mut unreadable = None;
+    for index in blocks {
+        let Some(remains) = store.remains(Address::Log(index)) else {
+            unreadable.get_or_insert(Address::Log(index));
+            continue;
+        };
+        if let Some(span) = find_entry(store.ledger(), index, &remains, position) {
+            return Ok(Some((index, span)));
+        }
+    }
+    let Some(address) = unreadable else { return Ok(None) };
+    store.disk().check_access(store.geometry().place(address).0)?;
+    Err(io::Error::other(format!("cannot read {address}, which may hold the entry")))
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet, View};
 use mendlog_books::Checkpoint;
+use mendlog_vsr::Standing;
 
 use crate::clocks::Chime;
 use crate::context::Context;
@@ -18,6 +19,7 @@ use crate::{PeerStatus, Role, Tuning};
 pub(crate) struct Gossip {
     pub view: View,
     pub role: Role,
+    pub standing: Standing,
     pub alarms: Alarms,
     /// The peers that it is in touch with.
     pub hears: ReplicaSet,

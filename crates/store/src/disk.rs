@@ -29,4 +29,11 @@ pub trait Disk: Send + Sync {
 
     /// How many more bytes could be written.
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Fails if a file is there and cannot be opened, which says nothing about its contents. A read of no blocks
+    /// shows that, as it meets no bad sector.
+    fn check_access(&self, file: FileName) -> io::Result<()> {
+        let opened = self.read(file, 0, 0).map(drop);
+        opened.map_err(|error| io::Error::new(error.kind(), format!("cannot open {file}: {error}")))
+    }
 }

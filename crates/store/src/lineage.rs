@@ -93,7 +93,9 @@ impl Lineage {
 
     fn sound(&self, index: u64) -> impl Iterator<Item = Hash> {
         let blocks = self.at(index).iter().filter_map(|copy| Block::verify(copy.clone()).ok());
-        blocks.filter(move |block| block.address() == Address::Log(index)).map(|block| block.hash())
+        let is_in_place =
+            move |block: &Block| (block.ledger(), block.address()) == (self.ledger, Address::Log(index));
+        blocks.filter(is_in_place).map(|block| block.hash())
     }
 
     /// The nearest earlier block about which nothing before it could tell us more: it is sound and has no

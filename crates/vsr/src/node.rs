@@ -100,6 +100,11 @@ impl Node {
         self.watch = Watch::lapsed(&self.seat);
     }
 
+    /// How far this replica's word counts.
+    pub fn standing(&self) -> crate::Standing {
+        self.seat.standing()
+    }
+
     pub fn is_confirmed(&self) -> bool {
         self.seat.confirmed
     }

@@ -33,7 +33,7 @@ impl Quorums {
     ///
     /// A confirmed replica has forgotten nothing. A suspect may have, so it takes more of them, and
     /// only once better witnesses have had time to speak. An empty replica knows nothing at all.
-    pub(crate) fn trust(self, standings: impl Iterator<Item = Standing> + Clone, grace_over: bool) -> bool {
+    pub fn trust(self, standings: impl Iterator<Item = Standing> + Clone, grace_over: bool) -> bool {
         let confirmed = standings.clone().filter(|&standing| standing == Standing::Confirmed).count();
         let non_empty = confirmed + standings.filter(|&standing| standing == Standing::Suspect).count();
         confirmed >= self.witnesses() || grace_over && non_empty >= self.majority()

@@ -104,15 +104,19 @@ impl Seat {
         self.seen = self.seen.max(view);
     }
 
-    /// Rule 5: there is nothing to report until the promise is flushed and the log has come to rest.
-    pub fn report(&self, local: &Local) -> Option<Report> {
-        let standing = match (self.confirmed, self.oath.empty) {
+    pub fn standing(&self) -> Standing {
+        match (self.confirmed, self.oath.empty) {
             (true, _) => Standing::Confirmed,
             (false, true) => {
                 self.oath.ceiling.map_or(Standing::Empty, |ceiling| Standing::Unsure { ceiling })
             }
             (false, false) => Standing::Suspect,
-        };
+        }
+    }
+
+    /// Rule 5: there is nothing to report until the promise is flushed and the log has come to rest.
+    pub fn report(&self, local: &Local) -> Option<Report> {
+        let standing = self.standing();
         let (log_view, head) = (self.oath.log_view, local.durable.head);
         let report = Report { boot: self.boot, standing, log_view, head, commit: local.commit };
         (local.quiet && local.durable.oath == self.oath).then_some(report)

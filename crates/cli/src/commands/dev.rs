@@ -62,7 +62,10 @@ impl Args {
     fn open(&self) -> Result<LocalCluster> {
         // Written once all are formatted. From then on, an empty directory is a lost disk.
         let founded = self.data.join("replicas");
-        let last_time = fs::read_to_string(&founded).ok().and_then(|text| text.trim().parse().ok());
+        let last_time = match fs::read_to_string(&founded) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => None,
+            text => text.context(format!("cannot read {}", founded.display()))?.trim().parse().ok(),
+        };
         let replicas = self.replicas.or(last_time).unwrap_or(DEFAULT_REPLICAS);
         let afresh =
             format!("delete {} to start afresh, or give --data another directory", self.data.display());

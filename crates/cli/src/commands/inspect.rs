@@ -14,7 +14,8 @@ use crate::output::Format;
 
 /// Show where an entry's own bytes are in a stopped replica's log
 ///
-/// It changes nothing. It exits with 1 if this replica does not hold the entry.
+/// It changes nothing. It exits with 1 if this replica does not hold the entry, and with 2 if a file that
+/// might cannot be read.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

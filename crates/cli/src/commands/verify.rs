@@ -14,7 +14,7 @@ use crate::output::{Format, table};
 /// Check all that a stopped replica stores, and list the damage
 ///
 /// It changes nothing. It exits with 0 if there is no damage, 1 if there is some, and 2 if the directory
-/// cannot be opened. For a running replica, use `mendlog scrub`, which also mends what it finds.
+/// or a file in it cannot be opened. For a running replica, use `mendlog scrub`, which also mends what it finds.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -6,6 +6,7 @@ mod bench;
 mod certificates;
 mod cluster;
 mod curl;
+mod directories;
 mod faults;
 mod idempotency;
 mod import;

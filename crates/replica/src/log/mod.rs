@@ -43,7 +43,7 @@ use crate::record::State;
 use crate::{Lane, Note};
 
 /// The most blocks in one write, unless a single batch has more.
-const WRITE_BLOCKS: usize = 1024;
+pub(crate) const WRITE_BLOCKS: usize = 1024;
 
 pub(crate) struct Log {
     head: Head,
@@ -58,8 +58,14 @@ pub(crate) struct Log {
     /// How many of those are flushed.
     written: usize,
     writing: bool,
+    /// Where the last write that was begun ends.
+    writing_end: u64,
     not_before: Instant,
     cuts: u64,
+    /// Beyond the head and up to this index, the files may hold damage or the remains of an interrupted write.
+    debris_end: u64,
+    /// Whether the last write failed. Its blocks may then read back whole, and yet not be on the disk.
+    failed: bool,
 }
 
 /// The state of the blocks that were found beyond the commit point at the start.
@@ -88,7 +94,7 @@ struct Recent {
 }
 
 impl Log {
-    pub fn open(cx: &mut Context, found: &State) -> Self {
+    pub fn open(cx: &mut Context, found: &State, debris_end: u64) -> Self {
         let (head, commit) = (found.head, found.hints.commit);
         let mut tail = Tail::unknown(found.terms.checkpoint.map_or(0, |checkpoint| checkpoint.head.blocks));
         tail.learn_head(commit);
@@ -105,8 +111,11 @@ impl Log {
             recent: VecDeque::new(),
             written: 0,
             writing: false,
+            writing_end: 0,
             not_before: cx.now,
             cuts: found.terms.cuts,
+            debris_end,
+            failed: false,
         }
     }
 
@@ -170,6 +179,16 @@ impl Log {
 
     pub fn is_idle(&self) -> bool {
         self.is_checked() && !self.writing && self.written == self.recent.len()
+    }
+
+    /// Whether a write is under way.
+    pub fn is_writing(&self) -> bool {
+        self.writing
+    }
+
+    /// Whether a start that had to find this head from the log alone could meet bad or stray blocks beyond it.
+    pub fn has_debris_beyond(&self, head: Head) -> bool {
+        head.blocks < self.debris_end
     }
 
     pub fn is_checked(&self) -> bool {
@@ -271,7 +290,8 @@ impl Log {
         self.settle(cx);
     }
 
-    /// Starts a write if one is due. `recorded_cuts` is `None` until the record has been written in this boot.
+    /// Starts a write if one is due. `recorded_cuts` is `None` until the record has been written in this boot, and
+    /// while it is being written.
     pub fn poll(&mut self, cx: &mut Context, recorded_cuts: Option<u64>, applied: u64) {
         // A replica whose books are far behind will read these back from the disk.
         let keep_from = self.commit.blocks.saturating_sub(cx.tuning.window_blocks * 2);
@@ -291,18 +311,28 @@ impl Log {
             }
         }
         self.writing = true;
-        cx.run(Lane::Log, "append", move |store| Finished::Appended(store.write(&blocks).map(|()| hashes)));
+        let first = &self.recent[self.written];
+        let may_be_there = !self.failed && (!first.extends || first.batch.start() < self.debris_end);
+        self.writing_end = first.batch.start() + blocks.len() as u64;
+        cx.run(Lane::Log, "append", move |store| {
+            let written = if may_be_there { store.rewrite(&blocks) } else { store.write(&blocks) };
+            Finished::Appended(written.map(|()| hashes))
+        });
     }
 
     pub fn on_appended(&mut self, cx: &mut Context, result: io::Result<Vec<Hash>>) {
         self.writing = false;
+        self.failed = result.is_err();
         match result {
             // Some of them may have been cut off meanwhile.
             Ok(hashes) => {
                 let pairs = self.recent.range(self.written..).zip(hashes);
                 self.written += pairs.take_while(|(recent, hash)| recent.batch.head().hash == *hash).count();
             }
-            Err(error) => self.not_before = cx.write_failed(&error),
+            Err(error) => {
+                self.debris_end = self.debris_end.max(self.writing_end);
+                self.not_before = cx.write_failed(&error);
+            }
         }
     }
 
@@ -337,6 +367,7 @@ impl Log {
             recent.batch.blocks().iter().for_each(|block| cx.store.unpin(block.block()));
         }
         self.written = self.written.min(self.recent.len());
+        self.debris_end = self.debris_end.max(self.hole().map_or(0, |hole| hole.block.address.index() + 1));
         self.tail.truncate(to.blocks);
         self.head = to;
         self.uncommitted = Uncommitted::Intact;

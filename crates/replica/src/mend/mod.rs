@@ -53,6 +53,8 @@ pub(crate) struct Mender {
     summary: Summary,
     /// A peer has lost an entry, or this disk is full.
     cannot_recompute: bool,
+    /// A write has failed since nothing was last wanted, so a block that reads back whole may not be on the disk.
+    has_failed_write: bool,
     /// Blocks found damaged, whose surroundings deserve a look.
     pub hits: Vec<Address>,
     /// Each with the last step of a sweep that had begun by then.
@@ -270,6 +272,7 @@ impl Mender {
 
     pub fn on_written(&mut self, cx: &mut Context, blocks: &[BlockRef], result: io::Result<()>) {
         if let Err(error) = result {
+            self.has_failed_write = true;
             let again_at = cx.write_failed(&error) + cx.tuning.timeout;
             for block in blocks {
                 if let Some(want) = self.wants.get_mut(block) {
@@ -309,12 +312,17 @@ impl Mender {
             return;
         }
         let urgent = blocks.iter().any(|block| self.wants.get(&block.name()).is_some_and(|want| want.urgent));
+        // A read may have failed for a moment only, and a block's ancestors are fetched whether they are bad or not.
+        let is_damage =
+            |block: &Block| self.wants.get(&block.name()).is_some_and(|it| it.cause == Cause::Damage);
+        let may_be_there = !self.has_failed_write && blocks.iter().any(is_damage);
         cx.run(if urgent { Lane::Read } else { Lane::Background }, "mend", move |store| {
             if urgent {
                 // Into the cache, so that whoever is waiting can go on even if this sector never holds anything again.
                 blocks.iter().for_each(|block| store.unpin(block));
             }
-            Finished::Mended(blocks.iter().map(Block::name).collect(), store.write(&blocks))
+            let written = if may_be_there { store.rewrite(&blocks) } else { store.write(&blocks) };
+            Finished::Mended(blocks.iter().map(Block::name).collect(), written)
         });
     }
 
@@ -334,5 +342,6 @@ impl Mender {
             }
         }
         self.summary = summary;
+        self.has_failed_write &= !self.wants.is_empty();
     }
 }

@@ -5,23 +5,25 @@
 //! while a bad block within it is damage, and is still reported.
 
 mod recorder;
+mod recovery;
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, ReplicaId, View};
 use mendlog_books::Checkpoint;
-use mendlog_store::record::{self, Change, Doubt, Reading};
-use mendlog_store::{Address, BlockRef, Disk, FORMAT_VERSION, Flaw, LogBlock, MAX_BATCH_BLOCKS, Store};
+use mendlog_store::record::{self, Change, Reading, Writer};
+use mendlog_store::{BlockRef, Disk, FORMAT_VERSION};
 use mendlog_vsr::Oath;
 
 pub(crate) use recorder::Recorder;
+pub(crate) use recovery::{Recovered, first_error, read_record, recover, resolve};
 
 use crate::Cluster;
 use crate::founding::Membership;
 use crate::shelf::Gap;
 
-/// A start gives up on a disk whose flushes fail this many times in a row.
+/// A start stops trying a flush that fails this many times in a row.
 pub(crate) const FLUSH_ATTEMPTS: u32 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -103,8 +105,17 @@ pub enum OpenError {
 }
 
 impl Record {
-    pub fn write(&self, disk: &dyn Disk, sequence: u64, change: Change) -> io::Result<()> {
-        record::write(disk, sequence, &borsh::to_vec(self)?, change)
+    pub fn write(&self, disk: &dyn Disk, writer: &mut Writer, change: Change) -> io::Result<()> {
+        writer.write(disk, &borsh::to_vec(self)?, change)
+    }
+
+    /// Refuses the record of any other replica or cluster.
+    fn expect_owner(self, cluster: &Cluster, me: ReplicaId) -> Result<Self, OpenError> {
+        if (&self.cluster, self.me) == (cluster, me) {
+            Ok(self)
+        } else {
+            Err(OpenError::Mismatch { cluster: self.cluster, replica: self.me })
+        }
     }
 
     /// The newest record that can be read, and its number.
@@ -130,79 +141,10 @@ impl Record {
     }
 }
 
-impl State {
-    /// Rule 14: makes up for a later record that may have been lost.
-    ///
-    /// | The lost record could have said | The log beyond our head | So |
-    /// |---|---|---|
-    /// | only that the log grew | ends cleanly | take the head from the log |
-    /// | only that the log grew | ends in damage | we may have acknowledged that too: report where it ends |
-    /// | only that the log grew | is gone, and our head's block with it | any amount may be gone: count as empty |
-    /// | anything | | we may have promised anything: count as empty |
-    ///
-    /// A replica that counts as empty keeps its blocks, and serves them to anyone who knows their hashes.
-    pub fn resolve(&mut self, doubt: Doubt, store: &Store) {
-        let ceiling = match doubt {
-            Doubt::None => return,
-            Doubt::Growth => self.regrow(store).filter(|_| !self.is_cut_short(store)),
-            Doubt::Anything => None,
-        };
-        // An empty replica acknowledges nothing, so what it was unsure of before is still all.
-        let oath = &mut self.terms.oath;
-        if ceiling.is_none() || !oath.empty && ceiling != Some(self.head.blocks) {
-            oath.empty = true;
-            oath.ceiling = ceiling;
-        }
-    }
-
-    /// [`resolve`](Self::resolve)s, and flushes the blocks that this adds, which a kill may have left
-    /// unflushed. A flush that fails may have dropped them, so then the log is read again.
-    pub fn recover(self, doubt: Doubt, store: &Store) -> io::Result<Self> {
-        let attempt = || {
-            let mut state = self;
-            state.resolve(doubt, store);
-            store.flush_log(self.head.blocks..state.head.blocks).map(|()| state)
-        };
-        (1..FLUSH_ATTEMPTS).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)
-    }
-
-    /// If the log has been cut off before our head, it proves nothing that there is none beyond.
-    fn is_cut_short(&self, store: &Store) -> bool {
-        let last = self.head.blocks.checked_sub(1).map(|index| store.survey(Address::Log(index), 1));
-        matches!(last.as_deref(), Some([Err(Flaw::Absent)]))
-    }
-
-    /// Moves the head to the last batch of the log view, and gives the most blocks that the log can have
-    /// had, or `None` if the damage has no end in sight.
-    ///
-    /// Since the log view was raised, all growth has been that view's, and a view has only one log. So a
-    /// block that bears its stamp vouches for itself, whatever damage lies before. Any other is a leftover.
-    fn regrow(&mut self, store: &Store) -> Option<u64> {
-        let (mut from, mut ceiling) = (self.head.blocks, 0);
-        loop {
-            let (before, end) = (self.head, from + MAX_BATCH_BLOCKS as u64);
-            for (found, index) in store.survey(Address::Log(from), MAX_BATCH_BLOCKS).into_iter().zip(from..) {
-                match found.map(LogBlock::parse) {
-                    Ok(Some(block))
-                        if block.ends_batch() && block.stamp().view == self.terms.oath.log_view =>
-                    {
-                        self.head = block.head();
-                    }
-                    Ok(_) | Err(Flaw::Absent) => {}
-                    Err(_) => ceiling = index + 1,
-                }
-            }
-            if self.head == before {
-                return (ceiling < end).then_some(ceiling.max(self.head.blocks));
-            }
-            from = self.head.blocks;
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use mendlog_base::Hash;
+    use mendlog_store::record::DirectoryId;
     use mendlog_store::{Geometry, MemoryDisk, Volume, VolumeKind, VolumeName};
 
     use super::*;
@@ -214,7 +156,7 @@ mod tests {
             let mut record = Record { cluster, me: ReplicaId(5), state: State::default() };
             change(&mut record);
             let disk = MemoryDisk::default();
-            record.write(&disk, 1, Change::Other).unwrap();
+            record.write(&disk, &mut Writer::new(DirectoryId(1)), Change::Other).unwrap();
             Record::decode(&record::read(&disk)).is_ok()
         };
         assert!(reads_back(|_| {}));

@@ -7,12 +7,13 @@ use std::io;
 use std::time::Duration;
 
 use mendlog_base::Instant;
-use mendlog_store::record::{self, Change, Reading};
+use mendlog_store::record::{Change, Reading, Writer};
 use mendlog_vsr::Durable;
 
 use super::{Record, State, Terms};
 use crate::context::Context;
 use crate::job::Finished;
+use crate::log::Log;
 use crate::{Lane, Note, ScrubReport};
 
 /// How often the record is read back. No peer can mend it, so rot must not be left to gather.
@@ -21,7 +22,7 @@ const CHECK_PERIOD: Duration = Duration::from_secs(5);
 /// Keeps the record on the disk up with the one that the replica would like to have.
 pub(crate) struct Recorder {
     durable: Record,
-    sequence: u64,
+    writer: Writer,
     /// The number of the last record that went to the spare file too.
     spare: Option<u64>,
     /// Being written, or to be tried again.
@@ -41,10 +42,10 @@ pub(crate) struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(found: Record, sequence: u64, now: Instant) -> Self {
+    pub fn new(found: Record, writer: Writer, now: Instant) -> Self {
         Self {
             durable: found,
-            sequence,
+            writer,
             spare: None,
             attempt: None,
             busy: false,
@@ -83,26 +84,43 @@ impl Recorder {
         self.check_at = Instant(0);
     }
 
-    pub fn poll(&mut self, cx: &mut Context, wanted: State) {
+    /// Whether a write is under way, or has failed and left its slots in an unknown state.
+    pub fn is_writing(&self) -> bool {
+        self.attempt.is_some()
+    }
+
+    /// Starts a write or a check, if one is due.
+    ///
+    /// If a power cut destroys a record in flight, the next start takes the head from the log, and that is exact only
+    /// if the log ends cleanly. So no record is written while the log is, and one whose head has debris beyond it
+    /// goes to the spares as well.
+    pub fn poll(&mut self, cx: &mut Context, wanted: State, log: &Log) {
         if self.busy || !cx.due(self.not_before) {
             return;
         }
+        let mut writer = self.writer;
         if self.attempt.is_none() && self.renewals == 0 && cx.due(self.check_at) {
             self.busy = true;
             self.checking = true;
             self.check_at = cx.now + CHECK_PERIOD;
-            return cx.run(Lane::Record, "check record", |store| {
-                Finished::RecordChecked(record::read(store.disk()))
+            return cx.run(Lane::Record, "check record", move |store| {
+                let reading = writer.check(store.disk());
+                Finished::RecordChecked(writer, reading)
             });
+        }
+        if log.is_writing() {
+            return;
         }
         let Some((state, change)) = self.attempt.or_else(|| Some((wanted, self.change(cx, &wanted)?))) else {
             return;
         };
+        let change = if log.has_debris_beyond(state.head) { Change::Other } else { change };
         self.attempt = Some((state, change));
         self.busy = true;
-        let (record, sequence) = (Record { state, ..self.durable.clone() }, self.sequence + 1);
+        let record = Record { state, ..self.durable.clone() };
         cx.run(Lane::Record, "write record", move |store| {
-            Finished::RecordWritten(record.write(store.disk(), sequence, change))
+            let result = record.write(store.disk(), &mut writer, change);
+            Finished::RecordWritten(writer, result)
         });
     }
 
@@ -120,27 +138,28 @@ impl Recorder {
         }
     }
 
-    pub fn on_written(&mut self, cx: &mut Context, result: io::Result<()>) {
+    pub fn on_written(&mut self, cx: &mut Context, writer: Writer, result: io::Result<()>) {
         self.busy = false;
+        self.writer = writer;
         if let Err(error) = result {
             self.not_before = cx.write_failed(&error);
             return;
         }
         let (state, change) = self.attempt.take().expect("a record was being written");
         self.durable.state = state;
-        self.sequence += 1;
-        self.spare = (change == Change::Other).then_some(self.sequence).or(self.spare);
+        self.spare = (change == Change::Other).then_some(writer.sequence()).or(self.spare);
         self.booted = true;
         self.hints_at = cx.now + cx.tuning.heartbeat * 2;
         self.renewals = self.renewals.saturating_sub(1);
         self.conclude_check(cx);
     }
 
-    pub fn on_checked(&mut self, cx: &mut Context, reading: &Reading) {
+    pub fn on_checked(&mut self, cx: &mut Context, writer: Writer, reading: &Reading) {
         self.busy = false;
+        self.writer = writer;
         self.checking = false;
         self.note_damage(cx, reading);
-        let stale = reading.newest.as_ref().is_none_or(|copy| copy.sequence != self.sequence)
+        let stale = reading.newest.as_ref().is_none_or(|copy| copy.sequence != writer.sequence())
             || reading.spare != self.spare;
         self.renewals = if stale || reading.uneven || !reading.damaged.is_empty() { 2 } else { 0 };
         self.conclude_check(cx);

@@ -111,6 +111,7 @@ impl Replica {
         let gossip = Gossip {
             view: self.node.oath().view,
             role: self.role(),
+            standing: self.node.standing(),
             alarms: self.alarms,
             hears: self.peers.in_touch(&self.cx),
             commit: self.log.commit().blocks,

@@ -55,8 +55,9 @@ impl Replica {
         match done.0 {
             Finished::Nothing => {}
             Finished::FreeSpace(free) => self.health.on_measured(cx, free),
-            Finished::RecordWritten(result) => self.recorder.on_written(cx, result),
-            Finished::RecordChecked(reading) => self.recorder.on_checked(cx, &reading),
+            Finished::Recovered(attempt) => self.on_recovered(now, *attempt),
+            Finished::RecordWritten(writer, result) => self.recorder.on_written(cx, writer, result),
+            Finished::RecordChecked(writer, reading) => self.recorder.on_checked(cx, writer, &reading),
             Finished::Appended(result) => self.log.on_appended(cx, result),
             Finished::TailChecked(walked) => self.log.on_checked(cx, &walked),
             Finished::Fetched(from, walked) => {

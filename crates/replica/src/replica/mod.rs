@@ -6,25 +6,29 @@ mod standby;
 mod trouble;
 #[cfg(test)]
 mod unknown_entry_tests;
+mod unreadable;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mendlog_base::{Head, Instant, Timestamp, View};
-use mendlog_store::record::{self, Doubt};
+use mendlog_store::record::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
 use mendlog_vsr::{self as vsr, BootId, Local, Node, Office, Quorums, Timing};
+
+pub(crate) use unreadable::Attempt;
+use unreadable::Unreadable;
 
 use crate::budget::Budget;
 use crate::clocks::Clocks;
 use crate::context::Context;
-use crate::founding::{Founder, ledgers_in_log};
+use crate::founding::Founder;
 use crate::health::Health;
 use crate::log::{Audience, Donor, Fetch, Follower, Log, Misses, Router};
 use crate::mend::{Cause, Mender, Scrubber};
 use crate::message::Body;
 use crate::peers::{Alarms, Peers};
-use crate::record::{Hints, Record, Recorder, State, Terms};
+use crate::record::{Hints, Record, Recorder, Recovered, State, Terms, recover};
 use crate::service::{Desk, Door, Lead, Reader};
 use crate::shelf::{Keeper, Need, Remedies, Remedy};
 use crate::{Call, Config, Counters, Effect, Note, Now, OpenError, Refusal, StopReason, Ticket};
@@ -32,6 +36,8 @@ use crate::{Call, Config, Counters, Effect, Note, Now, OpenError, Refusal, StopR
 pub struct Replica {
     cx: Context,
     clocks: Clocks,
+    /// Set while the start is waiting to read its disk. All the other parts are then idle stand-ins.
+    unreadable: Option<Unreadable>,
     founder: Founder,
     /// Scrubs and state hashes that were asked for during [standby](standby), and when each runs out of time.
     deferred: VecDeque<(Instant, Ticket, Call)>,
@@ -70,23 +76,27 @@ pub struct Replica {
 
 impl Replica {
     /// Reads the record, briefly blocking, and writes nothing; all else happens in jobs. On a blank disk it
-    /// rebuilds from its peers. `seed` must be fresh randomness: it gives the boot ID.
+    /// rebuilds from its peers, and on one that it cannot read it waits. `seed` must be fresh randomness: it gives
+    /// the boot ID.
     pub fn open(config: Config, disk: Arc<dyn Disk>, seed: u64, now: Now) -> Result<Self, OpenError> {
-        let Config { cluster, me, tuning } = config;
-        let reading = record::read(&*disk);
-        let (found, sequence) = match Record::decode(&reading) {
-            Ok((found, _)) if (&found.cluster, found.me) != (&cluster, me) => {
-                return Err(OpenError::Mismatch { cluster: found.cluster, replica: found.me });
-            }
-            Err(OpenError::NoRecord) => (None, reading.newest.as_ref().map_or(0, |copy| copy.sequence)),
-            other => other.map(|(found, sequence)| (Some(found.state), sequence))?,
+        let cause = match recover(&disk, &config.cluster, config.me) {
+            Ok(Recovered { obstacle: Some(cause), .. }) => cause,
+            Ok(found) => return Ok(Self::boot(config, disk, found, seed, now)),
+            Err(OpenError::Io(error)) => error.to_string(),
+            Err(error) => return Err(error),
         };
-        let membership = found.unwrap_or_default().terms.membership;
-        let logged = if found.is_none() { ledgers_in_log(&*disk)? } else { Vec::new() };
-        let store = Store::new(disk, membership.ledger(), cluster.geometry, tuning.cache_blocks);
-        let state =
-            found.unwrap_or_default().recover(found.map_or(Doubt::Anything, |_| reading.doubt), &store)?;
+        let mut replica = Self::boot(config.clone(), disk.clone(), Recovered::unknown(), seed, now);
+        replica.cx.effects.clear();
+        replica.unreadable = Some(Unreadable::new(&mut replica.cx, config, disk, cause));
+        Ok(replica)
+    }
 
+    /// Makes a replica that starts from what was found on its disk.
+    fn boot(config: Config, disk: Arc<dyn Disk>, found: Recovered, seed: u64, now: Now) -> Self {
+        let Config { cluster, me, tuning } = config;
+        let Recovered { has_record, state, reading, debris_end, logged, .. } = found;
+        let membership = state.terms.membership;
+        let store = Store::new(disk, membership.ledger(), cluster.geometry, tuning.cache_blocks);
         let mut cx = Context {
             me,
             boot: BootId(seed),
@@ -102,8 +112,9 @@ impl Replica {
             effects: Vec::new(),
             loopback: Default::default(),
         };
-        let mut recorder = Recorder::new(Record { cluster, me, state }, sequence, now.instant);
-        if found.is_some() {
+        let writer = Writer::resume(&reading, DirectoryId(seed));
+        let mut recorder = Recorder::new(Record { cluster, me, state }, writer, now.instant);
+        if has_record {
             recorder.note_damage(&mut cx, &reading);
         }
         if state.terms.oath.empty {
@@ -111,10 +122,16 @@ impl Replica {
         } else if reading.doubt == Doubt::Growth {
             cx.note(Note::RecordRebuilt);
         }
-        Ok(Self::assemble(cx, recorder, Founder::new(membership, logged), now.wall))
+        Self::assemble(cx, recorder, Founder::new(membership, logged), debris_end, now.wall)
     }
 
-    fn assemble(mut cx: Context, recorder: Recorder, founder: Founder, wall: Timestamp) -> Self {
+    fn assemble(
+        mut cx: Context,
+        recorder: Recorder,
+        founder: Founder,
+        debris_end: u64,
+        wall: Timestamp,
+    ) -> Self {
         let (state, tuning) = (*recorder.state(), &cx.tuning);
         let (heartbeat, timeout, grace) = (tuning.heartbeat, tuning.timeout, tuning.grace);
         let timing = Timing {
@@ -126,7 +143,7 @@ impl Replica {
             far_after_timeouts: tuning.far_after_timeouts,
             reach: tuning.window_blocks,
         };
-        let log = Log::open(&mut cx, &state);
+        let log = Log::open(&mut cx, &state, debris_end);
         let (mut mender, mut scrubber) = (Mender::default(), Scrubber::new(&cx, state.hints.scrubbed));
         if let Some(loss) = state.terms.loss {
             mender.remember(&mut cx, loss);
@@ -136,6 +153,7 @@ impl Replica {
         }
         Self {
             clocks: Clocks::new(Now { instant: cx.now, wall }),
+            unreadable: None,
             founder,
             deferred: VecDeque::new(),
             stopped: None,
@@ -428,9 +446,11 @@ impl Replica {
 
     fn poll_disk(&mut self) {
         let applied = self.keeper.applied().map_or(0, |applied| applied.blocks);
-        self.log.poll(&mut self.cx, self.recorder.terms().map(|terms| terms.cuts), applied);
+        // The record and the log take turns. The record goes first, as acknowledgments are waiting for it.
         let wanted = self.wanted_record();
-        self.recorder.poll(&mut self.cx, wanted);
+        self.recorder.poll(&mut self.cx, wanted, &self.log);
+        let recorded = self.recorder.terms().filter(|_| !self.recorder.is_writing());
+        self.log.poll(&mut self.cx, recorded.map(|terms| terms.cuts), applied);
     }
 
     fn wanted_record(&self) -> State {

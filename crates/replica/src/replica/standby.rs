@@ -14,7 +14,9 @@ use crate::{Call, Effect, Founding, Message, Note, Refusal, StopReason, Ticket};
 impl Replica {
     /// Gives whether the other parts of the replica may be polled.
     pub(super) fn poll_standby(&mut self) -> bool {
-        if self.stopped.is_none() {
+        if let Some(unreadable) = &mut self.unreadable {
+            unreadable.poll(&mut self.cx);
+        } else if self.stopped.is_none() {
             self.poll_founder();
         }
         if let Some(position) =
@@ -40,6 +42,10 @@ impl Replica {
     /// Gives a call back if it can be dispatched now. The door can hold its own calls through standby, but a scrub
     /// or a state hash has no deadline there, and would wait for ever on a replica that never runs.
     pub(super) fn defer(&mut self, ticket: Ticket, call: Call) -> Option<Call> {
+        if self.unreadable.is_some() {
+            self.cx.effects.push(Effect::Reply(ticket, Err(Refusal::Unavailable)));
+            return None;
+        }
         let has_deadline = !matches!(call, Call::Scrub | Call::StateHash);
         if self.stopped.is_none() && (self.founder.is_running() || has_deadline) {
             return Some(call);
@@ -51,6 +57,10 @@ impl Replica {
     /// Notes who sent a message, and gives whether to act on it. Nothing from another founding is acted on.
     pub(super) fn accepts(&mut self, from: ReplicaId, message: &Message) -> bool {
         if self.stopped.is_some() {
+            return false;
+        }
+        if let Some(unreadable) = &mut self.unreadable {
+            unreadable.observe(self.cx.now, from, message);
             return false;
         }
         self.founder.observe(&mut self.cx, from, message);
@@ -87,7 +97,7 @@ impl Replica {
         // A member writes nothing on standby, and nor does a replica that has agreed to nothing.
         if recorded.founding().is_none() && self.founder.membership() != Membership::None {
             let wanted = self.wanted_record();
-            self.recorder.poll(&mut self.cx, wanted);
+            self.recorder.poll(&mut self.cx, wanted, &self.log);
         }
     }
 

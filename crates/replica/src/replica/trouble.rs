@@ -16,6 +16,9 @@ impl Replica {
         if let Some(reason) = self.stopped {
             return Some(format!("this replica has stopped: {reason}; {}", reason.advice()));
         }
+        if let Some(unreadable) = &self.unreadable {
+            return Some(unreadable.trouble());
+        }
         let why = match self.why_halted() {
             Some(why) => why,
             None if self.health.must_not_grow(&self.cx) => return Some(OWN_DISK_FULL.into()),

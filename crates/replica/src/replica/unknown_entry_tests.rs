@@ -46,7 +46,7 @@ fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
         let cluster = Cluster { name: "test".into(), replicas: 1, geometry: Geometry::default() };
         let config = Config { cluster, me: ReplicaId(0), tuning: Tuning::default() };
         let disk = Arc::new(MemoryDisk::default());
-        crate::format(&*disk, &config.cluster, config.me).unwrap();
+        crate::format(&*disk, &config.cluster, config.me, 1).unwrap();
         let mut replica = open(&disk, &config, 1);
 
         // A garbled entry of a known kind means nothing to any version, and only holds its place.

@@ -4,6 +4,7 @@
 
 use std::io;
 
+use mendlog_base::Instant;
 use mendlog_books::index::schedule;
 use mendlog_store::{FileName, VolumeKind, VolumeName};
 
@@ -18,12 +19,19 @@ pub(super) struct Tidy {
     /// The number of chapters in the checkpoint that it last tidied up after.
     after: u32,
     listing: bool,
+    /// When a listing that failed may be tried again.
+    not_before: Instant,
     pub removing: bool,
 }
 
 impl Tidy {
     pub fn poll(&mut self, cx: &mut Context, shelf: &Shelf, recorded: Option<&Terms>) {
-        if self.after != shelf.chapters() && !self.listing && !self.removing && is_safe(shelf, recorded) {
+        if self.after != shelf.chapters()
+            && !self.listing
+            && !self.removing
+            && is_safe(shelf, recorded)
+            && cx.due(self.not_before)
+        {
             self.listing = true;
             cx.run(Lane::Background, "list files", |store| Finished::Listed(store.disk().list()));
         }
@@ -41,8 +49,10 @@ impl Tidy {
         if !is_safe(shelf, recorded) {
             return;
         }
-        // If anything here fails, the next checkpoint is another chance.
-        let mut files = files.unwrap_or_default();
+        let Ok(mut files) = files else {
+            self.not_before = cx.now + cx.tuning.timeout;
+            return;
+        };
         let width = cx.store.geometry().merge_width;
         let is_fetched = |name| fetching.iter().any(|&chapters| is_part(name, chapters, width));
         files.retain(
@@ -51,6 +61,7 @@ impl Tidy {
         self.after = shelf.chapters();
         self.removing = true;
         cx.run(Lane::Background, "remove files", move |store| {
+            // If a removal fails, the next checkpoint is another chance.
             files.into_iter().for_each(|file| _ = store.disk().remove(file));
             Finished::Removed
         });
@@ -73,7 +84,14 @@ fn is_spent(cx: &Context, shelf: &Shelf, name: VolumeName) -> bool {
         }
         VolumeKind::Snapshot | VolumeKind::Manifest => name.end > shelf.chapters(),
     };
-    !(may_be_listed || shelf.keeps(name) || previous.is_some_and(|previous| lists(previous, name)))
+    // A manifest that could not be read is not known to be lost, so what it must list is kept.
+    let is_previous = match previous {
+        Some(manifest) => lists(manifest, name),
+        None => shelf
+            .previous
+            .is_some_and(|it| is_part(name, it.manifest.name.end, cx.store.geometry().merge_width)),
+    };
+    !(may_be_listed || shelf.keeps(name) || is_previous)
 }
 
 /// Whether a run, snapshot or manifest is part of the checkpoint with so many chapters.

@@ -9,7 +9,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, Dir, Mode, OFlags, RenameFlags, StatxFlags};
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, RenameFlags, StatxFlags};
 use rustix::io::Errno;
 
 #[derive(Debug, thiserror::Error)]
@@ -86,6 +86,14 @@ impl Directory {
         match found {
             Err(Errno::NOENT) => Ok(None),
             found => Ok(Some(found?)),
+        }
+    }
+
+    /// Whether a symbolic link has this name.
+    pub fn is_link(&self, name: &str) -> io::Result<bool> {
+        match rustix::fs::statat(self, name, AtFlags::SYMLINK_NOFOLLOW) {
+            Err(Errno::NOENT) => Ok(false),
+            stat => Ok(FileType::from_raw_mode(stat?.st_mode) == FileType::Symlink),
         }
     }
 

@@ -55,7 +55,13 @@ impl OpenFile {
         };
         let open = || directory.open(&name.to_string(), flags);
         let file = match open() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                // A link to a disk that is not mounted gives the same error, and its file is not absent.
+                if directory.is_link(&name.to_string())? {
+                    return Err(io::Error::other("it is a symbolic link that leads nowhere"));
+                }
+                return Ok(None);
+            }
             opened => opened?,
         };
         let direct = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();

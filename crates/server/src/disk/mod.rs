@@ -85,7 +85,7 @@ impl FileDisk {
     /// Keeps the ballast whole, and gives back the space of spent files as far as the disk needs it to keep
     /// well clear of its reserve.
     pub(crate) fn tend_space(&self, reserve_bytes: u64) {
-        let free = self.directory.free_bytes().unwrap_or(0);
+        let Ok(free) = self.directory.free_bytes() else { return };
         self.ballast.top_up(&self.directory, free, reserve_bytes).ok();
         self.spent.shed(&self.directory, free.saturating_sub(reserve_bytes));
     }

@@ -56,9 +56,9 @@ impl Spent {
 
     /// Takes a file that has been given that name, and that nobody is using.
     pub fn keep(&self, directory: &Directory, volume: VolumeName) {
-        if let Ok(metadata) = open(directory, volume).and_then(|file| file.metadata()) {
-            self.0.lock().push((volume, metadata.len()));
-        }
+        // One that cannot be opened is there all the same, and shows that the directory has been used.
+        let metadata = open(directory, volume).and_then(|file| file.metadata());
+        self.0.lock().push((volume, metadata.map_or(0, |metadata| metadata.len())));
     }
 
     /// Makes the file of a volume that has none from a spent one, if one suits.

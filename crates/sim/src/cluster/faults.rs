@@ -9,7 +9,7 @@ use mendlog_store::{BLOCK_SIZE, FileName};
 
 use super::Cluster;
 use crate::{
-    Dice, Drive, Ending, Fate, Fault, Files, Image, Lie, Link, Medium, Messages, Packet, Spot, World,
+    Dice, Drive, Ending, Fate, Fault, Files, Image, Lie, Link, Medium, Messages, Outage, Packet, Spot, World,
 };
 use crate::{SECTOR_SIZE, Setup, Trace, replicas};
 
@@ -162,6 +162,14 @@ impl Cluster {
     /// Has the next fitting call to each of their disks be lost, misdirected or failed.
     pub fn lie(&mut self, whom: impl IntoIterator<Item = u8>, fault: Fault, files: Files) -> &mut Self {
         self.each(whom, |world, replica| world.drive(replica).lies.push(Lie { fault, after: 0, files }))
+    }
+
+    /// Has calls to their disks fail, across restarts too. `None` ends that.
+    pub fn outage(&mut self, whom: impl IntoIterator<Item = u8>, outage: Option<Outage>) -> &mut Self {
+        self.each(whom, |world, replica| match outage {
+            Some(outage) => world.begin_outage(replica, outage),
+            None => world.drive(replica).outage = None,
+        })
     }
 
     pub fn slow_disk(&mut self, whom: impl IntoIterator<Item = u8>, times: u32) -> &mut Self {

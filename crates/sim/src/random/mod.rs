@@ -11,6 +11,7 @@ mod foundings;
 mod limits;
 mod nemesis;
 mod siege;
+mod startup;
 mod trials;
 mod vandal;
 mod workload;

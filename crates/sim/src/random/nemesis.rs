@@ -17,12 +17,13 @@ use crate::{millis, numbers, seconds};
 
 /// The faults that are dealt one at a time, in families. The rest are weather, or follow from a crash.
 #[rustfmt::skip]
-const DECK: [&[Fault]; 6] = {
+const DECK: [&[Fault]; 7] = {
     use Fault::*;
     [
         &[BitFlip, GarbledSector, ZeroedBlock, UnreadableSector, DamageOnEveryCopy, MissingFile, TruncatedFile,
           OverlongFile],
-        &[LostWrite, MisdirectedWrite, MisdirectedRead, FailedRead, FailedWrite, FailedFlush, FullDisk],
+        &[LostWrite, MisdirectedWrite, MisdirectedRead, GarbledRead, FailedRead, FailedWrite, FailedFlush, FullDisk],
+        &[ReadOutage, UnopenableFiles, UnlistableDirectory, RuinedWrite, MissingMiddleFile, StrayRecordSector],
         &[RuinedRecord, LostRecordWrites, WipedDisk, RolledBackDisk, RolledBackDisk, RolledBackFiles],
         &[Kill, PowerCut, PowerCut, CrashMidWrite, Blackout, Retirement, Pause, ClockJump, SlowDisk, StalledDisk,
           StalledJobs],
@@ -62,6 +63,7 @@ pub(super) enum Plan {
     MendLinks(ReplicaSet, ReplicaSet),
     Hasten(ReplicaId),
     MakeRoom(ReplicaId),
+    EndOutage(ReplicaId),
     Unstall(ReplicaId, Lane),
     Release(Messages),
     RuinTail(ReplicaSet),
@@ -165,6 +167,7 @@ impl Nemesis {
             drive.fuse = None;
             drive.capacity = SimulatedDisk::ROOMY;
             drive.lies.clear();
+            drive.outage = None;
         }
         for replica in core.iter() {
             if self.plans.extract_if(.., |(_, plan)| *plan == Plan::Kill(replica)).count() > 0 {
@@ -255,6 +258,7 @@ impl Nemesis {
                 cluster.release(messages);
             }
             Plan::RuinTail(side) => self.ruin_tail(world, side),
+            Plan::EndOutage(replica) => world.drive(replica).outage = None,
             Plan::Hasten(replica) => world.machine(replica).slowness = 1,
             Plan::MakeRoom(replica) => world.drive(replica).capacity = SimulatedDisk::ROOMY,
         }
@@ -271,6 +275,10 @@ impl Nemesis {
                 self.sever(&mut cluster.world, fault, victim)
             }
             MistakenFormat | ForeignDisk | ForeignBlocks => self.mix_foundings(cluster, fault, victim),
+            ReadOutage | UnopenableFiles | UnlistableDirectory => {
+                self.begin_outage(&mut cluster.world, fault, victim)
+            }
+            RuinedWrite => self.ruin_writes(cluster),
             StrandedPrimary => self.strand_primary(cluster),
             HeldMessages => self.hold_messages(&mut cluster.world, victim),
             StalledJobs => self.stall_jobs(&mut cluster.world, victim),

@@ -23,6 +23,8 @@ impl Nemesis {
             UnreadableSector => self.scatter(world, victim, Harm::Unreadable),
             DamageOnEveryCopy => self.damage_every_copy(world, victim),
             MissingFile | TruncatedFile | OverlongFile => self.maim_file(world, fault, victim),
+            MissingMiddleFile => self.lose_middle_file(world, victim),
+            StrayRecordSector => self.plant_stray_sectors(world, victim),
             RuinedRecord => self.ruin_record(world, victim),
             LostRecordWrites | WipedDisk | RolledBackDisk | RolledBackFiles => {
                 self.make_forget(world, fault, victim)
@@ -31,7 +33,8 @@ impl Nemesis {
                 for victim in self.company(world, victim).iter() {
                     let files = self.dice.of(&[Files::Any, Files::Any, Files::Log, Files::Volumes]);
                     let mut drive = world.drive(victim);
-                    // More failed reads than this could make a whole record look destroyed.
+                    // More wrong reads than this could make a whole record look destroyed. Reads that fail say so,
+                    // and come in any number: see `begin_outage`.
                     if drive.lies.len() < 3 {
                         drive.lies.push(Lie { fault, after: self.dice.scale(0..=12) as u32, files });
                     }

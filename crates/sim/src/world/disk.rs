@@ -6,7 +6,8 @@ use bytes::Bytes;
 use mendlog_store::{BLOCK_SIZE, Disk, FileName};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::medium::{Medium, Spot, is_record};
+use super::medium::{Medium, SECTOR_SIZE, Spot, is_record};
+use super::outage::{Access, Outage};
 use crate::{Dice, Fault};
 
 /// A fault that waits for a call to the disk, and strikes once.
@@ -28,9 +29,24 @@ pub enum Files {
     Record,
 }
 
+impl Files {
+    pub(super) fn include(self, file: FileName) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Log => matches!(file, FileName::Segment(_)),
+            Self::Volumes => matches!(file, FileName::Volume(_)),
+            Self::Record => is_record(file),
+        }
+    }
+}
+
+/// A misdirected write of fewer blocks than this cannot reach both twins of a record.
+const LESS_THAN_TWINS_APART: usize = 200;
+
 pub struct Drive {
     pub medium: Medium,
     pub lies: Vec<Lie>,
+    pub outage: Option<Outage>,
     /// In bytes.
     pub capacity: u64,
     /// How many more writes, flushes and removals it lives to see. After those, every call fails.
@@ -48,14 +64,29 @@ impl SimulatedDisk {
 
     pub fn new(medium: Medium, dice: Dice) -> Self {
         let (lies, capacity) = (Vec::new(), Self::ROOMY);
-        Self(Mutex::new(Drive { medium, lies, capacity, fuse: None, dead: false, calls: 0, blocks: 0, dice }))
+        Self(Mutex::new(Drive {
+            medium,
+            lies,
+            outage: None,
+            capacity,
+            fuse: None,
+            dead: false,
+            calls: 0,
+            blocks: 0,
+            dice,
+        }))
     }
 
     pub fn drive(&self) -> MutexGuard<'_, Drive> {
         self.0.lock()
     }
 
-    fn begin(&self, blocks: usize, changes: bool) -> io::Result<MutexGuard<'_, Drive>> {
+    fn begin(
+        &self,
+        access: Option<Access>,
+        blocks: usize,
+        changes: bool,
+    ) -> io::Result<MutexGuard<'_, Drive>> {
         let mut drive = self.drive();
         if let (true, Some(left)) = (changes, drive.fuse) {
             drive.fuse = left.checked_sub(1);
@@ -63,7 +94,14 @@ impl SimulatedDisk {
         }
         drive.calls += 1;
         drive.blocks += blocks as u32;
-        if drive.dead { Err(io::Error::other("the machine has stopped")) } else { Ok(drive) }
+        if drive.dead {
+            return Err(io::Error::other("the machine has stopped"));
+        }
+        let Drive { outage, dice, .. } = &mut *drive;
+        if outage.as_mut().zip(access).is_some_and(|(outage, access)| outage.strikes(access, dice)) {
+            return Err(io::Error::other("input/output error"));
+        }
+        Ok(drive)
     }
 }
 
@@ -78,9 +116,7 @@ impl Drive {
         let is_honest = matches!(fault, Fault::FailedWrite | Fault::FailedFlush);
         let aims_here = |lie: &Lie| match lie.files {
             Files::Any => is_honest || !is_record(file) || self.medium.record_is_whole(),
-            Files::Log => matches!(file, FileName::Segment(_)),
-            Files::Volumes => matches!(file, FileName::Volume(_)),
-            Files::Record => is_record(file),
+            files => files.include(file),
         };
         let Some(nth) = self.lies.iter().position(|lie| lie.fault == fault && aims_here(lie)) else {
             return false;
@@ -103,6 +139,35 @@ impl Drive {
         Some((file, self.dice.pick(self.medium.written(file))?))
     }
 
+    /// Where a misdirected write goes. Now and then that is onto the record, of which it leaves one twin of each pair.
+    fn write_astray(&mut self, spot: Spot, blocks: usize) -> Option<Spot> {
+        let spares_a_twin =
+            self.medium.record_is_whole() && self.lies.is_empty() && blocks < LESS_THAN_TWINS_APART;
+        let file = self.dice.of(&[FileName::Record, FileName::Record, FileName::SpareRecord]);
+        let index = self.dice.of(&[0, 1, 255, 256, 257]);
+        // A record that lands on its own twin is lost in both places, which would make the disk old.
+        let is_own_twin = spot.0 == file && spot.1 % 256 == index % 256;
+        if !spares_a_twin || is_own_twin || self.dice.one_in(2) {
+            return self.astray(spot);
+        }
+        self.medium.struck.push((Fault::WriteOntoRecord, file));
+        Some((file, index))
+    }
+
+    /// Spoils what a read gives, and leaves the disk as it is.
+    fn garble(&mut self, bytes: &[u8]) -> Bytes {
+        let mut bytes = bytes.to_vec();
+        let at = self.dice.below(bytes.len().max(1));
+        match self.dice.below(4) {
+            _ if bytes.is_empty() => {}
+            0 => bytes[at] ^= 1 << self.dice.below(8),
+            1 => bytes[at - at % SECTOR_SIZE..].fill(0),
+            2 => bytes.truncate(at),
+            _ => self.dice.fill(&mut bytes),
+        }
+        bytes.into()
+    }
+
     pub(crate) fn free_bytes(&self) -> u64 {
         if self.capacity == SimulatedDisk::ROOMY {
             return self.capacity;
@@ -113,9 +178,16 @@ impl Drive {
 
 impl Disk for SimulatedDisk {
     fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
-        let mut drive = self.begin(blocks, false)?;
+        if blocks == 0 {
+            return self.begin(Some(Access::Open(file)), 0, false).map(|_| Bytes::new());
+        }
+        let mut drive = self.begin(Some(Access::Read(file)), blocks, false)?;
         if drive.lies(Fault::FailedRead, file) {
             return Err(io::Error::other("input/output error"));
+        }
+        if drive.lies(Fault::GarbledRead, file) {
+            let bytes = drive.medium.read(file, first_block, blocks)?;
+            return Ok(drive.garble(&bytes));
         }
         let astray = drive.lies(Fault::MisdirectedRead, file).then(|| drive.astray((file, first_block)));
         let (file, first_block) = astray.flatten().unwrap_or((file, first_block));
@@ -123,13 +195,13 @@ impl Disk for SimulatedDisk {
     }
 
     fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
-        let drive = &mut *self.begin(blocks.len(), true)?;
+        let drive = &mut *self.begin(Some(Access::Open(file)), blocks.len(), true)?;
         if first_block == 0 && drive.capacity == Self::ROOMY {
             drive.medium.reuse(file);
         }
         let fails_at = drive.lies(Fault::FailedWrite, file).then(|| drive.dice.below(blocks.len().max(1)));
         let misdirected = drive.lies(Fault::MisdirectedWrite, file);
-        let astray = if misdirected { drive.astray((file, first_block)) } else { None };
+        let astray = if misdirected { drive.write_astray((file, first_block), blocks.len()) } else { None };
         let lands = !misdirected && !drive.lies(Fault::LostWrite, file);
         for (nth, bytes) in blocks.iter().enumerate() {
             let spot = (file, first_block + nth as u64);
@@ -148,7 +220,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn flush(&self, file: FileName) -> io::Result<()> {
-        let drive = &mut *self.begin(0, true)?;
+        let drive = &mut *self.begin(Some(Access::Open(file)), 0, true)?;
         if drive.lies(Fault::FailedFlush, file) {
             drive.medium.abandon_writes(file, &mut drive.dice);
             return Err(io::Error::other("the flush failed"));
@@ -158,15 +230,15 @@ impl Disk for SimulatedDisk {
     }
 
     fn remove(&self, file: FileName) -> io::Result<()> {
-        self.begin(0, true)?.medium.remove(file);
+        self.begin(Some(Access::Open(file)), 0, true)?.medium.remove(file);
         Ok(())
     }
 
     fn list(&self) -> io::Result<Vec<FileName>> {
-        Ok(self.begin(0, false)?.medium.list())
+        Ok(self.begin(Some(Access::List), 0, false)?.medium.list())
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        Ok(self.begin(0, false)?.free_bytes())
+        Ok(self.begin(None, 0, false)?.free_bytes())
     }
 }

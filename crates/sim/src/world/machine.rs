@@ -10,7 +10,7 @@ use parking_lot::MutexGuard;
 
 use super::disk::{Drive, SimulatedDisk};
 use super::medium::Medium;
-use super::{Event, Input, World};
+use super::{Event, Input, Outage, World};
 use crate::{Dice, Fault, Mark, millis};
 
 /// The start of 2027.
@@ -142,6 +142,16 @@ impl Machine {
         Image { medium: self.disk.drive().medium.clone(), condition: self.condition }
     }
 
+    /// A power cut may destroy the record in flight on any number of disks, and a replica must make up for that. If
+    /// its record or log has other damage as well, it may have to count as empty, which the contract limits. So on a
+    /// disk that is not within that limit, the write is then taken to have been merely dropped.
+    pub(super) fn limit_ruin(&mut self) {
+        let medium = &mut self.disk.drive().medium;
+        if medium.ruins_writes && !self.condition.empty && medium.has_damage_besides_ruin() {
+            medium.undo_ruin_of_record();
+        }
+    }
+
     /// Lets a disk's condition lapse once the replica has made up for it.
     pub(super) fn convalesce(&mut self) {
         let Some(process) = self.process.as_ref().filter(|_| self.condition != Condition::default()) else {
@@ -178,6 +188,7 @@ impl World {
         let (seed, origin) = (self.dice.any(), Instant(self.dice.scale(0..=1 << 50)));
         let machine = &mut self.machines[me.index()];
         let now = Now { instant: origin, wall: machine.clock.wall(self.now) };
+        machine.limit_ruin();
         let replica = Replica::open(config, machine.disk.clone(), seed, now)
             .unwrap_or_else(|error| panic!("replica {me} would not start on its own disk: {error}"));
         machine.disk.drive().take_work();
@@ -194,6 +205,11 @@ impl World {
             calls: BTreeMap::new(),
             pause: None,
         });
+        if machine.disk.drive().dead {
+            let doom = machine.doom;
+            self.inject(Fault::CrashMidWrite, format_args!("r{me}, in its start"));
+            return self.end(me, doom);
+        }
         self.poll(me);
     }
 
@@ -229,6 +245,12 @@ impl World {
             }
         }
         self.observe_disk(me);
+    }
+
+    /// Has calls to a replica's disk fail, until [`Drive::outage`] is cleared or the outage has run its course.
+    pub fn begin_outage(&mut self, me: ReplicaId, outage: Outage) {
+        self.inject(outage.fault(), format_args!("r{me}, {outage:?}"));
+        self.drive(me).outage = Some(outage);
     }
 
     /// Tells a replica that a peer's connection has closed, as it might an old one's long after.
@@ -292,7 +314,8 @@ impl World {
         self.end(me, Ending::PowerCut);
         self.inject(Fault::MistakenFormat, format_args!("r{me}"));
         let disk = SimulatedDisk::new(Medium::default(), Dice::new(0));
-        mendlog_replica::format(&disk, &self.setup.cluster(), me).expect("a blank disk can be formatted");
+        mendlog_replica::format(&disk, &self.setup.cluster(), me, self.dice.any())
+            .expect("a blank disk can be formatted");
         self.drive(me).medium = disk.drive().medium.clone();
         self.machine(me).condition.empty = true;
         self.machine(me).foreign = false;

@@ -5,7 +5,7 @@
 //! Until a flush, the earlier contents of a block are kept as well, for a power cut to choose from.
 //! As in the server, a new volume may be written over the file of one that was removed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
@@ -26,11 +26,18 @@ struct Slot {
     intended: Bytes,
     actual: Bytes,
     unreadable: bool,
+    /// A power cut destroyed it in flight, and it has not been written since.
+    ruined: bool,
 }
 
 impl Default for Slot {
     fn default() -> Self {
-        Self { intended: Bytes::from_static(&ZEROS), actual: Bytes::from_static(&ZEROS), unreadable: false }
+        Self {
+            intended: Bytes::from_static(&ZEROS),
+            actual: Bytes::from_static(&ZEROS),
+            unreadable: false,
+            ruined: false,
+        }
     }
 }
 
@@ -43,7 +50,20 @@ impl Slot {
             intended.extend_from_slice(&version.intended[start..start + SECTOR_SIZE]);
             actual.extend_from_slice(&version.actual[start..start + SECTOR_SIZE]);
         }
-        Self { intended: intended.into(), actual: actual.into(), unreadable: versions[0].unreadable }
+        Self { intended: intended.into(), actual: actual.into(), ..versions[0].clone() }
+    }
+
+    /// The same block, made unreadable or filled with garbage.
+    fn into_ruin(mut self, dice: &mut Dice) -> Self {
+        self.ruined = true;
+        if dice.one_in(2) {
+            self.unreadable = true;
+        } else {
+            let mut garbage = vec![0; BLOCK_SIZE];
+            dice.fill(&mut garbage);
+            self.actual = garbage.into();
+        }
+        self
     }
 }
 
@@ -52,6 +72,8 @@ struct File {
     slots: BTreeMap<u64, Slot>,
     /// What each unflushed block held before, starting with what is durable.
     earlier: BTreeMap<u64, Vec<Slot>>,
+    /// Those of them that were written since the last flush, even one that failed.
+    in_flight: BTreeSet<u64>,
     /// In bytes.
     length: u64,
     durable_length: u64,
@@ -77,6 +99,8 @@ pub struct Medium {
     removed: BTreeMap<FileName, File>,
     /// The last volume of each kind to be removed. It takes no room, as the server gives such space back.
     spent: BTreeMap<VolumeKind, (FileName, File)>,
+    /// Whether a power cut may destroy the blocks in flight, and not only keep, drop or tear them.
+    pub ruins_writes: bool,
     /// Whether any damage has ever been done, even if it has since been mended.
     pub(crate) tampered: bool,
     /// Blocks of the log that have become durable, and faults that have struck, since the world last looked.
@@ -116,10 +140,12 @@ impl Medium {
         let file = self.files.entry(name).or_default();
         let slot = file.slots.entry(index).or_default();
         file.earlier.entry(index).or_default().push(slot.clone());
+        file.in_flight.insert(index);
         slot.intended = bytes.clone();
         if lands {
             slot.actual = bytes.clone();
             slot.unreadable = false;
+            slot.ruined = false;
         }
         file.length = file.length.max((index + 1) * BLOCK);
         file.missing = false;
@@ -129,6 +155,7 @@ impl Medium {
     pub(crate) fn flush(&mut self, name: FileName) {
         let Some(file) = self.files.get_mut(&name) else { return };
         let written = std::mem::take(&mut file.earlier);
+        file.in_flight.clear();
         if matches!(name, FileName::Segment(_)) {
             self.settled.extend(written.keys().map(|index| file.slots[index].intended.clone()));
         }
@@ -190,14 +217,32 @@ impl Medium {
             }
         }
         for name in self.files.keys().copied().collect::<Vec<_>>() {
+            if self.ruins_writes && !dice.one_in(4) {
+                self.ruin_writes(name, dice);
+            }
             self.abandon_writes(name, dice);
             self.flush(name);
+        }
+    }
+
+    /// Destroys a file's unflushed blocks, all of them or each at even odds. Neither version of one is left.
+    fn ruin_writes(&mut self, name: FileName, dice: &mut Dice) {
+        let file = self.files.get_mut(&name).expect("it is listed");
+        let takes_all = !dice.one_in(3);
+        let in_flight = file.earlier.keys().copied().filter(|index| file.in_flight.contains(index));
+        for index in in_flight.filter(|_| takes_all || dice.one_in(2)).collect::<Vec<_>>() {
+            let before = file.earlier.remove(&index).expect("it is unflushed").swap_remove(0);
+            file.slots.insert(index, before.into_ruin(dice));
+            file.durable_length = file.durable_length.max((index + 1) * BLOCK);
+            self.tampered = true;
+            self.struck.push((Fault::RuinedWrite, name));
         }
     }
 
     /// Each unflushed block is kept, dropped, left as some earlier write made it, or torn.
     pub(crate) fn abandon_writes(&mut self, name: FileName, dice: &mut Dice) {
         let Some(file) = self.files.get_mut(&name).filter(|file| !file.earlier.is_empty()) else { return };
+        file.in_flight.clear();
         let (drop_all, mut needed) = (dice.one_in(4), file.durable_length);
         for (&index, earlier) in &mut file.earlier {
             let slot = file.slots.get_mut(&index).expect("it was written");
@@ -334,6 +379,22 @@ impl Medium {
         })
     }
 
+    /// Whether the record or the log has any damage that no power cut did.
+    pub(crate) fn has_damage_besides_ruin(&self) -> bool {
+        let files = self.files.iter().filter(|(name, _)| !matches!(name, FileName::Volume(_)));
+        let is_damaged = |slot: &Slot| !slot.ruined && (slot.unreadable || slot.actual != slot.intended);
+        files.into_iter().any(|(_, file)| file.missing || file.slots.values().any(is_damaged))
+    }
+
+    /// Leaves each block of the record that a power cut destroyed as it was before that write.
+    pub(crate) fn undo_ruin_of_record(&mut self) {
+        let files = self.files.iter_mut().filter(|(name, _)| is_record(**name));
+        for slot in files.flat_map(|(_, file)| file.slots.values_mut()).filter(|slot| slot.ruined) {
+            *slot =
+                Slot { intended: slot.intended.clone(), actual: slot.intended.clone(), ..Slot::default() };
+        }
+    }
+
     /// Whether every copy of the record is as it was written.
     pub fn record_is_whole(&self) -> bool {
         self.is_whole(FileName::Record) && self.is_whole(FileName::SpareRecord)
@@ -346,8 +407,6 @@ pub fn is_record(file: FileName) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use mendlog_store::VolumeName;
 
     use super::*;

@@ -9,6 +9,7 @@ mod disk;
 mod machine;
 mod medium;
 mod network;
+mod outage;
 mod story;
 
 use std::cmp::Reverse;
@@ -23,6 +24,7 @@ use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_replica::{Call, Done, Effect, Job, Lane, Message, Note, Refusal, Reply, Role, Ticket};
 use mendlog_store::{ClusterId, FileName, VolumeKind};
 pub use network::{Fate, Link, Messages, Network, Packet, Weather};
+pub use outage::Outage;
 use story::Story;
 pub use story::Trace;
 
@@ -97,7 +99,9 @@ impl World {
         let (mut dice, cluster) = (Dice::new(setup.seed).fork(), setup.cluster());
         let machines: Vec<Machine> = (0..setup.replicas).map(|_| Machine::new(dice.fork())).collect();
         for (machine, me) in machines.iter().zip(setup.everyone().iter()) {
-            mendlog_replica::format(&*machine.disk, &cluster, me).expect("a blank disk can be formatted");
+            let directory = setup.seed.rotate_left(8) ^ u64::from(me.0);
+            mendlog_replica::format(&*machine.disk, &cluster, me, directory)
+                .expect("a blank disk can be formatted");
         }
         Self {
             machines,
@@ -371,6 +375,9 @@ impl World {
             process.jobs.get(&number).is_some_and(|job| !machine.stalled_lanes.contains(&job.lane()));
         let Some(job) = may_start.then(|| process.jobs.remove(&number)).flatten() else { return };
         let (name, lane, boot) = (job.name(), job.lane(), machine.boots);
+        if name == "recover" {
+            machine.limit_ruin();
+        }
         let done = Box::new(job.run());
 
         let mut drive = machine.disk.drive();

@@ -11,6 +11,7 @@ mod rules;
 mod seeds;
 mod sites;
 mod stalls;
+mod starts;
 mod survival;
 
 /// The six replicas, as `docs/protocol.md` names them.

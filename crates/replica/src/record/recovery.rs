@@ -1,0 +1,250 @@
+//! Works out a replica's state from its disk, at a start and in the offline tools (rules 2 and 14).
+//!
+//! It reads the record, and then the log beyond the record's head. It changes nothing. A read that fails is never
+//! taken for a blank block or an absent file: if the outcome could depend on one, [`Recovered::obstacle`] says so,
+//! and the replica waits (see `replica/unreadable.rs`).
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use mendlog_base::{Head, ReplicaId, View};
+use mendlog_store::record::{self, Doubt, Reading};
+use mendlog_store::{Address, Disk, FileName, Flaw, LedgerId, LogBlock, MAX_BATCH_BLOCKS, Store};
+
+use super::{FLUSH_ATTEMPTS, OpenError, Record, State};
+use crate::Cluster;
+use crate::founding::ledgers_in_log;
+use crate::log::WRITE_BLOCKS;
+
+/// How far beyond a certain head the log is read. One write can be unrecorded at a crash, and this is the largest.
+const UNRECORDED_BLOCKS: u64 = (WRITE_BLOCKS + MAX_BATCH_BLOCKS) as u64;
+/// Blocks read at a time.
+const STRIDE: u64 = 256;
+/// The most times that a disk in doubt is read in search of two passes that agree.
+const PASSES: u32 = 6;
+
+/// What a disk says.
+pub(crate) struct Recovered {
+    /// Whether it has a record at all.
+    pub has_record: bool,
+    pub state: State,
+    pub reading: Reading,
+    /// Beyond the head and up to this index, the log's files may hold the remains of an interrupted write.
+    pub debris_end: u64,
+    /// The ledgers whose blocks are on a disk that has no record.
+    pub logged: Vec<LedgerId>,
+    /// Set if `state` is worse than it might be had every read succeeded. It names a read that failed.
+    pub obstacle: Option<String>,
+}
+
+impl Recovered {
+    /// What is assumed while a disk cannot be read. Nothing is ever written or promised on the strength of it.
+    pub fn unknown() -> Self {
+        let mut state = State::default();
+        state.terms.oath.empty = true;
+        let reading = Reading::default();
+        Self { has_record: false, state, reading, debris_end: 0, logged: Vec::new(), obstacle: None }
+    }
+
+    /// Whether the replica would give up all that it knew, and not only the end of its log.
+    pub fn is_empty(&self) -> bool {
+        self.state.terms.oath.empty && self.state.terms.oath.ceiling.is_none()
+    }
+}
+
+/// Reads a replica's own disk at a start, and flushes what a killed process may have left unflushed.
+///
+/// [`OpenError::Io`] means that a file cannot be opened or listed, and is worth another try. Any other error is final.
+pub(crate) fn recover(
+    disk: &Arc<dyn Disk>,
+    cluster: &Cluster,
+    me: ReplicaId,
+) -> Result<Recovered, OpenError> {
+    let mut found = recover_once(disk, cluster, me)?;
+    // A read can return wrong bytes without failing, and what is concluded here will soon be written down.
+    for _ in 1..PASSES {
+        if found.reading.doubt == Doubt::None || found.obstacle.is_some() {
+            break;
+        }
+        let earlier = std::mem::replace(&mut found, recover_once(disk, cluster, me)?);
+        if (earlier.state, earlier.logged) == (found.state, found.logged.clone()) {
+            break;
+        }
+    }
+    Ok(found)
+}
+
+fn recover_once(disk: &Arc<dyn Disk>, cluster: &Cluster, me: ReplicaId) -> Result<Recovered, OpenError> {
+    let reading = read_record(&**disk)?;
+    let decoded = Record::decode(&reading).and_then(|(record, _)| record.expect_owner(cluster, me));
+    let is_foreign = !matches!(decoded, Ok(_) | Err(OpenError::NoRecord));
+    if reading.could_be_outvoted && (is_foreign || reading.has_strays) {
+        let cause = first_error(&reading).unwrap_or_default();
+        return Err(io::Error::other(format!("it is not clear whose directory this is, as {cause}")).into());
+    }
+    match decoded {
+        Ok(record) => {
+            let store = Store::new(disk.clone(), record.state.terms.membership.ledger(), cluster.geometry, 0);
+            let attempt = || resolve_durably(record.state, reading.clone(), &store);
+            Ok((1..FLUSH_ATTEMPTS).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)?)
+        }
+        Err(OpenError::NoRecord) => {
+            let (logged, log_error) = ledgers_in_log(&**disk)?;
+            let obstacle = first_error(&reading).or(log_error);
+            Ok(Recovered { reading, logged, obstacle, ..Recovered::unknown() })
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Reads the record's slots. It fails if one of their files cannot be opened, which is not damage to its contents.
+pub(crate) fn read_record(disk: &dyn Disk) -> io::Result<Reading> {
+    let reading = record::read(disk);
+    reading.unreadable.iter().try_for_each(|&(file, _)| disk.check_access(file))?;
+    Ok(reading)
+}
+
+/// Names a slot of the record whose read failed, if any did.
+pub(crate) fn first_error(reading: &Reading) -> Option<String> {
+    reading.unreadable.first().map(|(file, error)| format!("cannot read {file}: {error}"))
+}
+
+/// Rule 14: makes up for a later record that may have been lost.
+///
+/// | The lost record could have said | The log beyond our head | So |
+/// |---|---|---|
+/// | nothing that was acted on | | take any whole batches that follow the head |
+/// | that the log grew | ends cleanly | take the head from the log |
+/// | that the log grew | ends in damage | we may have acknowledged that too: report where it ends |
+/// | that the log grew | may have lost its last file | any amount may be gone: count as empty |
+/// | anything | | we may have promised anything: count as empty |
+///
+/// A replica that counts as empty keeps its blocks, and serves them to anyone who knows their hashes.
+pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
+    let oath = state.terms.oath;
+    // A replica acknowledges only in a view that it has installed, and not once it has promised a later one.
+    let is_installed = oath.view == oath.log_view && oath.log_view != View(0);
+    let may_have_acked_more = reading.doubt == Doubt::Growth && is_installed && !oath.empty;
+
+    let tail = Tail::scan(store, state.head, is_installed.then_some(oath.log_view), may_have_acked_more)?;
+    let is_cut_short = may_have_acked_more && tail.may_be_cut_short(store, &state, &reading);
+    state.head = tail.head;
+
+    let mut obstacle = None;
+    if reading.doubt == Doubt::Anything || is_cut_short {
+        state.terms.oath.empty = true;
+        state.terms.oath.ceiling = None;
+        obstacle = first_error(&reading);
+    } else if may_have_acked_more && tail.damage_end > tail.head.blocks {
+        state.terms.oath.empty = true;
+        state.terms.oath.ceiling = Some(tail.damage_end);
+        let unreadable = tail.last_unreadable.filter(|&index| index >= tail.head.blocks);
+        let log_error = unreadable.map(|index| format!("cannot read {}", Address::Log(index)));
+        obstacle = first_error(&reading).or(log_error);
+    }
+    Ok(Recovered {
+        has_record: true,
+        state,
+        reading,
+        debris_end: tail.used_end,
+        logged: Vec::new(),
+        obstacle,
+    })
+}
+
+/// [`resolve`]s, and flushes the record and whatever lies beyond its head. Otherwise the replica could come to rely
+/// on blocks that are not durable, or a power cut could destroy them together with the next record. A flush that
+/// fails may have dropped them, so then the log must be read again.
+fn resolve_durably(recorded: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
+    let found = resolve(recorded, reading, store)?;
+    let files = log_files(store, recorded.head.blocks..found.debris_end)?;
+    store.flush_log(files.into_iter().map(|blocks| blocks.start))?;
+    record::flush(store.disk())?;
+    Ok(found)
+}
+
+/// The parts of a range of the log that have a file, one for each file.
+fn log_files(store: &Store, within: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    let size = u64::from(store.geometry().segment_blocks);
+    let blocks = |file| {
+        let FileName::Segment(number) = file else { return None };
+        let start = number.checked_mul(size)?;
+        Some(start.max(within.start)..start.checked_add(size)?.min(within.end))
+    };
+    Ok(store.disk().list()?.into_iter().filter_map(blocks).filter(|blocks| !blocks.is_empty()).collect())
+}
+
+/// What the log's files hold beyond the recorded head.
+struct Tail {
+    /// The recorded head, or the end of a later batch of the log view.
+    head: Head,
+    /// The index after the last block that is damaged.
+    damage_end: u64,
+    /// The index after the last block that is not blank.
+    used_end: u64,
+    last_unreadable: Option<u64>,
+}
+
+impl Tail {
+    /// Reads on from `recorded`, and moves the head over the batches of `view`. Any other block is a leftover.
+    ///
+    /// If the record is certain, only batches that follow the head without a break are taken. They were never
+    /// acknowledged here, but may be the only proof that a peer which is unsure of its own head has lost nothing.
+    ///
+    /// If it is `in_doubt`, every file is read to its end. Since the log view was raised, all growth has been that
+    /// view's, and a view has only one log. So a block with its stamp vouches for itself, whatever is missing before.
+    fn scan(store: &Store, recorded: Head, view: Option<View>, in_doubt: bool) -> io::Result<Self> {
+        let end = if in_doubt { u64::MAX } else { recorded.blocks.saturating_add(UNRECORDED_BLOCKS) };
+        let mut tail =
+            Self { head: recorded, damage_end: 0, used_end: recorded.blocks, last_unreadable: None };
+        let mut chain = recorded;
+        for file in log_files(store, recorded.blocks..end)? {
+            for first in file.clone().step_by(STRIDE as usize) {
+                let found = store.survey(Address::Log(first), STRIDE.min(file.end - first) as usize);
+                if found.iter().any(|block| matches!(block, Err(Flaw::Unreadable))) {
+                    store.disk().check_access(store.geometry().place(Address::Log(first)).0)?;
+                }
+                for (block, index) in found.into_iter().zip(first..) {
+                    let Some(block) = tail.note(index, block.map(LogBlock::parse)) else { continue };
+                    let follows = index == chain.blocks && block.block().parent() == chain.hash;
+                    if Some(block.stamp().view) == view && (follows || in_doubt) {
+                        chain = block.head();
+                        if block.ends_batch() {
+                            tail.head = chain;
+                        }
+                    }
+                }
+            }
+        }
+        Ok(tail)
+    }
+
+    /// Accounts for one block, and gives it back if it is sound.
+    fn note(&mut self, index: u64, found: Result<Option<LogBlock>, Flaw>) -> Option<LogBlock> {
+        match found {
+            Err(Flaw::Absent) => return None,
+            Err(Flaw::Unreadable) => (self.damage_end, self.last_unreadable) = (index + 1, Some(index)),
+            Err(_) => self.damage_end = index + 1,
+            Ok(_) => {}
+        }
+        self.used_end = index + 1;
+        found.ok()?
+    }
+
+    /// Whether the log could have gone on where nothing is left to show it.
+    fn may_be_cut_short(&self, store: &Store, recorded: &State, reading: &Reading) -> bool {
+        // With one file lost, the next may be too. That would leave a log that stops exactly at the end of a file.
+        let fills_last_file = self.used_end.is_multiple_of(store.geometry().segment_blocks.into());
+        if reading.has_only_spares() && fills_last_file {
+            return true;
+        }
+        // A log that lacks the recorded head's own block has been cut off, unless that block is yet to be fetched.
+        let State { terms, head, .. } = recorded;
+        let fetched_from =
+            terms.gap.map_or(0, |gap| gap.tail.max(terms.checkpoint.map_or(0, |it| it.head.blocks)));
+        self.head == *head
+            && head.blocks > fetched_from
+            && matches!(store.survey(Address::Log(head.blocks - 1), 1)[..], [Err(Flaw::Absent)])
+    }
+}

@@ -1,0 +1,143 @@
+//! What a replica does while it cannot read its own record at a start.
+//!
+//! A failed read may be a bad sector, which only a write will mend. It may as well be a wrong owner, a lack of
+//! descriptors or a path to the disk that is down, and then a write would destroy an intact record. So the replica
+//! stays up, refuses calls, sends nothing, and reads the disk again until one of these holds:
+//!
+//! - The failed reads no longer matter. It starts as usual.
+//! - They have gone on for [`PATIENCE`] attempts, though the files open and the disk takes a write. It then starts on
+//!   what it can read. If that leaves it empty, its peers must also be a trusted set without it (rule 3), so that
+//!   the cluster never depends on a record that was given up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_base::{Instant, ReplicaId};
+use mendlog_store::{Disk, record};
+use mendlog_vsr::Standing;
+
+use super::Replica;
+use crate::context::Context;
+use crate::job::Finished;
+use crate::message::Body;
+use crate::record::{Recovered, recover};
+use crate::{Config, Lane, Message, Note, Now, OpenError, StopReason};
+
+/// The rest between two attempts. Each costs a dozen reads or so.
+const RETRY_PERIOD: Duration = Duration::from_millis(100);
+/// How many attempts in a row must meet bad sectors before those are taken to be bad for good: ten seconds' worth.
+/// It counts attempts and not time, so that a paused process does not run out of patience.
+const PATIENCE: u32 = 100;
+
+/// The state of a start that is waiting for its disk.
+pub(super) struct Unreadable {
+    config: Config,
+    disk: Arc<dyn Disk>,
+    /// What the last attempt could not do.
+    cause: String,
+    /// Attempts in a row in which the files opened, and some of their sectors could not be read.
+    bad_sector_attempts: u32,
+    /// When the next attempt is due, or `None` while one is under way.
+    retry_at: Option<Instant>,
+    /// What each peer last said of itself, and when.
+    peers: [Option<(Standing, Instant)>; ReplicaId::LIMIT as usize],
+}
+
+/// The result of one more attempt to read the disk.
+pub(crate) struct Attempt {
+    found: Result<Recovered, OpenError>,
+    /// Whether patience had run out, and the disk took a write just before it was read.
+    is_final: bool,
+}
+
+impl Unreadable {
+    pub fn new(cx: &mut Context, config: Config, disk: Arc<dyn Disk>, cause: String) -> Self {
+        cx.note(Note::Unreadable(cause.clone()));
+        let retry_at = Some(cx.now + RETRY_PERIOD);
+        Self { config, disk, cause, bad_sector_attempts: 0, retry_at, peers: Default::default() }
+    }
+
+    /// Starts an attempt if one is due.
+    pub fn poll(&mut self, cx: &mut Context) {
+        if self.retry_at.take_if(|&mut at| cx.due(at)).is_none() {
+            return;
+        }
+        let (disk, cluster, me) = (self.disk.clone(), self.config.cluster.clone(), cx.me);
+        let is_out_of_patience = self.bad_sector_attempts >= PATIENCE;
+        cx.run(Lane::Record, "recover", move |_| {
+            let is_final = is_out_of_patience && record::probe(&*disk).is_ok();
+            Finished::Recovered(Box::new(Attempt { found: recover(&disk, &cluster, me), is_final }))
+        });
+    }
+
+    /// Notes how far a peer's word counts. No message is acted on otherwise.
+    pub fn observe(&mut self, now: Instant, from: ReplicaId, message: &Message) {
+        if let Body::Gossip(gossip) = &message.body {
+            self.peers[from.index()] = Some((gossip.standing, now));
+        }
+    }
+
+    /// For the status.
+    pub fn trouble(&self) -> String {
+        format!(
+            "this replica is waiting to read its own disk, and has changed nothing: {}; check the files' owner and \
+             permissions, and the disk; if sectors stay bad, it rebuilds once enough of its peers are up",
+            self.cause
+        )
+    }
+
+    /// Whether the peers could form a view if this replica knew nothing.
+    fn peers_suffice(&self, cx: &Context) -> bool {
+        let in_touch = self.peers.iter().flatten().filter(|&&(_, at)| cx.now - at < cx.tuning.silence());
+        cx.quorums.trust(in_touch.map(|&(standing, _)| standing), true)
+    }
+
+    /// Gives the state to start on, if the attempt has settled that.
+    fn conclude(&mut self, cx: &mut Context, attempt: Attempt) -> Result<Option<Recovered>, OpenError> {
+        let cause = match attempt.found {
+            Ok(found) => {
+                let may_give_up = attempt.is_final && (!found.is_empty() || self.peers_suffice(cx));
+                let Some(cause) = found.obstacle.clone().filter(|_| !may_give_up) else {
+                    return Ok(Some(found));
+                };
+                self.bad_sector_attempts = self.bad_sector_attempts.saturating_add(1);
+                cause
+            }
+            Err(OpenError::Io(error)) => {
+                self.bad_sector_attempts = 0;
+                error.to_string()
+            }
+            Err(error) => return Err(error),
+        };
+        if cause != self.cause {
+            cx.note(Note::Unreadable(cause.clone()));
+        }
+        self.cause = cause;
+        self.retry_at = Some(cx.now + RETRY_PERIOD);
+        Ok(None)
+    }
+}
+
+impl Replica {
+    /// Starts in earnest if the disk has at last been read. No other job can be under way, as nothing else is polled.
+    pub(super) fn on_recovered(&mut self, now: Now, attempt: Attempt) {
+        let Some(unreadable) = &mut self.unreadable else { return };
+        match unreadable.conclude(&mut self.cx, attempt) {
+            Ok(None) => {}
+            Ok(Some(found)) => {
+                let (config, disk) = (unreadable.config.clone(), unreadable.disk.clone());
+                let mut started =
+                    Self::boot(config, disk, found, self.cx.boot.0, Now { instant: self.cx.now, ..now });
+                started.cx.effects.splice(..0, self.cx.effects.drain(..));
+                if self.retiring {
+                    started.retire(now);
+                }
+                *self = started;
+            }
+            Err(error) => {
+                self.cx.note(Note::Unreadable(error.to_string()));
+                self.stop(StopReason::WrongDirectory);
+            }
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! What a replica concludes from its own disk at a start: when it cannot be read, when a power cut has destroyed the
+//! writes in flight, when files are missing, and when the record has sectors that are not its own.
+
+use mendlog_base::ReplicaId;
+use mendlog_ledger::Operation;
+use mendlog_replica::{Config, Lane, Note, Now, OpenError, Replica, StopReason};
+use mendlog_sim::{Cluster, Fault, Files, Harm, Medium, Outage, SECTOR_SIZE, Setup, Spot, is_record};
+use mendlog_sim::{millis, seconds, transfer};
+use mendlog_store::{BLOCK_SIZE, FileName, record};
+
+use crate::cast::*;
+
+const SLOTS: [Spot; 6] = [
+    (FileName::Record, 0),
+    (FileName::Record, 256),
+    (FileName::Record, 1),
+    (FileName::Record, 257),
+    (FileName::SpareRecord, 0),
+    (FileName::SpareRecord, 256),
+];
+
+fn failing_reads(files: Files) -> Option<Outage> {
+    Some(Outage::Reads { files, failures: u32::MAX, spared: u64::MAX })
+}
+
+/// What a replica has written to each block of its disk.
+fn contents(cluster: &Cluster, replica: u8) -> Vec<(Spot, Vec<u8>)> {
+    let medium = cluster.snapshot(replica).medium;
+    let spots = |file| medium.written(file).into_iter().map(move |index| (file, index));
+    let spots = medium.list().into_iter().flat_map(spots);
+    spots.map(|spot| (spot, medium.intended(spot).unwrap().to_vec())).collect()
+}
+
+/// The twins that the record after the newest goes to.
+fn next_twins(cluster: &Cluster, replica: u8) -> [Spot; 2] {
+    let newest = record::read(&*cluster.world.machines[usize::from(replica)].disk).newest.unwrap();
+    [0, 256].map(|twin| (FileName::Record, twin + (newest.sequence + 1) % 2))
+}
+
+#[test]
+fn a_moment_of_failed_reads_at_a_cold_start_is_not_for_ever() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().crash(ALL);
+    for _ in 0..12 {
+        cluster.lie([A, B, C], Fault::FailedRead, Files::Record);
+    }
+
+    cluster.start(ALL).run_for(seconds(5));
+    assert!(ALL.iter().all(|&replica| cluster.world.drive(ReplicaId(replica)).lies.is_empty()));
+    cluster.reboot(ALL).assert_serves().assert_holds(x);
+}
+
+#[test]
+fn replicas_that_cannot_get_at_their_files_change_nothing_however_long_that_lasts() {
+    for outage in [failing_reads(Files::Any), Some(Outage::Open(Files::Record)), Some(Outage::List)] {
+        let mut cluster = six();
+        let x = cluster.commit(transfer(1, 2, 100));
+        let before = contents(cluster.assert_converges().crash(ALL), A);
+
+        cluster.outage([A, B, C], outage).start(ALL).run_for(seconds(30));
+        assert!(cluster.status(A).trouble.contains("waiting to read its own disk"), "{outage:?}");
+        assert!(contents(&cluster, A) == before, "{outage:?}");
+
+        cluster.outage([A, B, C], None).assert_converges().assert_holds(x);
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_opened_is_not_given_up_even_though_the_peers_could_do_without_it() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().crash([F]).tamper([F], |drive| drive.medium.lose_file(FileName::Record));
+
+    cluster.outage([F], Some(Outage::Open(Files::Log))).start([F]).run_for(seconds(30));
+    assert!(cluster.status(F).trouble.contains("cannot open log-00000000"));
+    cluster.outage([F], None).assert_mends().assert_holds(x);
+}
+
+#[test]
+fn a_few_seconds_of_failed_reads_do_not_cost_a_replica_its_record_while_its_peers_serve() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+
+    cluster.crash([F]).outage([F], failing_reads(Files::Any)).start([F]).run_for(seconds(8));
+    cluster.outage([F], None).assert_converges().assert_holds(x);
+}
+
+#[test]
+fn a_record_that_is_unreadable_for_good_is_written_anew_once_the_peers_can_do_without_it() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().crash(ALL);
+    SLOTS.into_iter().for_each(|slot| _ = cluster.damage_block([F], slot, Harm::Unreadable));
+    let before = contents(&cluster, F);
+
+    cluster.start([C, D, E, F]).run_for(seconds(20));
+    assert!(contents(&cluster, F) == before, "three suspects cannot do without it");
+
+    cluster.may_be_empty([F]).start([B]).assert_mends().assert_holds(x);
+}
+
+#[test]
+fn records_that_become_readable_again_do_not_outrank_a_later_promise() {
+    let mut cluster = six();
+    cluster.pass_blocks(10).assert_converges().crash([F]);
+    let hidden = cluster.snapshot(F).medium;
+    SLOTS[..4].iter().for_each(|&slot| _ = cluster.damage_block([F], slot, Harm::Unreadable));
+    cluster.stop([A]).start([F]).assert_converges();
+    let view = cluster.status(F).view;
+
+    // One of the old sectors had only seemed to be overwritten.
+    cluster.crash(ALL).tamper([F], |drive| copy_sectors(&hidden, &mut drive.medium, SLOTS[0], 1));
+    assert_eq!(cluster.start([F]).status(F).view, view);
+}
+
+#[test]
+fn a_power_cut_that_ruins_the_blocks_in_flight_does_not_stall_the_cluster() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().stall(ALL, Lane::Record).submit(A, transfer(1, 2, 7));
+    cluster.settle().crash(ALL).unstall(ALL, Lane::Record);
+    for replica in [A, B, C] {
+        for twin in next_twins(&cluster, replica) {
+            cluster.damage_block([replica], twin, Harm::Unreadable);
+        }
+        cluster.damage_with([replica], x.position + 1, Harm::Unreadable);
+    }
+
+    cluster.may_be_empty([A, B, C]).start(ALL).assert_serves().assert_holds(x);
+}
+
+/// The checker fails these if any replica so much as counts as empty.
+#[test]
+fn power_cuts_that_ruin_every_write_in_flight_on_every_disk_cost_nothing() {
+    let mut ruined = 0;
+    for seed in 0..24 {
+        let mut cluster = Cluster::led_by(A, Setup { seed, ..Setup::of(6) });
+        let x = cluster.tamper(ALL, |drive| drive.medium.ruins_writes = true).commit(transfer(1, 2, 100));
+        for _ in 0..12 {
+            cluster.submit(A, transfer(1, 2, 7));
+            cluster.run_for(cluster.world.setup.disk_latency * 3);
+            if seed % 2 == 0 {
+                cluster.crash_after(ALL, seed as u32 / 2);
+            }
+        }
+        cluster.crash(ALL);
+        // The power fails again in the starts, and in the view changes after them.
+        for calls in (0..4).map(|round| (seed as u32 * 3 + round * 7) % 30) {
+            cluster.crash_after(ALL, calls).start(ALL).run_for(seconds(1)).crash(ALL);
+        }
+
+        cluster.start(ALL).assert_serves().assert_holds(x);
+        ruined += cluster.world.tally.injected(Fault::RuinedWrite);
+    }
+    assert!(ruined > 100, "only {ruined} writes were ruined");
+}
+
+#[test]
+fn what_one_power_cut_left_beyond_the_head_does_not_make_a_replica_unsure_after_the_next() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().strand(A, [F], transfer(1, 2, 7));
+    let debris = (FileName::Segment(0), cluster.world.truth.committed().len() as u64 + 20);
+    cluster.crash([F]).heal().tamper([F], |drive| {
+        (0..30).for_each(|_| drive.medium.lengthen(debris.0, &mut mendlog_sim::Dice::new(1)))
+    });
+    let y = cluster.start([F]).assert_converges().commit(transfer(1, 2, 100));
+    cluster.assert_converges().run_for(millis(200)).crash([F]);
+
+    // Whichever twins were last in flight.
+    let newest = next_twins(&cluster, F).map(|(file, index)| (file, index ^ 1));
+    newest.into_iter().for_each(|twin| _ = cluster.damage_block([F], twin, Harm::Zero));
+    cluster.start([F]).assert_converges().assert_holds(x).assert_holds(y);
+}
+
+#[test]
+fn a_block_that_reads_back_whole_is_not_written_over_by_its_repair() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::with(Setup { seed, ..Setup::of(1) });
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.run_for(millis(200)).crash([0]).tamper([0], |drive| drive.medium.ruins_writes = true);
+        cluster.outage([0], failing_reads(Files::Log)).start([0]).run_for(seconds(12));
+
+        // The power fails at the first flush after the reads work again.
+        cluster.outage([0], None).crash_after([0], 1).run_for(seconds(2)).crash([0]);
+        cluster.start([0]).assert_serves().assert_holds(x);
+    }
+}
+
+/// X is committed on A to D, in a log of several files. All are down, and C and D have lost the file `record`.
+fn with_two_records_lost() -> (Cluster, mendlog_sim::Paid) {
+    let mut setup = Setup::of(6);
+    setup.geometry.segment_blocks = 600;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.stop([E, F]);
+    // Checkpoints come at about 2,300 blocks and 4,400, so the spare record's head is in file 3.
+    while cluster.world.truth.committed().len() < 3700 {
+        cluster.commit_all(vec![Operation::Transfer(transfer(3, 4, 1)); 10_000]);
+    }
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.settle().crash([A, B, C, D]).may_be_empty([C, D]);
+    cluster.tamper([C, D], |drive| drive.medium.lose_file(FileName::Record));
+    (cluster, x)
+}
+
+#[test]
+fn a_missing_log_file_in_the_middle_does_not_end_the_regrowing_of_a_head() {
+    let (mut cluster, x) = with_two_records_lost();
+    cluster.tamper([C, D], |drive| drive.medium.lose_file(FileName::Segment(5)));
+
+    cluster.start([C, D, E, F]).run_for(seconds(5)).assert_refuses_writes();
+    assert_eq!(cluster.status(C).durable, x.position);
+    cluster.start([A, B]).assert_converges().assert_holds(x);
+}
+
+#[test]
+fn a_log_that_has_lost_its_last_file_is_not_taken_for_a_shorter_one() {
+    let mut setup = Setup::of(6);
+    setup.geometry.segment_blocks = 4;
+    let mut cluster = Cluster::led_by(A, setup);
+    let x = cluster.stop([E, F]).pass_blocks(12).commit(transfer(1, 2, 100));
+    let last = cluster.world.find_entry(ReplicaId(C), x.position).unwrap().0.0;
+    cluster.settle().crash([A, B, C, D]).may_be_empty([C, D]).tamper([C, D], |drive| {
+        drive.medium.lose_file(FileName::Record);
+        drive.medium.lose_file(last);
+    });
+
+    cluster.start([C, D, E, F]).run_for(seconds(5)).assert_refuses_writes();
+    cluster.start([A, B]).assert_converges().assert_holds(x);
+}
+
+/// Copies the first so many sectors of a block from one disk to another.
+fn copy_sectors(from: &Medium, to: &mut Medium, spot: Spot, sectors: usize) {
+    let stray = &from.intended(spot).unwrap()[..sectors * SECTOR_SIZE];
+    to.edit(spot, |bytes| bytes[..stray.len()].copy_from_slice(stray));
+}
+
+#[test]
+fn stray_sectors_from_a_peer_or_an_earlier_founding_are_only_damage() {
+    let mut cluster = six();
+    let earlier = cluster.rehearsal(40).remove(usize::from(F)).medium;
+    for slot in SLOTS {
+        let x = cluster.crash([F]).pass_blocks(3).commit(transfer(1, 2, 100));
+        for source in [&cluster.snapshot(A).medium, &earlier] {
+            for sectors in [1, BLOCK_SIZE / SECTOR_SIZE] {
+                cluster
+                    .crash([F])
+                    .tamper([F], |drive| copy_sectors(source, &mut drive.medium, slot, sectors));
+                assert_eq!(cluster.verify(F).damage.len(), 1);
+                cluster.start([F]).assert_converges().assert_verifies(F);
+            }
+        }
+        cluster.assert_holds(x);
+    }
+}
+
+/// F is given a copy of A's directory, in which one block of its own record has survived.
+fn with_a_peers_directory() -> Cluster {
+    let mut cluster = six();
+    let (own, peers) = (cluster.crash([A, F]).snapshot(F).medium, cluster.snapshot(A).medium);
+    cluster.tamper([F], |drive| {
+        drive.medium = peers.clone();
+        copy_sectors(&own, &mut drive.medium, SLOTS[0], BLOCK_SIZE / SECTOR_SIZE);
+    });
+    cluster
+}
+
+#[test]
+fn a_peers_directory_is_refused_even_with_some_sectors_of_our_own_in_it() {
+    let cluster = with_a_peers_directory();
+    let (setup, before) = (&cluster.world.setup, contents(&cluster, F));
+    let config = Config { cluster: setup.cluster(), me: ReplicaId(F), tuning: setup.tuning.clone() };
+
+    let opened =
+        Replica::open(config, cluster.world.machines[usize::from(F)].disk.clone(), 1, Now::default());
+    assert!(matches!(opened, Err(OpenError::Mismatch { replica: ReplicaId(A), .. })));
+    assert!(contents(&cluster, F) == before);
+}
+
+#[test]
+fn a_peers_directory_that_cannot_be_read_at_first_is_refused_once_it_can() {
+    let mut cluster = with_a_peers_directory();
+    let before = contents(&cluster, F);
+    cluster.world.machine(ReplicaId(F)).foreign = true;
+
+    cluster.outage([F], failing_reads(Files::Record)).start([F]).run_for(seconds(2));
+    assert_eq!(cluster.status(F).stopped, None);
+    cluster.outage([F], None).run_for(seconds(2));
+    assert_eq!(cluster.status(F).stopped, Some(StopReason::WrongDirectory));
+    assert!(contents(&cluster, F) == before);
+}
+
+#[test]
+fn a_stray_sector_is_not_believed_while_the_rest_of_the_record_cannot_be_read() {
+    let mut cluster = six();
+    let peers = cluster.snapshot(A).medium;
+    cluster.crash([F]).tamper([F], |drive| copy_sectors(&peers, &mut drive.medium, SLOTS[0], 8));
+    SLOTS[1..].iter().for_each(|&slot| _ = cluster.damage_block([F], slot, Harm::Unreadable));
+
+    cluster.start([F]).run_for(seconds(20));
+    assert!(cluster.notes(F).any(|note| matches!(note, Note::Unreadable(_))));
+    cluster.tamper([F], |drive| SLOTS[1..].iter().for_each(|&slot| drive.medium.put_back(slot, 0..0)));
+    cluster.assert_mends();
+    assert!(
+        cluster
+            .files(F)
+            .into_iter()
+            .filter(|&file| is_record(file))
+            .all(|file| cluster.snapshot(F).medium.is_whole(file))
+    );
+}
