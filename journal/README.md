@@ -43,6 +43,7 @@ machine that was shared with other work, so compare them within a table only.
 | [home-cores.md](home-cores.md) | Keeping a commit's threads on a few cores, and getting them out again |
 | [sharing-a-disk.md](sharing-a-disk.md) | Discards, chores and reads, on a device that does one thing at a time |
 | [files.md](files.md) | Appending to real files, and what a flush promises |
+| [power-cut-tests.md](power-cut-tests.md) | Testing that the real disk layer flushes, when killing a process loses nothing |
 | [threads.md](threads.md) | Which work shares a thread, when waking one costs more than the work |
 | [rpc.md](rpc.md) | The RPC library, and the one call that goes around it |
 | [identity.md](identity.md) | Who is calling: certificates, permissions, and shutting out |

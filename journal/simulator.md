@@ -177,3 +177,16 @@ The server writes a new volume over a removed one's file, and for a while only r
 disk does it too (d30aa57). It does so more often than the server, since any size will do, and a power cut may bring the old name back with
 the new bytes. 16,000 fresh seeds, from 9100000000 and 9200000000, reused 3.6 million files and all passed. Left out are the space that spent
 files take, the ballast, the zeros ahead of the log, and races between threads over one file: those have been read, and have tests on real files.
+
+## Three sites, the shipped timeouts, and records
+
+The deployment that matters commits across sites, where backups count acks and answer writes themselves. Random seeds hardly ran that path: it needs every
+round to be slow for four timeouts, and few views in a storm last that long. No seed used the shipped timeout of 130 ms either.
+
+Slow links alone would have run the path in the calms and seldom under faults. Forcing it on always would have left the switch between the two paths untested. So
+half of the seeds now have three sites, and they draw the wait before the switch from zero, one and four timeouts. A seed counts as cross-site only if a backup was the first to know of
+a commit, and a backup answered a write. Of 3,000 seeds, 1,655 did, and 658 had the shipped timeouts. On a busy machine, 200 seeds took 45.7 s of processor time, against 43.8 s before.
+
+The durability checker asked only that four confirmed replicas had flushed a block. But blocks are flushed before the record, and a restart ignores those beyond the record's head. So it passed
+a commit on two acks whenever two more replicas happened to have the blocks. It now decodes each record as it is flushed, and asks for four that cover the commit in one view.
+Two planted bugs name the random seeds as their test: a backup that commits on two acks, and acks that do not wait for the record.
