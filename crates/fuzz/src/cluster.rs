@@ -28,10 +28,10 @@ const CHECKSUM_SIZE: usize = 8;
 const LEDGER_OFFSET: usize = 32;
 
 #[rustfmt::skip]
-pub const MESSAGE_KINDS: [&str; 27] = [
+pub const MESSAGE_KINDS: [&str; 28] = [
     "canvass", "support", "propose", "promise", "recheck", "rechecked", "refuse", "lead", "follow", "resign",
     "poll", "polled", "ask-read", "grant-read", "gossip", "forward", "answer", "prepare", "pull", "pulled",
-    "expect", "passed", "ask", "give", "ack", "placed", "announce",
+    "expect", "passed", "ask", "give", "ack", "placed", "announce", "commit-hash",
 ];
 
 pub fn run(input: &mut Input) {

@@ -180,6 +180,11 @@ pub enum Note {
          disk back, or start it on an empty directory"
     )]
     ForeignPeer { peer: ReplicaId, theirs: Founding, ours: Founding },
+    #[error(
+        "replica {peer} is ignored, as its committed log differs from this one's at or before block {block}; one of \
+         the two disks is from a copy of the cluster"
+    )]
+    DivergedPeer { peer: ReplicaId, block: u64 },
     #[error("stopped: {0}")]
     Stopped(StopReason),
 }
@@ -199,6 +204,12 @@ pub enum StopReason {
     /// The disk could not be read at first, and then turned out to be one that a start refuses.
     #[error("it is another replica's or another cluster's directory, or has another format version")]
     WrongDirectory,
+    /// Every majority has a replica whose committed log differs from this disk's.
+    #[error(
+        "replicas {peers:?} have committed other entries than this disk has, at or before block {block} of the log, \
+         so it is from a copy of the cluster that has run on its own"
+    )]
+    Diverged { peers: ReplicaSet, block: u64 },
 }
 
 impl StopReason {

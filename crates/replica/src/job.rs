@@ -8,6 +8,7 @@ use mendlog_ledger::Transfer;
 use mendlog_store::record::{Reading, Writer};
 use mendlog_store::{BlockRef, Damage, FileName};
 
+use crate::divergence::Comparison;
 use crate::log::{Served, Walked};
 use crate::mend::{Examined, StepId, Swept};
 use crate::replica::Attempt;
@@ -96,6 +97,7 @@ pub(crate) enum Finished {
     TailChecked(Walked<Hash>),
     Fetched(BlockRef, Walked<mendlog_store::Block>),
     Served(Served),
+    HashLookedUp(Comparison, Option<BlockRef>),
 
     Examined(Examined),
     Mended(Vec<BlockRef>, io::Result<()>),

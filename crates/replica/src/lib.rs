@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `service` | a call's way: the door that it comes in by, the primary's desk, the reader |
 //! | `founding` | which ledger it belongs to, and which peers belong to another |
+//! | `divergence` | which peers have committed another log |
 //! | `log` | this replica's log, and how it comes to match a view's |
 //! | `record` | what it has sworn, and how far its log goes |
 //! | `shelf` | the books: opening them, applying the log, checkpoints |
@@ -22,6 +23,7 @@ mod budget;
 mod clocks;
 mod config;
 mod context;
+mod divergence;
 mod founding;
 mod health;
 mod hiccups;

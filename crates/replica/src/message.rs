@@ -11,6 +11,7 @@ use mendlog_store::{Batch, Block, BlockRef, ClusterId};
 use mendlog_vsr::BootId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::divergence::CommitHash;
 use crate::founding::Announcement;
 use crate::peers::Gossip;
 use crate::service::{CallId, Places};
@@ -82,6 +83,18 @@ pub(crate) enum Body {
     },
 
     Announce(Announcement),
+    CommitHash(CommitHash),
+}
+
+impl Body {
+    /// What its sender holds for committed, if it says.
+    pub fn commit(&self) -> Option<Head> {
+        match self {
+            Self::Protocol(message) => message.commit(),
+            Self::Prepare { commit, .. } | Self::Expect { commit, .. } => Some(*commit),
+            _ => None,
+        }
+    }
 }
 
 /// "Do you have these blocks?"
@@ -158,6 +171,7 @@ impl Message {
             Body::Ask(_) => "ask",
             Body::Give(_) => "give",
             Body::Announce(_) => "announce",
+            Body::CommitHash(_) => "commit-hash",
         }
     }
 }

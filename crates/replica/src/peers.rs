@@ -5,9 +5,9 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet, View};
+use mendlog_base::{Head, Instant, Position, ReplicaId, ReplicaSet, View};
 use mendlog_books::Checkpoint;
-use mendlog_vsr::Standing;
+use mendlog_vsr::{BootId, Standing};
 
 use crate::clocks::Chime;
 use crate::context::Context;
@@ -17,14 +17,16 @@ use crate::{PeerStatus, Role, Tuning};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Gossip {
+    pub boot: BootId,
     pub view: View,
     pub role: Role,
     pub standing: Standing,
     pub alarms: Alarms,
     /// The peers that it is in touch with.
     pub hears: ReplicaSet,
-    /// In blocks.
-    pub commit: u64,
+    /// The peers whose committed log it has found to differ from its own.
+    pub diverged: ReplicaSet,
+    pub commit: Head,
     pub applied: Position,
     /// The checkpoints that it holds whole, newest first, and how much must be read to load the newest.
     pub checkpoints: [Option<Checkpoint>; 2],

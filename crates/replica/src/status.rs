@@ -48,6 +48,8 @@ pub struct Status {
     pub founding: Option<Founding>,
     /// The peers that are ignored, because they were last heard with a disk of another founding.
     pub foreign_peers: ReplicaSet,
+    /// The peers that are ignored, because their committed log differs from this replica's.
+    pub diverged_peers: ReplicaSet,
     /// Set once it has stopped for good.
     pub stopped: Option<StopReason>,
 }

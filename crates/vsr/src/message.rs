@@ -170,6 +170,26 @@ impl Message {
         }
     }
 
+    /// What its sender holds for committed, if it says. The owner compares that with its own log (rule 17).
+    pub fn commit(&self) -> Option<Head> {
+        match *self {
+            Self::Support { commit, .. } | Self::Lead { commit, .. } | Self::GrantRead { commit, .. } => {
+                Some(commit)
+            }
+            Self::Promise { report, .. } | Self::Rechecked { report, .. } => Some(report.commit),
+            _ => None,
+        }
+    }
+
+    /// The head that it acknowledges, if any. Acks are counted by length, so the owner must check its hash first.
+    pub fn ack(&self) -> Option<Head> {
+        match *self {
+            Self::Follow { progress: Progress::Confirmed { ack, .. }, .. } => ack,
+            Self::Ack { head, .. } => Some(head),
+            _ => None,
+        }
+    }
+
     /// For a reply, the boot that it is meant for.
     pub(crate) fn addressee(&self) -> Option<BootId> {
         match *self {

@@ -113,8 +113,12 @@ pub fn mismatches(reports: &[Report]) -> Vec<String> {
     let statuses = reports.iter().flat_map(|report| &report.status);
     let mut members = BTreeMap::<&str, BTreeSet<u32>>::new();
     let mut foreign = BTreeMap::<u32, BTreeSet<u32>>::new();
+    let mut diverged = BTreeMap::<u32, BTreeSet<u32>>::new();
     for status in statuses.filter(|status| !status.founding.is_empty()) {
         members.entry(&status.founding).or_default().insert(status.replica);
+        for &peer in &status.diverged_replicas {
+            diverged.entry(peer).or_default().insert(status.replica);
+        }
         for &peer in &status.foreign_replicas {
             foreign.entry(peer).or_default().insert(status.replica);
         }
@@ -132,6 +136,11 @@ pub fn mismatches(reports: &[Report]) -> Vec<String> {
     for (peer, others) in foreign.iter().filter(|(peer, others)| size_of_side(peer) <= others.len()) {
         lines.push(format!(
             "replica {peer}: replicas {others:?} ignore it, as its disk is of another founding"
+        ));
+    }
+    for (peer, others) in diverged {
+        lines.push(format!(
+            "replica {peer}: replicas {others:?} ignore it, as it has committed other entries"
         ));
     }
     if !lines.is_empty() {

@@ -101,7 +101,7 @@ impl Follower {
         let (primary, far) = (cx.quorums.owner(view), goal.blocks - from > cx.tuning.window_blocks / 4);
         let mut donors: Vec<ReplicaId> = peers
             .gossip(cx)
-            .filter(|&(peer, gossip)| peer != primary && gossip.view <= view && gossip.commit > from)
+            .filter(|&(peer, gossip)| peer != primary && gossip.view <= view && gossip.commit.blocks > from)
             .filter(|(_, gossip)| gossip.hears.contains(cx.me))
             .map(|(peer, _)| peer)
             // The primary has the next try after a far pull fails, lest it give up on us for lack of progress.

@@ -84,6 +84,19 @@ struct Copying {
     start: Option<Head>,
     /// A head that is known to be in the view's log. If ours has it too, nothing up to it need be copied.
     shortcut: Option<Head>,
+    ancestry: Ancestry,
+    /// A head of the view's log, whose hash we will compare with ours once we have matched that far.
+    expected: Option<Head>,
+}
+
+/// Rule 17: whether the view's log is known to include what this replica holds for committed. The protocol sees
+/// to it that it does, but a disk from a copy of the cluster has not been through the same protocol. Until a hash
+/// proves it, nothing is cut, committed, acknowledged or read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ancestry {
+    Unproven,
+    Proven,
+    Disproven,
 }
 
 struct Recent {
@@ -234,9 +247,44 @@ impl Log {
     /// Rule 9. What is committed is in every view's log, so matching starts from there.
     pub fn begin_copy(&mut self, cx: &mut Context, view: View, start: Head, installed: bool) {
         let shortcut = Some(if installed { self.head } else { start });
-        self.copy =
-            Some(Copying { view, matched: self.commit, start: (!installed).then_some(start), shortcut });
+        self.copy = Some(Copying {
+            view,
+            matched: self.commit,
+            start: (!installed).then_some(start),
+            shortcut,
+            ancestry: if self.commit == Head::GENESIS { Ancestry::Proven } else { Ancestry::Unproven },
+            expected: Some(start).filter(|start| start.blocks >= self.commit.blocks),
+        });
         self.settle(cx);
+    }
+
+    /// Takes the end of the primary's log, to compare with ours.
+    pub fn hear_head(&mut self, cx: &mut Context, head: Head) {
+        if let Some(copy) = &mut self.copy
+            && copy.expected.is_none()
+            && head.blocks >= self.commit.blocks
+        {
+            copy.expected = Some(head);
+            self.settle(cx);
+        }
+    }
+
+    /// Whether a hash has proved that the view being copied continues our committed log.
+    pub fn is_anchored(&self) -> bool {
+        self.copy.as_ref().is_some_and(|copy| copy.ancestry == Ancestry::Proven)
+    }
+
+    /// The name of one of our blocks, if that is known without reading history.
+    pub fn name(&self, index: u64) -> Option<BlockRef> {
+        let last_committed = last_block(self.commit);
+        if last_committed.address.index() == index { Some(last_committed) } else { self.tail.name(index) }
+    }
+
+    /// Whether a log with this head is known to differ from what we have committed, or matched in this view.
+    pub fn contradicts(&self, head: Head) -> bool {
+        let theirs = last_block(head);
+        head.blocks <= self.copy.as_ref().map_or(self.commit, |copy| copy.matched).blocks
+            && self.name(theirs.address.index()).is_some_and(|ours| ours != theirs)
     }
 
     pub fn hear_commit(&mut self, cx: &mut Context, commit: Head) {
@@ -250,6 +298,10 @@ impl Log {
         else {
             return false;
         };
+        match &mut self.copy.as_mut().expect("it has matched something").ancestry {
+            Ancestry::Disproven => return false,
+            ancestry => *ancestry = Ancestry::Proven,
+        }
         // Only a mismatch that we are sure of lets us cut. Cutting at mere damage would turn it into a gap.
         let differs = |name: BlockRef| self.tail.name(name.address.index()).is_some_and(|ours| ours != name);
         let straddles_head = (batch.start() + 1..batch.head().blocks).contains(&self.head.blocks);
@@ -286,6 +338,7 @@ impl Log {
         self.uncommitted = Uncommitted::Intact;
         if let Some(copy) = &mut self.copy {
             copy.matched = to;
+            copy.ancestry = Ancestry::Unproven;
         }
         self.settle(cx);
     }
@@ -349,12 +402,27 @@ impl Log {
             copy.matched = copy.matched.max(head);
         }
         let matched = copy.matched;
+        if let Some(expected) = copy.expected.take_if(|expected| expected.blocks <= matched.blocks) {
+            self.compare(expected);
+        }
+        let Some(copy) = self.copy.as_mut().filter(|copy| copy.ancestry == Ancestry::Proven) else { return };
         if copy.start.take_if(|start| matched.blocks >= start.blocks).is_some() {
             self.cut(cx, matched);
         }
         let commit = self.heard_commit.min(matched);
         if self.tail.has(commit) {
             self.commit = self.commit.max(commit);
+        }
+    }
+
+    /// Compares a head of the view's log with ours. A leap may have left no hash to compare it with.
+    fn compare(&mut self, expected: Head) {
+        let theirs = last_block(expected);
+        let (Some(ours), Some(copy)) = (self.name(theirs.address.index()), &mut self.copy) else { return };
+        if ours != theirs {
+            copy.ancestry = Ancestry::Disproven;
+        } else if copy.ancestry == Ancestry::Unproven {
+            copy.ancestry = Ancestry::Proven;
         }
     }
 

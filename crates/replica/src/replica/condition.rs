@@ -40,6 +40,7 @@ impl Replica {
             peers: self.peers.statuses(&self.cx),
             founding: self.cx.founding,
             foreign_peers: self.founder.foreign_peers(&self.cx),
+            diverged_peers: self.divergence.peers(&self.cx),
             stopped: self.stopped,
         }
     }
@@ -109,12 +110,14 @@ impl Replica {
         self.misses.end_period(self.cx.quorums.witnesses());
         self.health.observe_latency(&self.cx, own_latency);
         let gossip = Gossip {
+            boot: self.cx.boot,
             view: self.node.oath().view,
             role: self.role(),
             standing: self.node.standing(),
             alarms: self.alarms,
             hears: self.peers.in_touch(&self.cx),
-            commit: self.log.commit().blocks,
+            diverged: self.divergence.peers(&self.cx),
+            commit: self.log.commit(),
             applied: self.applied().position,
             checkpoints: whole.map_or([None; 2], |_| [shelf.current, shelf.previous]),
             load_blocks: whole.map_or(0, Manifest::load_blocks),
@@ -152,7 +155,9 @@ impl Replica {
         // Books that still answer most reads are not put away when there is no room to make new ones.
         let has_room = !self.alarms.full || !has_working_books;
         let can_be_done = |remedy: &Remedy| {
-            remedy.head().blocks <= held.blocks && (has_room || !matches!(remedy, Remedy::Recompute(_)))
+            remedy.head().blocks <= held.blocks
+                && !self.log.contradicts(remedy.head())
+                && (has_room || !matches!(remedy, Remedy::Recompute(_)))
         };
         if let Some(remedy) = remedy.filter(can_be_done) {
             self.start_over(remedy);

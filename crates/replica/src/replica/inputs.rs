@@ -48,7 +48,7 @@ impl Replica {
 
     pub fn finish(&mut self, now: Now, done: Done) {
         self.tick(now);
-        if self.stopped.is_some() {
+        if self.stopped.is_some() && !matches!(done.0, Finished::HashLookedUp(..)) {
             return;
         }
         let (cx, keeper, mender) = (&mut self.cx, &mut self.keeper, &mut self.mender);
@@ -70,6 +70,7 @@ impl Replica {
                     keeper.shelf.report(cx, mender, damage);
                 }
             }
+            Finished::HashLookedUp(comparison, ours) => self.divergence.on_looked_up(cx, comparison, ours),
             Finished::Examined(examined) => mender.on_examined(cx, examined),
             Finished::Mended(blocks, result) => mender.on_written(cx, &blocks, result),
             Finished::Swept(id, swept) => {
@@ -144,6 +145,8 @@ impl Replica {
         let cx = &mut self.cx;
         let followed = if let Office::Backup { view, .. } = self.node.office() { Some(view) } else { None };
         match body {
+            // Rule 17: an ack of another log of the same length is no ack.
+            Body::Protocol(message) if message.ack().is_some_and(|ack| self.log.contradicts(ack)) => {}
             Body::Protocol(message) => {
                 self.node.receive(from, message, &self.local());
                 self.carry_out();
@@ -188,8 +191,8 @@ impl Replica {
             }
             Body::Ask(ask) => self.on_ask(from, ask),
             Body::Give(give) if give.asker == cx.boot => self.mender.on_give(cx, from, give),
-            // The founder has dealt with it.
-            Body::Announce(_) => {}
+            // `accepts` has dealt with these.
+            Body::Announce(_) | Body::CommitHash(_) => {}
             // From a stranger to the view, or for an earlier boot.
             Body::Answer { .. }
             | Body::Placed { .. }

@@ -22,12 +22,13 @@ use unreadable::Unreadable;
 use crate::budget::Budget;
 use crate::clocks::Clocks;
 use crate::context::Context;
+use crate::divergence::{Agreement, Divergence};
 use crate::founding::Founder;
 use crate::health::Health;
 use crate::log::{Audience, Donor, Fetch, Follower, Log, Misses, Router};
 use crate::mend::{Cause, Mender, Scrubber};
 use crate::message::Body;
-use crate::peers::{Alarms, Peers};
+use crate::peers::{Alarms, Gossip, Peers};
 use crate::record::{Hints, Record, Recorder, Recovered, State, Terms, recover};
 use crate::service::{Desk, Door, Lead, Reader};
 use crate::shelf::{Keeper, Need, Remedies, Remedy};
@@ -39,6 +40,7 @@ pub struct Replica {
     /// Set while the start is waiting to read its disk. All the other parts are then idle stand-ins.
     unreadable: Option<Unreadable>,
     founder: Founder,
+    divergence: Divergence,
     /// Scrubs and state hashes that were asked for during [standby](standby), and when each runs out of time.
     deferred: VecDeque<(Instant, Ticket, Call)>,
     stopped: Option<StopReason>,
@@ -155,6 +157,7 @@ impl Replica {
             clocks: Clocks::new(Now { instant: cx.now, wall }),
             unreadable: None,
             founder,
+            divergence: Divergence::default(),
             deferred: VecDeque::new(),
             stopped: None,
             node: Node::new(cx.me, cx.quorums, timing, cx.boot, state.terms.oath, cx.now),
@@ -236,12 +239,22 @@ impl Replica {
     /// Brings in the blocks that the office calls for.
     fn poll_log(&mut self) {
         let Office::Backup { view, goal, .. } = self.node.office() else { return };
+        self.log.hear_head(&mut self.cx, goal);
         // A full disk takes only what little it needs to join the view, so that reads go on.
         let joining = (1..=self.cx.tuning.window_blocks).contains(&self.log.short_of_start());
         if self.health.must_not_grow(&self.cx) && !joining {
             return;
         }
-        match Remedies::for_lag(&self.cx, &self.peers, view, &self.log, self.follower.is_starved(&self.cx)) {
+        let starved = self.follower.is_starved(&self.cx);
+        // Rule 17: a leap overwrites our log, so it must be to a log that includes ours, and is no longer than the
+        // primary's. A peer that cannot tell is believed only when there is no other way to catch up.
+        let is_ours = |peer, gossip: &Gossip, offer: Head| {
+            let agreement = self.divergence.agreement(&self.cx, peer, gossip.boot);
+            let includes_ours = self.log.commit() == Head::GENESIS
+                || agreement.is_some_and(|agreement| agreement == Agreement::Includes || starved);
+            includes_ours && offer.blocks <= goal.blocks
+        };
+        match Remedies::for_lag(&self.cx, &self.peers, view, &self.log, starved, is_ours) {
             Some(remedy) if self.log.is_idle() => {
                 self.log.leap(&mut self.cx, remedy.head());
                 self.start_over(remedy);
@@ -290,7 +303,7 @@ impl Replica {
                 && self.log.is_idle()
                 && (recorded.head, recorded.terms.cuts) == (self.log.head(), self.log.cuts()),
             commit: self.log.commit(),
-            matched: self.log.matched().filter(|_| booted),
+            matched: self.log.matched().filter(|_| booted && self.log.is_anchored()),
             checked: self.keeper.shelf.is_checked(),
             reluctant: self.defers() || self.fetch_hung,
             halted: self.halt.is_some(),
@@ -371,7 +384,7 @@ impl Replica {
             Need::ToKeepUp { durable }
         };
         self.keeper.poll_books(&mut self.cx, &mut self.log, &self.mender, need);
-        let applied = self.keeper.applied().filter(|_| self.node.is_confirmed());
+        let applied = self.keeper.applied().filter(|_| self.node.is_confirmed() && self.log.is_anchored());
         self.door.release_reads(&mut self.cx, &self.node, applied, &mut self.reader);
         if let Some(books) = self.keeper.shelf.books() {
             self.reader.poll(

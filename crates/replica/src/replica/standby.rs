@@ -7,6 +7,7 @@
 use mendlog_base::ReplicaId;
 
 use super::Replica;
+use crate::divergence::OwnLog;
 use crate::founding::{Decision, Membership};
 use crate::message::Body;
 use crate::{Call, Effect, Founding, Message, Note, Refusal, StopReason, Ticket};
@@ -54,22 +55,31 @@ impl Replica {
         None
     }
 
-    /// Notes who sent a message, and gives whether to act on it. Nothing from another founding is acted on.
+    /// Notes who sent a message, and gives whether to act on it. Nothing is acted on that comes from another
+    /// founding, or from a peer that has committed another log.
     pub(super) fn accepts(&mut self, from: ReplicaId, message: &Message) -> bool {
-        if self.stopped.is_some() {
-            return false;
-        }
         if let Some(unreadable) = &mut self.unreadable {
             unreadable.observe(self.cx.now, from, message);
             return false;
         }
         self.founder.observe(&mut self.cx, from, message);
         let is_ours = message.founding.is_some() && message.founding == self.cx.founding;
-        is_ours && !matches!(message.body, Body::Announce(_))
+        if !is_ours || matches!(message.body, Body::Announce(_)) {
+            return false;
+        }
+        let own = OwnLog { log: &self.log, manifest: self.keeper.shelf.manifest() };
+        self.divergence.observe(&mut self.cx, from, &message.body, own);
+        if self.divergence.has_diverged(from) {
+            // What it said before it was found out must not be used either.
+            self.peers.disconnected(from);
+            return false;
+        }
+        // A replica that has stopped still compares hashes, so that all its peers can report why.
+        self.stopped.is_none()
     }
 
     /// Stops for good. Jobs that are under way run to their end, and their results are dropped.
-    pub(super) fn stop(&mut self, reason: StopReason) {
+    fn stop(&mut self, reason: StopReason) {
         self.stopped = Some(reason);
         self.cx.note(Note::Stopped(reason));
         self.cx.wake = self.cx.now;
@@ -77,8 +87,9 @@ impl Replica {
 
     fn poll_founder(&mut self) {
         if self.founder.is_running() {
-            // It may have started while its peers were down.
-            if let Some(reason) = self.founder.reason_to_stop(&mut self.cx) {
+            // A foreign disk gets this far if it started while its peers were down.
+            let foreign = self.founder.reason_to_stop(&mut self.cx);
+            if let Some(reason) = foreign.or_else(|| self.divergence.reason_to_stop(&self.cx)) {
                 self.stop(reason);
             }
             return;

@@ -52,6 +52,13 @@ impl Replica {
         if let Some(why) = self.founder.obstacle(cx, self.node.oath().empty) {
             return Some(why);
         }
+        let diverged = self.divergence.peers(cx);
+        if !diverged.is_empty() {
+            return Some(format!(
+                "replicas {diverged:?} have committed other entries than this one, and are ignored; check which disks \
+                 are mounted, erase none of them, and start the others"
+            ));
+        }
         let (in_touch, needed) = (self.peers.in_touch(cx).with(cx.me), cx.quorums.majority());
         Some(if in_touch.len() < needed {
             format!(

@@ -20,7 +20,7 @@ use crate::Note;
 use crate::context::Context;
 use crate::log::Log;
 use crate::mend::Mender;
-use crate::peers::Peers;
+use crate::peers::{Gossip, Peers};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Remedy {
@@ -87,12 +87,25 @@ pub(crate) struct Remedies {
 
 impl Remedies {
     /// For a backup. A peer that has seen a later view may have committed what is not in this one's log.
-    pub fn for_lag(cx: &Context, peers: &Peers, view: View, log: &Log, starved: bool) -> Option<Remedy> {
-        let offers = peers.gossip(cx).filter(|(_, gossip)| gossip.view <= view).filter_map(|(_, gossip)| {
-            let worth =
-                if starved { 0 } else { cx.tuning.window_blocks.max(gossip.load_blocks.saturating_mul(2)) };
-            gossip.checkpoints[0].filter(|offer| offer.head.blocks > log.head().blocks.saturating_add(worth))
-        });
+    /// `is_ours` says whether a peer's checkpoint with this head continues our own log.
+    pub fn for_lag(
+        cx: &Context,
+        peers: &Peers,
+        view: View,
+        log: &Log,
+        starved: bool,
+        is_ours: impl Fn(ReplicaId, &Gossip, Head) -> bool,
+    ) -> Option<Remedy> {
+        let offers =
+            peers.gossip(cx).filter(|(_, gossip)| gossip.view <= view).filter_map(|(peer, gossip)| {
+                let worth = if starved {
+                    0
+                } else {
+                    cx.tuning.window_blocks.max(gossip.load_blocks.saturating_mul(2))
+                };
+                let offer = gossip.checkpoints[0].filter(|offer| is_ours(peer, gossip, offer.head));
+                offer.filter(|offer| offer.head.blocks > log.head().blocks.saturating_add(worth))
+            });
         offers.max_by_key(|offer| offer.head.blocks).map(Remedy::Adopt)
     }
 
@@ -100,7 +113,8 @@ impl Remedies {
         let theirs = peers.gossip(cx).flat_map(|(_, gossip)| gossip.checkpoints).flatten();
         let rivals = |other: &Checkpoint| {
             let mut ours = [shelf.current, shelf.previous].into_iter().flatten();
-            ours.any(|own| own.manifest.name == other.manifest.name && own != *other)
+            // With another head it is not our books that are wrong, but the log itself, which is never overwritten.
+            ours.any(|own| own.head == other.head && own != *other)
         };
         let agreed =
             |other: &Checkpoint| theirs.clone().filter(|it| it == other).count() >= cx.quorums.majority();

@@ -21,7 +21,9 @@ impl Notes {
         let event = &name(note);
         match note {
             Note::Checkpointed(_) => tracing::debug!(event, skipped, "{note}"),
-            Note::Lost(_) | Note::Diverged(_) | Note::Stopped(_) => tracing::error!(event, skipped, "{note}"),
+            Note::Lost(_) | Note::Diverged(_) | Note::DivergedPeer { .. } | Note::Stopped(_) => {
+                tracing::error!(event, skipped, "{note}")
+            }
             _ if note.is_warning() => tracing::warn!(event, skipped, "{note}"),
             _ => tracing::info!(event, skipped, "{note}"),
         }

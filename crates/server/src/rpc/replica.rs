@@ -90,6 +90,7 @@ fn status(config: &Config, status: Status) -> api::GetStatusResponse {
         free_bytes: status.free_bytes,
         peers: status.peers.into_iter().map(peer).collect(),
         founding: status.founding.map(|founding| founding.to_string()).unwrap_or_default(),
+        diverged_replicas: status.diverged_peers.iter().map(|peer| peer.0.into()).collect(),
         foreign_replicas: status.foreign_peers.iter().map(|peer| peer.0.into()).collect(),
         ..Default::default()
     }

@@ -343,6 +343,14 @@ impl World {
                     "replica {me} counts at {holds}, but {owes} was committed before it started"
                 );
             }
+            Note::DivergedPeer { peer, .. } => {
+                let is_forked = machine.foreign || self.machines[peer.index()].foreign;
+                ensure!(
+                    is_forked,
+                    Promise::Live,
+                    "replica {me} shut out replica {peer}, whose log is its own"
+                );
+            }
             Note::Leading { view, start, cold_start } => {
                 self.truth.observe_start(view, start);
                 if cold_start && some_disk_is_old {

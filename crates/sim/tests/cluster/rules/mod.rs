@@ -4,7 +4,9 @@
 //! has a patch in `planted-bugs/` that takes its clause out, and `make planted-bugs` shows it failing then.
 
 mod committing;
+mod divergence;
 mod electing;
+mod founding;
 mod keeping;
 mod rejoining;
 mod sizes;

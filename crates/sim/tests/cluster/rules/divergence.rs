@@ -1,0 +1,122 @@
+//! Rule 17: a disk of the same founding whose committed log has forked, as that of a staging cluster does which
+//! was started from copies of the real disks. Only hashes can tell it from the cluster's own.
+
+use mendlog_base::ReplicaId;
+use mendlog_books::Query;
+use mendlog_ledger::{AccountId, Caller};
+use mendlog_replica::{Call, Note};
+use mendlog_sim::{Cluster, Image, Messages, Paid, millis, seconds, transfer};
+use mendlog_store::FileName;
+
+use crate::cast::*;
+
+/// Two clusters with one seed have the same founding and the same log, until they are told different things. This
+/// gives the real one, its last payment, and the other's disks. The other has had so many more `views`.
+fn fork(start: fn() -> Cluster, real: usize, staging: usize, views: usize) -> (Cluster, Paid, Vec<Image>) {
+    let (mut cluster, mut copy) = (start(), start());
+    for _ in 0..views {
+        let primary = copy.primary();
+        copy.reboot([primary]).assert_converges();
+    }
+    copy.commit(transfer(2, 1, 7));
+    copy.pass_blocks(staging).assert_converges().run_for(millis(200)).crash(ALL);
+    let x = cluster.pass_blocks(real).commit(transfer(1, 2, 100));
+    cluster.assert_converges().run_for(millis(200));
+    assert_eq!(cluster.verify(A).founding, copy.verify(A).founding);
+    (cluster, x, ALL.map(|replica| copy.snapshot(replica)).to_vec())
+}
+
+/// With and without checkpoints; a staging log that is shorter, as long, and longer; in the same view and a later one.
+fn every_fork() -> impl Iterator<Item = (Cluster, Paid, Vec<Image>)> {
+    let lengths = [(30, 2), (5, 5), (2, 30)];
+    let shapes = lengths.into_iter().flat_map(|(real, staging)| [0, 2].map(|views| (real, staging, views)));
+    shapes.flat_map(|(real, staging, views)| [six, six_tiny].map(|start| fork(start, real, staging, views)))
+}
+
+/// The staging cluster's log is still on the disk, and so is its record of how far that goes.
+#[track_caller]
+fn assert_not_overwritten(cluster: &Cluster, replica: u8, staging: &[Image]) {
+    let (before, after) = (&staging[usize::from(replica)].medium, cluster.snapshot(replica).medium);
+    for file in before.list().into_iter().filter(|file| matches!(file, FileName::Segment(_))) {
+        assert!(
+            before
+                .written(file)
+                .into_iter()
+                .all(|at| before.intended((file, at)) == after.intended((file, at)))
+        );
+    }
+    assert!(!cluster.notes(replica).any(|note| matches!(note, Note::Adopting(_) | Note::Diverged(_))));
+}
+
+#[track_caller]
+fn assert_stops(cluster: &mut Cluster, replica: u8) {
+    cluster.run_until("the forked replica stops", |cluster| cluster.status(replica).stopped.is_some());
+    assert!(cluster.status(replica).trouble.contains("have committed other entries"));
+}
+
+fn read() -> Call {
+    Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(1)]))
+}
+
+#[test]
+fn rule_17_a_replica_whose_committed_log_has_forked_stops() {
+    for (mut cluster, x, staging) in every_fork() {
+        cluster.mount_foreign([E], &staging).start([E]);
+        assert!(cluster.ask(E, read()).is_err());
+        assert_stops(&mut cluster, E);
+        assert_not_overwritten(&cluster, E, &staging);
+        assert!(cluster.run_for(millis(200)).status(A).diverged_peers.contains(ReplicaId(E)));
+
+        cluster.reboot([E, A]).assert_served_by([A, B, C, D, F]).stop([E]).assert_holds(x);
+        cluster.wipe([E]).start([E]).assert_converges().assert_holds(x);
+        assert!(cluster.status(B).diverged_peers.is_empty());
+    }
+}
+
+#[test]
+fn rule_17_two_forked_disks_in_a_cold_start_neither_lead_nor_hold_it_up() {
+    for (mut cluster, x, staging) in every_fork() {
+        cluster.crash(ALL).mount_foreign([B, C], &staging).start(ALL).assert_served_by([A, D, E, F]);
+        for replica in [B, C] {
+            assert_stops(&mut cluster, replica);
+            assert_not_overwritten(&cluster, replica, &staging);
+        }
+        cluster.stop([B, C]).assert_holds(x);
+    }
+}
+
+#[test]
+fn rule_17_a_forked_replica_that_hears_only_its_primary_never_counts() {
+    for (real, staging) in [(30, 2), (5, 5), (2, 30)] {
+        let (mut cluster, x, staging) = fork(six, real, staging, 0);
+        // Nothing tells either side of the fork in so many words, and no peer has a chance to shut E out.
+        cluster.lose(Messages::of("gossip").from([E])).lose(Messages::of("gossip").to([E]));
+        cluster.mount_foreign([E], &staging).start([E]).assert_stay_suspect([E], seconds(1));
+
+        cluster.stop([D, F]).assert_refuses_writes().assert_refused(mendlog_sim::replicas([E]), &read());
+        assert_not_overwritten(&cluster, E, &staging);
+        cluster.stop([E]).start([D, F]).assert_holds(x);
+    }
+}
+
+#[test]
+fn rule_17_a_forked_replica_does_not_leap_over_its_own_log_to_a_checkpoint() {
+    let (mut cluster, _, staging) = fork(six_tiny, 60, 2, 0);
+    cluster.lose(Messages::of("gossip").from([E]));
+    cluster.mount_foreign([E], &staging).start([E]).assert_stay_suspect([E], seconds(3));
+    assert_not_overwritten(&cluster, E, &staging);
+}
+
+#[test]
+fn rule_17_nobody_leaps_to_the_checkpoint_of_a_replica_that_has_run_ahead_of_the_primary() {
+    let (mut cluster, mut copy) = (six_tiny(), six_tiny());
+    copy.pass_blocks(60).assert_converges().run_for(millis(200)).crash(ALL);
+    let staging = ALL.map(|replica| copy.snapshot(replica));
+
+    // The real log is a prefix of the other, so no hash differs until it grows.
+    cluster.mount_foreign([E], &staging).start([E]).assert_stay_suspect([E], seconds(2));
+    assert!(!cluster.noted(|note| matches!(note, Note::Adopting(_))));
+    let x = cluster.commit(transfer(1, 2, 100));
+    assert_stops(&mut cluster, E);
+    cluster.stop([E]).assert_holds(x);
+}
