@@ -146,9 +146,10 @@ pub(crate) struct Founder {
 }
 
 impl Tuning {
-    /// How long a member that hears of no founding at all stays on standby. Its peers are probably down.
+    /// How long a member that hears of no founding at all stays on standby. Its peers are probably down,
+    /// so waiting costs little, and it is long enough for them to connect if they are up.
     fn standby(&self) -> Duration {
-        self.grace
+        self.grace * 4
     }
 
     /// How long a majority of another founding must be heard before a replica stops. Peers of its own get this

@@ -27,6 +27,8 @@ pub(crate) struct Gossip {
     /// The peers whose committed log it has found to differ from its own.
     pub diverged: ReplicaSet,
     pub commit: Head,
+    /// Whether a view has shown that its committed log has not forked.
+    pub may_be_copied: bool,
     pub applied: Position,
     /// The checkpoints that it holds whole, newest first, and how much must be read to load the newest.
     pub checkpoints: [Option<Checkpoint>; 2],

@@ -13,7 +13,7 @@ use mendlog_store::FORMAT_VERSION;
 use crate::cluster::{Cluster, Ran, eventually};
 use crate::curl;
 
-fn contents(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn contents(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let files = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     files.map(|file| (file.clone(), fs::read(file).unwrap())).collect()
 }

@@ -53,6 +53,8 @@ pub(crate) struct Log {
     tail: Tail,
     uncommitted: Uncommitted,
     copy: Option<Copying>,
+    /// Whether some view since the start has been proved to continue the committed log, and none not to.
+    was_anchored: bool,
     /// Accepted batches, until they are both written and applied.
     recent: VecDeque<Recent>,
     /// How many of those are flushed.
@@ -121,6 +123,7 @@ impl Log {
             tail,
             uncommitted: Uncommitted::Unchecked,
             copy: None,
+            was_anchored: false,
             recent: VecDeque::new(),
             written: 0,
             writing: false,
@@ -274,6 +277,11 @@ impl Log {
         self.copy.as_ref().is_some_and(|copy| copy.ancestry == Ancestry::Proven)
     }
 
+    /// Whether peers may take this log on trust, as they do when they pull from it or leap to its checkpoint.
+    pub fn may_be_copied(&self) -> bool {
+        self.was_anchored
+    }
+
     /// The name of one of our blocks, if that is known without reading history.
     pub fn name(&self, index: u64) -> Option<BlockRef> {
         let last_committed = last_block(self.commit);
@@ -406,6 +414,7 @@ impl Log {
             self.compare(expected);
         }
         let Some(copy) = self.copy.as_mut().filter(|copy| copy.ancestry == Ancestry::Proven) else { return };
+        self.was_anchored = true;
         if copy.start.take_if(|start| matched.blocks >= start.blocks).is_some() {
             self.cut(cx, matched);
         }
@@ -421,6 +430,7 @@ impl Log {
         let (Some(ours), Some(copy)) = (self.name(theirs.address.index()), &mut self.copy) else { return };
         if ours != theirs {
             copy.ancestry = Ancestry::Disproven;
+            self.was_anchored = false;
         } else if copy.ancestry == Ancestry::Unproven {
             copy.ancestry = Ancestry::Proven;
         }

@@ -49,7 +49,7 @@ impl Donor {
 
     /// We give only what we know to be in the log of the asker's view. That is what we have matched, if
     /// we follow it too, or else what is committed; but not if we have seen a later view, whose
-    /// commits the asker would take for its own primary's.
+    /// commits the asker would take for its own primary's. Nor do we give a log that could have forked (rule 17).
     pub fn on_pull(
         &mut self,
         to: ReplicaId,
@@ -60,6 +60,7 @@ impl Donor {
         manifest: Option<&Manifest>,
     ) {
         let end = match log.matched() {
+            _ if !log.may_be_copied() => 0,
             Some(matched) if matched.view == view => matched.head.blocks,
             _ if ours <= view => log.commit().blocks,
             _ => 0,

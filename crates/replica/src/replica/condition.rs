@@ -118,6 +118,7 @@ impl Replica {
             hears: self.peers.in_touch(&self.cx),
             diverged: self.divergence.peers(&self.cx),
             commit: self.log.commit(),
+            may_be_copied: self.log.may_be_copied(),
             applied: self.applied().position,
             checkpoints: whole.map_or([None; 2], |_| [shelf.current, shelf.previous]),
             load_blocks: whole.map_or(0, Manifest::load_blocks),

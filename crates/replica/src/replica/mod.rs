@@ -246,13 +246,13 @@ impl Replica {
             return;
         }
         let starved = self.follower.is_starved(&self.cx);
-        // Rule 17: a leap overwrites our log, so it must be to a log that includes ours, and is no longer than the
-        // primary's. A peer that cannot tell is believed only when there is no other way to catch up.
-        let is_ours = |peer, gossip: &Gossip, offer: Head| {
+        // Rule 17: a leap overwrites our log, so it must be to a log that includes ours. A peer that cannot tell
+        // whether its own does is believed only when there is no other way to catch up.
+        let is_ours = |peer, gossip: &Gossip| {
             let agreement = self.divergence.agreement(&self.cx, peer, gossip.boot);
             let includes_ours = self.log.commit() == Head::GENESIS
                 || agreement.is_some_and(|agreement| agreement == Agreement::Includes || starved);
-            includes_ours && offer.blocks <= goal.blocks
+            includes_ours && gossip.may_be_copied
         };
         match Remedies::for_lag(&self.cx, &self.peers, view, &self.log, starved, is_ours) {
             Some(remedy) if self.log.is_idle() => {

@@ -87,14 +87,14 @@ pub(crate) struct Remedies {
 
 impl Remedies {
     /// For a backup. A peer that has seen a later view may have committed what is not in this one's log.
-    /// `is_ours` says whether a peer's checkpoint with this head continues our own log.
+    /// `is_ours` says whether a peer's log continues our own log.
     pub fn for_lag(
         cx: &Context,
         peers: &Peers,
         view: View,
         log: &Log,
         starved: bool,
-        is_ours: impl Fn(ReplicaId, &Gossip, Head) -> bool,
+        is_ours: impl Fn(ReplicaId, &Gossip) -> bool,
     ) -> Option<Remedy> {
         let offers =
             peers.gossip(cx).filter(|(_, gossip)| gossip.view <= view).filter_map(|(peer, gossip)| {
@@ -103,7 +103,7 @@ impl Remedies {
                 } else {
                     cx.tuning.window_blocks.max(gossip.load_blocks.saturating_mul(2))
                 };
-                let offer = gossip.checkpoints[0].filter(|offer| is_ours(peer, gossip, offer.head));
+                let offer = gossip.checkpoints[0].filter(|_| is_ours(peer, gossip));
                 offer.filter(|offer| offer.head.blocks > log.head().blocks.saturating_add(worth))
             });
         offers.max_by_key(|offer| offer.head.blocks).map(Remedy::Adopt)

@@ -1,6 +1,6 @@
 //! The receiving end of the links: find out who has dialled, and check their messages for the driver.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::mem::{Discriminant, discriminant};
 use std::net::SocketAddr;
@@ -29,18 +29,42 @@ const READ_BUFFER: usize = 128 << 10;
 /// The bytes of one connection that may wait for the driver. Beyond that, TCP holds the sender back.
 const ROOM: usize = 2 * Message::MAX_SIZE;
 
+/// The most connections that are kept open for one link. A replica of another founding passes the hello, and only
+/// the core can tell it from the real one with the same number, so a new connection must not displace an old one.
+const CONNECTIONS_PER_LINK: usize = 3;
+
+/// The open connections of one link, oldest first. Dropping one's sender closes it.
+#[derive(Default)]
+struct Connections(VecDeque<oneshot::Sender<()>>);
+
+impl Connections {
+    /// Adds one. The result ends if it is displaced, and must be dropped when the connection ends.
+    fn add(&mut self) -> oneshot::Receiver<()> {
+        self.0.retain(|connection| !connection.is_closed());
+        if self.0.len() == CONNECTIONS_PER_LINK {
+            self.0.pop_front();
+        }
+        let (sender, displaced) = oneshot::channel();
+        self.0.push_back(sender);
+        displaced
+    }
+
+    fn have_all_ended(&self) -> bool {
+        self.0.iter().all(oneshot::Sender::is_closed)
+    }
+}
+
 struct Listener {
     mesh: Arc<Mesh>,
     runtimes: Runtimes,
     inbox: Handle,
-    /// The newest connection of each link. Dropping one's sender closes it.
-    newest: Mutex<BTreeMap<(ReplicaId, Class), oneshot::Sender<()>>>,
+    open: Mutex<BTreeMap<(ReplicaId, Class), Connections>>,
     complaints: Mutex<Muffler<Discriminant<Mismatch>>>,
 }
 
 pub async fn accept(mesh: Arc<Mesh>, socket: TcpListener, runtimes: Runtimes, inbox: Handle) {
     let complaints = Mutex::new(Muffler::new(2, Duration::from_secs(30)));
-    let listener = Arc::new(Listener { mesh, runtimes, inbox, newest: Mutex::default(), complaints });
+    let listener = Arc::new(Listener { mesh, runtimes, inbox, open: Mutex::default(), complaints });
     let anonymous = listener.mesh.monitor.callers.anonymous.clone();
     let mut queue = HandshakeQueue::new(socket, PENDING_HANDSHAKES, anonymous);
     loop {
@@ -81,21 +105,20 @@ impl Listener {
         peer: ReplicaId,
         class: Class,
     ) {
-        let (newest, replaced) = oneshot::channel();
-        self.newest.lock().insert((peer, class), newest);
+        let displaced = self.open.lock().entry((peer, class)).or_default().add();
         self.mesh.links[&(peer, class)].seen.notify_one();
         tokio::select! {
             biased;
-            _ = replaced => {}
-            () = pass.withdrawn() => {}
+            _ = displaced => return,
+            () = pass.withdrawn() => return,
             ended = self.receive(wire, peer) => {
                 if let Err(error) = ended {
                     self.complain(address, &error.into());
                 }
-                if class == Class::Live {
-                    self.inbox.send(Input::Disconnected(peer));
-                }
             }
+        }
+        if class == Class::Live && self.open.lock()[&(peer, class)].have_all_ended() {
+            self.inbox.send(Input::Disconnected(peer));
         }
     }
 
@@ -132,5 +155,32 @@ impl Listener {
         if let Some(skipped) = self.complaints.lock().admit(discriminant(mismatch), Instant::now()) {
             tracing::warn!(%address, skipped, "closed a connection to the peer port: {mismatch}");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot::error::TryRecvError;
+
+    use super::*;
+
+    #[test]
+    fn a_stray_process_with_a_peers_number_neither_displaces_that_peer_nor_is_taken_for_its_exit() {
+        let mut connections = Connections::default();
+        let mut real = connections.add();
+        for _restart in 0..10 {
+            drop(connections.add());
+            assert!(real.try_recv() == Err(TryRecvError::Empty) && !connections.have_all_ended());
+        }
+        drop(real);
+        assert!(connections.have_all_ended());
+    }
+
+    #[test]
+    fn the_oldest_of_too_many_connections_is_closed() {
+        let mut connections = Connections::default();
+        let mut open: Vec<_> = (0..=CONNECTIONS_PER_LINK).map(|_| connections.add()).collect();
+        assert_eq!(open[0].try_recv(), Err(TryRecvError::Closed));
+        assert_eq!(open[1].try_recv(), Err(TryRecvError::Empty));
     }
 }

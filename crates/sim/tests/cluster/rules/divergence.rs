@@ -120,3 +120,29 @@ fn rule_17_nobody_leaps_to_the_checkpoint_of_a_replica_that_has_run_ahead_of_the
     assert_stops(&mut cluster, E);
     cluster.stop([E]).assert_holds(x);
 }
+
+#[test]
+fn rule_17_a_backup_that_is_behind_takes_neither_batches_nor_a_checkpoint_from_a_forked_replica() {
+    for start in [six, six_tiny] {
+        let (mut cluster, mut copy) = (start(), start());
+        copy.commit(transfer(2, 1, 7));
+        copy.pass_blocks(30).assert_converges().run_for(millis(200)).crash(ALL);
+        let x = cluster.stop([F]).pass_blocks(40).commit(transfer(1, 2, 100));
+
+        // F stopped before the fork, and is the only one that E can reach. Nobody else gives it anything.
+        let real = [A, B, C, D];
+        cluster.cut([E], real).cut(real, [E]).mount_foreign([E], &ALL.map(|replica| copy.snapshot(replica)));
+        cluster.lose(Messages::of("pulled").from(real)).lose(Messages::of("gossip").from(real).to([F]));
+        cluster.start([E, F]).run_for(seconds(3)).stop([E]).heal().assert_converges().assert_holds(x);
+    }
+}
+
+#[test]
+fn rule_17_acks_of_another_log_of_the_same_length_commit_nothing() {
+    let (mut cluster, mut copy) = (six(), six());
+    copy.tap(Messages::of("follow").from([C, D])).commit(transfer(2, 1, 7));
+    let acks = copy.settle().take_held(Messages::all());
+
+    let y = cluster.pause([C, D, E, F]).submit(A, transfer(1, 2, 100));
+    cluster.settle().deliver(acks).assert_unanswered(y, millis(50));
+}
