@@ -176,8 +176,8 @@ pub enum Note {
     #[error("this disk was formatted after the cluster was founded, so it counts as empty")]
     FormattedTooLate,
     #[error(
-        "replica {peer} is ignored, as its disk is of founding {theirs} and this one's is of {ours}; give it its own \
-         disk back, or start it on an empty directory"
+        "replica {peer} is ignored, as its disk is of founding {theirs} and this one's is of {ours}; \
+         `mendlog status` shows which is the odd one out"
     )]
     ForeignPeer { peer: ReplicaId, theirs: Founding, ours: Founding },
     #[error(

@@ -79,7 +79,7 @@ impl Replica {
     }
 
     /// Stops for good. Jobs that are under way run to their end, and their results are dropped.
-    fn stop(&mut self, reason: StopReason) {
+    pub(super) fn stop(&mut self, reason: StopReason) {
         self.stopped = Some(reason);
         self.cx.note(Note::Stopped(reason));
         self.cx.wake = self.cx.now;
