@@ -201,23 +201,14 @@ fn rule_16_messages_from_the_real_founding_do_not_help_to_found_another() {
     let mut old = cluster.take_held(Messages::all());
     old.retain(|packet| packet.message.founding().is_none());
 
-    cluster.stop([F]).format([A, B, C, D, E]).start([A, B, C, D, E]).settle();
+    let formatted = [A, B, C, D, E];
+    let disks = |cluster: &Cluster| formatted.map(|replica| contents(&cluster.snapshot(replica).medium));
+    let before = disks(cluster.stop([F]).format(formatted));
+    cluster.start(formatted).settle();
     for packet in old {
         cluster.deliver([packet]).run_for(millis(30));
     }
-    // Had they agreed to found a cluster, they would take F's ledger for the one that they had founded.
-    for replica in [A, B, C, D, E] {
-        assert!(
-            cluster.snapshot(replica).medium.intended((FileName::Record, 1))
-                == blank_record(replica).as_ref()
-        );
-    }
-}
-
-/// The third block that `format` writes, which the next record replaces.
-fn blank_record(replica: u8) -> Option<Bytes> {
-    let cluster = Cluster::formatted(Setup::of(6));
-    cluster.snapshot(replica).medium.intended((FileName::Record, 1)).cloned()
+    assert!(disks(&cluster) == before, "they have recorded a proposal to found a cluster");
 }
 
 #[test]
