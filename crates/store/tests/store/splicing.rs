@@ -139,6 +139,19 @@ fn a_row_of_blocks_with_no_header_and_no_whole_body_anywhere_is_spliced_forward(
 }
 
 #[test]
+fn a_sound_block_of_another_founding_is_not_taken_for_the_parent() {
+    let log = batch(Head::GENESIS, 1, 480);
+    let (log, mut lineage) = (log.blocks(), Lineage::of(LEDGER, log.blocks()[5].block().name()));
+    let foreign = Block::seal(mendlog_store::LedgerId(LEDGER.0 + 1), Address::Log(4), Hash::ZERO, b"other");
+    lineage.add(4, foreign.bytes().clone());
+    log[4..=5].iter().for_each(|block| lineage.add(block.index(), without(block, [HEADER])));
+    assert!(lineage.splice().is_empty() && lineage.needs_more_than(1));
+
+    lineage.add(3, log[3].block().bytes().clone());
+    assert_eq!(lineage.splice().len(), 2);
+}
+
+#[test]
 fn an_abandoned_views_blocks_beside_a_long_row_do_not_crowd_the_right_guess_out() {
     let root = batch(Head::GENESIS, 1, 1);
     let row = |view| {
