@@ -96,16 +96,12 @@ impl Remedies {
         starved: bool,
         is_ours: impl Fn(ReplicaId, &Gossip) -> bool,
     ) -> Option<Remedy> {
-        let offers =
-            peers.gossip(cx).filter(|(_, gossip)| gossip.view <= view).filter_map(|(peer, gossip)| {
-                let worth = if starved {
-                    0
-                } else {
-                    cx.tuning.window_blocks.max(gossip.load_blocks.saturating_mul(2))
-                };
-                let offer = gossip.checkpoints[0].filter(|_| is_ours(peer, gossip));
-                offer.filter(|offer| offer.head.blocks > log.head().blocks.saturating_add(worth))
-            });
+        let donors = peers.gossip(cx).filter(|&(peer, gossip)| is_ours(peer, gossip));
+        let offers = donors.filter(|(_, gossip)| gossip.view <= view).filter_map(|(_, gossip)| {
+            let worth =
+                if starved { 0 } else { cx.tuning.window_blocks.max(gossip.load_blocks.saturating_mul(2)) };
+            gossip.checkpoints[0].filter(|offer| offer.head.blocks > log.head().blocks.saturating_add(worth))
+        });
         offers.max_by_key(|offer| offer.head.blocks).map(Remedy::Adopt)
     }
 
