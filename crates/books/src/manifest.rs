@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::Head;
-use mendlog_store::{BODY_SIZE, Damage, Store, Volume, VolumeKind, VolumeName};
+use mendlog_store::{Address, BODY_SIZE, Damage, Store, Volume, VolumeKind, VolumeName};
 
 use crate::work::{self, BoxedWork, STEP_BLOCKS, nonsense};
 use crate::{Chapter, roster};
@@ -50,6 +50,20 @@ impl Manifest {
         }
         let manifest = Listing::try_from_slice(&bytes).ok().map(|listing| listing.into_manifest(volume));
         manifest.filter(|it| it.checkpoint == checkpoint && it.is_whole()).ok_or_else(|| nonsense(volume))
+    }
+
+    /// The checkpoint that a manifest's file describes, if the file is whole. It is for a disk whose record is lost,
+    /// so nothing vouches for the file but its own hashes.
+    pub fn find(store: &Store, name: VolumeName) -> Option<Checkpoint> {
+        let blocks = (0..).map_while(|index| store.survey(Address::Volume(name, index), 1).remove(0).ok());
+        let blocks: Vec<_> = blocks.collect();
+        let root = blocks.last()?.hash();
+        let mut shapes = (1..=blocks.len() as u32).rev().map(|leaves| Volume { name, leaves, root });
+        let volume = shapes.find(|volume| volume.blocks() == blocks.len() as u64)?;
+        let bytes: Vec<u8> =
+            blocks[..volume.leaves as usize].iter().flat_map(|leaf| leaf.body()).copied().collect();
+        let checkpoint = Listing::try_from_slice(&bytes).ok()?.into_manifest(volume).checkpoint;
+        Self::read(store, checkpoint).ok().map(|manifest| manifest.checkpoint)
     }
 
     /// About how many blocks the ledger is loaded from. A roster's last leaf is left out, as it may be nearly empty.

@@ -57,6 +57,11 @@ impl Error {
         self
     }
 
+    /// Says what was being done.
+    pub fn during(self, doing: impl Display) -> Self {
+        Self { message: format!("{doing}: {}", self.message), ..self }
+    }
+
     pub fn exit(mut self, exit: Exit) -> Self {
         self.exit = exit;
         self
@@ -123,9 +128,6 @@ pub trait Context<T> {
 
 impl<T, E: Into<Error>> Context<T> for Result<T, E> {
     fn context(self, doing: impl Display) -> Result<T> {
-        self.map_err(|error| {
-            let error = error.into();
-            Error { message: format!("{doing}: {}", error.message), ..error }
-        })
+        self.map_err(|error| error.into().during(doing))
     }
 }

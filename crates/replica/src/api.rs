@@ -194,8 +194,8 @@ pub enum Note {
 pub enum StopReason {
     /// A majority of the cluster belongs to another founding than this disk.
     #[error(
-        "this disk is of founding {ours}, but replicas {peers:?} are of founding {theirs}, another cluster with the \
-         same name"
+        "this disk is of founding {ours}, but replicas {peers:?} are of founding {theirs}, either another cluster \
+         with the same name or one that was recovered without this disk"
     )]
     Foreign { ours: Founding, theirs: Founding, peers: ReplicaSet },
     /// A committed entry is of a kind that only a newer version can apply.

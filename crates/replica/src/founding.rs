@@ -20,12 +20,13 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Instant, ReplicaId, ReplicaSet};
+use mendlog_base::{Hash, Instant, ReplicaId, ReplicaSet, View};
 use mendlog_store::{Block, Disk, FileName, LedgerId};
 use mendlog_vsr::BootId;
 
 use crate::context::Context;
 use crate::message::Body;
+use crate::recovery::LogOrigin;
 use crate::{Message, Note, StopReason, Tuning};
 
 /// The replica that draws the identity of a new founding.
@@ -36,12 +37,19 @@ const PROPOSER: ReplicaId = ReplicaId(0);
 const SAMPLED_FILES: usize = 8;
 const SAMPLED_BLOCKS: u64 = 8;
 
+/// The low bits of an incarnation name the plan that made it. The rest count recoveries.
+const PLAN_BITS: u32 = 48;
+
+/// Each recovery moves the view to the next multiple of this, so the view in a block's stamp shows whether it was
+/// ordered before or after. Ten view changes a second would take three years to use so many.
+const VIEWS_PER_GENERATION: u64 = 1_000_000_000;
+
 /// The identity of one founding of a cluster. Replicas work together only if theirs are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Founding {
     /// Stamps every block, and never changes.
     pub ledger: LedgerId,
-    /// 0 when the cluster is first founded. A cluster that is restored from a copy of the ledger keeps the
+    /// 0 when the cluster is first founded. A cluster that is recovered, or restored from a copy, keeps the
     /// ledger ID, so that the blocks stay valid, and takes another incarnation.
     pub incarnation: u64,
 }
@@ -51,6 +59,28 @@ impl Founding {
     fn draw(boot: BootId) -> Self {
         let ledger = Hash::of(&boot.0.to_le_bytes()).short().max(LedgerId::NONE.0 + 1);
         Self { ledger: LedgerId(ledger), incarnation: 0 }
+    }
+
+    /// The identity of a ledger after a recovery from disks that had seen views up to `highest_view`. `plan` tells
+    /// it from any other recovery of those disks.
+    pub(crate) fn recovered(ledger: LedgerId, highest_view: View, plan: u64) -> Self {
+        let generation = Self::generation_of(highest_view) + 1;
+        Self { ledger, incarnation: generation << PLAN_BITS | plan >> (u64::BITS - PLAN_BITS) }
+    }
+
+    /// How many recoveries the ledger has been through.
+    pub fn generation(self) -> u64 {
+        self.incarnation >> PLAN_BITS
+    }
+
+    /// The view that this incarnation's log started from. Its replicas start only later ones.
+    pub fn first_view(self) -> View {
+        View(self.generation() * VIEWS_PER_GENERATION)
+    }
+
+    /// The [`generation`](Self::generation) that a view belongs to.
+    pub(crate) fn generation_of(view: View) -> u64 {
+        view.0 / VIEWS_PER_GENERATION
     }
 }
 
@@ -134,8 +164,8 @@ struct Peer {
 pub(crate) struct Founder {
     /// What the record should say.
     membership: Membership,
-    /// The ledgers whose blocks were found on a disk that has no record.
-    logged: Vec<LedgerId>,
+    /// Where the log came from, on a disk that has no record.
+    logged: LogOrigin,
     peers: [Peer; ReplicaId::LIMIT as usize],
     /// Whether it has left standby.
     running: bool,
@@ -160,8 +190,8 @@ impl Tuning {
 }
 
 impl Founder {
-    /// `logged` is the result of [`ledgers_in_log`] if the disk has no record, and is otherwise empty.
-    pub fn new(membership: Membership, logged: Vec<LedgerId>) -> Self {
+    /// `logged` is read from the disk if that has no record, and is otherwise the default.
+    pub fn new(membership: Membership, logged: LogOrigin) -> Self {
         Self {
             membership,
             logged,
@@ -330,8 +360,8 @@ impl Founder {
         let majority = self.founding_with(cx, cx.quorums.majority()).filter(|&(it, _)| self.excludes(it));
         self.outvoted_since = majority.map(|_| self.outvoted_since.unwrap_or(cx.now));
         let ((theirs, peers), since) = majority.zip(self.outvoted_since)?;
-        let logged = self.logged.first().map(|&ledger| Founding { ledger, incarnation: 0 });
-        let ours = self.membership.founding().or(logged)?;
+        let logged = Founding { ledger: self.logged.ledger(), incarnation: 0 };
+        let ours = self.membership.founding().unwrap_or(logged);
         cx.due(since + cx.tuning.outvoted_for()).then_some(StopReason::Foreign { ours, theirs, peers })
     }
 
@@ -339,7 +369,7 @@ impl Founder {
     fn excludes(&self, founding: Founding) -> bool {
         match self.membership {
             Membership::Member(ours) => ours != founding,
-            _ => !self.logged.is_empty() && !self.logged.contains(&founding.ledger),
+            _ => self.logged.excludes(founding),
         }
     }
 

@@ -13,6 +13,7 @@
 //! | `shelf` | the books: opening them, applying the log, checkpoints |
 //! | `mend` | getting any block, by address and hash, from whoever has it |
 //! | `clocks` | what time it is, when some of them are wrong |
+//! | [`recovery`] | what an operator can do with the stopped disks when no view can form |
 //! | `replica` | joins these to the protocol in `mendlog_vsr` |
 //!
 //! Each part is polled, and works out from how things stand what there is to do. So a lost message or
@@ -34,6 +35,7 @@ mod message;
 mod offline;
 mod peers;
 mod record;
+pub mod recovery;
 mod replica;
 mod service;
 mod shelf;

@@ -23,7 +23,7 @@ pub use check::{History, Loss, Promise, Truth};
 pub use cluster::{Cluster, Harm, Paid, account, hold, transfer};
 pub use dice::Dice;
 use mendlog_base::{ReplicaId, ReplicaSet};
-pub use random::{Run, simulate};
+pub use random::{Run, simulate, simulate_disaster};
 pub use setup::Setup;
 pub use tally::{Fault, Mark, Tally};
 pub use world::*;

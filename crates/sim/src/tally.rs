@@ -125,6 +125,14 @@ pub enum Mark {
     RefusedDataLoss,
     RefusedTransferRate,
     RefusedNewClient,
+    RecoveryProven,
+    RecoveryUnprovenButWhole,
+    RecoveryLostEntries,
+    RecoveryDroppedBlocks,
+    RecoveryInterrupted,
+    RecoveryLeftOutReplica,
+    RecoveryLeftNoIntactCopy,
+    RecoveredAgain,
 }
 
 impl Mark {

@@ -83,6 +83,8 @@ pub enum FileName {
     SpareRecord,
     Segment(u64),
     Volume(VolumeName),
+    /// What a recovery replaced and dropped, named by the incarnation that it began. It is never removed.
+    Recovery(u64),
 }
 
 impl fmt::Display for FileName {
@@ -91,6 +93,7 @@ impl fmt::Display for FileName {
             Self::Record => write!(f, "record"),
             Self::SpareRecord => write!(f, "record-spare"),
             Self::Segment(number) => write!(f, "log-{number:08}"),
+            Self::Recovery(incarnation) => write!(f, "recovery-{incarnation:x}"),
             Self::Volume(VolumeName { kind, first, end }) => write!(f, "{}-{first:08}-{end:08}", kind.word()),
         }
     }
@@ -108,6 +111,7 @@ impl FromStr for FileName {
             ["record"] => Some(Self::Record),
             ["record", "spare"] => Some(Self::SpareRecord),
             ["log", number] => Some(Self::Segment(number.parse().ok()?)),
+            ["recovery", incarnation] => Some(Self::Recovery(u64::from_str_radix(incarnation, 16).ok()?)),
             [word, first, end] => {
                 let kind = VolumeKind::ALL.into_iter().find(|kind| kind.word() == word)?;
                 Some(Self::Volume(VolumeName { kind, first: first.parse().ok()?, end: end.parse().ok()? }))

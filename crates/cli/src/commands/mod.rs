@@ -15,6 +15,7 @@ mod log;
 mod lookup;
 mod pay;
 mod post;
+mod recover;
 mod scrub;
 mod simulate;
 mod start;
@@ -46,6 +47,7 @@ pub enum Command {
     Scrub(scrub::Args),
     Verify(verify::Args),
     Inspect(inspect::Args),
+    Recover(recover::Args),
     Bench(bench::Args),
     Simulate(simulate::Args),
     Completions(completions::Args),
@@ -73,6 +75,7 @@ impl Command {
             Self::Scrub(args) => block_on(scrub::run(args)),
             Self::Verify(args) => verify::run(args),
             Self::Inspect(args) => inspect::run(args),
+            Self::Recover(args) => recover::run(args),
             Self::Bench(args) => block_on(bench::run(args)),
             Self::Simulate(args) => simulate::run(args),
             Self::Completions(args) => completions::run(args),

@@ -33,6 +33,9 @@ pub struct Args {
     /// Replicas in each cluster
     #[arg(long, default_value = "6", value_name = "R", value_parser = cluster_sizes())]
     replicas: u8,
+    /// Wreck each cluster beyond the promises instead, and check what `mendlog recover` says and does
+    #[arg(long)]
+    disasters: bool,
     /// How many clusters to run at once [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
@@ -89,7 +92,8 @@ pub fn run(args: Args) -> Result {
 }
 
 fn replay(args: &Args, seed: u64) -> String {
-    format!("mendlog simulate --clusters 1 --seed {seed} --replicas {} --trace", args.replicas)
+    let kind = if args.disasters { " --disasters" } else { "" };
+    format!("mendlog simulate{kind} --clusters 1 --seed {seed} --replicas {} --trace", args.replicas)
 }
 
 thread_local! {
@@ -104,12 +108,13 @@ fn run_all(args: &Args, first: u64) -> Totals {
         Trace::Off => (cores, output::progress("simulating", args.clusters)),
         _ => (1, indicatif::ProgressBar::hidden()),
     };
+    let simulate = if args.disasters { mendlog_sim::simulate_disaster } else { mendlog_sim::simulate };
     let (next, totals) = (AtomicU64::new(0), Mutex::new(Totals::default()));
     let work = || {
         let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         for seed in numbers.take_while(|&nth| nth < args.clusters).map(|nth| first.wrapping_add(nth)) {
             let began = Instant::now();
-            let run = std::panic::catch_unwind(|| mendlog_sim::simulate(seed, args.replicas, trace));
+            let run = std::panic::catch_unwind(|| simulate(seed, args.replicas, trace));
             let run = run.map_err(|_| FAILURE.take());
             totals.lock().expect("adding up cannot panic").add(seed, run, began.elapsed());
             bar.inc(1);

@@ -19,6 +19,7 @@ mod payments;
 mod permissions;
 mod power_cuts;
 mod readme;
+mod recover;
 mod simulate;
 mod tls;
 mod transfer_ids;

@@ -10,12 +10,12 @@ use std::sync::Arc;
 
 use mendlog_base::{Head, ReplicaId, View};
 use mendlog_store::record::{self, Doubt, Reading};
-use mendlog_store::{Address, Disk, FileName, Flaw, LedgerId, LogBlock, MAX_BATCH_BLOCKS, Store};
+use mendlog_store::{Address, Disk, FileName, Flaw, LogBlock, MAX_BATCH_BLOCKS, Store};
 
 use super::{FLUSH_ATTEMPTS, OpenError, Record, State};
 use crate::Cluster;
-use crate::founding::ledgers_in_log;
 use crate::log::WRITE_BLOCKS;
+use crate::recovery::LogOrigin;
 
 /// How far beyond a certain head the log is read. One write can be unrecorded at a crash, and this is the largest.
 const UNRECORDED_BLOCKS: u64 = (WRITE_BLOCKS + MAX_BATCH_BLOCKS) as u64;
@@ -32,8 +32,8 @@ pub(crate) struct Recovered {
     pub reading: Reading,
     /// Beyond the head and up to this index, the log's files may hold the remains of an interrupted write.
     pub debris_end: u64,
-    /// The ledgers whose blocks are on a disk that has no record.
-    pub logged: Vec<LedgerId>,
+    /// Where the log came from, on a disk that has no record.
+    pub logged: LogOrigin,
     /// Set if `state` is worse than it might be had every read succeeded. It names a read that failed.
     pub obstacle: Option<String>,
 }
@@ -44,7 +44,14 @@ impl Recovered {
         let mut state = State::default();
         state.terms.oath.empty = true;
         let reading = Reading::default();
-        Self { has_record: false, state, reading, debris_end: 0, logged: Vec::new(), obstacle: None }
+        Self {
+            has_record: false,
+            state,
+            reading,
+            debris_end: 0,
+            logged: LogOrigin::default(),
+            obstacle: None,
+        }
     }
 
     /// Whether the replica would give up all that it knew, and not only the end of its log.
@@ -90,7 +97,7 @@ fn recover_once(disk: &Arc<dyn Disk>, cluster: &Cluster, me: ReplicaId) -> Resul
             Ok((1..FLUSH_ATTEMPTS).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)?)
         }
         Err(OpenError::NoRecord) => {
-            let (logged, log_error) = ledgers_in_log(&**disk)?;
+            let (logged, log_error) = LogOrigin::read(&**disk, cluster.geometry)?;
             let obstacle = first_error(&reading).or(log_error);
             Ok(Recovered { reading, logged, obstacle, ..Recovered::unknown() })
         }
@@ -148,7 +155,7 @@ pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::
         state,
         reading,
         debris_end: tail.used_end,
-        logged: Vec::new(),
+        logged: LogOrigin::default(),
         obstacle,
     })
 }

@@ -8,6 +8,7 @@ use crate::Refusal;
 use crate::peers::Alarms;
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
+const LAST_RESORT: &str = "if what it needs is lost for good, see `mendlog recover --help`";
 const OWN_DISK_FULL: &str =
     "this replica's disk is full, and the others go on without it; it catches up when there is room";
 
@@ -22,7 +23,7 @@ impl Replica {
         let why = match self.why_halted() {
             Some(why) => why,
             None if self.health.must_not_grow(&self.cx) => return Some(OWN_DISK_FULL.into()),
-            None => self.why_no_view()?,
+            None => format!("{}; {LAST_RESORT}", self.why_no_view()?),
         };
         Some(format!("writes are refused: {why}"))
     }

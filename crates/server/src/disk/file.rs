@@ -69,7 +69,7 @@ impl OpenFile {
         let pattern = match name {
             FileName::Segment(_) => Pattern::Log { length: Mutex::new(0) },
             FileName::Record | FileName::SpareRecord => Pattern::Record { cached: open()? },
-            FileName::Volume(_) => Pattern::Volume,
+            FileName::Volume(_) | FileName::Recovery(_) => Pattern::Volume,
         };
         if matches!(&pattern, Pattern::Record { cached } if cached.metadata()?.ino() != inode) {
             return Err(io::Error::other(format!("{name} was replaced as it was being opened")));

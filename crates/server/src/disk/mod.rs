@@ -47,13 +47,19 @@ impl FileDisk {
     pub fn open(path: &Path) -> Result<Self, DirectoryError> {
         let mut disk = Self::new(Directory::make(path)?.lock_exclusive()?, Access::Write);
         disk.spent = Spent::find(&disk.directory)?;
-        if disk.list()?.is_empty()
+        disk.refuse_foreign()?;
+        Ok(disk)
+    }
+
+    /// Fails if the directory holds something, and none of mendlog's files. It is then probably the wrong one.
+    pub fn refuse_foreign(&self) -> Result<(), DirectoryError> {
+        if self.list()?.is_empty()
             && let Some(stranger) =
-                disk.directory.names()?.into_iter().find(|name| Spent::volume(name).is_none())
+                self.directory.names()?.into_iter().find(|name| Spent::volume(name).is_none())
         {
             return Err(DirectoryError::Foreign(stranger));
         }
-        Ok(disk)
+        Ok(())
     }
 
     /// Reads a directory that no replica is using, and keeps any from starting on it meanwhile.

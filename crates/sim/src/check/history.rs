@@ -109,6 +109,21 @@ impl History {
         }
     }
 
+    /// An operator has given up the entries from this position on, so the answers that spoke of them are void.
+    pub(crate) fn forget_from(&mut self, lost: Position) {
+        let last = Position(lost.0 - 1);
+        self.seen = self.seen.min(last);
+        self.reads.retain(|(_, answer)| answer.position <= last);
+        self.hashes.split_off(&lost);
+        for write in self.writes.values_mut() {
+            write.acknowledged.take_if(|(_, receipt)| receipt.first > last);
+            write.contents.iter_mut().for_each(|(_, seen)| *seen = last.min(*seen));
+            if write.acknowledged.is_none() {
+                write.told_number_used.clear();
+            }
+        }
+    }
+
     /// Checks every answer so far against the whole log, which must have been read after them all. No hold
     /// may still be open whose deadline is before `overdue`.
     pub(crate) fn check(&self, log: &[Entry], overdue: Timestamp, tally: &mut Tally) {

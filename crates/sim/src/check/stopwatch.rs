@@ -55,6 +55,11 @@ impl Stopwatch {
         }
     }
 
+    /// An operator has given up the entries from this position on, and the positions will be used again.
+    pub(crate) fn forget_from(&mut self, lost: Position) {
+        self.committed.split_off(&lost);
+    }
+
     pub(crate) fn check(&self, log: &[Entry], tally: &mut Tally) {
         let mut deadlines = BTreeMap::new();
         for entry in log {

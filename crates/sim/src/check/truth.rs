@@ -101,6 +101,20 @@ impl Truth {
         }
     }
 
+    /// An operator has made this the committed log. Gives how many blocks it shares with the one that was.
+    pub(crate) fn observe_recovery(&mut self, kept: Head) -> usize {
+        let blocks =
+            std::iter::successors(self.blocks.get(&kept.hash), |it| self.blocks.get(&it.0.block().parent()));
+        let mut log: Vec<LogBlock> = blocks.map(|it| it.0.clone()).collect();
+        log.reverse();
+        ensure!(log.len() as u64 == kept.blocks, Promise::Durable, "no replica has flushed all of {kept:?}");
+        let shared = log.iter().zip(&self.committed).take_while(|(a, b)| a.head() == b.head()).count();
+        self.committed = log;
+        self.starts.clear();
+        self.commits = BTreeMap::from([(View(0), kept)]);
+        shared
+    }
+
     pub(crate) fn observe_start(&mut self, view: View, start: Head) {
         let earlier = self.starts.insert(view, start);
         ensure!(earlier.is_none(), Promise::Wary, "view {view} has been started twice");

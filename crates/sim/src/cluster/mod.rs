@@ -18,6 +18,7 @@
 mod assertions;
 mod calls;
 mod faults;
+mod recovery;
 mod scenes;
 
 use std::time::Duration;

@@ -7,6 +7,7 @@
 
 mod ambush;
 mod clients;
+mod disaster;
 mod foundings;
 mod limits;
 mod nemesis;
@@ -19,6 +20,7 @@ mod workload;
 use std::time::Duration;
 
 pub(crate) use clients::Clients;
+pub use disaster::simulate_disaster;
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_store::BLOCK_SIZE;
 use nemesis::Nemesis;

@@ -125,6 +125,11 @@ impl Machine {
         self.process.is_some()
     }
 
+    /// How many times its replica has been started.
+    pub fn boots(&self) -> u64 {
+        self.boots
+    }
+
     /// Up, and not paused.
     pub fn is_running(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.pause.is_none())

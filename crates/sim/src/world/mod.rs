@@ -21,7 +21,7 @@ pub use disk::{Drive, Files, Lie, SimulatedDisk};
 pub use machine::{Clock, Condition, Ending, Image, Machine};
 pub use medium::{Medium, SECTOR_SIZE, Spot, is_record};
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
-use mendlog_replica::{Call, Done, Effect, Job, Lane, Message, Note, Refusal, Reply, Role, Ticket};
+use mendlog_replica::{Call, Done, Effect, Founding, Job, Lane, Message, Note, Refusal, Reply, Role, Ticket};
 use mendlog_store::{ClusterId, FileName, VolumeKind};
 pub use network::{Fate, Link, Messages, Network, Packet, Weather};
 pub use outage::Outage;
@@ -81,6 +81,8 @@ pub struct World {
     /// Responses that nobody has collected yet.
     pub responses: BTreeMap<Ticket, Response>,
     cluster: ClusterId,
+    /// What the latest recovery made of the ledger, if there has been one.
+    pub(crate) recovered: Option<Founding>,
     now: Duration,
     queue: BinaryHeap<Reverse<Turn>>,
     events: Vec<Option<(ReplicaId, Event)>>,
@@ -114,6 +116,7 @@ impl World {
             notes: Vec::new(),
             responses: BTreeMap::new(),
             cluster: cluster.id(),
+            recovered: None,
             now: Duration::ZERO,
             queue: BinaryHeap::new(),
             events: Vec::new(),
@@ -333,7 +336,8 @@ impl World {
                 ensure!(machine.foreign, Promise::Live, "replica {me} stopped on its own disk: {reason}")
             }
             // Its disk was too badly damaged to tell whose it was, and is now simply an empty one.
-            Note::Joined(_) => machine.foreign = false,
+            // But messages from before a recovery can lead an empty one to join what has been superseded.
+            Note::Joined(founding) => machine.foreign = self.recovered.is_some_and(|it| it != founding),
             Note::Confirmed(_) => {
                 let process = machine.process.as_ref().expect("it has just been polled");
                 let (holds, owes) = (process.replica.status().durable, process.committed_at_start);

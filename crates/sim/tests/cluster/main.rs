@@ -5,6 +5,7 @@ mod found;
 mod harness;
 mod hindered;
 mod limits;
+mod recovery;
 mod relays;
 mod reviewed;
 mod rules;

@@ -1,0 +1,326 @@
+//! `mendlog recover`: gets a cluster that cannot form a view going again, from its stopped disks.
+//!
+//! `mendlog_replica::recovery` decides everything. This module finds the disks and surveys, asks for confirmation
+//! and explains errors, and `report` words the plan.
+
+mod report;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{IsTerminal, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use mendlog_base::{Hash, ReplicaId};
+use mendlog_replica::recovery::{Assignment, Plan, RecoveryError, Survey};
+use mendlog_replica::{Cluster, OpenError};
+use mendlog_server::{DirectoryError, FileDisk};
+use serde_json::json;
+
+use crate::data::{self, Member};
+use crate::error::{Context, Error, Exit, Result};
+use crate::output::Format;
+
+/// Get a cluster that cannot form a view going again, from its stopped disks
+///
+/// It says which log it would keep, whether every acknowledged entry is provably in it, and what could be lost. It
+/// changes nothing until you confirm that plan, at a prompt or with --confirm. It is a last resort: first try to
+/// bring back the missing replicas with their own disks.
+///
+/// Stop every replica. If the disks are on several machines, --save a survey on each, read the plan for all the
+/// surveys, and then apply it on each machine. Give every disk that still exists, since one that is left out cannot
+/// rejoin, and an empty directory for each that does not. It takes a majority of the replicas to apply a plan.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  With all the disks on one machine:
+    mendlog recover --data /mnt/0 /mnt/1 /mnt/2 /mnt/3 --replica 0,1,2,3
+
+  With a machine for each replica:
+    mendlog recover --config /etc/mendlog/replica.toml --replicas 6 --save 3.survey      # on each
+    mendlog recover --survey *.survey                                                    # anywhere
+    mendlog recover --config /etc/mendlog/replica.toml --survey *.survey --confirm TOKEN # on each")]
+pub struct Args {
+    /// The data directories on this machine. A confirmed plan is applied to these
+    #[arg(long, value_name = "DIR", env = "MENDLOG_DATA", num_args = 1.., required_unless_present = "survey")]
+    data: Vec<PathBuf>,
+    /// Surveys of disks, made with --save. A directory that also has a survey here must still match it
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    survey: Vec<PathBuf>,
+    /// Only survey the one directory of --data, into this new file
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["survey", "confirm"])]
+    save: Option<PathBuf>,
+    /// Apply the plan without a prompt, if this is its token
+    #[arg(long, value_name = "TOKEN", requires = "data")]
+    confirm: Option<String>,
+    /// Each directory's replica number, in order. Needed if any directory has no record
+    #[arg(long, value_name = "I,..", env = "MENDLOG_REPLICA", value_delimiter = ',')]
+    replica: Vec<u8>,
+    /// The cluster's name. Needed if no disk or survey says it
+    #[arg(long, value_name = "NAME", env = "MENDLOG_CLUSTER", value_parser = data::cluster_name)]
+    cluster: Option<String>,
+    /// How many replicas the cluster has. Needed if no disk or survey says it
+    #[arg(long, value_name = "N", env = "MENDLOG_REPLICAS")]
+    replicas: Option<usize>,
+    #[command(flatten)]
+    format: Format,
+}
+
+/// A data directory on this machine.
+struct Directory {
+    path: PathBuf,
+    assignment: Assignment,
+    survey: Survey,
+}
+
+pub fn run(args: Args) -> Result {
+    if args.save.is_some() && args.data.len() != 1 {
+        return Err(Error::new("--save takes one directory at a time").exit(Exit::Usage));
+    }
+    let mut surveys = args.survey.iter().map(|path| load(path)).collect::<Result<Vec<_>>>()?;
+    let directories = survey_directories(&args, &surveys)?;
+    if let Some(path) = &args.save {
+        return save(&directories[0], path, args.format);
+    }
+
+    let mut sources: Vec<_> = surveys.iter().map(Survey::replica).zip(args.survey.iter().cloned()).collect();
+    let saved: Vec<ReplicaId> = surveys.iter().map(Survey::replica).collect();
+    for directory in directories.iter().filter(|it| !saved.contains(&it.survey.replica())) {
+        sources.push((directory.survey.replica(), directory.path.clone()));
+        surveys.push(directory.survey.clone());
+    }
+    let plan = Plan::new(&surveys).map_err(explain)?;
+    let sources: BTreeMap<_, _> = sources.into_iter().collect();
+    args.format.print_one(&report::to_json(&plan, &sources), || report::describe(&plan, &sources))?;
+
+    if !is_confirmed(&args, &plan, &directories)? {
+        return Ok(());
+    }
+    apply(&plan, &directories, args.format)
+}
+
+fn load(path: &Path) -> Result<Survey> {
+    let failure = format!("cannot use {}", path.display());
+    Survey::decode(&fs::read(path).context(&failure)?).map_err(explain).context(failure)
+}
+
+fn save(directory: &Directory, path: &Path, format: Format) -> Result {
+    let write = || {
+        // It may hold entries, and an earlier survey may be part of a plan that is half applied.
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(&directory.survey.encode())?;
+        file.sync_all()
+    };
+    write().context(format!("cannot write {}", path.display()))?;
+    let (replica, cluster) = (directory.survey.replica(), &directory.survey.cluster().name);
+    format.print_one(
+        &json!({"cluster": cluster, "replica": replica.0, "survey": path.to_string_lossy()}),
+        || {
+            format!(
+                "Saved a survey of replica {replica} of {cluster:?} in {}. Leave the replica stopped.",
+                path.display()
+            )
+        },
+    )
+}
+
+/// Surveys each directory of `--data`. Those with a record go first, as they can name the cluster for the rest.
+fn survey_directories(args: &Args, saved: &[Survey]) -> Result<Vec<Directory>> {
+    if !args.replica.is_empty() && !args.data.is_empty() && args.replica.len() != args.data.len() {
+        let error =
+            format!("--replica has {} numbers, for {} directories", args.replica.len(), args.data.len());
+        return Err(Error::new(error).help("give a number for each directory, in order").exit(Exit::Usage));
+    }
+    let mut seen = BTreeMap::new();
+    let mut found = Vec::new();
+    for path in &args.data {
+        let metadata = fs::metadata(path).map_err(|error| unusable(path, error.into()))?;
+        if let Some(first) = seen.insert((metadata.dev(), metadata.ino()), path) {
+            let error = format!("{} and {} are the same directory", first.display(), path.display());
+            return Err(Error::new(error).exit(Exit::Usage));
+        }
+        let survey = match take_survey(path, None) {
+            Ok(survey) => Some(survey),
+            Err(SurveyFailure::Unassigned) => None,
+            Err(SurveyFailure::Other(error)) => return Err(error),
+        };
+        // A wipe changes the directory's time, and a new disk its inode too.
+        let stamp = [metadata.ino(), metadata.mtime() as u64, metadata.mtime_nsec() as u64];
+        found.push((path, Hash::of(stamp.map(u64::to_le_bytes).as_flattened()).short(), survey));
+    }
+
+    let known =
+        saved.iter().chain(found.iter().filter_map(|it| it.2.as_ref())).next().map(|it| it.cluster().clone());
+    let mut directories: Vec<Directory> = Vec::new();
+    for (nth, (path, label, survey)) in found.into_iter().enumerate() {
+        let recorded = survey.as_ref().map(|survey| (survey.cluster(), survey.replica()));
+        let cluster = recorded.map(|it| it.0).or(known.as_ref());
+        let replica = args.replica.get(nth).copied().or(recorded.map(|it| it.1.0));
+        let assignment = assign(args, path, cluster, replica, label)?;
+        let survey = match survey {
+            Some(survey)
+                if (survey.cluster(), survey.replica()) == (&assignment.cluster, assignment.replica) =>
+            {
+                survey
+            }
+            _ => take_survey(path, Some(&assignment)).map_err(|failure| failure.into_error(path))?,
+        };
+        if directories.iter().any(|other| other.survey.replica() == survey.replica()) {
+            return Err(explain(RecoveryError::Duplicate(survey.replica())));
+        }
+        directories.push(Directory { path: path.clone(), assignment, survey });
+    }
+    Ok(directories)
+}
+
+/// What a directory is, from the flags where they are given and otherwise from what the disks say.
+fn assign(
+    args: &Args,
+    path: &Path,
+    known: Option<&Cluster>,
+    replica: Option<u8>,
+    label: u64,
+) -> Result<Assignment> {
+    let name = args.cluster.clone().or(known.map(|cluster| cluster.name.clone()));
+    let replicas = args.replicas.or(known.map(|cluster| cluster.replicas.into()));
+    let (Some(name), Some(replicas), Some(replica)) = (name, replicas, replica) else {
+        return Err(SurveyFailure::Unassigned.into_error(path));
+    };
+    let member = Member { data: path.into(), cluster: name, replica };
+    Ok(Assignment { cluster: member.cluster(replicas, "--replicas")?, replica: member.id(), label })
+}
+
+enum SurveyFailure {
+    Unassigned,
+    Other(Error),
+}
+
+impl SurveyFailure {
+    fn into_error(self, path: &Path) -> Error {
+        match self {
+            Self::Unassigned => explain_at(path, RecoveryError::Unassigned),
+            Self::Other(error) => error,
+        }
+    }
+}
+
+fn take_survey(path: &Path, assignment: Option<&Assignment>) -> Result<Survey, SurveyFailure> {
+    let disk = FileDisk::open_stopped(path).and_then(|disk| disk.refuse_foreign().map(|()| disk));
+    let disk = disk.map_err(|error| SurveyFailure::Other(unusable(path, error)))?;
+    Survey::take(Arc::new(disk), assignment).map_err(|error| match error {
+        RecoveryError::Unassigned => SurveyFailure::Unassigned,
+        other => SurveyFailure::Other(explain_at(path, other)),
+    })
+}
+
+/// Says what to do next if it is not.
+fn is_confirmed(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<bool> {
+    let token = plan.token().to_string();
+    if let Some(given) = &args.confirm {
+        if *given != token {
+            return Err(Error::new(format!("{given} is not the token of this plan, so nothing was changed"))
+                .help("give the same disks and surveys as when the plan was made")
+                .help(
+                    "if a disk has changed since, read the new plan, and confirm that with its own token",
+                ));
+        }
+        return Ok(true);
+    }
+    if plan.report().disks_needed > 0 {
+        eprintln!("\nNothing was changed.");
+        return Ok(false);
+    }
+    if directories.is_empty() {
+        eprintln!(
+            "\nNothing was changed. To apply the plan, run this on each machine, with the same surveys:"
+        );
+        eprintln!("  mendlog recover --data DIR --replica I --survey FILE... --confirm {token}");
+        return Ok(false);
+    }
+    if args.format.json || !std::io::stdin().is_terminal() {
+        eprintln!("\nNothing was changed. To apply the plan, run this command again with --confirm {token}");
+        return Ok(false);
+    }
+    eprint!("\nTo apply this plan, type its token. Anything else changes nothing: ");
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer).context("cannot read the answer")?;
+    if answer.trim() == token {
+        Ok(true)
+    } else {
+        Err(Error::new("that is not the token, so nothing was changed"))
+    }
+}
+
+/// Locks and checks every directory before it writes to any.
+fn apply(plan: &Plan, directories: &[Directory], format: Format) -> Result {
+    let mut disks = Vec::new();
+    for Directory { path, survey, .. } in directories {
+        plan.check(survey).map_err(|error| explain_at(path, error))?;
+        disks.push(Arc::new(FileDisk::open(path).map_err(|error| unusable(path, error))?));
+    }
+    for (Directory { path, assignment, .. }, disk) in directories.iter().zip(disks) {
+        let applied = plan.apply(disk, assignment).map_err(|error| {
+            explain_at(path, error).help("once the cause is gone, it is safe to run the command again")
+        })?;
+        format.print_one(&report::applied_json(assignment.replica, path, applied), || {
+            report::describe_applied(assignment.replica, path, applied)
+        })?;
+    }
+    eprintln!("\nWhen the plan has been applied to all of its disks, start their replicas.");
+    Ok(())
+}
+
+fn unusable(path: &Path, error: DirectoryError) -> Error {
+    let failure = Error::new(format!("cannot use {}: {error}", path.display()));
+    match error {
+        DirectoryError::InUse => failure.help("stop every replica of the cluster before recovering it"),
+        DirectoryError::Foreign(_) => {
+            failure.help("give --data one replica's own directory, or an empty one")
+        }
+        DirectoryError::Io(error) if error.kind() == std::io::ErrorKind::NotFound => failure
+            .help("check that its disk is mounted; only if the disk is gone, make an empty directory for it"),
+        other => data::unusable(path, other),
+    }
+}
+
+fn explain_at(path: &Path, error: RecoveryError) -> Error {
+    match error {
+        RecoveryError::Open(error @ OpenError::Version(_)) => data::unreadable(path, error),
+        other => explain(other).during(format!("cannot use {}", path.display())),
+    }
+}
+
+fn explain(error: RecoveryError) -> Error {
+    let failure = Error::new(&error);
+    match error {
+        RecoveryError::Open(OpenError::Mismatch { .. }) => failure.help("check --replica, --cluster and --replicas"),
+        RecoveryError::Open(_) => failure.help(
+            "check the disk and its permissions; if it has failed, copy what can be read to a new directory, and \
+             give that",
+        ),
+        RecoveryError::Unassigned => failure
+            .help("check that its disk is mounted")
+            .help("give each directory's number with --replica, and --cluster and --replicas if no disk has a record")
+            .exit(Exit::Usage),
+        RecoveryError::MalformedSurvey => failure.help("copy it again, or make another with --save"),
+        RecoveryError::Duplicate(_) => {
+            failure.help("give one disk for each replica; of two copies, give the newer").exit(Exit::Usage)
+        }
+        RecoveryError::OtherCluster(_) => failure.help("give the disks of one cluster only"),
+        RecoveryError::OtherFounding(..) | RecoveryError::Conflict(..) => failure
+            .help("run `mendlog recover` on each alone to see what it holds")
+            .help("move the wrong one aside, keep it, and give an empty directory in its place"),
+        RecoveryError::LeftOut { .. } => {
+            failure.help("move that directory aside, keep it, and give an empty one in its place")
+        }
+        RecoveryError::NoLedger => failure.help("check that the disks are mounted, and give the other replicas' too"),
+        RecoveryError::TooFewDisks(_) => {
+            failure.help("add the other replicas' disks, and an empty directory for each disk that is gone")
+        }
+        RecoveryError::NotInPlan(_) => failure.help("give its survey too"),
+        RecoveryError::Changed(_) => failure
+            .help("keep every replica stopped, and save a new survey of this disk")
+            .help("then read the new plan, and apply it to all the disks, even those that already have this one"),
+    }
+}

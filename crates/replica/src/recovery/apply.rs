@@ -1,0 +1,166 @@
+//! Carrying out a plan on one disk.
+//!
+//! 1. Flush the record and the end of the log, which a killed process may not have done, and check that the disk is as surveyed.
+//! 2. Write and flush a [`Backup`]: what the old record said, and a copy of each block that the plan drops.
+//! 3. Write the new record.
+//!
+//! Until step 3 the disk works as it did. After it, a survey finds the old record in the backup, so the same plan is
+//! made again. Either way a run that was interrupted can simply be repeated.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Hash, Head};
+use mendlog_store::record::{self, Change, DirectoryId, Writer};
+use mendlog_store::{Address, BLOCK_SIZE, BlockRef, Disk, FileName, Store};
+use mendlog_vsr::Oath;
+
+use super::plan::Step;
+use super::survey::Metadata;
+use super::{Assignment, Plan, RecoveryError, Survey};
+use crate::founding::Membership;
+use crate::record::{Record, State, Terms, read_record};
+use crate::shelf::Gap;
+
+/// What [`Plan::apply`] did to a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Applied {
+    /// It now belongs to the recovered cluster.
+    Now,
+    /// An earlier run had done it.
+    Already,
+}
+
+/// The first block of a [`FileName::Recovery`]. Block `1 + n` of that file is a copy of log block `first_copy + n`,
+/// if the plan dropped that.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Backup {
+    first_copy: u64,
+    /// The head that the plan gave this disk.
+    head: Head,
+    pub original: Metadata,
+}
+
+impl Backup {
+    /// The backup of the plan that wrote this record, if the replica has installed no view and added nothing since.
+    pub fn pending(disk: &dyn Disk, state: &State) -> io::Result<Option<Self>> {
+        let Some(founding) = state.terms.membership.founding() else { return Ok(None) };
+        if founding.incarnation == 0 || state.terms.oath.log_view != founding.first_view() {
+            return Ok(None);
+        }
+        let backup = Self::read(disk, FileName::Recovery(founding.incarnation))?;
+        Ok(backup.filter(|backup| backup.head == state.head))
+    }
+
+    /// `None` if it is absent or damaged. A power cut may have left its sector unreadable.
+    pub fn read(disk: &dyn Disk, file: FileName) -> io::Result<Option<Self>> {
+        disk.check_access(file)?;
+        let block = disk.read(file, 0, 1).or_else(|_| disk.read(file, 0, 1)).unwrap_or_default();
+        let intact = block.split_first_chunk().filter(|&(&hash, body)| Hash(hash) == Hash::of(body));
+        Ok(intact.and_then(|(_, mut body)| Self::deserialize(&mut body).ok()))
+    }
+
+    fn write(&self, disk: &dyn Disk, file: FileName) -> io::Result<()> {
+        let mut body = borsh::to_vec(self)?;
+        body.resize(BLOCK_SIZE - Hash::SIZE, 0);
+        disk.write(file, 0, &[[&Hash::of(&body).0[..], &body].concat().into()])
+    }
+}
+
+impl Plan {
+    /// Whether [`apply`](Self::apply) would accept a disk that has just been surveyed, and what it would do.
+    pub fn check(&self, survey: &Survey) -> Result<Applied, RecoveryError> {
+        let (report, replica) = (self.report(), survey.replica);
+        if report.disks_needed > 0 {
+            return Err(RecoveryError::TooFewDisks(report.disks_needed));
+        }
+        let step = self.steps.get(&replica).ok_or(RecoveryError::NotInPlan(replica))?;
+        if survey.current.metadata.founding() == Some(report.founding) {
+            return Ok(Applied::Already);
+        }
+        let is_unchanged = survey.original.iter().chain([&survey.current]).any(|it| *it == step.evidence);
+        if survey.cluster != report.cluster || !is_unchanged {
+            return Err(RecoveryError::Changed(replica));
+        }
+        Ok(Applied::Now)
+    }
+
+    /// Makes one of the plan's disks a member of the recovered cluster. No replica may be running on it. The cluster
+    /// can form a view once a majority of the disks, and one of the report's holders, have been given the plan.
+    pub fn apply(&self, disk: Arc<dyn Disk>, assignment: &Assignment) -> Result<Applied, RecoveryError> {
+        let step = self.steps.get(&assignment.replica).ok_or(RecoveryError::NotInPlan(assignment.replica))?;
+        let metadata = &step.evidence.metadata;
+        let store = metadata.store(&disk, &self.report().cluster);
+        // First, so that blocks which a failed flush has dropped show as a change.
+        store.flush_log(step.evidence.links.iter().map(|link| link.index()))?;
+        record::flush(&*disk)?;
+        let survey = Survey::take(disk.clone(), Some(assignment))?;
+        let current = survey.current.metadata;
+        let applied = self.check(&survey)?;
+        let has_promised = current.state.terms.oath.view > self.report().founding.first_view();
+        let state = match applied {
+            Applied::Now => {
+                self.back_up(&store, step)?;
+                self.recovered_state(step, &current.state)
+            }
+            // That run may have left too few copies of the record for it to vouch for itself. A replica that has
+            // promised a view since has written them all again.
+            Applied::Already if survey.original.is_some() && !has_promised => {
+                let oath = self.recovered_state(step, &current.state).terms.oath;
+                State { terms: Terms { oath, ..current.state.terms }, ..current.state }
+            }
+            Applied::Already => return Ok(applied),
+        };
+        let record = Record { cluster: survey.cluster, me: survey.replica, state };
+        let fresh_id =
+            Hash::of(&borsh::to_vec(&(self.report().founding, record.me, assignment.label))?).short();
+        let mut writer = Writer::resume(&read_record(&*disk)?, DirectoryId(fresh_id));
+        record.write(&*disk, &mut writer, Change::Other)?;
+        record.write(&*disk, &mut writer, Change::Growth)?;
+        Ok(applied)
+    }
+
+    fn back_up(&self, store: &Store, step: &Step) -> io::Result<()> {
+        let file = FileName::Recovery(self.report().founding.incarnation);
+        let first_copy = self.report().committed.blocks;
+        let copy = |index: u64, bytes| store.disk().write(file, 1 + index - first_copy, &[bytes]);
+        let vanished = |index| io::Error::other(format!("block {index} of the log can no longer be read"));
+        for link in &step.intact {
+            let block = store.read(BlockRef { address: Address::Log(link.index()), hash: link.head.hash });
+            copy(link.index(), block.map_err(|_| vanished(link.index()))?.bytes().clone())?;
+        }
+        for block in step.damaged.iter().filter(|block| !block.unreadable) {
+            copy(
+                block.index,
+                store.remains(Address::Log(block.index)).ok_or_else(|| vanished(block.index))?,
+            )?;
+        }
+        Backup { first_copy, head: step.head, original: step.evidence.metadata }.write(store.disk(), file)?;
+        store.disk().flush(file)
+    }
+
+    /// The record of a replica in a view that started from the kept log, and committed it.
+    fn recovered_state(&self, step: &Step, current: &State) -> State {
+        let (report, metadata) = (self.report(), &step.evidence.metadata);
+        let mut state = metadata.state;
+        let log_view = report.founding.first_view();
+        // A disk with less than the kept log counts in a view change only beside one that has it all, as if it had
+        // lost its head. Otherwise a majority of such disks could start a view without the end of the log.
+        let ceiling = (step.head != report.kept).then_some(report.kept.blocks);
+        let view = log_view.max(current.terms.oath.view);
+        state.terms.oath = Oath { view, log_view, empty: ceiling.is_some(), ceiling };
+        state.terms.membership = Membership::Member(report.founding);
+        state.terms.cuts = state.terms.cuts.wrapping_add(1);
+        state.head = step.head;
+        state.hints.commit = step.head;
+        if let Some(checkpoint) = metadata.found_checkpoint {
+            // Nothing says how much of it this disk had, so the replica looks at it all, and fetches what it lacks.
+            let until = checkpoint.manifest.name.end;
+            state.terms.checkpoint = Some(checkpoint);
+            state.terms.previous = None;
+            state.terms.gap = Some(Gap { checkpoint: true, from: 0, until, tail: 0 });
+        }
+        state
+    }
+}

@@ -1,0 +1,89 @@
+//! Offline recovery of a cluster that cannot form a view: the logic behind `mendlog recover`.
+//!
+//! The running protocol refuses to start a view unless enough replicas can vouch for the log. When too many have
+//! lost their records or their disks, only an operator can decide to go on with what is left. That takes three steps,
+//! which may run on different machines:
+//!
+//! 1. [`Survey::take`] reads one stopped disk, and summarizes the end of its log.
+//! 2. [`Plan::new`] is a pure function of some surveys. It chooses the log to keep, and gives a [`Report`] of what
+//!    is proven and what could be lost.
+//! 3. [`Plan::apply`] rewrites one disk's record, if that disk is still as it was surveyed.
+//!
+//! No log block is copied or erased. The new records describe a view that has started from the kept log, and the
+//! replicas then catch up and repair in the ordinary way. They also name a new incarnation of the ledger, so a
+//! replica that was left out can neither lead the recovered cluster nor be overwritten by it.
+//!
+//! `docs/design/recovery.md` has the argument.
+
+mod apply;
+mod chain;
+mod origin;
+mod plan;
+mod report;
+mod survey;
+
+use std::io;
+
+pub use apply::Applied;
+use mendlog_base::{Position, ReplicaId};
+pub(crate) use origin::LogOrigin;
+pub use plan::{Plan, Token};
+pub use report::{DiskReport, Dropped, RecordStatus, Report, Verdict};
+pub use survey::{Assignment, Survey};
+
+use crate::{Cluster, OpenError};
+
+/// Why a disk cannot be surveyed, a plan made, or a plan applied. Only [`Open`](Self::Open) can follow a write.
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    /// The disk cannot be read or written, or belongs to another replica than the operator said.
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    /// The disk has no record, and no [`Assignment`] was given.
+    #[error("it has no record that says which replica it belongs to")]
+    Unassigned,
+    /// The bytes are not what [`Survey::encode`] of this version wrote.
+    #[error("it is not an intact survey made by this version of mendlog")]
+    MalformedSurvey,
+    /// Two surveys have one replica number.
+    #[error("replica {0} is given twice")]
+    Duplicate(ReplicaId),
+    /// Two disks differ in their cluster's name, size or geometry.
+    #[error(
+        "replica {}'s disk is of {:?}, a cluster of {}, but replica {}'s is of {:?}, a cluster of {}",
+        .0[0].0, .0[0].1.name, .0[0].1.replicas, .0[1].0, .0[1].1.name, .0[1].1.replicas
+    )]
+    OtherCluster(Box<[(ReplicaId, Cluster); 2]>),
+    /// Two disks hold entries of different foundings, or of rival recoveries of one founding.
+    #[error("replicas {0} and {1} hold different ledgers, from different foundings under one name")]
+    OtherFounding(ReplicaId, ReplicaId),
+    /// A disk dates from before a recovery that another has run after.
+    #[error("replica {stale} was left out of an earlier recovery, after which replica {current} went on")]
+    LeftOut {
+        /// The disk from before that recovery.
+        stale: ReplicaId,
+        /// A disk from after it.
+        current: ReplicaId,
+    },
+    /// Two disks take different entries for committed.
+    #[error("replicas {0} and {1} disagree about the committed entry at position {2}")]
+    Conflict(ReplicaId, ReplicaId, Position),
+    /// There is nothing to keep.
+    #[error("none of these disks holds any of a ledger")]
+    NoLedger,
+    /// The plan has too few disks for the recovered cluster to form a view.
+    #[error("the plan needs the directories of {0} more of the cluster's replicas")]
+    TooFewDisks(usize),
+    /// The disk is not one of the plan's.
+    #[error("replica {0} is not in the plan")]
+    NotInPlan(ReplicaId),
+    /// The disk is not as it was when it was surveyed.
+    #[error("replica {0}'s disk has changed since it was surveyed, or is another disk")]
+    Changed(ReplicaId),
+}
+
+impl From<io::Error> for RecoveryError {
+    fn from(error: io::Error) -> Self {
+        Self::Open(error.into())
+    }
+}

@@ -1,0 +1,91 @@
+//! Working out where a log came from when its disk has no record to say so.
+//!
+//! Every block names its ledger, but not its incarnation, since a recovery keeps the blocks. Two things show that
+//! a log has been through a recovery: the file that the recovery left, and blocks from the views that came after it.
+
+use std::io;
+
+use bytes::Bytes;
+use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock};
+
+use crate::Founding;
+use crate::founding::ledgers_in_log;
+
+/// Log blocks in one read, which is a megabyte.
+const STRIDE: usize = 256;
+
+/// How many of the last log files with any intact block are read. The very last may hold only blocks that a later
+/// view abandoned.
+const NEWEST_FILES: usize = 2;
+
+/// What the files of a disk without a record show of its founding.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct LogOrigin {
+    /// The ledger of each block that was sampled.
+    ledgers: Vec<LedgerId>,
+    marked_generation: u64,
+    logged_generation: u64,
+}
+
+impl LogOrigin {
+    /// Samples the start of the log, and reads the end of it. If it finds no intact block, and some reads failed,
+    /// it also names one of those.
+    pub fn read(disk: &dyn Disk, geometry: Geometry) -> io::Result<(Self, Option<String>)> {
+        let (ledgers, failure) = ledgers_in_log(disk)?;
+        let mut origin = Self { ledgers, ..Self::default() };
+        let mut files_read = 0;
+        for file in disk.list()?.into_iter().rev() {
+            match file {
+                FileName::Recovery(incarnation) => {
+                    let generation = Founding { ledger: LedgerId::NONE, incarnation }.generation();
+                    origin.marked_generation = origin.marked_generation.max(generation);
+                }
+                FileName::Segment(_) if files_read < NEWEST_FILES => {
+                    files_read += usize::from(origin.read_file(disk, file, geometry.segment_blocks)?);
+                }
+                _ => {}
+            }
+        }
+        let failure = failure.filter(|_| origin.ledgers.is_empty());
+        Ok((origin, failure))
+    }
+
+    /// Gives whether the file has any intact block. A bad sector is passed over, which can only make the log
+    /// seem to be from before a recovery.
+    fn read_file(&mut self, disk: &dyn Disk, file: FileName, file_blocks: u32) -> io::Result<bool> {
+        disk.check_access(file)?;
+        let sampled = self.ledgers.len();
+        for first in (0..u64::from(file_blocks)).step_by(STRIDE) {
+            let reads: Vec<Bytes> = match disk.read(file, first, STRIDE) {
+                Ok(bytes) => bytes.chunks(BLOCK_SIZE).map(|block| bytes.slice_ref(block)).collect(),
+                // One bad sector must not hide its neighbours.
+                Err(_) => (first..).take(STRIDE).filter_map(|index| disk.read(file, index, 1).ok()).collect(),
+            };
+            let blocks = reads.into_iter().filter_map(|bytes| Block::verify(bytes).ok());
+            if let Some(newest) = blocks.filter_map(LogBlock::parse).max_by_key(|block| block.stamp().view) {
+                self.ledgers.push(newest.block().ledger());
+                self.logged_generation =
+                    self.logged_generation.max(Founding::generation_of(newest.stamp().view));
+            }
+        }
+        Ok(self.ledgers.len() > sampled)
+    }
+
+    /// The ledger that most of the sample belongs to, or [`LedgerId::NONE`] if there is no log.
+    pub fn ledger(&self) -> LedgerId {
+        let count = |ledger: &LedgerId| self.ledgers.iter().filter(|other| *other == ledger).count();
+        self.ledgers.iter().copied().max_by_key(count).unwrap_or(LedgerId::NONE)
+    }
+
+    /// The latest recovery that has left its file on the disk.
+    pub fn marked_generation(&self) -> u64 {
+        self.marked_generation
+    }
+
+    /// Whether joining this founding could overwrite entries that are not its own: the log is of another ledger,
+    /// or was left out of the recovery that began this incarnation.
+    pub fn excludes(&self, founding: Founding) -> bool {
+        let was_left_out = self.marked_generation.max(self.logged_generation) < founding.generation();
+        !self.ledgers.is_empty() && (!self.ledgers.contains(&founding.ledger) || was_left_out)
+    }
+}

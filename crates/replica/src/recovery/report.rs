@@ -1,0 +1,107 @@
+//! What a [`Plan`](super::Plan) tells the operator. These types hold facts only; the command line words them.
+
+use std::ops::{Range, RangeInclusive};
+
+use mendlog_base::{Head, Position, ReplicaId, ReplicaSet, View};
+
+use crate::{Cluster, Founding};
+
+/// Which log a plan keeps, what is proven about it, and what could be lost.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The cluster that the disks belong to.
+    pub cluster: Cluster,
+    /// What the recovered disks will belong to: the same ledger, in a new incarnation.
+    pub founding: Founding,
+    /// Whether the ledger has been recovered before. The verdict then says nothing of what was given up that time.
+    pub recovered_before: bool,
+    /// The end of the log that is kept.
+    pub kept: Head,
+    /// The disks whose logs reach that end. One of them must be started for a view to form.
+    pub holders: ReplicaSet,
+    /// The furthest point that any disk knows to be committed. Whatever the verdict, every acknowledged entry up
+    /// to here is in the kept log.
+    pub committed: Head,
+    /// The disks whose records show that they acknowledged nothing committed beyond the kept log.
+    pub witnesses: ReplicaSet,
+    /// How many witnesses it takes for one of them to be in every majority.
+    pub witnesses_needed: usize,
+    /// Whether every acknowledged entry is in the kept log.
+    pub verdict: Verdict,
+    /// A row for each disk, in order.
+    pub disks: Vec<DiskReport>,
+    /// The replicas whose disks were not given. They will not be able to rejoin with the disks that they have.
+    pub left_out: ReplicaSet,
+    /// Committed log blocks of which no intact copy was found. They stay in the log, and the cluster refuses writes
+    /// once it misses them, unless it can splice them. History is checked only for missing files.
+    pub missing_blocks: Vec<Range<u64>>,
+    /// How many more disks, which may be empty, the plan needs before it can be applied.
+    pub disks_needed: usize,
+}
+
+/// Whether every acknowledged entry is in the kept log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It is, unless more than so many of the witnesses are old copies of their disks. No disk can show that it is
+    /// not one.
+    Proven {
+        /// The witnesses beyond those that are needed.
+        old_disks_tolerated: usize,
+    },
+    /// Any entry after [`Report::committed`] that is not in the kept log may have been acknowledged.
+    NotProven,
+}
+
+/// What one disk holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DiskReport {
+    /// Whose it is.
+    pub replica: ReplicaId,
+    /// What its record is worth.
+    pub record: RecordStatus,
+    /// The latest view whose log it installed, if it has a record.
+    pub log_view: View,
+    /// The last position that its record or any of its intact blocks has.
+    pub last: Position,
+    /// The last position that it knows to be committed.
+    pub committed: Position,
+    /// What it holds beyond [`Report::committed`] that is not known to be in the kept log.
+    pub dropped: Dropped,
+}
+
+/// How far a disk's record can vouch for what its replica acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecordStatus {
+    /// It says exactly how far the log went.
+    Intact,
+    /// It gives only a bound on how far the log went.
+    HeadLost,
+    /// It is marked empty: the replica lost a disk or a record, and had not caught up since.
+    Empty,
+    /// The disk was formatted, and has never installed a view of this ledger.
+    Unused,
+    /// There is none.
+    Missing,
+}
+
+/// The part of one disk's log that a plan leaves out. Applying the plan copies it to a file on the same disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Dropped {
+    /// The first and last positions in its intact blocks that are dropped.
+    pub positions: Option<RangeInclusive<Position>>,
+    /// How many such blocks there are.
+    pub intact_blocks: u64,
+    /// Damaged blocks, which may have held anything.
+    pub damaged_blocks: u64,
+    /// Those of the damaged blocks that gave a read error, and so cannot be copied.
+    pub unreadable_blocks: u64,
+    /// Where its record says that its log ended, if that is not in the kept log.
+    pub recorded_end: Option<Position>,
+}
+
+impl Dropped {
+    /// Whether the disk shows no sign of anything outside the kept log.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}

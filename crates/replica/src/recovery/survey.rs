@@ -1,0 +1,357 @@
+//! Reading one stopped disk. A [`Survey`] holds all that a plan needs to know of it, and is small enough to carry
+//! to another machine: the record, and a row for each log block beyond the commit point.
+//!
+//! The log is scanned whatever the record says, since the record may be lost or older than the log.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Hash, Head, Position, ReplicaId, View};
+use mendlog_books::{Checkpoint, Manifest};
+use mendlog_store::record::Reading;
+use mendlog_store::{Address, Disk, FORMAT_VERSION, FileName, Flaw, LedgerId, LogBlock, Store, VolumeKind};
+
+use super::apply::Backup;
+use super::{LogOrigin, RecordStatus, RecoveryError};
+use crate::founding::Membership;
+use crate::record::{Record, Recovered, State, first_error, read_record, resolve};
+use crate::{Cluster, Founding, OpenError};
+
+/// Begins a survey's bytes.
+const MAGIC: &[u8] = b"mendlog survey\n";
+
+/// Log blocks in one read, which is a megabyte.
+const STRIDE: u64 = 256;
+
+/// The most damaged blocks whose bytes a survey carries for splicing, which makes it 16 MiB.
+const MAX_DAMAGED_COPIES: usize = 4096;
+
+/// Enough for the tree of a manifest.
+const CACHE_BLOCKS: usize = 16;
+
+/// What the operator says a disk is. It is checked against the record if there is one, and believed otherwise.
+#[derive(Clone, Debug)]
+pub struct Assignment {
+    /// The cluster that it belongs to.
+    pub cluster: Cluster,
+    /// The replica that runs on it.
+    pub replica: ReplicaId,
+    /// Anything that tells this directory from another without a record, and from itself after a later wipe.
+    /// Empty directories look alike, so without it a plan could be applied to one again long afterwards.
+    pub label: u64,
+}
+
+/// A summary of one stopped disk.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Survey {
+    pub(super) cluster: Cluster,
+    pub(super) replica: ReplicaId,
+    pub(super) current: Evidence,
+    /// The disk as it was before a plan was applied, if it has installed no view since. Planning from this makes
+    /// an interrupted recovery come out the same when it is run again.
+    pub(super) original: Option<Evidence>,
+}
+
+/// What a disk's record and log show.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Evidence {
+    pub metadata: Metadata,
+    /// The blocks before the commit point that it appears to hold. History is judged by the names of its files.
+    pub held: Vec<Range<u64>>,
+    /// The intact blocks from the commit point on, in order. They need not form one chain.
+    pub links: Vec<Link>,
+    /// The damaged ones.
+    pub damaged: Vec<DamagedBlock>,
+}
+
+/// What a disk says apart from its log. Applying a plan changes this and nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Metadata {
+    /// As a start would find it.
+    pub state: State,
+    pub has_record: bool,
+    /// The record's number, which every start raises.
+    pub sequence: u64,
+    /// From the record, or else from the log's blocks.
+    pub ledger: LedgerId,
+    /// A checkpoint whose manifest is on the disk, and which a lost record may have named.
+    pub found_checkpoint: Option<Checkpoint>,
+    /// If the record names no founding, the latest recovery that has left a file here. See [`Founding::generation`].
+    pub marked_generation: u64,
+    /// [`Assignment::label`], if there is no record.
+    pub label: u64,
+}
+
+/// An intact log block, without its entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Link {
+    /// Of a log that ends with this block.
+    pub head: Head,
+    pub parent: Hash,
+    pub first: Position,
+    /// The view that ordered it.
+    pub view: View,
+    pub ends_batch: bool,
+}
+
+/// A place in the log that holds neither an intact block nor zeros.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct DamagedBlock {
+    pub index: u64,
+    pub unreadable: bool,
+    /// Empty if it is unreadable, or the survey has no room for it.
+    pub bytes: Vec<u8>,
+}
+
+impl Survey {
+    /// Reads a stopped disk, and writes nothing. A disk without a record needs an `assignment`.
+    ///
+    /// A bad sector in the log is reported as damage. A file that cannot be opened is an error, and so
+    /// is a bad sector that hides whose disk it is or what its record says.
+    pub fn take(disk: Arc<dyn Disk>, assignment: Option<&Assignment>) -> Result<Self, RecoveryError> {
+        let files = disk.list()?;
+        let (cluster, replica, metadata) = Metadata::read(&disk, &files, assignment)?;
+        let scan = |metadata: Metadata| Evidence::scan(&metadata.store(&disk, &cluster), &files, metadata);
+        let original =
+            Backup::pending(&*disk, &metadata.state)?.map(|backup| scan(backup.original)).transpose()?;
+        let current = scan(metadata)?;
+        Ok(Self { cluster, replica, current, original })
+    }
+
+    /// The cluster that the disk belongs to.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// The replica that the disk belongs to.
+    pub fn replica(&self) -> ReplicaId {
+        self.replica
+    }
+
+    /// The bytes of a survey file. They may include entries, from damaged blocks.
+    pub fn encode(&self) -> Vec<u8> {
+        let body = borsh::to_vec(self).expect("a Vec takes any write");
+        [MAGIC, &[FORMAT_VERSION], &Hash::of(&body).0, &body].concat()
+    }
+
+    /// Reads what [`encode`](Self::encode) wrote.
+    pub fn decode(bytes: &[u8]) -> Result<Self, RecoveryError> {
+        let parse = || {
+            let rest = bytes.strip_prefix(MAGIC)?.strip_prefix(&[FORMAT_VERSION])?;
+            let (&hash, body) = rest.split_first_chunk()?;
+            let survey = Self::try_from_slice(body).ok().filter(|_| Hash(hash) == Hash::of(body))?;
+            let replicas = survey.cluster.replicas;
+            let is_sane = survey.replica.0 < replicas && replicas <= ReplicaId::LIMIT;
+            (is_sane && survey.cluster.geometry.is_sane()).then_some(survey)
+        };
+        parse().ok_or(RecoveryError::MalformedSurvey)
+    }
+}
+
+impl Metadata {
+    fn read(
+        disk: &Arc<dyn Disk>,
+        files: &[FileName],
+        assignment: Option<&Assignment>,
+    ) -> Result<(Cluster, ReplicaId, Self), RecoveryError> {
+        let reading = read_record(&**disk)?;
+        let is_in_doubt = reading.newest.is_none() || reading.has_strays && reading.could_be_outvoted;
+        if let Some(cause) = first_error(&reading).filter(|_| is_in_doubt)
+            && !is_first_write_ruined(&**disk, files, &reading)?
+        {
+            return Err(io::Error::other(cause).into());
+        }
+        let (record, has_record) = match (Record::decode(&reading), assignment) {
+            (Ok((found, _)), Some(given))
+                if (&found.cluster, found.me) != (&given.cluster, given.replica) =>
+            {
+                return Err(OpenError::Mismatch { cluster: found.cluster, replica: found.me }.into());
+            }
+            (Ok((found, _)), _) => (found, true),
+            (Err(OpenError::NoRecord), Some(given)) => {
+                (Record { cluster: given.cluster.clone(), me: given.replica, state: State::default() }, false)
+            }
+            (Err(OpenError::NoRecord), None) => return Err(RecoveryError::Unassigned),
+            (Err(error), _) => return Err(error.into()),
+        };
+        let mut metadata = Self {
+            state: record.state,
+            has_record,
+            sequence: reading.newest.as_ref().map_or(0, |copy| copy.sequence),
+            ledger: record.state.terms.membership.ledger(),
+            found_checkpoint: None,
+            marked_generation: 0,
+            label: assignment.filter(|_| !has_record).map_or(0, |given| given.label),
+        };
+        if metadata.founding().is_none() {
+            let (origin, failure) = LogOrigin::read(&**disk, record.cluster.geometry)?;
+            if let Some(cause) = failure {
+                return Err(io::Error::other(cause).into());
+            }
+            metadata.ledger = origin.ledger();
+            metadata.marked_generation = origin.marked_generation();
+        }
+        let store = metadata.store(disk, &record.cluster);
+        let found = if has_record { resolve(record.state, reading, &store)? } else { Recovered::unknown() };
+        if let Some(cause) = found.obstacle.as_deref().filter(|_| found.is_empty()) {
+            return Err(io::Error::other(cause).into());
+        }
+        metadata.state = found.state;
+        if metadata.state.terms.oath.empty {
+            let known = metadata.commit();
+            metadata.found_checkpoint =
+                find_checkpoint(&store, files).filter(|it| it.head.blocks > known.blocks);
+        }
+        Ok((record.cluster, record.me, metadata))
+    }
+
+    pub fn store(&self, disk: &Arc<dyn Disk>, cluster: &Cluster) -> Store {
+        Store::new(disk.clone(), self.ledger, cluster.geometry, CACHE_BLOCKS)
+    }
+
+    pub fn founding(&self) -> Option<Founding> {
+        self.state.terms.membership.founding()
+    }
+
+    /// The most that this disk shows to be committed. Only committed entries are ever checkpointed.
+    pub fn commit(&self) -> Head {
+        self.found_checkpoint.map_or(self.state.hints.commit, |checkpoint| checkpoint.head)
+    }
+
+    pub fn record_status(&self) -> RecordStatus {
+        let oath = self.state.terms.oath;
+        match self.state.terms.membership {
+            _ if !self.has_record => RecordStatus::Missing,
+            _ if oath.empty && oath.ceiling.is_none() => RecordStatus::Empty,
+            Membership::Member(_) if oath.log_view > View(0) && oath.empty => RecordStatus::HeadLost,
+            Membership::Member(_) if oath.log_view > View(0) => RecordStatus::Intact,
+            _ => RecordStatus::Unused,
+        }
+    }
+}
+
+/// Whether the unreadable sectors are those that an interrupted plan was writing, on a disk that had no record. A
+/// first record goes to the spare file before the other.
+fn is_first_write_ruined(disk: &dyn Disk, files: &[FileName], reading: &Reading) -> io::Result<bool> {
+    if reading.newest.is_some() || reading.unreadable.iter().any(|&(file, _)| file != FileName::SpareRecord) {
+        return Ok(false);
+    }
+    for &file in files.iter().filter(|file| matches!(file, FileName::Recovery(_))) {
+        if Backup::read(disk, file)?.is_some_and(|backup| !backup.original.has_record) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The newest checkpoint whose manifest is intact.
+fn find_checkpoint(store: &Store, files: &[FileName]) -> Option<Checkpoint> {
+    files.iter().rev().find_map(|file| match *file {
+        FileName::Volume(name) if name.kind == VolumeKind::Manifest => Manifest::find(store, name),
+        _ => None,
+    })
+}
+
+impl Evidence {
+    /// Reads the log from the checkpoint on, as far as there are files.
+    fn scan(store: &Store, files: &[FileName], metadata: Metadata) -> io::Result<Self> {
+        let mut evidence = Self { metadata, held: Vec::new(), links: Vec::new(), damaged: Vec::new() };
+        let checkpoint = metadata.found_checkpoint.or(metadata.state.terms.checkpoint);
+        let history_end = checkpoint.map_or(0, |checkpoint| checkpoint.head.blocks);
+        let unfetched = unfetched_history(store, &metadata.state);
+        let file_blocks = u64::from(store.geometry().segment_blocks);
+        for &file in files {
+            let FileName::Segment(number) = file else { continue };
+            let Range { start, end } = log_file_range(number, file_blocks);
+            evidence.hold(start..end.min(history_end).min(unfetched.start));
+            evidence.hold(start.max(unfetched.end)..end.min(history_end));
+            if end <= history_end {
+                continue;
+            }
+            store.disk().check_access(file)?;
+            for first in (start.max(history_end)..end).step_by(STRIDE as usize) {
+                let found = store.survey(Address::Log(first), STRIDE.min(end - first) as usize);
+                // So many bad sectors in a row are more likely a disk that is out of reach.
+                let unreadable = found.iter().filter(|block| matches!(block, Err(Flaw::Unreadable))).count();
+                if unreadable as u64 == STRIDE {
+                    return Err(io::Error::other(format!(
+                        "cannot read {file}, for {STRIDE} blocks in a row"
+                    )));
+                }
+                for (index, block) in (first..).zip(found) {
+                    evidence.add(store, index, block.and_then(|it| LogBlock::parse(it).ok_or(Flaw::Garbled)));
+                }
+            }
+        }
+        Ok(evidence)
+    }
+
+    fn add(&mut self, store: &Store, index: u64, found: Result<LogBlock, Flaw>) {
+        let is_committed = index < self.metadata.commit().blocks;
+        match found {
+            Ok(_) if is_committed => self.hold(index..index + 1),
+            Ok(block) => self.links.push(Link::of(&block)),
+            Err(flaw) if is_committed || flaw == Flaw::Absent => {}
+            Err(flaw) => {
+                let has_room = self.damaged.len() < MAX_DAMAGED_COPIES;
+                let bytes =
+                    has_room.then(|| store.remains(Address::Log(index))).flatten().unwrap_or_default();
+                self.damaged.push(DamagedBlock {
+                    index,
+                    unreadable: flaw == Flaw::Unreadable,
+                    bytes: bytes.into(),
+                });
+            }
+        }
+    }
+
+    fn hold(&mut self, blocks: Range<u64>) {
+        match self.held.last_mut() {
+            _ if blocks.is_empty() => {}
+            Some(last) if last.end == blocks.start => last.end = blocks.end,
+            _ => self.held.push(blocks),
+        }
+    }
+
+    /// Whether the disk holds any entry, or says that it should.
+    pub fn has_entries(&self) -> bool {
+        self.metadata.state.head.blocks > 0 || self.metadata.commit().blocks > 0 || !self.links.is_empty()
+    }
+
+    /// The highest view that the record or the log mentions.
+    pub fn highest_view(&self) -> View {
+        self.links.iter().map(|link| link.view).fold(self.metadata.state.terms.oath.view, View::max)
+    }
+}
+
+/// The indexes of the blocks in a log file. A file with an absurd number gets none.
+fn log_file_range(number: u64, file_blocks: u64) -> Range<u64> {
+    number.saturating_mul(file_blocks)..number.saturating_add(1).saturating_mul(file_blocks)
+}
+
+/// The history that a rebuilding replica had yet to fetch, though some of its files may exist.
+fn unfetched_history(store: &Store, state: &State) -> Range<u64> {
+    let (Some(gap), Some(checkpoint)) = (state.terms.gap, state.terms.checkpoint) else { return 0..0 };
+    let Ok(manifest) = Manifest::read(store, checkpoint) else { return 0..checkpoint.head.blocks };
+    let mut chapters = manifest.chapters.iter().filter(|chapter| gap.has_chapter(chapter));
+    let Some(first) = chapters.next() else { return 0..0 };
+    first.start.blocks..chapters.next_back().unwrap_or(first).end.blocks
+}
+
+impl Link {
+    pub fn of(block: &LogBlock) -> Self {
+        Self {
+            head: block.head(),
+            parent: block.block().parent(),
+            first: block.stamp().first,
+            view: block.stamp().view,
+            ends_batch: block.ends_batch(),
+        }
+    }
+
+    pub fn index(&self) -> u64 {
+        self.head.blocks.saturating_sub(1)
+    }
+}

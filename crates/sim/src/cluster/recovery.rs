@@ -1,0 +1,175 @@
+//! A script as an operator who runs `mendlog recover`, with the checkers holding each report to the truth.
+
+use std::sync::Arc;
+
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_replica::recovery::{Applied, Assignment, Plan, RecoveryError, Report, Survey, Verdict};
+use mendlog_store::{Address, Block, FileName, LogBlock};
+
+use super::Cluster;
+use crate::check::{Promise, ensure};
+use crate::{Dice, Machine, Mark, SimulatedDisk, World, numbers};
+
+impl Cluster {
+    /// Surveys a stopped replica's disk, which must not be written to, and carries the survey off as a file.
+    pub fn survey(&self, replica: u8) -> Result<Survey, RecoveryError> {
+        let machine = &self.world.machines[usize::from(replica)];
+        assert!(!machine.is_up(), "replica {replica} is running");
+        let copy = Arc::new(SimulatedDisk::new(machine.image().medium, Dice::new(0)));
+        copy.drive().fuse = Some(0);
+        let survey = Survey::take(copy.clone(), Some(&self.assignment(replica)));
+        assert!(!copy.drive().dead, "a survey tried to write");
+        Survey::decode(&survey?.encode())
+    }
+
+    /// Plans a recovery from the disks of these stopped replicas.
+    pub fn plan_recovery(&self, whom: impl IntoIterator<Item = u8>) -> Result<Plan, RecoveryError> {
+        Plan::new(&whom.into_iter().map(|replica| self.survey(replica)).collect::<Result<Vec<_>, _>>()?)
+    }
+
+    /// Applies a plan to one disk. Before any replica starts, call [`accept_recovery`](Self::accept_recovery).
+    pub fn apply_recovery(&mut self, plan: &Plan, replica: u8) -> Result<Applied, RecoveryError> {
+        let applied =
+            plan.apply(self.world.machines[usize::from(replica)].disk.clone(), &self.assignment(replica));
+        self.world.tell(format_args!("plan {} is applied to r{replica}: {applied:?}", plan.token()));
+        applied
+    }
+
+    /// Checks a report's claims, and has the checkers take its kept log for the committed one from now on.
+    #[track_caller]
+    pub fn accept_recovery(&mut self, report: &Report) {
+        self.world.tell(format_args!("== recovered: {report:?}"));
+        self.world.accept_recovery(report);
+    }
+
+    /// Plans a recovery from these stopped replicas, and carries it out on all of them.
+    #[track_caller]
+    pub fn recover(&mut self, whom: impl IntoIterator<Item = u8> + Clone) -> Report {
+        let plan = self.plan_recovery(whom.clone()).expect("no plan could be made");
+        for replica in whom {
+            self.apply_recovery(&plan, replica).expect("the plan could not be applied");
+        }
+        self.accept_recovery(plan.report());
+        plan.report().clone()
+    }
+
+    /// Cuts their power, and deletes both files of their records.
+    pub fn lose_records(&mut self, whom: impl IntoIterator<Item = u8> + Clone) -> &mut Self {
+        self.crash(whom.clone()).may_be_empty(whom.clone()).tamper(whom, |drive| {
+            drive.medium.lose_file(FileName::Record);
+            drive.medium.lose_file(FileName::SpareRecord);
+        })
+    }
+
+    fn assignment(&self, replica: u8) -> Assignment {
+        // An operator's label changes when a disk is wiped, and here a replica has always run in between.
+        let label = self.world.machines[usize::from(replica)].boots();
+        Assignment { cluster: self.world.setup.cluster(), replica: ReplicaId(replica), label }
+    }
+}
+
+impl World {
+    fn accept_recovery(&mut self, report: &Report) {
+        assert!(self.those(Machine::is_up).is_empty(), "some replica is running");
+        let members: ReplicaSet = report.disks.iter().map(|disk| disk.replica).collect();
+        let before = self.truth.committed().to_vec();
+        let lost = &before[self.truth.observe_recovery(report.kept)..];
+        self.check_losses(report, lost, members);
+        self.check_dropped(report);
+        for block in self.truth.committed().iter().skip(report.committed.blocks as usize) {
+            let gone = self.losses(block, members);
+            ensure!(gone.is_empty(), Promise::Verified, "recovery keeps entries that no disk has: {gone:?}");
+        }
+
+        self.recovered = Some(report.founding);
+        if let Some(first) = lost.first() {
+            self.history.forget_from(first.stamp().first);
+            self.stopwatch.forget_from(first.stamp().first);
+        }
+        for replica in self.setup.everyone().iter() {
+            let has_files = !self.drive(replica).medium.list().is_empty();
+            let machine = self.machine(replica);
+            machine.foreign = report.left_out.contains(replica) && has_files;
+            machine.condition.old = false;
+            machine.condition.empty = !report.holders.contains(replica);
+        }
+        self.tally.reach(match report.verdict {
+            _ if !lost.is_empty() => Mark::RecoveryLostEntries,
+            Verdict::Proven { .. } => Mark::RecoveryProven,
+            Verdict::NotProven => Mark::RecoveryUnprovenButWhole,
+        });
+        if report.disks.iter().any(|disk| disk.dropped.intact_blocks > 0) {
+            self.tally.reach(Mark::RecoveryDroppedBlocks);
+        }
+        if report.recovered_before {
+            self.tally.reach(Mark::RecoveredAgain);
+        }
+    }
+
+    /// Whatever the report calls certain or proven must be so, and nothing may be lost that could have been kept.
+    fn check_losses(&self, report: &Report, lost: &[LogBlock], members: ReplicaSet) {
+        let Some(first) = lost.first() else { return };
+        let position = first.stamp().first;
+        ensure!(
+            position > report.committed.position,
+            Promise::Durable,
+            "recovery loses entry {position}, and promised all through {}",
+            report.committed.position
+        );
+        match report.verdict {
+            Verdict::Proven { old_disks_tolerated } => {
+                let old = report.witnesses.iter().filter(|it| self.machines[it.index()].condition.old);
+                ensure!(
+                    old.count() > old_disks_tolerated,
+                    Promise::Durable,
+                    "recovery loses entry {position}, though {:?} were to prove that it could not",
+                    numbers(report.witnesses)
+                );
+            }
+            Verdict::NotProven => {
+                let batch = lost.split_inclusive(LogBlock::ends_batch).next().unwrap_or(lost);
+                let is_intact = batch.iter().all(|block| !self.intact(block, members).is_empty());
+                ensure!(
+                    !is_intact || report.kept.blocks > first.index(),
+                    Promise::Durable,
+                    "recovery stops short of entry {position}, which is intact"
+                );
+            }
+        }
+    }
+
+    /// Each intact block beyond the commit point must be kept, or else be both reported and copied aside.
+    fn check_dropped(&self, report: &Report) {
+        for disk in &report.disks {
+            let medium = &self.drive(disk.replica).medium;
+            let read = |(file, index)| medium.read(file, index, 1).ok();
+            let files = medium.list().into_iter().filter(|file| matches!(file, FileName::Segment(_)));
+            let spots =
+                files.flat_map(|file| medium.written(file).into_iter().map(move |index| (file, index)));
+            for spot in spots {
+                let Some(block) = read(spot).and_then(|it| LogBlock::parse(Block::verify(it).ok()?)) else {
+                    continue;
+                };
+                let is_in_place = self.setup.geometry.place(Address::Log(block.index())) == spot
+                    && block.block().ledger() == report.founding.ledger;
+                let kept = self.truth.committed().get(block.index() as usize);
+                let is_kept = kept.is_some_and(|kept| kept.block().hash() == block.block().hash());
+                if !is_in_place || is_kept || block.index() < report.committed.blocks {
+                    continue;
+                }
+                let is_reported = disk.dropped.positions.as_ref().is_some_and(|positions| {
+                    positions.contains(&block.stamp().first) && positions.contains(&block.last())
+                });
+                let backup = FileName::Recovery(report.founding.incarnation);
+                let copy = read((backup, 1 + block.index() - report.committed.blocks));
+                ensure!(
+                    is_reported && copy.as_ref() == Some(block.block().bytes()),
+                    Promise::Durable,
+                    "recovery drops {:?} from replica {} without reporting and copying it",
+                    block.block(),
+                    disk.replica
+                );
+            }
+        }
+    }
+}
