@@ -38,6 +38,9 @@ directory. So it exits once a majority has contradicted it for 2 s, and its peer
   checkpoint, and a real backup leapt to it and took the fork for committed. Our first cure was to leap no further than
   the primary's head. That left pulls open, and backups that had stopped before the fork. Now a replica gives neither
   until a view has anchored it.
+- **That a view change was covered, since the chosen log must chain to the candidate's commit point.** All the scripted
+  stories passed. With drawn sizes and start orders, about 2% of 1,200 forks still had a view start from the forked log.
+  A candidate now compares every voter's commit point before it goes on, and all 1,200 pass.
 - **That each side should tell the operator to replace the other's disk.** The stray replica then logged that advice about
   all five real ones. Only a replica that a majority contradicts gives advice now, and only about itself.
 - **That the ledger ID in a block's header was checked everywhere.** Splicing took a sound block of another founding for the

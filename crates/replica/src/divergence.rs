@@ -12,7 +12,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Instant, ReplicaId, ReplicaSet};
-use mendlog_books::Manifest;
 use mendlog_store::{Address, BlockRef};
 use mendlog_vsr::BootId;
 
@@ -21,6 +20,7 @@ use crate::job::Finished;
 use crate::log::{Log, last_block};
 use crate::message::Body;
 use crate::peers::Gossip;
+use crate::shelf::Shelf;
 use crate::{Lane, Note, StopReason};
 
 /// The hash of one block of the sender's committed log, at the index where the receiver's commit point was.
@@ -45,6 +45,8 @@ pub(crate) struct Comparison {
 enum Source {
     /// It is the commit point in a message of the protocol. These are too many to read history for.
     Protocol,
+    /// It is the commit point in its promise to this replica, which is a candidate.
+    Promise,
     /// It is the commit point in its gossip. If it holds us for diverged, it `needs_reply` to learn otherwise.
     Gossip { needs_reply: bool },
     /// It is the reply of this boot of the peer to our gossip.
@@ -67,6 +69,8 @@ struct Peer {
     agreement: Option<(Agreement, BootId, Instant)>,
     /// Whether a job is reading our history for it.
     looking_up: bool,
+    /// The last block of a promise that history has been read for.
+    looked_up: Option<BlockRef>,
 }
 
 /// Compares this replica's committed log with each peer's.
@@ -79,7 +83,7 @@ pub(crate) struct Divergence {
 #[derive(Clone, Copy)]
 pub(crate) struct OwnLog<'a> {
     pub log: &'a Log,
-    pub manifest: Option<&'a Manifest>,
+    pub shelf: &'a Shelf,
 }
 
 impl Divergence {
@@ -115,9 +119,20 @@ impl Divergence {
         self.compare(cx, Comparison { peer: from, theirs, source }, own);
     }
 
+    /// Compares the commit point in a peer's promise with our own committed log. False while the hash that it needs
+    /// is still being read.
+    pub fn compare_promise(&mut self, cx: &mut Context, peer: ReplicaId, commit: Head, own: OwnLog) -> bool {
+        let theirs = last_block(commit);
+        self.peers[peer.index()].looked_up == Some(theirs)
+            || self.compare(cx, Comparison { peer, theirs, source: Source::Promise }, own)
+    }
+
     /// Takes the result of the job that read our history. `ours` is `None` if that could not be read.
     pub fn on_looked_up(&mut self, cx: &mut Context, comparison: Comparison, ours: Option<BlockRef>) {
         self.peers[comparison.peer.index()].looking_up = false;
+        if comparison.source == Source::Promise {
+            self.peers[comparison.peer.index()].looked_up = Some(comparison.theirs);
+        }
         if let Some(ours) = ours {
             self.conclude(cx, comparison, ours);
         }
@@ -145,15 +160,14 @@ impl Divergence {
         self.compare(cx, Comparison { peer: from, theirs: last_block(gossip.commit), source }, own);
     }
 
-    fn compare(&mut self, cx: &mut Context, comparison: Comparison, own: OwnLog) {
+    /// Gives whether all has been done that can be.
+    fn compare(&mut self, cx: &mut Context, comparison: Comparison, own: OwnLog) -> bool {
         let Comparison { peer, theirs, source } = comparison;
         let index = theirs.address.index();
         if index >= own.log.commit().blocks {
-            return;
+            return true;
         }
-        let chapters = own.manifest.map_or(&[][..], |manifest| &manifest.chapters);
-        let chapter = chapters.get(chapters.partition_point(|chapter| chapter.end.blocks <= index)).copied();
-        let checkpoint = own.manifest.map(|manifest| last_block(manifest.checkpoint.head));
+        let checkpoint = own.shelf.current.map(|checkpoint| last_block(checkpoint.head));
         if let Some(ours) = own.log.name(index).or(checkpoint.filter(|it| it.address == theirs.address)) {
             self.conclude(cx, comparison, ours);
             if let Source::Gossip { needs_reply } = source
@@ -161,14 +175,19 @@ impl Divergence {
             {
                 reply(cx, comparison, Some(ours));
             }
-        } else if let Some(chapter) = chapter.filter(|_| source != Source::Protocol)
-            && !std::mem::replace(&mut self.peers[peer.index()].looking_up, true)
-        {
+            return true;
+        }
+        let chapters = own.shelf.manifest().map_or(&[][..], |manifest| &manifest.chapters);
+        let Some(&chapter) = chapters.get(chapters.partition_point(|it| it.end.blocks <= index)) else {
+            return own.shelf.knows_tail();
+        };
+        if source != Source::Protocol && !std::mem::replace(&mut self.peers[peer.index()].looking_up, true) {
             cx.run(Lane::Read, "look up hash", move |store| {
                 let names = chapter.log_blocks(store, index..index + 1);
                 Finished::HashLookedUp(comparison, names.ok().and_then(|names| names.first().copied()))
             });
         }
+        false
     }
 
     fn conclude(&mut self, cx: &mut Context, comparison: Comparison, ours: BlockRef) {

@@ -131,6 +131,11 @@ impl Candidate {
         Verdict::Undecided
     }
 
+    /// What each replica that has promised holds for committed.
+    pub fn commits(&self) -> impl Iterator<Item = (ReplicaId, Head)> {
+        self.reports.iter().map(|(&replica, report)| (replica, report.commit))
+    }
+
     pub fn deadline(&self) -> Instant {
         self.repeater.next()
     }

@@ -278,6 +278,13 @@ impl Node {
         true
     }
 
+    /// For a candidate, what each peer that it counts holds for committed. Logs are chosen by length, so the
+    /// owner must check that the fetched one has these hashes (rule 17).
+    pub fn voters_commits(&self) -> Vec<(ReplicaId, Head)> {
+        let Role::Candidate(candidate) = &self.role else { return Vec::new() };
+        candidate.commits().filter(|&(voter, _)| voter != self.seat.me).collect()
+    }
+
     /// The answer to an [`Effect::Fetch`].
     pub fn fetched(&mut self, head: Head, intact: bool) {
         if let Role::Candidate(candidate) = &mut self.role {

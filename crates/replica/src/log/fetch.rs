@@ -103,6 +103,14 @@ impl Fetch {
         }
     }
 
+    /// Whether the log that has been fetched has another block where this one ends.
+    pub fn contradicts(&self, head: Head) -> bool {
+        let Stage::Over(Some(batches)) = &self.stage else { return false };
+        let theirs = last_block(head);
+        let mut names = batches.iter().flat_map(Batch::blocks).map(|block| block.block().name());
+        names.any(|ours| ours.address == theirs.address && ours != theirs)
+    }
+
     pub fn borrowed(&self) -> &[Damage] {
         &self.borrowed
     }

@@ -11,7 +11,7 @@ mod unreadable;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use mendlog_base::{Head, Instant, Timestamp, View};
+use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
 use mendlog_store::record::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
 use mendlog_vsr::{self as vsr, BootId, Local, Node, Office, Quorums, Timing};
@@ -22,7 +22,7 @@ use unreadable::Unreadable;
 use crate::budget::Budget;
 use crate::clocks::Clocks;
 use crate::context::Context;
-use crate::divergence::{Agreement, Divergence};
+use crate::divergence::{Agreement, Divergence, OwnLog};
 use crate::founding::Founder;
 use crate::health::Health;
 use crate::log::{Audience, Donor, Fetch, Follower, Log, Misses, Router};
@@ -282,16 +282,33 @@ impl Replica {
             self.fetch_hung = true;
         }
         loop {
-            if let Some((head, intact)) =
-                self.fetch.as_mut().and_then(|it| it.poll(&mut self.cx, &mut self.mender))
-            {
-                self.node.fetched(head, intact);
-            }
+            self.poll_fetch();
             let deadline = self.node.poll(&self.local());
             if !self.carry_out() {
                 self.cx.wake = self.cx.wake.min(deadline);
                 return;
             }
+        }
+    }
+
+    /// Lets a candidate's fetch go on. Rule 17: the log that it ends with must include, by hash, what each voter holds
+    /// for committed. Up to our own commit point that is our log, and from there on it is what has been fetched.
+    fn poll_fetch(&mut self) {
+        let Some(fetch) = &mut self.fetch else { return };
+        let own = OwnLog { log: &self.log, shelf: &self.keeper.shelf };
+        let commits = self.node.voters_commits();
+        let mut are_compared = true;
+        for &(voter, commit) in &commits {
+            are_compared &= self.divergence.compare_promise(&mut self.cx, voter, commit, own);
+        }
+        let fetched = if are_compared { fetch.poll(&mut self.cx, &mut self.mender) } else { None };
+        let has_forked = |&(voter, commit): &(ReplicaId, Head)| {
+            self.divergence.has_diverged(voter) || fetched.is_some() && fetch.contradicts(commit)
+        };
+        if commits.iter().any(has_forked) {
+            self.node.give_up();
+        } else if let Some((head, intact)) = fetched {
+            self.node.fetched(head, intact);
         }
     }
 

@@ -67,7 +67,7 @@ impl Replica {
         if !is_ours || matches!(message.body, Body::Announce(_)) {
             return false;
         }
-        let own = OwnLog { log: &self.log, manifest: self.keeper.shelf.manifest() };
+        let own = OwnLog { log: &self.log, shelf: &self.keeper.shelf };
         self.divergence.observe(&mut self.cx, from, &message.body, own);
         if self.divergence.has_diverged(from) {
             // What it said before it was found out must not be used either.

@@ -119,6 +119,11 @@ impl Shelf {
         self.log_checked && self.manifests.is_some()
     }
 
+    /// Whether the hashes of the log after the checkpoint have been learned, as far as they can be.
+    pub fn knows_tail(&self) -> bool {
+        self.log_checked
+    }
+
     /// The rule on history: a whole checkpoint, and the log from there on.
     pub fn is_checked(&self) -> bool {
         self.log_checked && self.has_whole_checkpoint()

@@ -99,6 +99,9 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
     page.gauge("catch_up_progress_ratio", "How much of a gap has been filled; 1 if there is none", caught_up);
     page.counter("scrubbed_blocks", "Blocks read back and checked", counters.scrubbed_blocks);
     page.gauge("scrub_progress_ratio", "How far the scrubber is through its round", status.scrub_progress);
+    let (foreign, diverged) = (status.foreign_peers.len() as u64, status.diverged_peers.len() as u64);
+    page.level("foreign_peers", "Peers that are ignored for having a disk of another founding", foreign);
+    page.level("diverged_peers", "Peers that are ignored for having committed other entries", diverged);
     page.level("accounts", "Accounts in the ledger", status.accounts);
     page.level("open_holds", "Holds that are neither posted, voided nor expired", status.open_holds);
     page.level("stored_bytes", "Bytes kept on the disk", status.stored_bytes);

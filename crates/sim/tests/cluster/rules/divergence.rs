@@ -5,7 +5,7 @@ use mendlog_base::ReplicaId;
 use mendlog_books::Query;
 use mendlog_ledger::{AccountId, Caller};
 use mendlog_replica::{Call, Note};
-use mendlog_sim::{Cluster, Image, Messages, Paid, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Dice, Image, Messages, Paid, Setup, micros, millis, seconds, transfer};
 use mendlog_store::FileName;
 
 use crate::cast::*;
@@ -145,4 +145,62 @@ fn rule_17_acks_of_another_log_of_the_same_length_commit_nothing() {
 
     let y = cluster.pause([C, D, E, F]).submit(A, transfer(1, 2, 100));
     cluster.settle().deliver(acks).assert_unanswered(y, millis(50));
+}
+
+/// One or two forked disks come back, with sizes, waits and restarts that are drawn from the seed.
+fn fork_at_random(seed: u64) {
+    let mut dice = Dice::new(seed);
+    let setup = Setup::draw(seed, 6, &mut dice);
+    let (mut cluster, mut copy) = (Cluster::with(setup.clone()), Cluster::with(setup));
+    for _ in 0..dice.below(3) {
+        let primary = copy.primary();
+        copy.reboot([primary]).assert_converges();
+    }
+    copy.commit(transfer(2, 1, 7));
+    copy.pass_blocks(dice.below(40)).assert_converges().run_for(seconds(1)).crash(ALL);
+    let staging = ALL.map(|replica| copy.snapshot(replica));
+    let x = cluster.pass_blocks(dice.below(40)).commit(transfer(1, 2, 100));
+    cluster.assert_converges().run_for(seconds(1));
+
+    let (forked_count, restarted_count) = (1 + dice.below(2), dice.below(7));
+    let (forked, restarted) = (dice.several(forked_count, ALL), dice.several(restarted_count, ALL));
+    cluster.crash(restarted).mount_foreign(forked.clone(), &staging);
+    for replica in dice.several(ALL.len(), ALL) {
+        cluster.start([replica]).run_for(dice.span(micros(10), millis(300)));
+    }
+    cluster.assert_served_by(cluster.all_but(forked.clone()));
+    for &replica in &forked {
+        assert_stops(&mut cluster, replica);
+        assert_not_overwritten(&cluster, replica, &staging);
+    }
+    cluster.stop(forked).assert_holds(x);
+}
+
+#[test]
+fn rule_17_forked_disks_stop_whatever_the_sizes_and_the_order_of_starts() {
+    (0..10).for_each(fork_at_random);
+}
+
+#[test]
+fn rule_17_a_candidate_that_stopped_before_the_fork_does_not_start_from_the_forked_log() {
+    let (mut cluster, mut copy) = (six(), six());
+    copy.reboot([A]).assert_converges().commit(transfer(2, 1, 7));
+    copy.pass_blocks(9).assert_converges().run_for(millis(200)).crash(ALL);
+    let x = cluster.stop([F]).commit(transfer(1, 2, 100));
+    cluster.assert_converges().run_for(millis(200)).crash(ALL);
+
+    // E has the best log by view and by length, and only F hears it.
+    cluster.mount_foreign([E], &ALL.map(|replica| copy.snapshot(replica)));
+    cluster.cut([E], [A, B, C, D]).cut([A, B, C, D], [E]).nominate(F).start(ALL).run_for(seconds(3));
+    assert_stops(cluster.heal(), E);
+    cluster.stop([E]).assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_17_a_forked_candidate_reads_its_history_before_it_counts_a_promise() {
+    let (mut cluster, x, staging) = fork(six_tiny, 2, 30, 2);
+    cluster.crash(ALL).mount_foreign([E], &staging).lose(Messages::of("gossip")).nominate(E);
+    cluster.start(ALL).run_for(seconds(3));
+    assert_stops(cluster.heal(), E);
+    cluster.stop([E]).assert_converges().assert_holds(x);
 }
