@@ -11,6 +11,7 @@ mod faults;
 mod foundings;
 mod idempotency;
 mod import;
+mod limits;
 mod load;
 mod local;
 mod mistakes;
