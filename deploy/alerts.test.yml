@@ -201,6 +201,18 @@ tests:
           - {labels: '{alertname="MendlogPrimaryUnsteady"}', value: 1}
           - {labels: '{alertname="MendlogSlowWrites"}', value: 1}
 
+  - name: A bank at its limit
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_refusals_total{cluster="h",replica="0",bank="7",reason="open_hold_limit"}', values: 0+5x30}
+      - {series: 'mendlog_refusals_total{cluster="h",replica="0",bank="8",reason="open_hold_limit"}', values: 0 1x30}
+    promql_expr_test:
+      - expr: group by (alertname, bank) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="MendlogBankAtLimit",bank="7"}', value: 1}
+
   - name: A renewal that went wrong
     interval: 1m
     input_series:

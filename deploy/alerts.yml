@@ -129,6 +129,14 @@ groups:
           summary: "{{ $labels.cluster }} is turning calls away for want of capacity."
           runbook: docs/operations.md#slow-writes
 
+      - alert: MendlogBankAtLimit
+        expr: sum by (cluster, bank, reason) (rate(mendlog_refusals_total{reason=~"open_hold_limit|transfer_rate_limit|new_client_limit"}[5m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Bank {{ $labels.bank }} keeps being refused at its {{ $labels.reason }}."
+          runbook: docs/limits.md#reading-and-changing-them
+
       - alert: MendlogPrimaryUnsteady
         expr: max by (cluster) (increase(mendlog_view_changes_total[15m])) > 10
         labels: {severity: ticket}

@@ -1,21 +1,35 @@
 """The Python client of mendlog. Start with `Client`."""
 
 from mendlog._client import Client
+from mendlog._controls import set_limit
 from mendlog._errors import Denied, Error, IdConflict, Invalid, NotFound, OutcomeUnknown, Refused, Unavailable
 from mendlog._idempotency import Receipt
 from mendlog._route import Tls
 from mendlog._transfers import hold, post, transfer, void
-from mendlog.v1.ledger_pb2 import Account, AccountState, Entry, Outcome, Transfer, TransferKind
+from mendlog.v1.ledger_pb2 import (
+    Account,
+    AccountState,
+    BankLimits,
+    Control,
+    Entry,
+    Limit,
+    Outcome,
+    Transfer,
+    TransferKind,
+)
 
 __all__ = [
     "Account",
     "AccountState",
+    "BankLimits",
     "Client",
+    "Control",
     "Denied",
     "Entry",
     "Error",
     "IdConflict",
     "Invalid",
+    "Limit",
     "NotFound",
     "Outcome",
     "OutcomeUnknown",
@@ -27,6 +41,7 @@ __all__ = [
     "Unavailable",
     "hold",
     "post",
+    "set_limit",
     "transfer",
     "void",
 ]

@@ -80,6 +80,11 @@ class Client:
         )
         return self._write(request, sent_before=False)
 
+    def apply_controls(self, controls: Iterable[api.Control]) -> list[Receipt]:
+        """Applies from 1 to 10,000 controls, such as `set_limit`, all together. Only the operator may."""
+        request = api.ApplyControlsRequest(client_id=self._id, request_number=self._next(), controls=controls)
+        return self._write(request, sent_before=False)
+
     def resolve(self, unknown: OutcomeUnknown) -> list[Receipt]:
         """Sends the very same request again. If it ran, this is its original answer; if not, it runs now."""
         return self._write(unknown.request, sent_before=True)
@@ -110,6 +115,15 @@ class Client:
         attempts = Attempts(self._route, ITEMS_PER_ENTRY * limit)
         return attempts.call("GetStatement", request, api.GetStatementResponse)
 
+    def limits(self, bank: int | None = None) -> list[api.BankLimits]:
+        """A bank's limits, and how many holds it has open.
+
+        A bank may ask only about itself, which is also what `None` gives it. For the operator, `None` gives the
+        defaults, and then every bank that has a limit of its own or an open hold.
+        """
+        request = api.GetLimitsRequest(bank=bank)
+        return list(Attempts(self._route, 1).call("GetLimits", request, api.GetLimitsResponse).banks)
+
     def read_log(self, after: int = 0, *, follow: bool = False) -> Generator[api.Entry, None, None]:
         """Each committed entry after a position, once and in order, whichever replicas fail meanwhile.
 
@@ -126,6 +140,8 @@ class Client:
     def _write(self, request: Write, *, sent_before: bool) -> list[Receipt]:
         if isinstance(request, api.CreateAccountsRequest):
             method, attempts = "CreateAccounts", Attempts(self._route, len(request.accounts))
+        elif isinstance(request, api.ApplyControlsRequest):
+            method, attempts = "ApplyControls", Attempts(self._route, len(request.controls))
         else:
             method, attempts = "CreateTransfers", Attempts(self._route, len(request.transfers))
         try:

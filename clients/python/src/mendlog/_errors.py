@@ -6,7 +6,7 @@
 
 from mendlog.v1 import ledger_pb2 as api
 
-Write = api.CreateAccountsRequest | api.CreateTransfersRequest
+Write = api.CreateAccountsRequest | api.CreateTransfersRequest | api.ApplyControlsRequest
 
 
 class Error(Exception):
