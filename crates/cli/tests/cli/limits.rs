@@ -9,7 +9,9 @@ use crate::cluster::{Cluster, Ran, eventually};
 use crate::curl;
 
 fn run_as(cluster: &Cluster, holder: &str, line: &str) -> Ran {
-    cluster.run(&format!("{line} --tls-ca certs/ca.pem --tls-cert certs/{holder}.pem --tls-key certs/{holder}.key"))
+    cluster.run(&format!(
+        "{line} --tls-ca certs/ca.pem --tls-cert certs/{holder}.pem --tls-key certs/{holder}.key"
+    ))
 }
 
 async fn set_limit(operator: &Client, bank: u32, limit: Limit, value: Option<u64>) {
@@ -34,7 +36,8 @@ async fn the_operator_limits_a_banks_holds_and_the_limit_outlasts_a_restart() {
     run_as(&cluster, "operator", "limits set --default --transfers-per-second 5000").assert_ok();
     run_as(&cluster, "bank-1", "limits set --bank 1 --open-holds 9").assert_fails(1, "only the operator");
     run_as(&cluster, "bank-2", "limits show --bank 1").assert_fails(1, "another bank's limits");
-    run_as(&cluster, "operator", "limits set --bank 1 --total-open-holds 9").assert_fails(2, "cannot be used");
+    run_as(&cluster, "operator", "limits set --bank 1 --total-open-holds 9")
+        .assert_fails(2, "cannot be used");
 
     let hold = |from, to| Transfer::hold(AccountId(from), AccountId(to), 1, Duration::from_secs(600));
     let [first, second] = ["certs/bank-1", "certs/bank-2"].map(|holder| cluster.client_as(holder));
@@ -43,12 +46,14 @@ async fn the_operator_limits_a_banks_holds_and_the_limit_outlasts_a_restart() {
     second.submit(vec![hold(2, 1), hold(2, 1), hold(2, 1)]).await.unwrap().all_accepted().unwrap();
 
     cluster.kill(cluster.all()).start(0..3).settle().await;
-    let at_replica_0 = format!("hold --from 1 --to 2 --amount 1 --timeout 1h --addresses {}", cluster.address(0));
+    let at_replica_0 =
+        format!("hold --from 1 --to 2 --amount 1 --timeout 1h --addresses {}", cluster.address(0));
     run_as(&cluster, "bank-1", &at_replica_0).assert_fails(3, "mendlog limits show");
     assert_metric(&cluster, &["mendlog_bank_open_holds{", r#"bank="2""#, "} 3"]).await;
     assert_metric(&cluster, &["mendlog_refusals_total{", r#"bank="1""#, "open_hold_limit"]).await;
 
-    let own: Value = serde_json::from_str(&run_as(&cluster, "bank-1", "limits show --json").assert_ok()).unwrap();
+    let own: Value =
+        serde_json::from_str(&run_as(&cluster, "bank-1", "limits show --json").assert_ok()).unwrap();
     assert_eq!((&own["bank"], &own["open_holds"]), (&json!(1), &json!(2)));
     assert_eq!(own["limits"][0], json!({"limit": "open_holds", "value": 2, "is_set": true}));
     assert_eq!(own["limits"][3], json!({"limit": "transfers_per_second", "value": 5000, "is_set": false}));
@@ -89,7 +94,8 @@ async fn a_bank_over_a_rate_is_told_which_and_its_client_gets_everything_through
 
     set_limit(&operator, 1, Limit::TransfersPerSecond, Some(0)).await;
     assert_eq!(send(&early), Ok(answer));
-    let Err(Error::Unknown(write)) = bank.with_deadline(Duration::from_millis(300)).pay(payment()).await else {
+    let Err(Error::Unknown(write)) = bank.with_deadline(Duration::from_millis(300)).pay(payment()).await
+    else {
         panic!("it was not refused");
     };
     assert_metric(&cluster, &["mendlog_refusals_total{", r#"bank="1""#, "transfer_rate_limit"]).await;

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::catalog::{ALL, Attack};
-use super::{HONEST, Running, cluster_of, evidence, get, peak_memory};
+use super::{HONEST, Running, cluster_of, evidence, get, ledger_floods, peak_memory};
 
 const MAX_MEMORY_MIB: u64 = 1024;
 const MAX_P99: Duration = Duration::from_millis(50);
@@ -158,6 +158,12 @@ async fn all_attacks() {
     let mut failures = Vec::new();
     for attack in [&NO_ATTACK].into_iter().chain(ALL).filter(is_chosen) {
         if !measure(attack, banks, seconds).await {
+            failures.push(attack.name);
+        }
+    }
+    println!("\nOne hostile bank against its limits, {} s each.\n", ledger_floods::SECONDS);
+    for attack in ledger_floods::ALL.iter().filter(is_chosen) {
+        if !measure(attack, 1, ledger_floods::SECONDS).await {
             failures.push(attack.name);
         }
     }

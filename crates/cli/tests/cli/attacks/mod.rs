@@ -5,6 +5,7 @@
 
 mod benchmark;
 mod catalog;
+mod ledger_floods;
 mod wire;
 
 use std::collections::BTreeMap;

@@ -46,6 +46,8 @@ pub struct Attacker {
     pub http_port: SocketAddr,
     /// An ordinary client of the whole cluster, with this bank's certificate.
     pub client: Client,
+    /// The same with the operator's certificate, for attacks that need a limit changed, or none at all.
+    pub operator: Client,
     tls: Arc<ClientConfig>,
 }
 
@@ -83,6 +85,7 @@ impl Attacker {
             peer_port: cluster.peer_address(replica).parse().unwrap(),
             http_port: cluster.http_address(replica).parse().unwrap(),
             client: cluster.client_as(&holder),
+            operator: cluster.client(),
             tls: tls.into(),
         }
     }

@@ -1,0 +1,111 @@
+//! Attacks made of well-formed requests, which only a bank's limits stop.
+//!
+//! They take seconds to reach the built-in limits, so only the benchmark runs them, with one hostile bank.
+//! `tests/cli/limits.rs` has the quick tests, with low limits.
+
+use std::time::Duration;
+
+use mendlog_client::{AccountId, Client, Control, Limit, MAX_ITEMS, Transfer, Uuid};
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::Instant;
+
+use super::catalog::Attack;
+use super::wire::{Attacker, keep_up, post};
+
+/// How long each runs. It leaves time to reach a limit, and for what was opened to expire.
+pub const SECONDS: u32 = 40;
+/// How long after its start a flood of holds falls due.
+const FALLS_DUE: Duration = Duration::from_secs(25);
+/// Full requests that an attacker has in flight.
+const IN_FLIGHT: usize = 4;
+
+/// The hostile bank is bank 2. It pays bank 3, so that the honest bank's feed stays short.
+const FROM: AccountId = AccountId(2);
+const TO: AccountId = AccountId(3);
+
+pub const ALL: &[Attack] = &[
+    // Holds of 1p for 30 days, as fast as they are taken.
+    Attack {
+        name: "hold_flood",
+        has_certificate: true,
+        reasons: &["open_hold_limit"],
+        run: |attacker| {
+            let hold = || Transfer::hold(FROM, TO, 1, Duration::from_secs(30 * 24 * 3600));
+            Box::pin(async move { flood(&attacker.client, usize::MAX, hold).await })
+        },
+    },
+    // A few more holds than the bank may have, all of which fall due in the same second.
+    Attack {
+        name: "expiry_flood",
+        has_certificate: true,
+        reasons: &["open_hold_limit"],
+        run: |attacker| Box::pin(expiry_flood(attacker.client, 2_080_000)),
+    },
+    // The operator has no limit.
+    Attack {
+        name: "expiry_flood_by_the_operator",
+        has_certificate: false,
+        reasons: &[],
+        run: |attacker| Box::pin(expiry_flood(attacker.operator, 3_000_000)),
+    },
+    // Full requests of payments, from a bank whose rate the operator has lowered.
+    Attack {
+        name: "transfer_flood",
+        has_certificate: true,
+        reasons: &["transfer_rate_limit"],
+        run: |attacker| Box::pin(transfer_flood(attacker)),
+    },
+    // Every request under a new client ID.
+    Attack {
+        name: "client_id_flood",
+        has_certificate: true,
+        reasons: &["new_client_limit"],
+        run: |attacker| Box::pin(client_id_flood(attacker)),
+    },
+];
+
+/// Sends about `count` transfers in full requests.
+async fn flood(client: &Client, count: usize, transfer: impl Fn() -> Transfer) {
+    let sender = async || {
+        for _ in 0..count / MAX_ITEMS / IN_FLIGHT {
+            client.submit((0..MAX_ITEMS).map(|_| transfer()).collect()).await.ok();
+        }
+    };
+    futures::future::join_all((0..IN_FLIGHT).map(|_| sender())).await;
+}
+
+async fn expiry_flood(client: Client, count: usize) {
+    let due = Instant::now() + FALLS_DUE;
+    let timeout = || (due - Instant::now()).max(Duration::from_secs(1));
+    flood(&client, count, || Transfer::hold(FROM, TO, 1, timeout())).await;
+}
+
+async fn transfer_flood(attacker: Attacker) {
+    let limit = Control::SetLimit {
+        bank: Some(attacker.bank),
+        limit: Limit::TransfersPerSecond,
+        value: Some(50_000),
+    };
+    attacker.operator.apply_controls(vec![limit]).await.unwrap().all_accepted().unwrap();
+    flood(&attacker.client, usize::MAX, || Transfer::new(FROM, TO, 1)).await
+}
+
+async fn client_id_flood(attacker: Attacker) {
+    keep_up(48, |_| async {
+        let mut wire = attacker.connect().await?;
+        loop {
+            let transfer =
+                json!({"id": Uuid::new_v4(), "debitAccount": FROM, "creditAccount": TO, "amount": 1});
+            let body =
+                json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "transfers": [transfer]}).to_string();
+            let method = "mendlog.v1.LedgerService/CreateTransfers";
+            wire.write_all(&post(method, "application/json", body.len(), body.as_bytes())).await?;
+            wire.flush().await?;
+            if wire.read(&mut [0; 4096]).await? == 0 {
+                return Ok(());
+            }
+        }
+    })
+    .await
+}
