@@ -34,6 +34,7 @@ machine that was shared with other work, so compare them within a table only.
 | [bulk-rate.md](bulk-rate.md) | What bounds full batches, and the bytes that each transfer costs |
 | [catch-up-budget.md](catch-up-budget.md) | How fast a late replica may fetch |
 | [overload.md](overload.md) | Too much work, greedy neighbours and slow replicas |
+| [bank-limits.md](bank-limits.md) | One bank's holds, which could exhaust memory and delay everyone's expiries |
 | [large-reads.md](large-reads.md) | A flood of large look-ups, and the statement that waited behind it |
 | [stalls.md](stalls.md) | A starved cluster that kept changing its primary |
 | [backlog.md](backlog.md) | Why the largest bank never caught up after a storm of faults |

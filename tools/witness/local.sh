@@ -51,6 +51,11 @@ on "${all[*]}" found 6
 recorder=$!
 
 sleep 2
+# Limits that the banks reach, so that they are checked through all the faults.
+limit() { "$MENDLOG" limits set --addresses "$addresses" "$@" >/dev/null; }
+limit --bank 1 --open-holds 20
+limit --bank 2 --transfers-per-second 200
+limit --default --total-open-holds 150 --reserved-holds 40
 on 4 copy
 fault "$(primary)" kill 1 start
 fault "$(primary)" freeze 2 thaw

@@ -45,6 +45,9 @@ func digest(e *api.Entry) uint64 {
 	for _, text := range [...]string{e.ClientId, a.GetCurrency(), t.GetId(), t.GetHoldId(), t.GetReference()} {
 		bytes = append(append(bytes, text...), 0)
 	}
+	if control := e.GetControl(); control != nil {
+		bytes = append(bytes, encode(control)...)
+	}
 	if t.GetLinked() {
 		bytes = append(bytes, 1)
 	}
@@ -74,14 +77,15 @@ type Model struct {
 	banks    map[ID][]uint32         // the banks that have used each ID
 	holds    map[HoldName]*api.Entry // the open ones
 	ownHolds map[SentID]bool         // the same, by who placed them
-	undo     []func()                // of the chain under way
-	total    uint64                  // that it has moved or held, if it is a bank's
+	limits   Limits
+	undo     []func() // of the chain under way
+	total    uint64   // that it has moved or held, if it is a bank's
 }
 
 func NewModel(entries uint64) *Model {
 	return &Model{
 		accounts: map[uint64]*api.AccountState{}, owners: make(map[SentID]uint64, entries), banks: map[ID][]uint32{},
-		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]bool{},
+		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]bool{}, limits: NewLimits(),
 	}
 }
 
@@ -92,6 +96,9 @@ func (m *Model) Run(entries []*api.Entry) []api.Outcome {
 	for i, entry := range entries {
 		if account := entry.GetAccount(); account != nil {
 			outcomes[i] = m.open(account)
+		} else if change := entry.GetControl().GetSetLimit(); change != nil {
+			m.limits.set(change)
+			outcomes[i] = accepted
 		} else if !m.claim(entry) {
 			outcomes[i] = duplicate
 		} else if refused < 0 {
@@ -191,6 +198,9 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 			return api.Outcome_OUTCOME_OVERFLOW
 		}
 	}
+	if holds && m.limits.refusesHold(sender) {
+		return api.Outcome_OUTCOME_TOO_MANY_HOLDS
+	}
 	if holds && m.holds[holdName(t)] != nil {
 		return api.Outcome_OUTCOME_HOLD_ID_IN_USE
 	}
@@ -215,6 +225,7 @@ func (m *Model) reserve(hold *api.Entry) {
 	m.accounts[t.DebitAccount].Held += t.Amount
 	m.holds[holdName(t)] = hold
 	m.ownHolds[SentID{hold.SenderBank, idOf(t.Id)}] = true
+	m.limits.count(hold.SenderBank, 1)
 }
 
 func (m *Model) release(hold *api.Entry) {
@@ -222,6 +233,7 @@ func (m *Model) release(hold *api.Entry) {
 	m.accounts[t.DebitAccount].Held -= t.Amount
 	delete(m.holds, holdName(t))
 	delete(m.ownHolds, SentID{hold.SenderBank, idOf(t.Id)})
+	m.limits.count(hold.SenderBank, -1)
 }
 
 // Owners gives the positions of the entries that own an ID, whoever sent them, oldest first.

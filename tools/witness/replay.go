@@ -134,6 +134,9 @@ func (r *Replay) apply(entries []*api.Entry) {
 		if entry.Outcome != outcome {
 			r.Break(Rules, "the outcome should be %v: %v", outcome, entry)
 		}
+		if outcome == api.Outcome_OUTCOME_TOO_MANY_HOLDS {
+			r.Count("log: holds refused at a limit", 1)
+		}
 		if account := entry.GetAccount(); outcome == accepted && account != nil && r.clients[entry.ClientId] {
 			r.statements[account.Id] = []uint64{}
 		}

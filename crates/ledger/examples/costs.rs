@@ -160,6 +160,8 @@ impl Bench {
         posts.chunks(BATCH).for_each(|batch| posting.time(batch.len(), || self.apply(batch)));
         posting.report("post half, in any order");
 
+        // A position stands for a microsecond, so this passes every deadline.
+        self.next = self.next + 60_000_000;
         while self.ledger.hold_count() > 0 {
             expiring.time(BATCH, || {
                 let due = self.ledger.due(Timestamp(u64::MAX), BATCH);
