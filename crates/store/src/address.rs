@@ -81,6 +81,11 @@ pub enum FileName {
     Record,
     /// The record again, written when anything but the head changes.
     SpareRecord,
+    /// Log blocks that are being written over damaged ones: part of the first one's hash, and how many there are.
+    Repair {
+        first: u64,
+        blocks: u16,
+    },
     Segment(u64),
     Volume(VolumeName),
     /// What a recovery replaced and dropped, named by the incarnation that it began. It is never removed.
@@ -92,6 +97,7 @@ impl fmt::Display for FileName {
         match self {
             Self::Record => write!(f, "record"),
             Self::SpareRecord => write!(f, "record-spare"),
+            Self::Repair { first, blocks } => write!(f, "repair-{first:016x}-{blocks}"),
             Self::Segment(number) => write!(f, "log-{number:08}"),
             Self::Recovery(incarnation) => write!(f, "recovery-{incarnation:x}"),
             Self::Volume(VolumeName { kind, first, end }) => write!(f, "{}-{first:08}-{end:08}", kind.word()),
@@ -110,6 +116,10 @@ impl FromStr for FileName {
         let parse = || match *text.split('-').collect::<Vec<_>>() {
             ["record"] => Some(Self::Record),
             ["record", "spare"] => Some(Self::SpareRecord),
+            ["repair", first, blocks] => Some(Self::Repair {
+                first: u64::from_str_radix(first, 16).ok()?,
+                blocks: blocks.parse().ok()?,
+            }),
             ["log", number] => Some(Self::Segment(number.parse().ok()?)),
             ["recovery", incarnation] => Some(Self::Recovery(u64::from_str_radix(incarnation, 16).ok()?)),
             [word, first, end] => {

@@ -19,6 +19,7 @@ mod geometry;
 mod lineage;
 mod memory;
 pub mod record;
+mod repair;
 mod splice;
 mod store;
 mod volume;

@@ -197,41 +197,7 @@ impl Store {
         self.flush_blocks(blocks)
     }
 
-    /// [`write`](Self::write), for blocks of which some may be there already. Those are only flushed, since a power
-    /// cut can destroy a block that is being written, and this may be its only intact copy.
-    ///
-    /// It must not be used to try a failed write again: what a failed flush has lost may still read back whole.
-    pub fn rewrite(&self, blocks: &[Block]) -> io::Result<()> {
-        for run in blocks.chunk_by(|a, b| is_next(a.address(), b.address())) {
-            let mut rest = run;
-            while let Some(first) = rest.first() {
-                let (row, later) = rest.split_at(rest.len().min(self.stride_from(first.address())));
-                self.write_unflushed(&self.lacking(row))?;
-                rest = later;
-            }
-        }
-        self.flush_blocks(blocks)
-    }
-
-    /// Those of some neighbours in one file that do not read back as they should be.
-    fn lacking(&self, row: &[Block]) -> Vec<Block> {
-        let (file, offset) = self.0.geometry.place(row[0].address());
-        let found = self.0.disk.read(file, offset, row.len());
-        let is_there = |nth: usize, block: &Block| match &found {
-            Ok(bytes) => bytes.get(nth * BLOCK_SIZE..(nth + 1) * BLOCK_SIZE) == Some(&block.bytes()[..]),
-            // One unreadable sector must not hide its neighbours.
-            Err(_) => {
-                self.0.disk.read(file, offset + nth as u64, 1).is_ok_and(|bytes| bytes == block.bytes())
-            }
-        };
-        row.iter()
-            .enumerate()
-            .filter(|&(nth, block)| !is_there(nth, block))
-            .map(|(_, it)| it.clone())
-            .collect()
-    }
-
-    fn flush_blocks(&self, blocks: &[Block]) -> io::Result<()> {
+    pub(crate) fn flush_blocks(&self, blocks: &[Block]) -> io::Result<()> {
         let mut files: Vec<_> = blocks.iter().map(|block| self.0.geometry.place(block.address()).0).collect();
         files.dedup();
         files.into_iter().try_for_each(|file| self.0.disk.flush(file))?;
@@ -248,7 +214,7 @@ impl Store {
         files.into_iter().try_for_each(|segment| self.0.disk.flush(segment))
     }
 
-    fn write_unflushed(&self, blocks: &[Block]) -> io::Result<()> {
+    pub(crate) fn write_unflushed(&self, blocks: &[Block]) -> io::Result<()> {
         self.0.written.fetch_add((blocks.len() * BLOCK_SIZE) as u64, Ordering::Relaxed);
         for mut run in blocks.chunk_by(|a, b| is_next(a.address(), b.address())) {
             while let Some(first) = run.first() {
@@ -300,7 +266,7 @@ impl Store {
     }
 
     /// How many blocks one call may cover without leaving the file.
-    fn stride_from(&self, address: Address) -> usize {
+    pub(crate) fn stride_from(&self, address: Address) -> usize {
         let segment = u64::from(self.0.geometry.segment_blocks);
         match address {
             Address::Log(index) => STRIDE.min((segment - index % segment) as usize),
@@ -316,6 +282,6 @@ fn padded(bytes: &[u8]) -> Bytes {
     block.into()
 }
 
-fn is_next(first: Address, second: Address) -> bool {
+pub(crate) fn is_next(first: Address, second: Address) -> bool {
     first.index().checked_add(1).is_some_and(|next| first.at(next) == second)
 }

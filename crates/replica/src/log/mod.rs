@@ -373,10 +373,12 @@ impl Log {
         }
         self.writing = true;
         let first = &self.recent[self.written];
-        let may_be_there = !self.failed && (!first.extends || first.batch.start() < self.debris_end);
+        let fills_hole = !first.extends;
+        let after_failure = self.failed;
         self.writing_end = first.batch.start() + blocks.len() as u64;
         cx.run(Lane::Log, "append", move |store| {
-            let written = if may_be_there { store.rewrite(&blocks) } else { store.write(&blocks) };
+            let written =
+                if fills_hole { store.repair(&blocks, after_failure) } else { store.write(&blocks) };
             Finished::Appended(written.map(|()| hashes))
         });
     }

@@ -312,16 +312,16 @@ impl Mender {
             return;
         }
         let urgent = blocks.iter().any(|block| self.wants.get(&block.name()).is_some_and(|want| want.urgent));
-        // A read may have failed for a moment only, and a block's ancestors are fetched whether they are bad or not.
         let is_damage =
             |block: &Block| self.wants.get(&block.name()).is_some_and(|it| it.cause == Cause::Damage);
-        let may_be_there = !self.has_failed_write && blocks.iter().any(is_damage);
+        let is_repair = blocks.iter().any(is_damage);
+        let after_failure = self.has_failed_write;
         cx.run(if urgent { Lane::Read } else { Lane::Background }, "mend", move |store| {
             if urgent {
                 // Into the cache, so that whoever is waiting can go on even if this sector never holds anything again.
                 blocks.iter().for_each(|block| store.unpin(block));
             }
-            let written = if may_be_there { store.rewrite(&blocks) } else { store.write(&blocks) };
+            let written = if is_repair { store.repair(&blocks, after_failure) } else { store.write(&blocks) };
             Finished::Mended(blocks.iter().map(Block::name).collect(), written)
         });
     }

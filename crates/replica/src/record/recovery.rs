@@ -1,6 +1,7 @@
 //! Works out a replica's state from its disk, at a start and in the offline tools (rules 2 and 14).
 //!
-//! It reads the record, and then the log beyond the record's head. It changes nothing. A read that fails is never
+//! It reads the record, and then the log beyond the record's head. It overwrites nothing but the damage that an
+//! interrupted repair was about to. A read that fails is never
 //! taken for a blank block or an absent file: if the outcome could depend on one, [`Recovered::obstacle`] says so,
 //! and the replica waits (see `replica/unreadable.rs`).
 
@@ -10,14 +11,15 @@ use std::sync::Arc;
 
 use mendlog_base::{Head, ReplicaId, View};
 use mendlog_store::record::{self, Doubt, Reading};
-use mendlog_store::{Address, Disk, FileName, Flaw, LogBlock, MAX_BATCH_BLOCKS, Store};
+use mendlog_store::{Address, Block, Disk, FileName, Flaw, LedgerId, LogBlock, MAX_BATCH_BLOCKS, Store};
 
 use super::{FLUSH_ATTEMPTS, OpenError, Record, State};
 use crate::Cluster;
 use crate::log::WRITE_BLOCKS;
 use crate::recovery::LogOrigin;
 
-/// How far beyond a certain head the log is read. One write can be unrecorded at a crash, and this is the largest.
+/// How far beyond a certain head whole batches are looked for. One write can be unrecorded at a crash, and this
+/// is the largest.
 const UNRECORDED_BLOCKS: u64 = (WRITE_BLOCKS + MAX_BATCH_BLOCKS) as u64;
 /// Blocks read at a time.
 const STRIDE: u64 = 256;
@@ -34,7 +36,7 @@ pub(crate) struct Recovered {
     pub debris_end: u64,
     /// Where the log came from, on a disk that has no record.
     pub logged: LogOrigin,
-    /// Set if `state` is worse than it might be had every read succeeded. It names a read that failed.
+    /// Set if `state` might have been better, or not ours, had every read succeeded. It names a read that failed.
     pub obstacle: Option<String>,
 }
 
@@ -86,20 +88,25 @@ fn recover_once(disk: &Arc<dyn Disk>, cluster: &Cluster, me: ReplicaId) -> Resul
     let reading = read_record(&**disk)?;
     let decoded = Record::decode(&reading).and_then(|(record, _)| record.expect_owner(cluster, me));
     let is_foreign = !matches!(decoded, Ok(_) | Err(OpenError::NoRecord));
-    if reading.could_be_outvoted && (is_foreign || reading.has_strays) {
-        let cause = first_error(&reading).unwrap_or_default();
-        return Err(io::Error::other(format!("it is not clear whose directory this is, as {cause}")).into());
+    let unclear_owner = first_error(&reading)
+        .filter(|_| reading.could_be_outvoted && (is_foreign || reading.has_strays))
+        .map(|cause| format!("it is not clear whose directory this is, as {cause}"));
+    if let Some(cause) = unclear_owner.clone().filter(|_| is_foreign) {
+        return Err(io::Error::other(cause).into());
     }
     match decoded {
         Ok(record) => {
             let store = Store::new(disk.clone(), record.state.terms.membership.ledger(), cluster.geometry, 0);
+            store.finish_repairs()?;
             let attempt = || resolve_durably(record.state, reading.clone(), &store);
-            Ok((1..FLUSH_ATTEMPTS).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)?)
+            let found = (1..FLUSH_ATTEMPTS).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)?;
+            Ok(Recovered { obstacle: unclear_owner.or(found.obstacle), ..found })
         }
         Err(OpenError::NoRecord) => {
             let (logged, log_error) = LogOrigin::read(&**disk, cluster.geometry)?;
             let obstacle = first_error(&reading).or(log_error);
-            Ok(Recovered { reading, logged, obstacle, ..Recovered::unknown() })
+            let debris_end = log_end(&Store::new(disk.clone(), LedgerId::NONE, cluster.geometry, 0), 0)?;
+            Ok(Recovered { reading, debris_end, logged, obstacle, ..Recovered::unknown() })
         }
         Err(error) => Err(error),
     }
@@ -182,6 +189,29 @@ fn log_files(store: &Store, within: Range<u64>) -> io::Result<Vec<Range<u64>>> {
     Ok(store.disk().list()?.into_iter().filter_map(blocks).filter(|blocks| !blocks.is_empty()).collect())
 }
 
+/// Up to a stride of the log from `first`, within one file. It fails if that file cannot be opened.
+fn survey(store: &Store, first: u64, file: &Range<u64>) -> io::Result<Vec<Result<Block, Flaw>>> {
+    let found = store.survey(Address::Log(first), STRIDE.min(file.end - first) as usize);
+    if found.iter().any(|block| matches!(block, Err(Flaw::Unreadable))) {
+        store.disk().check_access(store.geometry().place(Address::Log(first)).0)?;
+    }
+    Ok(found)
+}
+
+/// The index after the last block of any log file that is not blank, or `from` if that is more.
+fn log_end(store: &Store, from: u64) -> io::Result<u64> {
+    for file in log_files(store, from..u64::MAX)?.iter().rev() {
+        for first in (0..(file.end - file.start).div_ceil(STRIDE)).rev().map(|nth| file.start + nth * STRIDE)
+        {
+            let found = survey(store, first, file)?;
+            if let Some(last) = found.iter().rposition(|block| !matches!(block, Err(Flaw::Absent))) {
+                return Ok(first + last as u64 + 1);
+            }
+        }
+    }
+    Ok(from)
+}
+
 /// What the log's files hold beyond the recorded head.
 struct Tail {
     /// The recorded head, or the end of a later batch of the log view.
@@ -202,17 +232,14 @@ impl Tail {
     /// If it is `in_doubt`, every file is read to its end. Since the log view was raised, all growth has been that
     /// view's, and a view has only one log. So a block with its stamp vouches for itself, whatever is missing before.
     fn scan(store: &Store, recorded: Head, view: Option<View>, in_doubt: bool) -> io::Result<Self> {
-        let end = if in_doubt { u64::MAX } else { recorded.blocks.saturating_add(UNRECORDED_BLOCKS) };
-        let mut tail =
-            Self { head: recorded, damage_end: 0, used_end: recorded.blocks, last_unreadable: None };
+        let used_end = log_end(store, recorded.blocks)?;
+        let end =
+            if in_doubt { used_end } else { used_end.min(recorded.blocks.saturating_add(UNRECORDED_BLOCKS)) };
+        let mut tail = Self { head: recorded, damage_end: 0, used_end, last_unreadable: None };
         let mut chain = recorded;
         for file in log_files(store, recorded.blocks..end)? {
             for first in file.clone().step_by(STRIDE as usize) {
-                let found = store.survey(Address::Log(first), STRIDE.min(file.end - first) as usize);
-                if found.iter().any(|block| matches!(block, Err(Flaw::Unreadable))) {
-                    store.disk().check_access(store.geometry().place(Address::Log(first)).0)?;
-                }
-                for (block, index) in found.into_iter().zip(first..) {
+                for (block, index) in survey(store, first, &file)?.into_iter().zip(first..) {
                     let Some(block) = tail.note(index, block.map(LogBlock::parse)) else { continue };
                     let follows = index == chain.blocks && block.block().parent() == chain.hash;
                     if Some(block.stamp().view) == view && (follows || in_doubt) {
@@ -230,12 +257,10 @@ impl Tail {
     /// Accounts for one block, and gives it back if it is sound.
     fn note(&mut self, index: u64, found: Result<Option<LogBlock>, Flaw>) -> Option<LogBlock> {
         match found {
-            Err(Flaw::Absent) => return None,
             Err(Flaw::Unreadable) => (self.damage_end, self.last_unreadable) = (index + 1, Some(index)),
+            Ok(_) | Err(Flaw::Absent) => {}
             Err(_) => self.damage_end = index + 1,
-            Ok(_) => {}
         }
-        self.used_end = index + 1;
         found.ok()?
     }
 

@@ -5,7 +5,7 @@
 //! stays up, refuses calls, sends nothing, and reads the disk again until one of these holds:
 //!
 //! - The failed reads no longer matter. It starts as usual.
-//! - They have gone on for [`PATIENCE`] attempts, though the files open and the disk takes a write. It then starts on
+//! - They have gone on for [`PATIENCE`], though the files open and the disk takes a write. It then starts on
 //!   what it can read. If that leaves it empty, its peers must also be a trusted set without it (rule 3), so that
 //!   the cluster never depends on a record that was given up.
 
@@ -23,11 +23,12 @@ use crate::message::Body;
 use crate::record::{Recovered, recover};
 use crate::{Config, Lane, Message, Note, Now, OpenError, StopReason};
 
-/// The rest between two attempts. Each costs a dozen reads or so.
+/// The rest between two attempts.
 const RETRY_PERIOD: Duration = Duration::from_millis(100);
-/// How many attempts in a row must meet bad sectors before those are taken to be bad for good: ten seconds' worth.
-/// It counts attempts and not time, so that a paused process does not run out of patience.
-const PATIENCE: u32 = 100;
+/// How long sectors must stay unreadable before they are taken to be bad for good.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The most that one attempt counts toward that, so that a paused process does not give up after two.
+const LONGEST_ATTEMPT: Duration = Duration::from_secs(1);
 
 /// The state of a start that is waiting for its disk.
 pub(super) struct Unreadable {
@@ -35,8 +36,10 @@ pub(super) struct Unreadable {
     disk: Arc<dyn Disk>,
     /// What the last attempt could not do.
     cause: String,
-    /// Attempts in a row in which the files opened, and some of their sectors could not be read.
-    bad_sector_attempts: u32,
+    /// For how long the files have opened, and some of their sectors have not been readable.
+    bad_for: Duration,
+    /// When the last attempt ended.
+    attempted_at: Instant,
     /// When the next attempt is due, or `None` while one is under way.
     retry_at: Option<Instant>,
     /// What each peer last said of itself, and when.
@@ -54,7 +57,15 @@ impl Unreadable {
     pub fn new(cx: &mut Context, config: Config, disk: Arc<dyn Disk>, cause: String) -> Self {
         cx.note(Note::Unreadable(cause.clone()));
         let retry_at = Some(cx.now + RETRY_PERIOD);
-        Self { config, disk, cause, bad_sector_attempts: 0, retry_at, peers: Default::default() }
+        Self {
+            config,
+            disk,
+            cause,
+            bad_for: Duration::ZERO,
+            attempted_at: cx.now,
+            retry_at,
+            peers: Default::default(),
+        }
     }
 
     /// Starts an attempt if one is due.
@@ -63,7 +74,7 @@ impl Unreadable {
             return;
         }
         let (disk, cluster, me) = (self.disk.clone(), self.config.cluster.clone(), cx.me);
-        let is_out_of_patience = self.bad_sector_attempts >= PATIENCE;
+        let is_out_of_patience = self.bad_for >= PATIENCE;
         cx.run(Lane::Record, "recover", move |_| {
             let is_final = is_out_of_patience && record::probe(&*disk).is_ok();
             Finished::Recovered(Box::new(Attempt { found: recover(&disk, &cluster, me), is_final }))
@@ -100,11 +111,11 @@ impl Unreadable {
                 let Some(cause) = found.obstacle.clone().filter(|_| !may_give_up) else {
                     return Ok(Some(found));
                 };
-                self.bad_sector_attempts = self.bad_sector_attempts.saturating_add(1);
+                self.bad_for += (cx.now - self.attempted_at).min(LONGEST_ATTEMPT);
                 cause
             }
             Err(OpenError::Io(error)) => {
-                self.bad_sector_attempts = 0;
+                self.bad_for = Duration::ZERO;
                 error.to_string()
             }
             Err(error) => return Err(error),
@@ -113,6 +124,7 @@ impl Unreadable {
             cx.note(Note::Unreadable(cause.clone()));
         }
         self.cause = cause;
+        self.attempted_at = cx.now;
         self.retry_at = Some(cx.now + RETRY_PERIOD);
         Ok(None)
     }

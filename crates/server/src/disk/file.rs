@@ -68,6 +68,7 @@ impl OpenFile {
         let inode = file.metadata()?.ino();
         let pattern = match name {
             FileName::Segment(_) => Pattern::Log { length: Mutex::new(0) },
+            FileName::Repair { .. } => Pattern::Volume,
             FileName::Record | FileName::SpareRecord => Pattern::Record { cached: open()? },
             FileName::Volume(_) | FileName::Recovery(_) => Pattern::Volume,
         };

@@ -205,7 +205,10 @@ impl Disk for FileDisk {
     }
 
     fn list(&self) -> io::Result<Vec<FileName>> {
-        let mut files: Vec<_> = self.directory.names()?.iter().filter_map(|name| name.parse().ok()).collect();
+        let cannot_list =
+            |error: io::Error| io::Error::new(error.kind(), format!("cannot list the files: {error}"));
+        let names = self.directory.names().map_err(cannot_list)?;
+        let mut files: Vec<_> = names.iter().filter_map(|name| name.parse().ok()).collect();
         files.sort();
         Ok(files)
     }

@@ -7,8 +7,8 @@ use mendlog_store::{BLOCK_SIZE, FileName};
 use super::nemesis::{Nemesis, Plan};
 use crate::{Cluster, Condition, Ending, Fault, Files, Outage, SECTOR_SIZE, World, is_record};
 
-/// The most reads that one outage fails. A replica takes sectors for bad after a hundred attempts at a start, each of
-/// which makes at least four reads, so this is an outage that it must sit out.
+/// The most reads that one outage fails. A starting replica makes more in the ten seconds after which it takes
+/// sectors for bad, so this is an outage that it must sit out.
 const MOST_FAILED_READS: u64 = 300;
 
 impl Nemesis {

@@ -381,7 +381,8 @@ impl Medium {
 
     /// Whether the record or the log has any damage that no power cut did.
     pub(crate) fn has_damage_besides_ruin(&self) -> bool {
-        let files = self.files.iter().filter(|(name, _)| !matches!(name, FileName::Volume(_)));
+        let files =
+            self.files.iter().filter(|(name, _)| is_record(**name) || matches!(name, FileName::Segment(_)));
         let is_damaged = |slot: &Slot| !slot.ruined && (slot.unreadable || slot.actual != slot.intended);
         files.into_iter().any(|(_, file)| file.missing || file.slots.values().any(is_damaged))
     }

@@ -3,8 +3,10 @@
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Operation;
-use mendlog_replica::{Config, Lane, Note, Now, OpenError, Replica, StopReason};
-use mendlog_sim::{Cluster, Fault, Files, Harm, Medium, Outage, SECTOR_SIZE, Setup, Spot, is_record};
+use mendlog_replica::{Call, Config, Lane, Note, Now, OpenError, Replica, StopReason};
+use mendlog_sim::{
+    Cluster, Fault, Files, Harm, Medium, Messages, Outage, SECTOR_SIZE, Setup, Spot, is_record,
+};
 use mendlog_sim::{millis, seconds, transfer};
 use mendlog_store::{BLOCK_SIZE, FileName, record};
 
@@ -82,7 +84,7 @@ fn a_few_seconds_of_failed_reads_do_not_cost_a_replica_its_record_while_its_peer
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
 
-    cluster.crash([F]).outage([F], failing_reads(Files::Any)).start([F]).run_for(seconds(8));
+    cluster.crash([F]).outage([F], failing_reads(Files::Record)).start([F]).run_for(seconds(8));
     cluster.outage([F], None).assert_converges().assert_holds(x);
 }
 
@@ -157,6 +159,38 @@ fn power_cuts_that_ruin_every_write_in_flight_on_every_disk_cost_nothing() {
 }
 
 #[test]
+fn the_log_is_not_written_while_the_record_is_in_flight() {
+    let mut cluster = six();
+    let x = cluster.stall([F], Lane::Record).commit(transfer(1, 2, 100));
+    let y = cluster.settle().commit(transfer(1, 2, 100));
+
+    assert!(cluster.settle().world.find_entry(ReplicaId(F), y.position).is_none());
+    cluster.unstall([F], Lane::Record).assert_converges().assert_holds(x).assert_holds(y);
+}
+
+#[test]
+fn a_stray_sector_beside_unreadable_ones_delays_a_start_and_does_not_stop_it() {
+    let mut cluster = six();
+    let peers = cluster.snapshot(A).medium;
+    cluster.crash([F]).tamper([F], |drive| copy_sectors(&peers, &mut drive.medium, SLOTS[0], 8));
+    for slot in [SLOTS[2], SLOTS[4]] {
+        cluster.damage_block([F], slot, Harm::Unreadable);
+    }
+
+    cluster.start([F]).assert_mends();
+}
+
+#[test]
+fn a_slow_disk_with_bad_sectors_runs_out_of_patience_in_time() {
+    let mut cluster = Cluster::led_by(A, Setup { disk_latency: millis(2), ..Setup::of(6) });
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().crash([F]).may_be_empty([F]).damage_with([F], x.position, Harm::Unreadable);
+    SLOTS[..4].iter().for_each(|&slot| _ = cluster.damage_block([F], slot, Harm::Unreadable));
+
+    cluster.start([F]).assert_mends().assert_holds(x);
+}
+
+#[test]
 fn what_one_power_cut_left_beyond_the_head_does_not_make_a_replica_unsure_after_the_next() {
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
@@ -186,6 +220,27 @@ fn a_block_that_reads_back_whole_is_not_written_over_by_its_repair() {
         cluster.outage([0], None).crash_after([0], 1).run_for(seconds(2)).crash([0]);
         cluster.start([0]).assert_serves().assert_holds(x);
     }
+}
+
+#[test]
+fn a_power_cut_in_the_repair_of_a_spliced_block_does_not_take_the_last_copies_of_its_entries() {
+    let mut ruined = 0;
+    for calls in 0..12 {
+        let mut cluster = Cluster::with(Setup { seed: calls.into(), ..Setup::of(3) });
+        let first =
+            cluster.commit_all([1, 2].map(|amount| Operation::Transfer(transfer(1, 2, amount)))).first;
+        cluster.pass_blocks(2).assert_converges().run_for(millis(200));
+        cluster.damage([A], first).damage([B, C], first + 1);
+
+        // A has the last of the second entry. The power fails before its peers can hear of its repair.
+        cluster.tamper([A], |drive| drive.medium.ruins_writes = true).crash_after([A], calls % 4);
+        cluster.lose(Messages::of("give").from([A])).call(A, Call::Scrub);
+        cluster.run_for(millis(300)).crash([A, B, C]).heal();
+
+        cluster.start([A, B, C]).assert_mends();
+        ruined += cluster.world.tally.injected(Fault::RuinedWrite);
+    }
+    assert!(ruined > 0);
 }
 
 /// X is committed on A to D, in a log of several files. All are down, and C and D have lost the file `record`.

@@ -97,6 +97,8 @@ struct Faults {
     stray_reads: usize,
     /// So many of the next flushes fail, and lose what they were to cover.
     flushes: usize,
+    /// But so many pass first.
+    good_flushes: usize,
     unflushed: Vec<(FileName, u64)>,
 }
 
@@ -133,6 +135,9 @@ impl Disk for FallibleDisk {
     fn flush(&self, file: FileName) -> io::Result<()> {
         let mut faults = self.faults.lock();
         let covered: Vec<_> = faults.unflushed.extract_if(.., |place| place.0 == file).collect();
+        if spend(&mut faults.good_flushes).is_err() {
+            return Ok(());
+        }
         spend(&mut faults.flushes)
             .inspect_err(|_| covered.into_iter().for_each(|place| self.tamper(place, |bytes| bytes.fill(0))))
     }

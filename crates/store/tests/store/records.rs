@@ -1,6 +1,6 @@
 //! The record says what it last said, or else says how much it may have forgotten.
 
-use mendlog_store::record::{self, Change, Doubt};
+use mendlog_store::record::{self, Change, DirectoryId, Doubt, Writer};
 use mendlog_store::{BLOCK_SIZE, Disk, FileName};
 
 use crate::{FallibleDisk, flip};
@@ -161,4 +161,25 @@ fn a_read_that_fails_once_is_no_damage() {
     let disk = disk_after(&[]);
     disk.faults.lock().reads = 1;
     assert_eq!(record::read(&disk).damaged, []);
+}
+
+/// A failed flush of this disk destroys what it covered, as a power cut may.
+#[test]
+fn no_series_of_destroyed_writes_costs_more_than_one_pair_of_twins() {
+    const CUTS: u32 = 4;
+    for history in 0..3usize.pow(CUTS) {
+        let disk = disk_after(&[]);
+        disk.faults.lock().flushes = 1;
+        record::write(&disk, 4, &[4; 100], Change::Growth).unwrap_err();
+
+        for good_flushes in (0..CUTS).map(|cut| history / 3usize.pow(cut) % 3) {
+            let mut writer = Writer::resume(&record::read(&disk), DirectoryId(1));
+            disk.faults.lock().good_flushes = good_flushes;
+            disk.faults.lock().flushes = 1;
+            while writer.write(&disk, &[9; 100], Change::Other).is_ok() {}
+
+            let reading = record::read(&disk);
+            assert_eq!((reading.damaged.len(), reading.doubt == Doubt::Anything), (2, false), "{history}");
+        }
+    }
 }

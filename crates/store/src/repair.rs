@@ -1,0 +1,108 @@
+//! Writing blocks over damaged ones without putting what is left of them at risk.
+//!
+//! A power cut can destroy a block that is being written. If every replica's copy of a log block is damaged, each may
+//! hold the last of some entry, and they all repair it at about the same time. So a repair writes only the blocks that
+//! are really bad, and first saves the new ones in a file of its own, from which the next start finishes the job.
+
+use std::io;
+
+use bytes::Bytes;
+
+use crate::store::is_next;
+use crate::{Address, BLOCK_SIZE, Block, FileName, Store};
+
+impl Store {
+    /// Makes these blocks durable in their places, where damaged or intact copies of them may be.
+    ///
+    /// `after_failure` says that an earlier write failed. What a failed flush has lost may still read back whole,
+    /// so every block is then written.
+    pub fn repair(&self, blocks: &[Block], after_failure: bool) -> io::Result<()> {
+        let mut to_write = Vec::new();
+        let mut to_save = Vec::new();
+        for (block, found) in blocks.iter().zip(self.read_places(blocks)) {
+            if !after_failure && found.as_ref() == Some(block.bytes()) {
+                continue;
+            }
+            to_write.push(block.clone());
+            // A volume can be made again from the log, and a blank block has nothing to lose.
+            let is_blank = found.is_some_and(|bytes| bytes.iter().all(|&byte| byte == 0));
+            if matches!(block.address(), Address::Log(_)) && !is_blank {
+                to_save.push(block.clone());
+            }
+        }
+        let saved = self.save(&to_save)?;
+        self.write_unflushed(&to_write)?;
+        self.flush_blocks(blocks)?;
+        if let Some(file) = saved {
+            // If this fails, the next start finds nothing to finish, and removes it.
+            self.disk().remove(file).ok();
+        }
+        Ok(())
+    }
+
+    /// Finishes the repairs that a crash interrupted. Nothing else may be using the store.
+    pub fn finish_repairs(&self) -> io::Result<()> {
+        for file in self.disk().list()? {
+            let FileName::Repair { blocks: count, .. } = file else { continue };
+            let reads: Vec<_> = (0..count.into()).map(|index| self.disk().read(file, index, 1)).collect();
+            let is_readable = reads.iter().all(Result::is_ok);
+            let saved = reads.into_iter().filter_map(|bytes| Block::verify(bytes.ok()?).ok());
+            let saved: Vec<Block> = saved.filter(|block| block.ledger() == self.ledger()).collect();
+            // A sound block in its place is the same one, or one that the replica has yet to judge.
+            let is_unsound = |block: &&Block| self.survey(block.address(), 1)[0].is_err();
+            let unfinished: Vec<Block> = saved.iter().filter(is_unsound).cloned().collect();
+            // A killed process may have flushed neither this file nor the blocks that it had put in place.
+            self.disk().flush(file)?;
+            match self.write_unflushed(&unfinished).and_then(|()| self.flush_blocks(&saved)) {
+                Ok(()) if is_readable => self.disk().remove(file)?,
+                Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
+                // What could not be read or put in place now may be needed at the next start.
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Flushes a copy of some blocks to a new file, and gives its name. A full disk goes without, as its repair must
+    /// not wait for room.
+    fn save(&self, blocks: &[Block]) -> io::Result<Option<FileName>> {
+        let Some(first) = blocks.first() else { return Ok(None) };
+        let count = u16::try_from(blocks.len()).map_err(io::Error::other)?;
+        let file = FileName::Repair { first: first.hash().short(), blocks: count };
+        // An earlier try may have saved them and then spoiled their places, so that this file is all there is.
+        let bytes: Vec<Bytes> = blocks.iter().map(|block| block.bytes().clone()).collect();
+        let is_saved = self.disk().read(file, 0, bytes.len()).is_ok_and(|found| found == bytes.concat());
+        let written = if is_saved { Ok(()) } else { self.disk().write(file, 0, &bytes) };
+        match written.and_then(|()| self.disk().flush(file)) {
+            Ok(()) => Ok(Some(file)),
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(Some(file)),
+            Err(error) => {
+                // After a failed flush it could read back whole, and not be on the disk.
+                self.disk().remove(file).ok();
+                Err(error)
+            }
+        }
+    }
+
+    /// The bytes in each block's place, or `None` where they cannot be read. Neighbours are read together.
+    fn read_places(&self, blocks: &[Block]) -> Vec<Option<Bytes>> {
+        let mut found = Vec::with_capacity(blocks.len());
+        for mut run in blocks.chunk_by(|a, b| is_next(a.address(), b.address())) {
+            while let Some(first) = run.first() {
+                let (file, offset) = self.geometry().place(first.address());
+                let count = run.len().min(self.stride_from(first.address()));
+                let row = self.disk().read(file, offset, count);
+                found.extend((0..count).map(|nth| match &row {
+                    Ok(row) => {
+                        let rest = row.slice(row.len().min(nth * BLOCK_SIZE)..);
+                        Some(rest.slice(..rest.len().min(BLOCK_SIZE)))
+                    }
+                    // One unreadable sector must not hide its neighbours.
+                    Err(_) => self.disk().read(file, offset + nth as u64, 1).ok(),
+                }));
+                run = &run[count..];
+            }
+        }
+        found
+    }
+}
