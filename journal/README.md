@@ -23,6 +23,7 @@ machine that was shared with other work, so compare them within a table only.
 |---|---|
 | [accounts-in-memory.md](accounts-in-memory.md) | Finding, growing and saving 40 million accounts without stopping payments |
 | [id-index.md](id-index.md) | Recognizing any transfer ID at any age, in under 2 bytes of memory each |
+| [transfer-id-ownership.md](transfer-id-ownership.md) | Giving each bank its own IDs, and a payment sent again its first outcome |
 | [retries.md](retries.md) | Giving a late retry its first answer, with no sessions |
 | [statements.md](statements.md) | A page of an account's history, for the cost of that page |
 | [checkpoints.md](checkpoints.md) | Identical checkpoints from replicas that work at their own pace |

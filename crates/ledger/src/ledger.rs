@@ -122,6 +122,10 @@ impl Ledger {
     /// A hold may be the operator's or the debit account's bank's, so this must wait for the accounts.
     #[inline]
     fn prefetch_holds<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) {
+        let mut transfers = transfers.peekable();
+        if transfers.peek().is_none() {
+            return;
+        }
         let mut names = [(Caller::Operator, TransferId::NIL); 2 * WINDOW];
         let mut count = 0;
         for transfer in transfers {

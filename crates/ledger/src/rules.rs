@@ -127,7 +127,8 @@ impl Ledger {
         refuse_if(payer.account.currency != payee.account.currency, Outcome::CurrencyMismatch)?;
 
         let moves = matches!(kind, TransferKind::Immediate | TransferKind::Post { .. });
-        let closed = self.hold_to_close(occasion, kind, debit, credit)?;
+        let closed =
+            kind.closes().map(|hold| self.hold_to_close(occasion, kind, hold, debit, credit)).transpose()?;
         if let Some(hold) = closed {
             let fits = if moves { amount <= hold.amount } else { amount == hold.amount };
             refuse_if(!fits, Outcome::HoldMismatch)?;
@@ -166,21 +167,20 @@ impl Ledger {
         holds.find(|hold| (hold.debit, hold.credit) == (debit, credit))
     }
 
-    /// The hold that a post, void or expiry names. `None` for a transfer of another kind.
-    #[inline]
+    /// The hold that a post, void or expiry names.
     fn hold_to_close(
         &self,
         occasion: Occasion,
         kind: TransferKind,
+        id: TransferId,
         debit: Slot,
         credit: Slot,
-    ) -> Result<Option<&Hold>, Outcome> {
-        let Some(id) = kind.closes() else { return Ok(None) };
+    ) -> Result<&Hold, Outcome> {
         let is_expiry = matches!(kind, TransferKind::Expire { .. });
         match self.hold_between(id, debit, credit) {
             // The hold that was due has been closed, and the other sender has placed one under its ID since.
             Some(hold) if is_expiry && hold.turn.deadline > occasion.time => Err(Outcome::HoldNotOpen),
-            Some(hold) => Ok(Some(hold)),
+            Some(hold) => Ok(hold),
             // Only a hold's sender is told that the accounts are wrong. Anyone else would learn that the ID is used.
             None if !is_expiry && self.holds.get(occasion.caller, id).is_some() => Err(Outcome::HoldMismatch),
             None => Err(Outcome::HoldNotOpen),
