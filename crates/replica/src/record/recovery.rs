@@ -11,7 +11,9 @@ use std::sync::Arc;
 
 use mendlog_base::{Head, ReplicaId, View};
 use mendlog_store::record::{self, Doubt, Reading};
-use mendlog_store::{Address, Block, Disk, FileName, Flaw, LedgerId, LogBlock, MAX_BATCH_BLOCKS, Store};
+use mendlog_store::{
+    Address, BLOCK_SIZE, Block, Disk, FileName, Flaw, LedgerId, LogBlock, MAX_BATCH_BLOCKS, Store,
+};
 
 use super::{FLUSH_ATTEMPTS, OpenError, Record, State};
 use crate::Cluster;
@@ -269,6 +271,11 @@ impl Tail {
         // With one file lost, the next may be too. That would leave a log that stops exactly at the end of a file.
         let fills_last_file = self.used_end.is_multiple_of(store.geometry().segment_blocks.into());
         if reading.has_only_spares() && fills_last_file {
+            return true;
+        }
+        // Files are written in whole blocks, so one that ends within the next block has been truncated.
+        let (file, offset) = store.geometry().place(Address::Log(self.used_end));
+        if store.disk().read(file, offset, 1).is_ok_and(|bytes| (1..BLOCK_SIZE).contains(&bytes.len())) {
             return true;
         }
         // A log that lacks the recorded head's own block has been cut off, unless that block is yet to be fetched.

@@ -384,7 +384,9 @@ impl Medium {
         let files =
             self.files.iter().filter(|(name, _)| is_record(**name) || matches!(name, FileName::Segment(_)));
         let is_damaged = |slot: &Slot| !slot.ruined && (slot.unreadable || slot.actual != slot.intended);
-        files.into_iter().any(|(_, file)| file.missing || file.slots.values().any(is_damaged))
+        // A file that is cut in a block's padding has lost only zeros, and that block all the same.
+        let is_cut = |file: &File| !file.length.is_multiple_of(BLOCK);
+        files.into_iter().any(|(_, file)| file.missing || is_cut(file) || file.slots.values().any(is_damaged))
     }
 
     /// Leaves each block of the record that a power cut destroyed as it was before that write.

@@ -285,6 +285,20 @@ fn a_log_that_has_lost_its_last_file_is_not_taken_for_a_shorter_one() {
     cluster.start([A, B]).assert_converges().assert_holds(x);
 }
 
+#[test]
+fn a_log_that_is_cut_off_within_a_block_is_not_taken_for_a_shorter_one() {
+    let mut cluster = six();
+    let x = cluster.stop([E, F]).pass_blocks(3).commit(transfer(1, 2, 100));
+    let (file, index) = cluster.world.find_entry(ReplicaId(C), x.position).unwrap().0;
+    cluster.settle().crash([A, B, C, D]).may_be_empty([C, D]).tamper([C, D], |drive| {
+        drive.medium.lose_file(FileName::Record);
+        drive.medium.truncate(file, index * BLOCK_SIZE as u64 + 1000);
+    });
+
+    cluster.start([C, D, E, F]).run_for(seconds(5)).assert_refuses_writes();
+    cluster.start([A, B]).assert_converges().assert_holds(x);
+}
+
 /// Copies the first so many sectors of a block from one disk to another.
 fn copy_sectors(from: &Medium, to: &mut Medium, spot: Spot, sectors: usize) {
     let stray = &from.intended(spot).unwrap()[..sectors * SECTOR_SIZE];
