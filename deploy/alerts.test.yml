@@ -213,6 +213,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="MendlogBankAtLimit",bank="7"}', value: 1}
 
+  - name: A hostile bank and a stranger, beside a bank that is only unlucky
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_refusals_total{cluster="h",replica="0",bank="7",reason="memory_quota"}', values: 0+600x30}
+      - {series: 'mendlog_refusals_total{cluster="h",replica="0",bank="8",reason="unavailable"}', values: 0+600x30}
+      - {series: 'mendlog_refusals_total{cluster="h",replica="0",bank="none",reason="handshake_queue_full"}', values: 0+6000x30}
+      - {series: 'mendlog_bank_memory_bytes{cluster="h",replica="0",bank="7"}', values: 3.5e8x30}
+    promql_expr_test:
+      - expr: group by (alertname, bank) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="MendlogBankMisbehaving",bank="7"}', value: 1}
+          - {labels: '{alertname="MendlogBankMemoryShort"}', value: 1}
+          - {labels: '{alertname="MendlogHandshakeFlood"}', value: 1}
+
   - name: A renewal that went wrong
     interval: 1m
     input_series:

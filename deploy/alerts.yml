@@ -137,6 +137,32 @@ groups:
           summary: "Bank {{ $labels.bank }} keeps being refused at its {{ $labels.reason }}."
           runbook: docs/limits.md#reading-and-changing-them
 
+      - alert: MendlogBankMisbehaving
+        expr: >
+          sum by (cluster, bank, reason) (rate(mendlog_refusals_total{bank!~"none|operator",
+          reason=~"memory_.*|.*_connections|.*_rate|.*_too_large|open_calls|open_feeds|http.*"}[5m])) > 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Bank {{ $labels.bank }} keeps being refused by {{ $labels.cluster }}, for {{ $labels.reason }}."
+          runbook: docs/operations.md#a-bank-that-does-harm
+
+      - alert: MendlogBankMemoryShort
+        expr: sum by (cluster, replica) (mendlog_bank_memory_bytes{bank!="operator"}) > 320 * 1024 * 1024
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Banks hold so much memory on replica {{ $labels.replica }} that every bank's quota is reduced."
+          runbook: docs/operations.md#a-bank-that-does-harm
+
+      - alert: MendlogHandshakeFlood
+        expr: sum by (cluster, replica) (rate(mendlog_refusals_total{bank="none"}[5m])) > 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Callers without a valid certificate keep connecting to replica {{ $labels.replica }}."
+          runbook: docs/operations.md#a-bank-that-does-harm
+
       - alert: MendlogPrimaryUnsteady
         expr: max by (cluster) (increase(mendlog_view_changes_total[15m])) > 10
         labels: {severity: ticket}
