@@ -23,7 +23,7 @@ evaluation:
 
 # Hostile banks and strangers against six replicas. docs/security.md tells of it.
 attacks:
-	cargo test --release --locked --package mendlog --test cli attacks::benchmark -- --ignored --nocapture
+	cargo test --release --locked --package mendlog --test cli attacks::benchmark -- --ignored --nocapture --test-threads 1
 
 planted-bugs:
 	scripts/planted-bugs.sh

@@ -81,6 +81,7 @@ pub struct HandshakeQueue {
     shared: Arc<Shared>,
     /// A connection that is evicted holds its descriptor until its task has run.
     descriptors: Arc<Semaphore>,
+    accepted: usize,
     complaints: Muffler<()>,
 }
 
@@ -149,7 +150,8 @@ impl HandshakeQueue {
                 paid_until,
                 metrics,
             }),
-            descriptors: Arc::new(Semaphore::new(capacity)),
+            descriptors: Arc::new(Semaphore::new(capacity + batch_size(capacity))),
+            accepted: 0,
             complaints: Muffler::new(1, Duration::from_secs(10)),
         }
     }
@@ -173,9 +175,12 @@ impl HandshakeQueue {
     }
 
     async fn permit(&mut self, address: IpAddr) -> HandshakePermit {
-        if self.shared.pending.lock().count >= self.capacity {
-            // Let those that have spoken leave the silent stage first.
+        self.accepted += 1;
+        if self.accepted.is_multiple_of(batch_size(self.capacity)) {
+            // Let those that have spoken leave the silent stage, and those that were evicted close their sockets.
             tokio::task::yield_now().await;
+        }
+        {
             let mut pending = self.shared.pending.lock();
             if pending.count >= self.capacity {
                 pending.evict();
@@ -190,6 +195,12 @@ impl HandshakeQueue {
         let id = pending.insert(key, evicted.clone());
         HandshakePermit { shared: self.shared.clone(), key, id, evicted, _descriptor }
     }
+}
+
+/// How many connections are accepted between handshakes. Under a flood, accepting must be the faster of the two,
+/// or honest callers would wait behind the flood in the kernel's backlog.
+fn batch_size(capacity: usize) -> usize {
+    capacity.div_ceil(8)
 }
 
 /// One IPv6 host can use a whole /64.
@@ -274,6 +285,10 @@ impl HandshakePermit {
                 let mut paid_until = self.shared.paid_until.lock().await;
                 if let Some(time) = paid_until.filter(|&time| time > Instant::now()) {
                     tokio::time::sleep_until(time).await;
+                } else {
+                    // Let the other handshakes line up. Without this they would run in the order of their
+                    // arrival, and a flood would be ahead of everyone.
+                    tokio::task::yield_now().await;
                 }
                 let before = thread_time();
                 let poll = futures::poll!(&mut handshake);
@@ -317,7 +332,6 @@ fn thread_time() -> Duration {
 mod tests {
     use std::future::{pending, ready};
 
-    use futures::FutureExt;
     use futures::future::join_all;
 
     use super::*;
@@ -390,14 +404,14 @@ mod tests {
         let (mut queue, mut flood) = (queue(16).await, Vec::new());
         let honest = admit(&mut queue, HONEST, &mut flood).await;
         let mut started = admit(&mut queue, FLOOD, &mut flood).await;
-        assert!(started.take_turns(pending::<()>()).now_or_never().is_none());
+        started.move_to(Stage::Started).unwrap();
 
         for _ in 0..100 {
             let permit = admit(&mut queue, FLOOD, &mut flood).await;
             flood.push(permit);
             assert!(!is_evicted(&honest) && !is_evicted(&started));
         }
-        assert_eq!(flood.len(), 14);
+        assert_eq!(flood.iter().filter(|permit| !is_evicted(permit)).count(), 14);
     }
 
     #[tokio::test]
@@ -432,5 +446,18 @@ mod tests {
         let ended = join_all(permits.iter_mut().map(|permit| permit.take_turns(handshake()))).await;
         assert!(ended[19] >= Some(20 * COST * TIME_SHARE));
         assert!(ended[20] < ended[2], "the honest source waited for the whole flood");
+    }
+
+    #[tokio::test]
+    async fn sources_take_turns_even_while_there_is_time_to_spare() {
+        let (mut queue, order) = (queue(64).await, Arc::new(Mutex::new(Vec::new())));
+        let mut handshakes = tokio::task::JoinSet::new();
+        for source in [FLOOD; 20].into_iter().chain([HONEST]) {
+            let (mut permit, order) = (queue.permit(source.into()).await, order.clone());
+            handshakes.spawn(async move { permit.take_turns(async { order.lock().push(source) }).await });
+        }
+        handshakes.join_all().await;
+
+        assert!(order.lock()[..3].contains(&HONEST));
     }
 }

@@ -5,6 +5,7 @@
 //! 50 ms in all, and what is trimmed must be faulted in again. So a replica that has room is left alone, and one
 //! that is near what `docs/capacity.md` allows it is trimmed often.
 
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -12,6 +13,7 @@ use futures::executor::block_on;
 use mendlog_replica::Status;
 
 use crate::Handle;
+use crate::rpc::Connections;
 
 /// The allowance: so much, and more for each account or open hold, and for each entry.
 const BASE_BYTES: u64 = 512 << 20;
@@ -25,11 +27,14 @@ const SLACK_BYTES: u64 = 16 << 20;
 const CALM_PERIOD: Duration = Duration::from_millis(200);
 const TIGHT_PERIOD: Duration = Duration::from_millis(5);
 
-pub fn spawn_trimmer(replica: Handle) -> io::Result<()> {
+/// The allowance grows by what banks have lately held. Their quota bounds that, and otherwise they could stall
+/// every thread by making the replica trim.
+pub fn spawn_trimmer(replica: Handle, connections: Arc<Connections>) -> io::Result<()> {
     let watch = move || {
         let mut trimmed_to = 0;
         while let Some(resident) = resident_bytes() {
-            let exceeds = |allowed| resident + MARGIN_BYTES > allowed;
+            let exceeds =
+                |allowed| resident + MARGIN_BYTES > allowed + connections.recent_bank_memory() as u64;
             let tight = exceeds(BASE_BYTES) && exceeds(allowance(&block_on(replica.status())));
             trimmed_to = resident.min(trimmed_to);
             if tight && resident > trimmed_to + SLACK_BYTES {

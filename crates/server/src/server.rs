@@ -102,7 +102,7 @@ impl Server {
         );
         let client_threads = client_threads.map_or_else(usual_client_threads, |threads| threads.get().into());
         let replies = rpc::start(house, client_threads, client_listener, &runtimes.handshakes)?;
-        runtimes.bulk.spawn(connections.keep_reclaiming());
+        runtimes.bulk.spawn(connections.clone().keep_reclaiming());
         let live = runtimes.live.clone();
         let links =
             Links::start(&config, &peers, security, peer_listener, runtimes, handle.clone(), monitor.clone());
@@ -115,7 +115,7 @@ impl Server {
         }
         spawn_warmers()?;
         spawn_janitor(disk, config.tuning.reserve_bytes)?;
-        crate::heap::spawn_trimmer(handle.clone())?;
+        crate::heap::spawn_trimmer(handle.clone(), connections)?;
         Driver::new(replica, clock, handle.clone(), links, replies).spawn(&live)?;
         Ok(Self { handle, address })
     }

@@ -5,19 +5,25 @@
 //! of `mendlog_refusals_total` and of the log's `Refused` lines. `docs/operations.md` lists the reasons.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use mendlog_ledger::{Caller, Outcome};
 use mendlog_replica::Reply;
 use parking_lot::Mutex;
 
+use crate::muffler::Muffler;
+
 /// Further banks share the label `other`, which bounds the size of a scrape whatever the CA signs.
 const MAX_LABELLED_BANKS: usize = 2048;
 
 /// A caller gets one log line for each reason in this time.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+/// In an outage every bank is refused for the same reason. So each reason gets 20 lines, and then one a second.
+static LINES: LazyLock<Mutex<Muffler<&'static str>>> =
+    LazyLock::new(|| Mutex::new(Muffler::new(20, Duration::from_secs(1))));
 
 /// The metrics of every caller that has connected since the replica started.
 pub struct Callers {
@@ -32,6 +38,8 @@ pub struct Callers {
 pub struct CallerMetrics {
     /// The value of the `bank` label.
     pub label: String,
+    /// Connections on which it has authenticated, whether or not they were then admitted.
+    pub handshakes: AtomicU64,
     /// Requests, reads and pages of the log that the replica has answered.
     pub answers: AtomicU64,
     /// Entries in those answers that the ledger accepted.
@@ -127,6 +135,7 @@ impl CallerMetrics {
         if refusals.last_line.is_some_and(|last| now < last + LOG_INTERVAL) {
             return None;
         }
+        LINES.lock().admit(reason, now)?;
         refusals.last_line = Some(now);
         Some(refusals.count - std::mem::replace(&mut refusals.count_at_last_line, refusals.count))
     }
@@ -151,6 +160,12 @@ mod tests {
         assert_eq!(bank.count_refusal("rare", now), Some(1));
         assert_eq!(bank.count_refusal("flood", now + LOG_INTERVAL), Some(100));
         assert_eq!(bank.refusals(), [("flood", 101), ("rare", 1)]);
+    }
+
+    #[test]
+    fn a_reason_that_every_bank_meets_does_not_fill_the_log() {
+        let now = Instant::now();
+        assert_eq!((0..900).filter_map(|_| CallerMetrics::new("7").count_refusal("outage", now)).count(), 20);
     }
 
     #[test]

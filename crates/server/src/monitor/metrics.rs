@@ -157,6 +157,7 @@ fn callers(page: &mut Page, monitor: &Monitor) {
         }
         page.0.register(name, help, family);
     };
+    counter("bank_handshakes", "Connections on which a bank has authenticated", 1.0, |it| &it.handshakes);
     counter("bank_answers", "Requests, reads and pages of the log answered", 1.0, |it| &it.answers);
     counter("bank_accepted_entries", "Entries acknowledged as accepted", 1.0, |it| &it.accepted_entries);
     counter("bank_refused_entries", "Entries logged with another outcome", 1.0, |it| &it.refused_entries);

@@ -18,7 +18,7 @@ use mendlog_replica::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::quota::{BANKS_POOL_BYTES, Charge, MINIMUM_QUOTA, MemoryPool, MemoryQuota, OPERATOR_POOL_BYTES};
+use super::quota::{BANKS_POOL_BYTES, Charge, MemoryPool, MemoryQuota, NEVER_RECLAIMED, OPERATOR_POOL_BYTES};
 use super::{MAX_HEADER_BYTES, Visitor, encode};
 use crate::monitor::CallerMetrics;
 
@@ -28,11 +28,14 @@ const MAX_CONNECTIONS: u64 = 16_384;
 /// One connection carries a bank's whole traffic, so this allows for 64 of its machines at one replica.
 const MAX_BANK_CONNECTIONS: usize = 64;
 
-/// The TLS and HTTP buffers of a bank's connection.
-const CONNECTION_BYTES: usize = 96 << 10;
+/// A bank's first few connections are charged for what their TLS and HTTP buffers usually take, so that all the
+/// banks fit. Any more are charged for the most that those can take.
+const USUAL_CONNECTIONS: usize = 6;
+const USUAL_CONNECTION_BYTES: usize = 64 << 10;
+const FULL_CONNECTION_BYTES: usize = 192 << 10;
 
-/// A bank can open all its connections four times at once, and then 100 a second.
-const HANDSHAKES: Rate = Rate { per_second: 100, burst: 4 * MAX_BANK_CONNECTIONS as u32 };
+/// A bank can open all its connections four times at once, and then 50 a second.
+const HANDSHAKES: Rate = Rate { per_second: 50, burst: 4 * MAX_BANK_CONNECTIONS as u32 };
 
 /// Over all of a bank's connections. A stream is one call, however many requests it carries.
 const MAX_BANK_CALLS: usize = 2048;
@@ -44,8 +47,14 @@ const CALL_BYTES: usize = 12 << 10;
 const HEADER_COST: usize = 6;
 
 /// Pings, resets, window updates and the like, over all of a bank's connections. gRPC clients send up to two for
-/// each round trip. Beyond this rate the connection is not read for a while.
+/// each round trip. Beyond this rate its connections are not read for a while.
 const CONTROL_FRAMES: Rate = Rate { per_second: 20_000, burst: 2 * MAX_BANK_CALLS as u32 };
+
+/// A refused call counts as this many control frames, so a bank that keeps being refused is read more slowly.
+const REFUSED_CALL_FRAMES: u32 = 10;
+
+/// A bank that is disconnected for its use of memory cannot connect for this long, or it would start again at once.
+const COOLING_OFF: Duration = Duration::from_secs(2);
 
 /// How often to look whether the banks' pool needs memory back.
 const RECLAIM_PERIOD: Duration = Duration::from_millis(50);
@@ -55,6 +64,7 @@ pub struct Connections {
     capacity: usize,
     banks_pool: Arc<MemoryPool>,
     operator_pool: Arc<MemoryPool>,
+    recent_bank_memory: AtomicUsize,
     register: Mutex<Register>,
 }
 
@@ -110,6 +120,7 @@ impl Connections {
             capacity: MAX_CONNECTIONS.min(open_files / 3) as usize,
             banks_pool: MemoryPool::new(BANKS_POOL_BYTES),
             operator_pool: MemoryPool::new(OPERATOR_POOL_BYTES),
+            recent_bank_memory: 0.into(),
             register: Mutex::default(),
         })
     }
@@ -117,6 +128,11 @@ impl Connections {
     /// How many are open.
     pub fn count(&self) -> usize {
         self.register.lock().count
+    }
+
+    /// The most that the banks have lately held together. It halves in about half a minute.
+    pub fn recent_bank_memory(&self) -> usize {
+        self.recent_bank_memory.load(Relaxed)
     }
 
     /// What each caller that has ever connected holds now.
@@ -147,13 +163,16 @@ impl Connections {
             limits: Arc::new(BankLimits::new(now)),
             open: BTreeMap::new(),
         });
+        metrics.handshakes.fetch_add(1, Relaxed);
+        let bytes =
+            if own.open.len() < USUAL_CONNECTIONS { USUAL_CONNECTION_BYTES } else { FULL_CONNECTION_BYTES };
         let (quota, buffers) = match caller {
             Caller::Operator => (self.operator_pool.quota(metrics), None),
             Caller::Bank(_) if !own.limits.handshakes.lock().try_take(now) => {
                 metrics.refused("handshake_rate");
                 return None;
             }
-            Caller::Bank(_) => (own.quota.clone(), Some(own.quota.charge(CONNECTION_BYTES)?)),
+            Caller::Bank(_) => (own.quota.clone(), Some(own.quota.charge(bytes)?)),
         };
         let visitor = Visitor { caller, quota, limits: own.limits.clone() };
 
@@ -181,6 +200,8 @@ impl Connections {
     pub async fn keep_reclaiming(self: Arc<Self>) {
         loop {
             tokio::time::sleep(RECLAIM_PERIOD).await;
+            let faded = self.recent_bank_memory() / 1024 * 1023;
+            self.recent_bank_memory.store(faded.max(self.banks_pool.used()), Relaxed);
             self.reclaim();
         }
     }
@@ -198,7 +219,7 @@ impl Connections {
         holders.sort_by_key(|&(held, _)| std::cmp::Reverse(held));
         let mut being_freed = 0;
         for (held, bank) in holders {
-            if held <= MINIMUM_QUOTA || !self.banks_pool.needs_reclaiming(being_freed) {
+            if held <= NEVER_RECLAIMED || !self.banks_pool.needs_reclaiming(being_freed) {
                 break;
             }
             being_freed += held;
@@ -211,6 +232,7 @@ impl Register {
     fn close_all(&mut self, caller: Caller, reason: &'static str) {
         if let Some(own) = self.callers.get_mut(&caller).filter(|own| !own.open.is_empty()) {
             own.metrics.refused(reason);
+            own.limits.handshakes.lock().empty_until(Instant::now() + COOLING_OFF);
             self.count -= std::mem::take(&mut own.open).len();
         }
     }
@@ -291,6 +313,7 @@ impl OpenCall {
             encode::refusal(Refusal::Overloaded)
         };
         call.charge.set(bytes);
+        visitor.limits.spend_control_frames(REFUSED_CALL_FRAMES, Instant::now());
         (call, Err(refusal))
     }
 }
@@ -327,6 +350,10 @@ impl TokenBucket {
         self.full_at = self.full_at.max(now) + self.time_to_earn(tokens);
         let debt = (self.full_at - now).checked_sub(self.time_to_earn(self.rate.burst))?;
         Some(now + debt)
+    }
+
+    fn empty_until(&mut self, time: Instant) {
+        self.full_at = time + self.time_to_earn(self.rate.burst);
     }
 
     /// Takes a token if there is one.
@@ -384,8 +411,19 @@ mod tests {
         };
 
         assert_eq!(flood(GREEDY, now), (256, 64));
-        assert_eq!(flood(GREEDY, now + Duration::from_secs(1)), (100, 64));
+        assert_eq!(flood(GREEDY, now + Duration::from_secs(1)), (50, 50));
         assert_eq!(flood(Caller::Operator, now), (5000, 5000));
+    }
+
+    #[test]
+    fn a_bank_that_is_disconnected_cannot_come_straight_back() {
+        let connections = Connections::within(u64::MAX);
+        let (before, mut slot) = (Instant::now(), connect(&connections, GREEDY).unwrap());
+        connections.disconnect(GREEDY, "memory_overdraft");
+
+        assert!(!is_open(&mut slot));
+        assert!(connections.register(GREEDY, Arc::default(), before + COOLING_OFF / 2).is_none());
+        assert!(connections.register(GREEDY, Arc::default(), Instant::now() + 2 * COOLING_OFF).is_some());
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use buffa::{DecodeOptions, Message};
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use connectrpc::ConnectError;
 use futures::future::RemoteHandle;
 use futures::{Stream, StreamExt};
@@ -25,6 +25,7 @@ use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 
 use super::back_room::{BULKY_BYTES, BackRoom};
 use super::dispatch::Dispatcher;
+use super::frames::PINNED_BUFFER_BYTES;
 use super::pipeline::Pipeline;
 use super::quota::{Charge, FREE_BYTES};
 use super::{MAX_DECODED_BYTES, MAX_MESSAGE, Visitor, decode, encode};
@@ -36,9 +37,6 @@ const PREFIX: usize = 5;
 
 /// Answers share a buffer of this size, and a frame is sent once it holds as much.
 const ANSWER_BYTES: usize = 4096;
-
-/// What a bank's stream holds between messages: a frame with the buffer that it arrived in, and some answers.
-const STREAM_BYTES: usize = (32 << 10) + 2 * ANSWER_BYTES;
 
 /// What gRPC escapes in the text of an error, besides all that is not ASCII.
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
@@ -71,7 +69,8 @@ struct Requests<B> {
     /// The start of a message that spans frames.
     gathered: Vec<u8>,
     charge: Option<Charge>,
-    _buffers: Charge,
+    /// For the connection's buffer, which `frame` keeps alive until it is used up.
+    frame_charge: Charge,
     back_room: BackRoom,
     /// A bulky message, which those behind it wait for.
     decoding: Option<RemoteHandle<Result<Request, ConnectError>>>,
@@ -81,7 +80,7 @@ impl<B> Requests<B> {
     fn new(body: B, visitor: Visitor, back_room: BackRoom) -> Self {
         Self {
             body,
-            _buffers: visitor.quota.overdraw(if visitor.is_bank() { STREAM_BYTES } else { 0 }),
+            frame_charge: visitor.quota.unread(),
             visitor,
             frame: Bytes::new(),
             gathered: Vec::new(),
@@ -131,7 +130,7 @@ impl<B> Requests<B> {
     fn gather(&mut self, size: usize) {
         let wanted = size.saturating_sub(self.gathered.len());
         self.gathered.reserve_exact(wanted);
-        self.gathered.put((&mut self.frame).take(wanted));
+        self.gathered.put(self.frame.split_to(wanted.min(self.frame.len())));
     }
 }
 
@@ -153,7 +152,10 @@ impl<B: Body<Data = Bytes> + Unpin> Stream for Requests<B> {
                 (self.decoding, self.charge) = (None, None);
                 return Poll::Ready(Some(request));
             }
-            if let Some(message) = self.take_message()? {
+            let message = self.take_message()?;
+            let holds_buffer = self.visitor.is_bank() && !self.frame.is_empty();
+            self.frame_charge.set(if holds_buffer { PINNED_BUFFER_BYTES } else { 0 });
+            if let Some(message) = message {
                 let caller = self.visitor.caller;
                 if message.len() <= BULKY_BYTES {
                     self.charge = None;
@@ -295,7 +297,7 @@ mod tests {
     }
 
     #[test]
-    fn a_large_message_is_not_gathered_unless_the_ration_has_room() {
+    fn a_large_message_is_not_gathered_unless_the_quota_has_room() {
         let quota = MemoryQuota::alone();
         let _all: Vec<_> = std::iter::from_fn(|| quota.charge(FREE_BYTES)).collect();
 

@@ -20,9 +20,13 @@ const PRIORITY: u8 = 0x20;
 /// The most that one call's headers may take on the wire: twice what they may be once decoded.
 const MAX_HEADER_BLOCK: usize = 2 * super::MAX_HEADER_BYTES;
 
-/// The library keeps a pseudo-header such as `:path` as a slice of the buffer that it arrived in, so an entry of
-/// 40 bytes in HPACK's table can keep this much alive.
-const PINNED_BUFFER_BYTES: usize = 32 << 10;
+/// What a slice of one of the connection's read buffers can keep alive. The library keeps a pseudo-header such as
+/// `:path` as such a slice, even in HPACK's table, where it counts as 40 bytes.
+pub const PINNED_BUFFER_BYTES: usize = 32 << 10;
+
+/// One byte can be a whole header, which takes as long to decode as a ping. So each of a call's headers beyond this
+/// number counts as a control frame.
+const USUAL_HEADERS: usize = 32;
 
 /// An honest client has its authority and a few paths in the table. The connection's fixed charge covers those.
 const USUAL_PSEUDO_HEADERS: u32 = 8;
@@ -58,8 +62,6 @@ pub struct Seen {
     pub control_frames: u32,
     /// The reason to give if they are too many, which is named after the last of them.
     pub control_reason: &'static str,
-    /// Frames of every kind.
-    pub frames: u32,
 }
 
 impl Default for FrameScanner {
@@ -88,7 +90,7 @@ impl FrameScanner {
                 return Ok(seen);
             }
             if let Some(fragment) = self.fragment.take() {
-                self.end_fragment(&fragment);
+                self.end_fragment(&fragment, &mut seen);
             }
             let missing = FRAME_HEAD_BYTES - self.head.len();
             self.head.extend_from_slice(take(&mut bytes, missing));
@@ -105,8 +107,8 @@ impl FrameScanner {
     }
 
     fn begin_frame(&mut self, kind: u8, flags: u8, seen: &mut Seen) -> Result<(), &'static str> {
-        seen.frames += 1;
         let reason = match kind {
+            CONTINUATION if self.remaining == 0 && flags & END_HEADERS == 0 => "control_frame_rate",
             DATA if self.remaining > 0 || flags & END_STREAM != 0 => return Ok(()),
             HEADERS | CONTINUATION => {
                 if self.block.len() + self.remaining > MAX_HEADER_BLOCK {
@@ -125,7 +127,7 @@ impl FrameScanner {
         Ok(())
     }
 
-    fn end_fragment(&mut self, &Fragment { flags, offset }: &Fragment) {
+    fn end_fragment(&mut self, &Fragment { flags, offset }: &Fragment, seen: &mut Seen) {
         let is_padded = flags & PADDED != 0;
         let padding = self.block.get(offset).filter(|_| is_padded).map_or(0, |&length| usize::from(length));
         let prefix = usize::from(is_padded) + if flags & PRIORITY != 0 { 5 } else { 0 };
@@ -134,7 +136,11 @@ impl FrameScanner {
         if flags & END_HEADERS != 0 {
             let block = std::mem::take(&mut self.block);
             let mut fields = &block[..];
-            while self.read_field(&mut fields).is_some() {}
+            let count = std::iter::from_fn(|| self.read_field(&mut fields)).count();
+            if count > USUAL_HEADERS {
+                seen.control_frames += (count - USUAL_HEADERS) as u32;
+                seen.control_reason = "header_rate";
+            }
         }
     }
 
@@ -228,6 +234,14 @@ mod tests {
         let mut scanner = after_preface();
         assert!(scanner.scan(&frame(HEADERS, 0, &[0x82; MAX_HEADER_BLOCK])).is_ok());
         assert_eq!(scanner.scan(&frame(CONTINUATION, 0, &[0x82])), Err("headers_too_large"));
+    }
+
+    #[test]
+    fn only_headers_beyond_the_usual_number_count_as_control_frames() {
+        let count =
+            |headers| after_preface().scan(&frame(HEADERS, END_HEADERS, &vec![0x82; headers])).unwrap();
+        assert_eq!(count(USUAL_HEADERS), Seen::default());
+        assert_eq!(count(USUAL_HEADERS + 5), Seen { control_frames: 5, control_reason: "header_rate" });
     }
 
     #[test]

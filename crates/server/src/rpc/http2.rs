@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 
 use super::download::Unsent;
 use super::metered::Metered;
-use super::quota::Charge;
+use super::quota::{Charge, MemoryQuota};
 use super::{MAX_HEADER_BYTES, SILENCE, Session};
 
 /// Windows in which the largest request crosses in one round trip.
@@ -170,14 +170,7 @@ pub struct RequestBody {
 
 impl Receiver {
     fn new(mut stream: RecvStream, session: &Session) -> (Self, RequestBody) {
-        let received = Arc::new(Mutex::new(Received {
-            chunks: VecDeque::new(),
-            copies: 0,
-            copied_bytes: 0,
-            charge: session.visitor.quota.overdraw(0),
-            end: None,
-            reader: None,
-        }));
+        let received = Arc::new(Mutex::new(Received::new(&session.visitor.quota)));
         let body = RequestBody { window: stream.flow_control().clone(), received: received.clone() };
         (Self { stream, received, is_bank: session.visitor.is_bank() }, body)
     }
@@ -229,6 +222,17 @@ impl Drop for Receiver {
 }
 
 impl Received {
+    fn new(quota: &Arc<MemoryQuota>) -> Self {
+        Self {
+            chunks: VecDeque::new(),
+            copies: 0,
+            copied_bytes: 0,
+            charge: quota.unread(),
+            end: None,
+            reader: None,
+        }
+    }
+
     /// Replaces the new chunks by one copy, which lets go of the connection's buffers.
     fn copy_unread(&mut self) {
         if self.chunks.len() > self.copies {
@@ -274,5 +278,30 @@ impl Body for RequestBody {
             self.window.release_capacity(chunk.len()).ok();
             Ok(Frame::data(chunk))
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unread_data_is_charged_keeps_its_order_and_lets_go_of_the_connections_buffer() {
+        let (quota, buffer) = (MemoryQuota::alone(), Bytes::from(b"abcdef".repeat(1000)));
+        let mut received = Received::new(&quota);
+        for unread in [[0..1, 1..2], [2..3, 3..5]] {
+            received.chunks.extend(unread.map(|range| buffer.slice(range)));
+            received.copy_unread();
+        }
+        assert!(buffer.is_unique());
+        assert_eq!(quota.used(), 5 + 2 * CHUNK_OVERHEAD);
+
+        received.chunks.push_back(buffer.slice(5..6));
+        received.end = Some(End::Complete);
+        let mut read = Vec::new();
+        while let Poll::Ready(Some(chunk)) = received.poll_chunk(&mut Context::from_waker(Waker::noop())) {
+            read.extend(chunk.unwrap());
+        }
+        assert_eq!((&read[..], quota.used()), (&b"abcdef"[..], 0));
     }
 }

@@ -17,14 +17,11 @@ use tokio::time::Sleep;
 use super::Visitor;
 use super::frames::FrameScanner;
 use super::quota::Charge;
+use super::turns::TURN;
 use crate::security::Wire;
 
 /// How every HTTP/2 connection begins, and no HTTP/1 request.
 const HTTP2_START: [u8; 4] = *b"PRI ";
-
-/// A bank's connection lets other tasks run after so many reads, or so many frames.
-const READS_IN_A_ROW: u32 = 8;
-const FRAMES_IN_A_ROW: u32 = 128;
 
 /// What can wait in TLS, in HTTP/2 and in the kernel while a bank does not read, besides the bodies of answers:
 /// mostly the headers of a full connection's finished calls.
@@ -40,8 +37,8 @@ pub struct Metered {
     pub heard: Arc<AtomicBool>,
     /// For a bank that speaks HTTP/2.
     scanner: Option<FrameScanner>,
-    reads_in_a_row: u32,
-    frames_in_a_row: u32,
+    /// For a bank: when the present run of reads began.
+    reading_since: Option<Instant>,
     /// Until the bank may send control frames again.
     pause: Option<Pin<Box<Sleep>>>,
     header_table: Charge,
@@ -59,8 +56,7 @@ impl Metered {
             start: start.into(),
             heard: Arc::default(),
             scanner: (is_http2 && visitor.is_bank()).then(FrameScanner::default),
-            reads_in_a_row: 0,
-            frames_in_a_row: 0,
+            reading_since: None,
             pause: None,
             header_table: visitor.quota.overdraw(0),
             stalled: visitor.quota.overdraw(0),
@@ -69,14 +65,23 @@ impl Metered {
         Ok((metered, is_http2))
     }
 
+    /// A bank's connection lets other tasks run once it has read for a turn, and waits while the bank is beyond
+    /// its rate of control frames.
     fn poll_may_read(&mut self, context: &mut Context) -> Poll<()> {
-        if let Some(pause) = &mut self.pause {
-            ready!(pause.as_mut().poll(context));
-            self.pause = None;
-        }
-        if self.reads_in_a_row >= READS_IN_A_ROW || self.frames_in_a_row >= FRAMES_IN_A_ROW {
-            context.waker().wake_by_ref();
-            return Poll::Pending;
+        while self.visitor.is_bank() {
+            if let Some(pause) = &mut self.pause {
+                ready!(pause.as_mut().poll(context));
+            }
+            let now = Instant::now();
+            if now - *self.reading_since.get_or_insert(now) >= TURN {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            let paused_until = self.visitor.limits.spend_control_frames(0, now);
+            self.pause = paused_until.map(|until| Box::pin(tokio::time::sleep_until(until.into())));
+            if self.pause.is_none() {
+                break;
+            }
         }
         Poll::Ready(())
     }
@@ -95,20 +100,17 @@ impl Metered {
         let metrics = self.visitor.quota.metrics();
         metrics.received_bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.heard.store(true, Relaxed);
-        self.reads_in_a_row += u32::from(self.visitor.is_bank());
         let Some(scanner) = &mut self.scanner else { return Ok(()) };
 
         let seen = scanner.scan(bytes).map_err(|reason| {
             metrics.refused(reason);
             io::Error::other(reason)
         })?;
-        self.frames_in_a_row += seen.frames;
         self.header_table.set(scanner.header_table_bytes());
         if seen.control_frames > 0
-            && let Some(until) = self.visitor.limits.spend_control_frames(seen.control_frames, Instant::now())
+            && self.visitor.limits.spend_control_frames(seen.control_frames, Instant::now()).is_some()
         {
             metrics.refused(seen.control_reason);
-            self.pause = Some(Box::pin(tokio::time::sleep_until(until.into())));
         }
         Ok(())
     }
@@ -129,8 +131,7 @@ impl AsyncRead for Metered {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         if self.poll_wire(cx, buffer)?.is_pending() {
-            self.reads_in_a_row = 0;
-            self.frames_in_a_row = 0;
+            self.reading_since = None;
             return Poll::Pending;
         }
         Poll::Ready(self.on_read(&buffer.filled()[before..]))

@@ -74,7 +74,7 @@ const SILENCE: Duration = Duration::from_secs(20);
 const PENDING_HANDSHAKES: usize = 2048;
 
 /// No task runs for longer than this at a time on a client thread, unless the thread is preempted.
-const LONGEST_STEP: Duration = Duration::from_millis(1);
+const LONGEST_STEP: Duration = Duration::from_millis(2);
 
 /// What all the client threads share.
 pub struct House {

@@ -26,7 +26,10 @@ const FULL_QUOTA: usize = 64 << 20;
 const REDUCED_QUOTA: usize = 12 << 20;
 
 /// What a caller may hold of the last eighth: a few connections, and a thousand single transfers.
-pub const MINIMUM_QUOTA: usize = 1 << 20;
+const MINIMUM_QUOTA: usize = 1 << 20;
+
+/// A bank that holds no more than this is never disconnected because others have filled the pool.
+pub const NEVER_RECLAIMED: usize = 4 << 20;
 
 /// Beyond this a bank is disconnected. An honest bank reads its answers, and stays well below it.
 const OVERDRAFT_LIMIT: usize = FULL_QUOTA / 2 * 3;
@@ -47,6 +50,8 @@ pub struct MemoryPool {
 pub struct MemoryQuota {
     pool: Arc<MemoryPool>,
     used: AtomicUsize,
+    /// The part of `used` that is requests which have arrived and have not been read.
+    unread: AtomicUsize,
     metrics: Arc<CallerMetrics>,
 }
 
@@ -54,6 +59,7 @@ pub struct MemoryQuota {
 pub struct Charge {
     quota: Arc<MemoryQuota>,
     bytes: usize,
+    is_unread: bool,
 }
 
 impl MemoryPool {
@@ -64,7 +70,7 @@ impl MemoryPool {
 
     /// A new quota, whose refusals are counted in `metrics`.
     pub fn quota(self: &Arc<Self>, metrics: Arc<CallerMetrics>) -> Arc<MemoryQuota> {
-        Arc::new(MemoryQuota { pool: self.clone(), used: 0.into(), metrics })
+        Arc::new(MemoryQuota { pool: self.clone(), used: 0.into(), unread: 0.into(), metrics })
     }
 
     /// The bytes that all its quotas hold.
@@ -97,21 +103,32 @@ impl MemoryQuota {
 
     /// For memory that is in use already, and so is charged whether or not it fits.
     pub fn overdraw(self: &Arc<Self>, bytes: usize) -> Charge {
-        let mut charge = Charge { quota: self.clone(), bytes: 0 };
+        let mut charge = Charge { quota: self.clone(), bytes: 0, is_unread: false };
         charge.set(bytes);
         charge
+    }
+
+    /// An empty charge, for requests that wait in HTTP/2's window.
+    pub fn unread(self: &Arc<Self>) -> Charge {
+        Charge { quota: self.clone(), bytes: 0, is_unread: true }
     }
 
     /// Whether a request of any size would probably fit. A stream that has requests under way should wait for
     /// their answers rather than read another while this is false.
     pub fn has_room(&self) -> bool {
-        self.used() < self.pool.quota_at(self.pool.used()) / 2
+        let (used, pool_used) = (self.used(), self.pool.used());
+        let quota = self.pool.quota_at(pool_used);
+        // Unread requests hardly count here, since only reading them makes them fewer. And streams slow down
+        // before the pool's last eighth, in which they would be refused.
+        used.saturating_sub(self.unread.load(Relaxed)) < quota / 2
+            && used + SMALL < quota
+            && pool_used < self.pool.size / 16 * 13
     }
 
     /// Whether so much has been overdrawn that the only remedy is to close a connection.
     pub fn is_overdrawn(&self) -> bool {
         let used = self.used();
-        used > OVERDRAFT_LIMIT || used > MINIMUM_QUOTA && self.pool.used() > self.pool.size
+        used > OVERDRAFT_LIMIT || used > NEVER_RECLAIMED && self.pool.used() > self.pool.size
     }
 
     /// The bytes that it holds.
@@ -157,6 +174,9 @@ impl Charge {
             let difference = bytes.wrapping_sub(self.bytes);
             self.quota.used.fetch_add(difference, Relaxed);
             self.quota.pool.used.fetch_add(difference, Relaxed);
+            if self.is_unread {
+                self.quota.unread.fetch_add(difference, Relaxed);
+            }
             self.bytes = bytes;
         }
     }
@@ -203,6 +223,34 @@ mod tests {
 
         drop(charges);
         assert_eq!(pool.used(), 0);
+    }
+
+    #[test]
+    fn thousands_of_streams_that_wait_for_room_are_never_refused() {
+        const REQUEST: usize = 700;
+        let pool = MemoryPool::new(OPERATOR_POOL_BYTES);
+        let backlog = |quota: Arc<MemoryQuota>| {
+            let mut under_way = vec![quota.charge(REQUEST).unwrap()];
+            while under_way.len() < 1000 && quota.has_room() {
+                under_way.push(quota.charge(REQUEST).unwrap());
+            }
+            under_way
+        };
+
+        let held: Vec<_> = (0..2700).map(|_| backlog(pool.quota(Arc::default()))).collect();
+        assert!(held.iter().map(Vec::len).sum::<usize>() > 300_000);
+    }
+
+    #[test]
+    fn full_windows_do_not_keep_a_bank_from_reading_them() {
+        let quota = MemoryQuota::alone();
+        let mut windows = quota.unread();
+        windows.set(FULL_QUOTA / 4 * 3);
+        assert!(quota.has_room());
+
+        drop(windows);
+        let _requests = quota.charge(FULL_QUOTA / 2).unwrap();
+        assert!(!quota.has_room());
     }
 
     #[test]

@@ -15,7 +15,7 @@ use tokio::sync::Mutex as FifoMutex;
 use crate::monitor::CallerMetrics;
 
 /// Each busy bank delays another's call by about this much, at each of the few steps that the call takes.
-const TURN: Duration = Duration::from_micros(200);
+pub const TURN: Duration = Duration::from_micros(200);
 
 /// One bank's use of one thread.
 pub struct Turns {

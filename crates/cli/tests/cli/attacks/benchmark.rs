@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::catalog::{ALL, Attack};
-use super::{HONEST, Running, cluster_of, evidence, get, ledger_floods, peak_memory};
+use super::{HONEST, Running, cluster_of, evidence, get, ledger_floods, peak_memory, samples};
 
 const MAX_MEMORY_MIB: u64 = 1024;
 const MAX_P99: Duration = Duration::from_millis(50);
@@ -168,4 +168,50 @@ async fn all_attacks() {
         }
     }
     assert!(failures.is_empty(), "{failures:?}");
+}
+
+/// The limits must not be felt by honest banks, even if all of them come to one replica at the same moment.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "it needs 10,000 descriptors: run it with `make attacks`"]
+async fn nine_hundred_honest_banks_fit_on_one_replica() {
+    const BANKS: u32 = 900;
+    let cluster = cluster_of(1, BANKS).await;
+    let mut banks = JoinSet::new();
+    let options: Vec<_> = (1..=BANKS).map(|bank| cluster.options_of(&format!("certs/bank-{bank}"))).collect();
+    let began = Instant::now();
+    for (bank, options) in (1..).zip(options) {
+        let clients = [(); 3].map(|()| Client::new([cluster.address(0)], options.clone()).unwrap());
+        banks.spawn(async move {
+            let payee = AccountId(bank % u64::from(BANKS) + 1);
+            let mut feed = clients[0].read_log(0).follow();
+            for client in &clients {
+                client.pay(Transfer::new(AccountId(bank), payee, 1)).await.unwrap();
+            }
+            // Its account, its own payments, and those of the bank before it.
+            let mut seen = 0;
+            while seen < 1 + 2 * clients.len() {
+                seen += feed.next().await.unwrap().unwrap().len();
+            }
+            (clients, feed)
+        });
+    }
+    let _connected = banks.join_all().await;
+
+    let took = began.elapsed();
+    let page = get(&cluster.http_address(0), "/metrics").await.unwrap();
+    let total = |metric| {
+        (1..=BANKS).flat_map(|bank| samples(&page, metric, &bank.to_string()).into_values()).sum::<f64>()
+    };
+    println!(
+        "\n{} connections in {took:.1?}: {:.0} MiB charged, {} MiB resident, and {} KiB of metrics",
+        total("bank_connections"),
+        total("bank_memory_bytes") / f64::from(1 << 20),
+        peak_memory(cluster.pid(0)),
+        page.len() >> 10,
+    );
+    let is_limit = |line: &&str| {
+        ["memory_", "_connections\"", "open_calls\"", "_rate\""].iter().any(|it| line.contains(it))
+    };
+    let refusals = page.lines().filter(|line| line.starts_with("mendlog_refusals_total")).filter(is_limit);
+    assert_eq!(refusals.collect::<Vec<_>>(), [""; 0]);
 }

@@ -93,7 +93,7 @@ attacks! {
     }
 
     /// The same, but each call is just within the limit on headers.
-    bank header_references_within_the_limit ["memory_quota", "memory_pool"] |attacker| {
+    bank header_references_within_the_limit ["header_rate", "memory_quota", "memory_pool"] |attacker| {
         attacker.http2(60, 1024, Read, |id| head(id, CREATE_TRANSFERS, GRPC, &[0x80 | 19; 200])).await
     }
 
@@ -128,7 +128,7 @@ attacks! {
     }
 
     /// Each byte of the body shares a buffer with a large frame that means nothing.
-    bank buffer_pinning ["control_frame_rate", "memory_quota"] |attacker| {
+    bank buffer_pinning [] |attacker| {
         let pair = [frame(DATA, 0, 1, b" "), frame(UNKNOWN, 0, 0, &[0; MAX_FRAME - 100])].concat();
         let frames = |id| if id == 1 { head(1, CREATE_TRANSFERS, JSON, &[]) } else { pair.repeat(10) };
         attacker.http2(16, 400, Read, frames).await

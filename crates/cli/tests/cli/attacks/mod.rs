@@ -195,3 +195,20 @@ async fn a_peer_joins_while_strangers_flood_its_port() {
     cluster.start([1]).settle().await;
     cluster.client_as(HONEST).pay(Transfer::new(AccountId(1), AccountId(2), 1)).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_probe_is_answered_though_silent_sockets_arrive_while_it_is_being_sent() {
+    let cluster = cluster_of(1, 2).await;
+    let address = cluster.http_address(0);
+    let mut probe = TcpStream::connect(&address).await.unwrap();
+    probe.write_all(b"GET /livez HTTP/1.1\r\n").await.unwrap();
+
+    let _silent: Vec<_> = (0..300).map(|_| std::net::TcpStream::connect(&address).unwrap()).collect();
+    // Connections are accepted in order, so this shows that all of those have been.
+    get(&address, "/livez").await.unwrap();
+
+    let mut answer = String::new();
+    probe.write_all(b"host: x\r\n\r\n").await.unwrap();
+    probe.read_to_string(&mut answer).await.unwrap();
+    assert!(answer.starts_with("HTTP/1.1 200"), "{answer:?}");
+}

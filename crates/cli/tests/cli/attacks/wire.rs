@@ -44,7 +44,7 @@ pub struct Attacker {
     pub client_port: SocketAddr,
     pub peer_port: SocketAddr,
     pub http_port: SocketAddr,
-    /// An ordinary client of the whole cluster, with this bank's certificate.
+    /// An ordinary client of that replica, with this bank's certificate.
     pub client: Client,
     /// The same with the operator's certificate, for attacks that need a limit changed, or none at all.
     pub operator: Client,
@@ -84,8 +84,8 @@ impl Attacker {
             client_port: cluster.address(replica).parse().unwrap(),
             peer_port: cluster.peer_address(replica).parse().unwrap(),
             http_port: cluster.http_address(replica).parse().unwrap(),
-            client: cluster.client_as(&holder),
             operator: cluster.client(),
+            client: Client::new([cluster.address(replica)], cluster.options_of(&holder)).unwrap(),
             tls: tls.into(),
         }
     }
@@ -167,6 +167,8 @@ impl Attacker {
 pub async fn dial(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStream> {
     let socket = TcpSocket::new_v4()?;
     socket.set_zero_linger()?;
+    // Without this, thousands of these would take ports that other tests are about to listen on.
+    socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
     socket.bind((source, 0).into())?;
     socket.connect(address).await
