@@ -8,7 +8,7 @@ export CARGO_INCREMENTAL ?= 0
 export CARGO_PROFILE_DEV_DEBUG ?= false
 export CARGO_PROFILE_DEV_CODEGEN_UNITS ?= 1
 
-.PHONY: build test attacks evaluation planted-bugs patches fmt clippy proto rust python alerts console binary
+.PHONY: build test attacks evaluation flow-control planted-bugs patches fmt clippy proto rust python alerts console binary
 .NOTPARALLEL:
 
 build:
@@ -24,6 +24,10 @@ evaluation:
 # Hostile banks and strangers against six replicas. docs/security.md tells of it.
 attacks:
 	cargo test --release --locked --package mendlog --test cli attacks::benchmark -- --ignored --nocapture --test-threads 1
+
+# Rates, fairness and drain times in virtual time, for fifty drawn mixes and machines.
+flow-control:
+	cargo run --release --locked --package mendlog-sim --example flow_control
 
 planted-bugs:
 	scripts/planted-bugs.sh

@@ -191,7 +191,7 @@ tests:
       - {series: 'mendlog_call_duration_seconds_bucket{cluster="h",replica="0",kind="write",le="0.1"}', values: 0+900x30}
       - {series: 'mendlog_call_duration_seconds_bucket{cluster="h",replica="0",kind="write",le="0.2"}', values: 0+1000x30}
       - {series: 'mendlog_call_duration_seconds_bucket{cluster="h",replica="0",kind="write",le="+Inf"}', values: 0+1000x30}
-      - {series: 'mendlog_failed_calls_total{cluster="h",replica="0",reason="overloaded"}', values: 0+600x30}
+      - {series: 'mendlog_failed_calls_total{cluster="h",replica="0",reason="overloaded_admission"}', values: 0+600x30}
       - {series: 'mendlog_view_changes_total{cluster="h",replica="0"}', values: 0+1x30}
     promql_expr_test:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})

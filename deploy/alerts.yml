@@ -122,7 +122,7 @@ groups:
           runbook: docs/operations.md#slow-writes
 
       - alert: MendlogOverloaded
-        expr: sum by (cluster) (rate(mendlog_failed_calls_total{reason="overloaded"}[5m])) > 1
+        expr: sum by (cluster) (rate(mendlog_failed_calls_total{reason=~"overloaded_.*"}[5m])) > 1
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -75,16 +75,16 @@ pub enum Refusal {
     #[error("this client_id and request_number were used for other contents; nothing ran")]
     NumberUsed,
     /// RESOURCE_EXHAUSTED.
-    #[error("the cluster is overloaded; send the same request again later")]
-    Overloaded,
+    #[error("the cluster is overloaded: {0}; send the same request again later")]
+    Overloaded(Overload),
     /// RESOURCE_EXHAUSTED.
     #[error("the cluster's disks are full; send the same request again once there is room")]
     DisksFull,
     /// UNAVAILABLE.
     #[error(
-        "no answer could be had in time, and a write may or may not have run; send the same request again, to any replica"
+        "no answer could be had, as {0}; a write may or may not have run, so send the same request again, to any replica"
     )]
-    Unavailable,
+    Unavailable(Unavailability),
     /// DATA_LOSS.
     #[error(
         "no replica in reach holds an intact copy of some committed data; the replicas' status says which"
@@ -98,6 +98,88 @@ pub enum Refusal {
         "the bank is over its limit of new client IDs an hour; send the same request again later, and reuse client IDs"
     )]
     NewClientLimit,
+}
+
+/// Where a call that was refused as overloaded found no room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Overload {
+    #[error("the sender has more than its share of transfers waiting at this replica")]
+    Admission,
+    #[error("the request waited too long for its turn at the primary")]
+    Sequencer,
+    #[error("the look-up waited too long for its turn")]
+    PointReads,
+    #[error("the statement or large read waited too long for its turn")]
+    Scans,
+    /// Only the server gives this, since only it knows what a connection holds.
+    #[error("the caller's open calls hold all the memory that it may use at this replica")]
+    Memory,
+}
+
+/// Why a call could not be answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Unavailability {
+    #[error("this replica has a primary, but the call ran out of time")]
+    Deadline,
+    #[error("this replica has no primary")]
+    NoPrimary,
+    #[error("this replica is cut off from the others")]
+    CutOff,
+    #[error("this replica is not taking part in the cluster, and its status says why")]
+    Standby,
+    #[error("this replica is reloading its state")]
+    Reloading,
+    #[error("the replicas' clocks disagree, so holds cannot be timed")]
+    ClockInDoubt,
+    /// Never given by a replica. It stands for a connection that broke, or a process that is ending.
+    #[error("the replica has stopped")]
+    Disconnected,
+}
+
+impl Refusal {
+    /// Every refusal that there is, so that each one's metric can start at zero.
+    pub const ALL: [Self; 17] = [
+        Self::NumberUsed,
+        Self::Overloaded(Overload::Admission),
+        Self::Overloaded(Overload::Sequencer),
+        Self::Overloaded(Overload::PointReads),
+        Self::Overloaded(Overload::Scans),
+        Self::Overloaded(Overload::Memory),
+        Self::DisksFull,
+        Self::Unavailable(Unavailability::Deadline),
+        Self::Unavailable(Unavailability::NoPrimary),
+        Self::Unavailable(Unavailability::CutOff),
+        Self::Unavailable(Unavailability::Standby),
+        Self::Unavailable(Unavailability::Reloading),
+        Self::Unavailable(Unavailability::ClockInDoubt),
+        Self::Unavailable(Unavailability::Disconnected),
+        Self::DataLoss,
+        Self::TransferRateLimit,
+        Self::NewClientLimit,
+    ];
+
+    /// Its `reason` in metrics and log lines.
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::NumberUsed => "number_used",
+            Self::Overloaded(Overload::Admission) => "overloaded_admission",
+            Self::Overloaded(Overload::Sequencer) => "overloaded_sequencer",
+            Self::Overloaded(Overload::PointReads) => "overloaded_point_reads",
+            Self::Overloaded(Overload::Scans) => "overloaded_scans",
+            Self::Overloaded(Overload::Memory) => "overloaded_memory",
+            Self::DisksFull => "disks_full",
+            Self::Unavailable(Unavailability::Deadline) => "unavailable_deadline",
+            Self::Unavailable(Unavailability::NoPrimary) => "unavailable_no_primary",
+            Self::Unavailable(Unavailability::CutOff) => "unavailable_cut_off",
+            Self::Unavailable(Unavailability::Standby) => "unavailable_standby",
+            Self::Unavailable(Unavailability::Reloading) => "unavailable_reloading",
+            Self::Unavailable(Unavailability::ClockInDoubt) => "unavailable_clock_in_doubt",
+            Self::Unavailable(Unavailability::Disconnected) => "unavailable_disconnected",
+            Self::DataLoss => "data_loss",
+            Self::TransferRateLimit => "transfer_rate_limit",
+            Self::NewClientLimit => "new_client_limit",
+        }
+    }
 }
 
 #[derive(Debug)]

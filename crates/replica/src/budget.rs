@@ -1,8 +1,11 @@
-//! How fast background work and heavy reads may go. Live traffic comes first.
+//! The budget for background I/O: how much of the disk everything but commits and point reads may use.
 //!
-//! A catch-up, a scrub or a large look-up should end soon, so each has a [`Throttle`] that follows what
-//! clients feel. Chores never end, and gain nothing by hurrying, so they go just fast enough to keep up
-//! with the log.
+//! One controller, a [`Throttle`], follows the latency of commits and sets a *share* between 0 and 1. That
+//! share scales the speed of catch-up and scrubbing, and the number of scans that run at once. None of
+//! them is ever stopped altogether.
+//!
+//! Flushing, compacting and checkpointing cannot be put off, and gain nothing by hurrying. They are paced
+//! by the growth of the log, at a little more than it takes to keep up.
 
 use std::time::Duration;
 
@@ -12,14 +15,14 @@ use crate::context::Context;
 use crate::throttle::{Terms, Throttle};
 
 const MB: f64 = 1e6;
-/// In bytes a second. Even the floor keeps well ahead of the log at the usual rates, and the ceiling
-/// rebuilds 2 TB in under two hours. A missing replica is a danger too, so payments may wait a little for it.
-const SWEEPS: Terms =
-    Terms { floor: 64.0 * MB, ceiling: 320.0 * MB, step: 24.0 * MB, headroom: Duration::from_millis(5) };
-/// The share of its time for which a job of heavy reads may work.
-const READS: Terms = Terms { floor: 0.02, ceiling: 1.0, step: 0.01, headroom: Duration::from_millis(1) };
-/// A read that was slow for its size, as a statement's is, has waited for the disk and not kept it busy.
-const LONGEST_REST_PER_ITEM: Duration = Duration::from_micros(40);
+/// The controller's bounds. A missing replica is a danger too, so commits may become a little slower.
+const SHARE: Terms = Terms { floor: 0.05, ceiling: 1.0, step: 0.05, headroom: Duration::from_millis(3) };
+/// The speeds of catch-up and scrubbing at the lowest and highest share, in bytes a second. The first keeps
+/// well ahead of the log at the usual rates, and the second rebuilds 2 TB in under two hours.
+const SLOWEST_SWEEP: f64 = 64.0 * MB;
+const FASTEST_SWEEP: f64 = 320.0 * MB;
+/// How many jobs of scans may run at once at the highest share.
+const MOST_SCAN_JOBS: usize = 8;
 
 /// What is spent on chapters for each entry, with half as much again to spare, and the least that a chore is given.
 const CHAPTER_BYTES: f64 = 90.0;
@@ -69,28 +72,6 @@ impl Allowance {
     }
 }
 
-/// A share of the time, for work whose cost is known only afterwards. The default is no limit.
-#[derive(Default)]
-pub(crate) struct Duty {
-    share: Option<f64>,
-    /// Since the budget last looked.
-    worked: Duration,
-}
-
-impl Duty {
-    /// How many of so many jobs may run at once, which is never none.
-    pub fn share_of(&self, jobs: usize) -> usize {
-        self.share.map_or(jobs, |share| (share * jobs as f64).ceil() as usize)
-    }
-
-    /// How long to rest after a job for so many items.
-    pub fn rest_after(&mut self, took: Duration, items: usize) -> Duration {
-        self.worked += took;
-        let rest = self.share.map_or(Duration::ZERO, |share| took.mul_f64(1.0 / share - 1.0));
-        rest.min(LONGEST_REST_PER_ITEM.mul_f64(items as f64))
-    }
-}
-
 pub(crate) struct Budget {
     /// For catch-up and scrubbing.
     pub sweeps: Allowance,
@@ -99,9 +80,11 @@ pub(crate) struct Budget {
     /// As much as one merge needs.
     pub merges: Allowance,
     pub snapshots: Allowance,
-    pub heavy_reads: Duty,
-    sweep_rate: Throttle,
-    read_share: Throttle,
+    throttle: Throttle,
+    /// `None` while there is no live traffic to give way to.
+    share: Option<f64>,
+    /// The most jobs of scans that have run at once, since the budget last looked.
+    scans_used: usize,
     applied: Speed,
     committed: Speed,
 }
@@ -134,12 +117,27 @@ impl Budget {
             chapters: Allowance::default(),
             merges: Allowance::default(),
             snapshots: Allowance::default(),
-            heavy_reads: Duty::default(),
-            sweep_rate: Throttle::new(SWEEPS),
-            read_share: Throttle::new(READS),
+            throttle: Throttle::new(SHARE),
+            share: None,
+            scans_used: 0,
             applied: Speed::default(),
             committed: Speed::default(),
         }
+    }
+
+    /// How much of their full speed catch-up, scrubbing and scans are allowed.
+    pub fn share(&self) -> f64 {
+        self.share.unwrap_or(SHARE.ceiling)
+    }
+
+    /// How many jobs of scans may run at once, which is never none.
+    pub fn scan_jobs(&self) -> usize {
+        (self.share() * MOST_SCAN_JOBS as f64).ceil() as usize
+    }
+
+    /// Takes the number of jobs of scans that are running.
+    pub fn observe_scans(&mut self, jobs: usize) {
+        self.scans_used = self.scans_used.max(jobs);
     }
 
     /// Takes the worst latency of the last gossip period, which is zero if there was no traffic.
@@ -148,14 +146,21 @@ impl Budget {
         let chores = |bytes: f64| CHORE_FLOOR.max(bytes * entries * (1.0 + entries / FLAT_OUT));
         // Not by what is applied: a snapshot takes turns with applying, and would slow a replay down.
         let snapshots = self.committed.observe(cx, commit) * SNAPSHOT_BYTES;
-        let period = cx.tuning.gossip_period();
-        let swept = std::mem::take(&mut self.sweeps.spent) as f64 / period.as_secs_f64();
-        let read = std::mem::take(&mut self.heavy_reads.worked).div_duration_f64(period);
+        let used = self.take_used_share(cx);
         let limited = cx.tuning.budget && !latency.is_zero();
-        self.sweeps.bytes_per_second = limited.then(|| self.sweep_rate.adjust(latency, swept));
-        self.heavy_reads.share = limited.then(|| self.read_share.adjust(latency, read));
+        self.share = limited.then(|| self.throttle.adjust(latency, used));
+        self.sweeps.bytes_per_second = self.share.map(|share| SLOWEST_SWEEP.max(share * FASTEST_SWEEP));
         self.chapters.bytes_per_second = limited.then_some(chores(CHAPTER_BYTES));
         self.merges.bytes_per_second = limited.then_some(chores(MERGE_BYTES));
         self.snapshots.bytes_per_second = limited.then_some(SNAPSHOT_FLOOR.max(snapshots));
+    }
+
+    /// The share that would have been enough for the work of the last gossip period. It is zero if the
+    /// work would have been allowed at any share.
+    fn take_used_share(&mut self, cx: &Context) -> f64 {
+        let swept = std::mem::take(&mut self.sweeps.spent) as f64 / cx.tuning.gossip_period().as_secs_f64();
+        let sweeps = if swept > SLOWEST_SWEEP { swept / FASTEST_SWEEP } else { 0.0 };
+        let scans = std::mem::take(&mut self.scans_used).saturating_sub(1) as f64 / MOST_SCAN_JOBS as f64;
+        sweeps.max(scans)
     }
 }

@@ -49,8 +49,12 @@ pub struct Tuning {
     pub relay_blocks: u64,
     /// The most log blocks that may be uncommitted, unwritten or unapplied at once.
     pub window_blocks: u64,
-    /// The most bytes of requests that may wait in one queue.
-    pub queue_bytes: usize,
+    /// The least size of the replication window and of a replica's admission limit, in transfers. It is all
+    /// that a cluster that has been idle can take in the first round trip of a burst.
+    pub min_window_transfers: usize,
+    /// A request that has waited this long in a queue is refused as overloaded. It is long enough to clear
+    /// the backlog of a fail-over, and leaves time for a read to run and still end within a second.
+    pub max_queue_delay: Duration,
     /// The most blocks in one step of a scrub or a catch-up.
     pub stride_blocks: u64,
     pub cache_blocks: usize,
@@ -64,6 +68,26 @@ pub struct Tuning {
     pub steadiness: u64,
 }
 
+impl Tuning {
+    /// A replica may have in flight to the primary as many transfers as were answered in this time. It must
+    /// be longer than a commit takes in any cluster that can keep a view, or it would limit the rate.
+    pub(crate) fn admission_horizon(&self) -> Duration {
+        self.timeout * 2
+    }
+
+    /// The longest time between two batches while the primary's own log is being written. The backups can
+    /// commit without the primary's disk, so a stall of that disk must not stop them for long.
+    pub(crate) fn busy_linger(&self) -> Duration {
+        self.linger.max(self.heartbeat / 3)
+    }
+
+    /// A forwarded write is sent again after this long without an answer. By then the primary's queue has
+    /// served or shed it, and there is still time for several more tries before the call's deadline.
+    pub(crate) fn resend_after(&self) -> Duration {
+        (self.max_queue_delay + self.timeout).min(self.patience / 3)
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Self {
         Self {
@@ -75,7 +99,8 @@ impl Default for Tuning {
             linger: Duration::from_micros(1500),
             relay_blocks: 16,
             window_blocks: 4096,
-            queue_bytes: 16 << 20,
+            min_window_transfers: 16_000,
+            max_queue_delay: Duration::from_millis(750),
             stride_blocks: 252,
             cache_blocks: 8192,
             scrub_period: Duration::from_secs(24 * 3600),

@@ -44,6 +44,11 @@ impl Context {
         self.now >= at
     }
 
+    /// Has the replica polled again by this time, if there is one.
+    pub fn wake_by(&mut self, at: Option<Instant>) {
+        self.wake = at.map_or(self.wake, |at| self.wake.min(at));
+    }
+
     pub fn send(&mut self, to: ReplicaId, body: Body) {
         self.broadcast(ReplicaSet::NONE.with(to), body);
     }

@@ -90,6 +90,12 @@ impl Health {
         self.commit = commit.blocks;
     }
 
+    /// Called while this replica leads a cluster that is running flat out. The fastest four disks then set the
+    /// pace, and the other two finish late however healthy they are. Only a disk that is stuck counts as slow.
+    pub fn excuse_lateness(&mut self) {
+        self.late_since = None;
+    }
+
     pub fn on_measured(&mut self, cx: &mut Context, free_bytes: io::Result<u64>) {
         let was_full = self.is_full(cx);
         self.free_bytes = free_bytes.ok().or(self.free_bytes);

@@ -26,7 +26,7 @@ pub enum Lane {
     Apply,
     /// Up to 8 at a time.
     Resolve,
-    /// Clients' reads, and repairs. Up to 22 or so at a time.
+    /// Clients' reads, and repairs. Up to 30 or so at a time.
     Read,
     /// Chores, scrubbing and catch-up. Up to 12 or so at a time.
     Background,

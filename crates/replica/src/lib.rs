@@ -42,7 +42,9 @@ mod shelf;
 mod status;
 mod throttle;
 
-pub use api::{Call, Effect, Note, Now, Refusal, Reply, ScrubReport, StopReason, Ticket};
+pub use api::{
+    Call, Effect, Note, Now, Overload, Refusal, Reply, ScrubReport, StopReason, Ticket, Unavailability,
+};
 pub use config::{Cluster, Config, Tuning};
 pub use founding::Founding;
 pub use job::{Done, Job, Lane};
@@ -50,4 +52,4 @@ pub use message::{Malformed, Message};
 pub use offline::{Finding, Place, Verification, format, inspect, verify};
 pub use record::{OpenError, RecordedLog};
 pub use replica::Replica;
-pub use status::{CatchUp, Counters, PeerStatus, Role, Status};
+pub use status::{CatchUp, Counters, FlowStatus, PeerStatus, QueueStatus, Role, Status};

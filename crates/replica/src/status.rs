@@ -42,6 +42,7 @@ pub struct Status {
     pub stored_bytes: u64,
     pub free_bytes: u64,
     pub counters: Counters,
+    pub flow: FlowStatus,
     /// Every other replica that has been heard from since this one started.
     pub peers: Vec<PeerStatus>,
     /// The founding that this replica belongs to, once it has joined one.
@@ -52,6 +53,36 @@ pub struct Status {
     pub diverged_peers: ReplicaSet,
     /// Set once it has stopped for good.
     pub stopped: Option<StopReason>,
+}
+
+/// The state of flow control. `docs/design/flow-control.md` explains the parts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FlowStatus {
+    /// Writes that wait here to be forwarded to the primary.
+    pub admission: QueueStatus,
+    /// The most transfers that this replica may have in flight to the primary.
+    pub admission_limit: u64,
+    /// Writes that wait at the primary to be sealed. This and the next two are zero on a backup.
+    pub sequencer: QueueStatus,
+    /// The transfers that are sealed and not yet applied.
+    pub window_used: u64,
+    /// The size of the replication window, in transfers.
+    pub window_limit: u64,
+    /// Look-ups of a few accounts or transfers that wait for a job.
+    pub point_reads: QueueStatus,
+    /// Statements, pages of the log and large look-ups that wait for a job.
+    pub scans: QueueStatus,
+    /// How much of their full speed catch-up, scrubbing and scans are allowed, from 0 to 1.
+    pub background_share: f64,
+}
+
+/// How much is waiting in a queue, and for how long.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct QueueStatus {
+    /// The transfers of the waiting writes, or the IDs and lines of the waiting reads.
+    pub items: u64,
+    /// The longest that a request had waited, of those that left in the last second or two.
+    pub delay: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]

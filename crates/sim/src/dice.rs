@@ -60,6 +60,11 @@ impl Dice {
         Duration::from_nanos(self.within(mean / 2..=mean + mean / 2))
     }
 
+    /// The time to the next of some independent events, which come this far apart on average.
+    pub fn exponential(&mut self, mean: Duration) -> Duration {
+        mean.mul_f64(-(1.0 - self.0.f64()).ln())
+    }
+
     pub fn of<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.below(choices.len())]
     }

@@ -1,10 +1,11 @@
 //! Whole clusters in one thread, on disks that lie, replayable from a seed.
 //!
 //! The replicas are the server's own, down to the bytes that they write and send. Around them is a
-//! [`World`] of disks, links and clocks, watched all the while by the checkers. Two things drive it:
+//! [`World`] of disks, links and clocks, watched all the while by the checkers. Three things drive it:
 //!
 //! - a [`Cluster`] is a script, for tests that tell one story;
-//! - [`simulate`] draws a story from a seed, with clients, a mix of faults and sizes of its own.
+//! - [`simulate`] draws a story from a seed, with clients, a mix of faults and sizes of its own;
+//! - [`flow`] offers heavy loads to drawn hardware, and judges the rates and waits.
 //!
 //! `docs/simulator.md` says what is injected, what is checked, and what is beyond its reach.
 
@@ -12,6 +13,7 @@ mod check;
 mod cluster;
 mod dice;
 pub mod evaluation;
+pub mod flow;
 mod random;
 mod setup;
 mod tally;

@@ -10,6 +10,8 @@ use crate::{Dice, Trace, micros, millis, seconds};
 
 /// As in the deployment that mendlog is designed for.
 const SITES: u32 = 3;
+/// A disk that moves 2 GB a second.
+const BLOCK_TIME: Duration = micros(2);
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -23,6 +25,10 @@ pub struct Setup {
     pub site_latency: Duration,
     /// The mean time that a call to a disk takes.
     pub disk_latency: Duration,
+    /// What each block that is read or written adds to that.
+    pub block_time: Duration,
+    /// How fast a machine can send. If this is set, its messages queue, and stay in order on each link.
+    pub link_bytes_per_second: Option<u64>,
     /// The share of messages that are encoded and decoded on their way.
     pub encoded: f64,
     pub trace: Trace,
@@ -39,6 +45,8 @@ impl Setup {
             network_latency: micros(200),
             site_latency: Duration::ZERO,
             disk_latency: micros(200),
+            block_time: BLOCK_TIME,
+            link_bytes_per_second: None,
             encoded: 1.0,
             trace: Trace::OnFailure,
         }
@@ -82,7 +90,8 @@ impl Setup {
             // Nor is this.
             relay_blocks: [1, 2, 16][(seed % 3) as usize],
             window_blocks: dice.of(&[4, 16, 4096]),
-            queue_bytes: dice.of(&[2 << 10, 64 << 10, 16 << 20]),
+            min_window_transfers: dice.of(&[2, 64, 16_000]),
+            max_queue_delay: Tuning::default().max_queue_delay,
             stride_blocks: dice.of(&[2, 9, 252]),
             cache_blocks: dice.of(&[0, 0, 8, 16_384]),
             scrub_period: seconds(dice.of(&[5, 20, 24 * 3600])),
@@ -99,6 +108,8 @@ impl Setup {
             network_latency: dice.span(micros(30), millis(6)),
             site_latency: Duration::ZERO,
             disk_latency: dice.span(micros(30), millis(2)),
+            block_time: BLOCK_TIME,
+            link_bytes_per_second: None,
             encoded: dice.of(&[0.02, 0.02, 0.1, 1.0]),
             trace: Trace::Off,
         };

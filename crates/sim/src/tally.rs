@@ -175,9 +175,9 @@ impl Mark {
     pub(crate) fn of_refusal(refusal: Refusal) -> Self {
         match refusal {
             Refusal::NumberUsed => Self::RefusedNumberUsed,
-            Refusal::Overloaded => Self::RefusedOverloaded,
+            Refusal::Overloaded(_) => Self::RefusedOverloaded,
             Refusal::DisksFull => Self::RefusedDisksFull,
-            Refusal::Unavailable => Self::RefusedUnavailable,
+            Refusal::Unavailable(_) => Self::RefusedUnavailable,
             Refusal::DataLoss => Self::RefusedDataLoss,
             Refusal::TransferRateLimit => Self::RefusedTransferRate,
             Refusal::NewClientLimit => Self::RefusedNewClient,

@@ -146,6 +146,12 @@ impl Node {
         matches!(&self.role, Role::Primary(primary) if primary.distance.is_far(&self.seat))
     }
 
+    /// For a primary, the time in which a majority last answered a heartbeat.
+    pub fn round_trip(&self) -> Option<Duration> {
+        let Role::Primary(primary) = &self.role else { return None };
+        primary.distance.round_trip
+    }
+
     /// For a primary, whether it has long been more than a timeout away from a majority. If it was last time
     /// too, and the lead has come back to it, then nobody is nearer.
     pub fn is_remote(&self) -> bool {

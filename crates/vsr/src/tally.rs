@@ -3,6 +3,8 @@
 //! An entry is committed once a majority has acked it, whoever happens to know. Across sites, a backup has
 //! the acks of its own site and the primary's a whole round trip before the primary could tell it so.
 
+use std::time::Duration;
+
 use mendlog_base::{Head, Instant, ReplicaId, View};
 
 use crate::seat::Seat;
@@ -45,11 +47,13 @@ pub(crate) struct Distance {
     near_at: Instant,
     /// When a round last took less than a whole timeout.
     in_reach_at: Instant,
+    /// How long the last timed round took.
+    pub round_trip: Option<Duration>,
 }
 
 impl Distance {
     pub fn new(seat: &Seat) -> Self {
-        Self { timing: None, near_at: seat.now, in_reach_at: seat.now }
+        Self { timing: None, near_at: seat.now, in_reach_at: seat.now, round_trip: None }
     }
 
     pub fn on_round(&mut self, seat: &Seat, round: u64) {
@@ -58,6 +62,9 @@ impl Distance {
 
     pub fn observe(&mut self, seat: &Seat, is_answered: impl Fn(u64) -> bool) {
         let timed = self.timing.take_if(|&mut (round, _)| is_answered(round));
+        if let Some((_, began)) = timed {
+            self.round_trip = Some(seat.now - began);
+        }
         if timed.is_some_and(|(_, began)| seat.now - began < seat.timing.far) {
             self.near_at = seat.now;
         }

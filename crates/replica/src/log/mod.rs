@@ -43,7 +43,10 @@ use crate::record::State;
 use crate::{Lane, Note};
 
 /// The most blocks in one write, unless a single batch has more.
-pub(crate) const WRITE_BLOCKS: usize = 1024;
+pub(crate) const WRITE_BLOCKS: usize = 256;
+/// A batch of this many blocks does not join a write that has fewer, so that payments are not kept waiting
+/// for a file that was sealed after them.
+const LARGE_BATCH_BLOCKS: usize = 48;
 
 pub(crate) struct Log {
     head: Head,
@@ -365,6 +368,9 @@ impl Log {
         }
         let (mut hashes, mut blocks) = (Vec::new(), Vec::new());
         for Recent { batch, .. } in self.recent.range(self.written..) {
+            if (1..LARGE_BATCH_BLOCKS).contains(&blocks.len()) && batch.blocks().len() >= LARGE_BATCH_BLOCKS {
+                break;
+            }
             hashes.push(batch.head().hash);
             blocks.extend(batch.blocks().iter().map(|block| block.block().clone()));
             if blocks.len() >= WRITE_BLOCKS {

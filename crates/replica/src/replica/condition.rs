@@ -10,7 +10,7 @@ use mendlog_vsr::Office;
 use super::Replica;
 use crate::peers::{Alarms, Gossip};
 use crate::shelf::{Remedies, Remedy};
-use crate::{Note, Refusal, Role, Status};
+use crate::{FlowStatus, Note, Refusal, Role, Status};
 
 impl Replica {
     pub fn status(&self) -> Status {
@@ -37,6 +37,7 @@ impl Replica {
                 * BLOCK_SIZE as u64,
             free_bytes: self.health.free_bytes(),
             counters: self.cx.counters,
+            flow: self.flow_status(),
             peers: self.peers.statuses(&self.cx),
             founding: self.cx.founding,
             foreign_peers: self.founder.foreign_peers(&self.cx),
@@ -45,9 +46,28 @@ impl Replica {
         }
     }
 
+    fn flow_status(&self) -> FlowStatus {
+        let (cx, desk) = (&self.cx, self.desk.as_ref());
+        let (window_used, window_limit) = desk.map(|desk| desk.window_status(cx)).unwrap_or_default();
+        let (point_reads, scans) = self.reader.queue_status(cx.now);
+        FlowStatus {
+            point_reads,
+            scans,
+            background_share: self.budget.share(),
+            admission: self.door.queue_status(cx.now),
+            admission_limit: self.door.admission_limit(cx) as u64,
+            sequencer: desk.map(|desk| desk.queue_status(cx.now)).unwrap_or_default(),
+            window_used: window_used as u64,
+            window_limit: window_limit as u64,
+        }
+    }
+
     pub(super) fn poll_condition(&mut self) {
         let (commit, applied) = (self.log.commit(), self.applied());
         self.health.poll(&mut self.cx, commit, self.recorder.durable().head, applied);
+        if self.desk.as_ref().is_some_and(|desk| desk.is_saturated(&self.cx)) {
+            self.health.excuse_lateness();
+        }
         if self.working != self.node.working_view() {
             (self.working, self.working_since) = (self.node.working_view(), self.cx.now);
             self.fetch_hung &= self.working.is_none();

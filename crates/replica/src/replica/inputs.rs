@@ -28,7 +28,7 @@ impl Replica {
         match call {
             Call::Write(request) => {
                 let books = self.keeper.shelf.books().filter(|_| self.node.is_confirmed());
-                self.door.write(cx, ticket, request, books, self.halt, &mut self.reader);
+                self.door.write(cx, ticket, request, books, &mut self.reader);
             }
             Call::Read(caller, query) => self.door.read(cx, ticket, caller, query, &mut self.node),
             Call::Await(position) => self.door.await_beyond(cx, ticket, position),
@@ -79,14 +79,7 @@ impl Replica {
             }
             Finished::Looked(edition, looked) => {
                 let shelf = (edition == keeper.edition()).then_some(&keeper.shelf);
-                self.reader.on_looked(
-                    cx,
-                    looked,
-                    shelf,
-                    mender,
-                    &mut self.door,
-                    &mut self.budget.heavy_reads,
-                );
+                self.reader.on_looked(cx, looked, shelf, mender, &mut self.door);
             }
             Finished::Expiries(view, found) => {
                 if let Some(desk) = self.desk.as_mut().filter(|desk| desk.view() == view) {
@@ -104,7 +97,7 @@ impl Replica {
                     self.door.on_applied(cx, &applied);
                 }
                 if let Some(desk) = &mut self.desk {
-                    desk.on_applied(cx, applied, &mut self.door, &mut self.reader);
+                    desk.on_applied(cx, applied, &mut self.reader);
                 }
             }
         }
@@ -208,8 +201,8 @@ impl Replica {
     fn on_forward(&mut self, from: ReplicaId, door: BootId, requests: Vec<(CallId, Request)>) {
         let Some(desk) = &mut self.desk else { return };
         let books = self.keeper.shelf.books().filter(|_| self.node.is_confirmed());
-        for recall in desk.admit(&mut self.cx, from, door, requests, books, self.halt) {
-            self.reader.send_on(&mut self.cx, &mut self.door, recall);
+        for recall in desk.admit(&mut self.cx, from, door, requests, books) {
+            self.reader.send_on(&self.cx, recall);
         }
     }
 

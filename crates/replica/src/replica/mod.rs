@@ -32,7 +32,9 @@ use crate::peers::{Alarms, Gossip, Peers};
 use crate::record::{Hints, Record, Recorder, Recovered, State, Terms, recover};
 use crate::service::{Desk, Door, Lead, Reader};
 use crate::shelf::{Keeper, Need, Remedies, Remedy};
-use crate::{Call, Config, Counters, Effect, Note, Now, OpenError, Refusal, StopReason, Ticket};
+use crate::{
+    Call, Config, Counters, Effect, Note, Now, OpenError, Refusal, StopReason, Ticket, Unavailability,
+};
 
 pub struct Replica {
     cx: Context,
@@ -384,13 +386,10 @@ impl Replica {
     }
 
     fn poll_service(&mut self) {
-        // Callers are sent elsewhere only if the replicas that this one cannot hear are enough to serve them.
-        // One that has just started, and so is not confirmed, has had no time to hear anyone.
-        let adrift = self.node.is_confirmed() && self.node.working_view().is_none();
-        let cut_off = adrift && self.peers.could_do_without_us(&self.cx, self.node.slack());
-        self.door.expire(&mut self.cx, self.halt, cut_off);
+        let cause = self.unavailability();
+        self.door.expire(&mut self.cx, self.halt, cause, false);
         if let Some(view) = self.node.working_view() {
-            self.door.forward(&mut self.cx, view);
+            self.door.forward(&mut self.cx, view, self.halt);
         }
         self.deliver_loopback();
         self.lead();
@@ -410,10 +409,29 @@ impl Replica {
                 self.keeper.edition(),
                 &self.mender,
                 &mut self.door,
-                &self.budget.heavy_reads,
+                self.budget.scan_jobs(),
             );
+            self.budget.observe_scans(self.reader.running_scans());
         }
         self.deliver_loopback();
+    }
+
+    /// The reason to give for a call that cannot be answered at present.
+    fn unavailability(&self) -> Unavailability {
+        if self.node.working_view().is_some() {
+            return if self.keeper.applied().is_some() {
+                Unavailability::Deadline
+            } else {
+                Unavailability::Reloading
+            };
+        }
+        // Callers are sent elsewhere only if the replicas that this one cannot hear are enough to serve them.
+        // One that has just started, and so is not confirmed, has had no time to hear anyone.
+        if self.node.is_confirmed() && self.peers.could_do_without_us(&self.cx, self.node.slack()) {
+            Unavailability::CutOff
+        } else {
+            Unavailability::NoPrimary
+        }
     }
 
     /// Seals what is waiting into batches, and sends them to the backups.
@@ -425,14 +443,28 @@ impl Replica {
         let (Office::Primary { view, start, established: true }, Some(books), Some(applied)) =
             (self.node.office(), self.keeper.shelf.books(), self.keeper.applied())
         else {
-            return;
+            return desk.shed(cx, false);
         };
-        let Some(time) = self.clocks.time(cx, self.peers.in_touch(cx), self.log.head().time) else { return };
+        let Some(time) = self.clocks.time(cx, self.peers.in_touch(cx), self.log.head().time) else {
+            return desk.shed(cx, false);
+        };
+        if let Some(round_trip) = self.node.round_trip() {
+            desk.on_round_trip(cx, round_trip);
+        }
         let (window, commit) = (cx.tuning.window_blocks, self.log.commit());
         while self.log.head().blocks - applied.blocks < window
             && self.log.unwritten_blocks() < window * 2
-            && let Some(batch) =
-                desk.seal(cx, &Lead { books, start, head: self.log.head(), commit, applied, time })
+            && let Some(batch) = desk.seal(
+                cx,
+                &Lead {
+                    books,
+                    start,
+                    head: self.log.head(),
+                    applied,
+                    time,
+                    is_log_busy: !self.log.is_idle(),
+                },
+            )
         {
             // To the backups first, as their flushes begin a hop later than ours.
             let audience = Audience {
@@ -445,6 +477,7 @@ impl Replica {
             self.router.send(cx, &self.peers, audience, (view, commit), &batch);
             assert!(self.log.accept(cx, &batch), "a primary's own batch follows its log");
         }
+        desk.shed(cx, true);
     }
 
     fn poll_background(&mut self) {

@@ -10,7 +10,7 @@ use super::Replica;
 use crate::divergence::OwnLog;
 use crate::founding::{Decision, Membership};
 use crate::message::Body;
-use crate::{Call, Effect, Founding, Message, Note, Refusal, StopReason, Ticket};
+use crate::{Call, Effect, Founding, Message, Note, Refusal, StopReason, Ticket, Unavailability};
 
 impl Replica {
     /// Gives whether the other parts of the replica may be polled.
@@ -32,10 +32,10 @@ impl Replica {
             }
             return true;
         }
-        self.door.expire(&mut self.cx, None, stopped);
+        self.door.expire(&mut self.cx, None, Unavailability::Standby, stopped);
         self.door.release_reads(&mut self.cx, &self.node, None, &mut self.reader);
         while let Some((_, ticket, _)) = self.deferred.pop_front_if(|call| stopped || self.cx.due(call.0)) {
-            self.cx.effects.push(Effect::Reply(ticket, Err(Refusal::Unavailable)));
+            self.cx.effects.push(Effect::Reply(ticket, Err(Refusal::Unavailable(Unavailability::Standby))));
         }
         false
     }
@@ -44,7 +44,7 @@ impl Replica {
     /// or a state hash has no deadline there, and would wait for ever on a replica that never runs.
     pub(super) fn defer(&mut self, ticket: Ticket, call: Call) -> Option<Call> {
         if self.unreadable.is_some() {
-            self.cx.effects.push(Effect::Reply(ticket, Err(Refusal::Unavailable)));
+            self.cx.effects.push(Effect::Reply(ticket, Err(Refusal::Unavailable(Unavailability::Standby))));
             return None;
         }
         let has_deadline = !matches!(call, Call::Scrub | Call::StateHash);

@@ -1,43 +1,45 @@
 //! The primary's desk, for one view: requests wait here, are sealed into batches, and are answered.
 //!
-//! Small requests and large ones wait apart, and small ones go first, so that one bank's bulk run
-//! cannot hold up the others' payments. A queue that is too long or too slow refuses newcomers.
+//! Requests leave the [`FairQueue`] as the [`ReplicationWindow`] has room for them, so one bank's backlog
+//! cannot hold up the others' payments.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
-use mendlog_books::{Books, MAX_BATCH_WEIGHT, Verdict, seal, weight};
+use mendlog_books::{Books, Verdict, seal};
 use mendlog_ledger::{Operation, Request, Transfer, TransferKind};
 use mendlog_store::Batch;
 use mendlog_vsr::BootId;
 
 use super::echoes::Echoes;
-use super::pace::Pace;
+use super::fair_queue::{FairQueue, Tenant};
 use super::rate_limits::RateLimits;
-use super::{Answers, ByDoor, CallId, Door, Errand, Origin, Reader, is_small};
+use super::window::{Load, ReplicationWindow, Sealed};
+use super::{Answers, ByDoor, CallId, Errand, Origin, Reader};
 use crate::clocks::Time;
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::Body;
 use crate::shelf::Applied;
-use crate::{Lane, Note, Refusal};
+use crate::{Lane, Note, Overload, QueueStatus, Refusal, Unavailability};
 
-/// A batch of this weight wastes little on padding, so it does not wait to grow.
-const FULL_WEIGHT: usize = 128 << 10;
+/// A batch of this many transfers wastes little on padding, so it does not wait to grow.
+const FULL_TRANSFERS: usize = 2_000;
+/// A batch takes up to this many transfers, unless its first request has more. The stages of a commit work on
+/// whole batches, so they overlap less if batches are larger.
+const BATCH_TRANSFERS: usize = 4_000;
 /// Holds that expire close together share a batch.
 const EXPIRY_GAP: Duration = Duration::from_millis(50);
 
 pub(crate) struct Desk {
     view: View,
-    small: Queue,
-    large: Queue,
-    small_seen_at: Option<Instant>,
+    queue: FairQueue<(Origin, Request)>,
     flights: VecDeque<Flight>,
-    pace: Pace,
+    window: ReplicationWindow,
     echoes: Echoes,
     rate_limits: RateLimits,
-    seal_at: Instant,
+    sealed_at: Instant,
     expiries: Expiries,
     /// Expiries are sought only in books that have applied this many blocks. Others, such as books that are
     /// being recomputed, may not know that a hold has closed.
@@ -54,15 +56,10 @@ pub(crate) struct Lead<'a> {
     pub books: &'a Books,
     pub start: Head,
     pub head: Head,
-    pub commit: Head,
     pub applied: Head,
     pub time: Time,
-}
-
-#[derive(Default)]
-struct Queue {
-    waiting: VecDeque<(Origin, Request, Instant)>,
-    weight: usize,
+    /// Whether earlier batches have yet to be flushed to this replica's log.
+    pub is_log_busy: bool,
 }
 
 type Taken = (Vec<Origin>, Vec<Request>);
@@ -70,10 +67,9 @@ type Taken = (Vec<Origin>, Vec<Request>);
 /// A batch that has been sealed and not yet applied.
 struct Flight {
     head: Head,
-    sealed_at: Instant,
+    sealed: Sealed,
     origins: Vec<Origin>,
     requests: Vec<Request>,
-    large: bool,
 }
 
 /// No hold can be stamped while the time is in doubt.
@@ -96,14 +92,12 @@ impl Desk {
     pub fn new(view: View) -> Self {
         Self {
             view,
-            small: Queue::default(),
-            large: Queue::default(),
-            small_seen_at: None,
+            queue: FairQueue::default(),
             flights: VecDeque::new(),
-            pace: Pace::default(),
+            window: ReplicationWindow::default(),
             echoes: Echoes::default(),
             rate_limits: RateLimits::default(),
-            seal_at: Instant(0),
+            sealed_at: Instant(0),
             expiries: Expiries::NotBefore(Instant(0)),
             seek_from: 0,
             time: Timestamp(0),
@@ -121,6 +115,26 @@ impl Desk {
         std::mem::take(&mut self.worst_latency)
     }
 
+    /// The depth and recent delay of the queue, for metrics.
+    pub fn queue_status(&self, now: Instant) -> QueueStatus {
+        self.queue.status(now)
+    }
+
+    /// The transfers that are sealed and not yet applied, and the present limit on them.
+    pub fn window_status(&self, cx: &Context) -> (usize, usize) {
+        (self.window.in_flight(), self.window.limit(&cx.tuning))
+    }
+
+    /// Whether the replication window is full and requests are waiting for it.
+    pub fn is_saturated(&self, cx: &Context) -> bool {
+        !self.queue.is_empty() && self.window.in_flight() >= self.window.limit(&cx.tuning)
+    }
+
+    /// Takes the time in which a majority last answered a heartbeat.
+    pub fn on_round_trip(&mut self, cx: &Context, round_trip: Duration) {
+        self.window.on_round_trip(cx.now, round_trip);
+    }
+
     /// Gives back the retries of what has already run, which need no place in the log.
     pub fn admit(
         &mut self,
@@ -129,9 +143,9 @@ impl Desk {
         door: BootId,
         requests: Vec<(CallId, Request)>,
         books: Option<&Books>,
-        halt: Option<Refusal>,
     ) -> Vec<Errand> {
-        let (mut answers, mut recalls) = (Answers::default(), Vec::new());
+        let mut answers = Answers::default();
+        let mut recalls = Vec::new();
         for (call, request) in requests {
             let origin = Origin { replica, door, call };
             // Its door has asked its own books already. For one item, asking ours too would cost more than
@@ -143,24 +157,15 @@ impl Desk {
             if self.echoes.absorb(origin, &request) {
                 continue;
             }
-            let is_small = is_small(&request);
-            self.small_seen_at = is_small.then_some(cx.now).or(self.small_seen_at);
-            let queue = if is_small { &mut self.small } else { &mut self.large };
-            // Large requests are not in a hurry, and a few of them are enough to wait that long for a slow disk.
-            let wait = cx.tuning.timeout * if is_small { 2 } else { 8 };
-            let sluggish = queue.waiting.front().is_some_and(|&(_, _, since)| cx.now - since > wait);
-            if sluggish || queue.weight > cx.tuning.queue_bytes {
-                answers.add(origin, Err(halt.unwrap_or(Refusal::Overloaded)));
-            } else if let Err(over) = self.rate_limits.charge(cx.now, books, &request) {
-                if over.may_have_run {
-                    recalls.push(Errand::OverLimit(origin, request, over.refusal));
-                } else {
-                    answers.add(origin, Err(over.refusal));
+            match self.rate_limits.charge(cx.now, books, &request) {
+                Ok(()) => {
+                    self.echoes.expect(&request);
+                    self.queue.push(cx.now, Tenant::of(&request), request.count(), (origin, request));
                 }
-            } else {
-                self.echoes.expect(&request);
-                queue.weight += weight(&request);
-                queue.waiting.push_back((origin, request, cx.now));
+                Err(over) if over.may_have_run => {
+                    recalls.push(Errand::OverLimit(origin, request, over.refusal))
+                }
+                Err(over) => answers.add(origin, Err(over.refusal)),
             }
         }
         answers.send(cx);
@@ -169,10 +174,29 @@ impl Desk {
 
     /// Turns away all that wait.
     pub fn refuse(&mut self, cx: &mut Context, refusal: Refusal) {
+        let waiting = self.queue.drain(cx.now);
+        self.dismiss(cx, waiting, Some(refusal));
+    }
+
+    /// Removes the requests that have waited too long. They are refused if the primary `is_sealing`.
+    /// Otherwise overload is not the cause, so they are only dropped, and their frontends send them again.
+    pub fn shed(&mut self, cx: &mut Context, is_sealing: bool) {
+        let overdue = self.queue.shed(cx.now, cx.tuning.max_queue_delay);
+        self.dismiss(cx, overdue, is_sealing.then_some(Refusal::Overloaded(Overload::Sequencer)));
+        cx.wake_by(self.queue.shed_at(cx.tuning.max_queue_delay));
+    }
+
+    fn dismiss(
+        &mut self,
+        cx: &mut Context,
+        requests: impl IntoIterator<Item = (Origin, Request)>,
+        refusal: Option<Refusal>,
+    ) {
         let mut answers = Answers::default();
-        for queue in [&mut self.small, &mut self.large] {
-            for (origin, request, _) in std::mem::take(queue).waiting {
-                self.echoes.conclude(origin, &request).for_each(|origin| answers.add(origin, Err(refusal)));
+        for (origin, request) in requests {
+            let origins = self.echoes.conclude(origin, &request);
+            if let Some(refusal) = refusal {
+                origins.for_each(|origin| answers.add(origin, Err(refusal)));
             }
         }
         answers.send(cx);
@@ -183,20 +207,15 @@ impl Desk {
         self.time = self.time.max(lead.time.latest.unwrap_or(lead.time.earliest)).max(lead.head.time);
         self.weigh_doubt(cx, lead.time);
         self.seek_expiries(cx, lead);
-        let has_small = !self.small.waiting.is_empty() || matches!(self.expiries, Expiries::Found(_));
-        let large = if has_small && (self.small.weight >= FULL_WEIGHT || cx.due(self.seal_at)) {
-            self.seal_at = cx.now + cx.tuning.linger;
-            false
-        } else if !self.large.waiting.is_empty() && self.has_room_for_large(cx, lead) {
-            true
-        } else {
+        if !self.is_batch_due(cx, lead) {
             return None;
-        };
-        let taken = if large { self.large.take(FULL_WEIGHT) } else { self.small.take(4 * FULL_WEIGHT) };
+        }
+        self.sealed_at = cx.now;
+        let taken = self.take_batch(cx);
         let (origins, requests) =
             if lead.time.latest.is_none() { self.without_holds(cx, taken) } else { taken };
         let expiries = match &mut self.expiries {
-            Expiries::Found(found) if !large => std::mem::take(found),
+            Expiries::Found(found) => std::mem::take(found),
             _ => Vec::new(),
         };
         if requests.is_empty() && expiries.is_empty() {
@@ -209,7 +228,10 @@ impl Desk {
             self.expiries = Expiries::NotBefore(if more { cx.now } else { cx.now + EXPIRY_GAP });
             self.seek_from = batch.head().blocks;
         }
-        self.flights.push_back(Flight { head: batch.head(), sealed_at: cx.now, origins, requests, large });
+        let mut load = Load::default();
+        requests.iter().for_each(|request| load.add(request.count()));
+        let sealed = self.window.on_sealed(cx.now, load);
+        self.flights.push_back(Flight { head: batch.head(), sealed, origins, requests });
         cx.counters.batches += 1;
         Some(batch)
     }
@@ -225,25 +247,20 @@ impl Desk {
         }
     }
 
-    pub fn on_applied(
-        &mut self,
-        cx: &mut Context,
-        applied: Vec<Applied>,
-        door: &mut Door,
-        reader: &mut Reader,
-    ) {
+    pub fn on_applied(&mut self, cx: &mut Context, applied: Vec<Applied>, reader: &mut Reader) {
         let mut answers = Answers::default();
         for (head, verdicts) in applied {
             // Any that were passed over went by in a peer's checkpoint. Their doors will send them again.
             while let Some(flight) = self.flights.pop_front_if(|flight| flight.head.blocks <= head.blocks) {
                 let verdicts = if flight.head == head { &verdicts[..] } else { &[] };
-                self.worst_latency = self.worst_latency.max(cx.now - flight.sealed_at);
+                let latency = self.window.on_applied(cx.now, flight.sealed);
+                self.worst_latency = self.worst_latency.max(latency);
                 for (nth, (origin, request)) in flight.origins.into_iter().zip(flight.requests).enumerate() {
                     for origin in self.echoes.conclude(origin, &request) {
                         match verdicts.get(nth) {
                             Some(Verdict::Ran(receipt)) => answers.add(origin, Ok(receipt.clone())),
                             Some(Verdict::Repeated) => {
-                                reader.send_on(cx, door, Errand::Recall(origin, request.clone()))
+                                reader.send_on(cx, Errand::Recall(origin, request.clone()))
                             }
                             None => {}
                         }
@@ -284,7 +301,9 @@ impl Desk {
             if request.operations().any(is_hold) {
                 let waiting = self.echoes.conclude(origin, &request);
                 if matches!(self.doubt, Some((Doubt::Lasting, _))) {
-                    waiting.for_each(|origin| refusals.add(origin, Err(Refusal::Unavailable)));
+                    waiting.for_each(|origin| {
+                        refusals.add(origin, Err(Refusal::Unavailable(Unavailability::ClockInDoubt)))
+                    });
                 }
             } else {
                 kept.extend([(origin, request)]);
@@ -294,11 +313,48 @@ impl Desk {
         kept
     }
 
-    /// While small requests are about, each of them waits behind one large batch at most.
-    fn has_room_for_large(&mut self, cx: &Context, lead: &Lead) -> bool {
-        let shared = self.small_seen_at.is_some_and(|at| cx.now - at < cx.tuning.gossip_period());
-        (!shared || !self.flights.iter().any(|flight| flight.large))
-            && self.pace.has_room(cx, lead.head.blocks, lead.commit.blocks)
+    /// Whether there is something that may be sealed, and it is not worth waiting for more.
+    fn is_batch_due(&mut self, cx: &mut Context, lead: &Lead) -> bool {
+        let limit = self.window.limit(&cx.tuning);
+        let has_requests = if self.all_fit(limit) {
+            !self.queue.is_empty()
+        } else {
+            self.queue
+                .peek()
+                .is_some_and(|(_, next)| self.window.has_room(limit, Load::default(), next.count()))
+        };
+        if !has_requests && !matches!(self.expiries, Expiries::Found(_)) {
+            return false;
+        }
+        // What waits but has no room does not count, or each scrap of room would get a batch of its own.
+        let is_full = self.queue.items().min(limit.saturating_sub(self.window.in_flight())) >= FULL_TRANSFERS;
+        // A batch that is sealed while the log is being written would only wait for it. Each batch ends in
+        // padding, so many small ones would use up a disk that is already the bottleneck.
+        let linger = if lead.is_log_busy { cx.tuning.busy_linger() } else { cx.tuning.linger };
+        is_full || cx.due(self.sealed_at + linger)
+    }
+
+    /// Whether everything that waits can go in one batch, as it usually can.
+    fn all_fit(&self, limit: usize) -> bool {
+        self.queue.items() <= BATCH_TRANSFERS.min(limit.saturating_sub(self.window.in_flight()))
+    }
+
+    /// Takes requests in their fair order, for as long as they fit in the batch and in the window.
+    fn take_batch(&mut self, cx: &Context) -> Taken {
+        let limit = self.window.limit(&cx.tuning);
+        if self.all_fit(limit) {
+            return self.queue.drain(cx.now).unzip();
+        }
+        let mut taken = Taken::default();
+        let mut load = Load::default();
+        while let Some((origin, request)) = self.queue.pop_if(cx.now, |(_, next)| {
+            let fits_batch = load.transfers() == 0 || load.transfers() + next.count() <= BATCH_TRANSFERS;
+            fits_batch && self.window.has_room(limit, load, next.count())
+        }) {
+            load.add(request.count());
+            taken.extend([(origin, request)]);
+        }
+        taken
     }
 
     fn seek_expiries(&mut self, cx: &mut Context, lead: &Lead) {
@@ -313,22 +369,5 @@ impl Desk {
             self.expiries = Expiries::Seeking;
             cx.run(Lane::Read, "seek expiries", move |_| Finished::Expiries(view, books.expiries(time)));
         }
-    }
-}
-
-impl Queue {
-    /// The oldest request if there is one, and as many more as keep the weight within a limit.
-    fn take(&mut self, limit: usize) -> Taken {
-        let (mut origins, mut requests, mut taken) = (Vec::new(), Vec::new(), 0);
-        while let Some((origin, request, _)) =
-            self.waiting.pop_front_if(|(_, request, _)| taken == 0 || taken + weight(request) <= limit)
-        {
-            taken += weight(&request);
-            origins.push(origin);
-            requests.push(request);
-        }
-        assert!(taken <= MAX_BATCH_WEIGHT);
-        self.weight -= taken;
-        (origins, requests)
     }
 }

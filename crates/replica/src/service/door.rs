@@ -9,18 +9,16 @@ use mendlog_books::{Books, Query, weight};
 use mendlog_ledger::{Caller, Request};
 use mendlog_vsr::{Node, ReadId};
 
-use super::congestion::Congestion;
+use super::admission::{Admission, Admitted};
 use super::placings::{Places, Placings};
-use super::{CallId, Errand, Origin, Reader, is_small};
+use super::{CallId, Errand, Origin, Reader};
 use crate::context::Context;
 use crate::message::Body;
 use crate::shelf::Applied;
-use crate::{Effect, Refusal, Reply, Ticket};
+use crate::{Effect, Overload, QueueStatus, Refusal, Reply, Ticket, Unavailability};
 
 /// A message to the primary is closed once it weighs this much.
 const FORWARD_WEIGHT: usize = 1 << 20;
-/// The most reads that may be waiting to be safe to answer.
-const WAITING_READS: usize = 8192;
 const AWAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -28,12 +26,10 @@ pub(crate) struct Door {
     /// From number `first` on, so also in order of their deadlines. `None` once answered.
     calls: VecDeque<Option<Open>>,
     first: u64,
-    /// Of the writes among them: the large, and the small.
-    weights: [usize; 2],
-    congestion: Congestion,
+    admission: Admission,
     placings: Placings,
-    /// Writes from this number on have not been sent to the present primary.
-    unsent: u64,
+    /// Writes from this number on have not been offered to `admission`, which serves the view `sent_in`.
+    unoffered: u64,
     sent_in: Option<View>,
     forward_at: Instant,
     resend_at: Instant,
@@ -46,13 +42,29 @@ pub(crate) struct Door {
 struct Open {
     ticket: Ticket,
     deadline: Instant,
-    /// A write that is for the primary, and when it was last sent.
-    write: Option<(Request, Instant)>,
+    write: Option<Write>,
+}
+
+/// A write that is for the primary.
+struct Write {
+    request: Request,
+    /// Once it has been admitted in the present view: its part of the limit, and when it was last sent.
+    in_flight: Option<(Admitted, Instant)>,
 }
 
 impl Door {
     pub fn is_empty(&self) -> bool {
         self.calls.is_empty()
+    }
+
+    /// The depth and recent delay of the admission queues, for metrics.
+    pub fn queue_status(&self, now: Instant) -> QueueStatus {
+        self.admission.status(now)
+    }
+
+    /// The most transfers that may be in flight to the primary at present.
+    pub fn admission_limit(&self, cx: &Context) -> usize {
+        self.admission.limit(cx.now, &cx.tuning)
     }
 
     /// With `books`, a retry of what they have already run is answered from them, and never logged.
@@ -62,24 +74,17 @@ impl Door {
         ticket: Ticket,
         request: Request,
         books: Option<&Books>,
-        halt: Option<Refusal>,
         reader: &mut Reader,
     ) {
         if books.is_some_and(|books| books.has_run(request.id())) {
             let call = self.open(cx, ticket, None);
-            reader.send_on(cx, self, Errand::Recall(Origin { replica: cx.me, door: cx.boot, call }, request));
-        } else if !self.has_room_for(cx, &request) {
-            cx.effects.push(Effect::Reply(ticket, Err(halt.unwrap_or(Refusal::Overloaded))));
+            reader.send_on(cx, Errand::Recall(Origin { replica: cx.me, door: cx.boot, call }, request));
         } else {
-            *self.weight_beside(&request) += weight(&request);
             self.open(cx, ticket, Some(request));
         }
     }
 
     pub fn read(&mut self, cx: &mut Context, ticket: Ticket, caller: Caller, query: Query, node: &mut Node) {
-        if self.ungranted.len() + self.unapplied.len() >= WAITING_READS {
-            return cx.effects.push(Effect::Reply(ticket, Err(Refusal::Overloaded)));
-        }
         let call = self.open(cx, ticket, None);
         self.ungranted.push_back((node.begin_read(), call, Errand::Query(call, caller, query)));
     }
@@ -90,14 +95,9 @@ impl Door {
 
     /// Does nothing if the call has been answered already.
     pub fn answer(&mut self, cx: &mut Context, call: CallId, reply: Result<Reply, Refusal>) {
-        let slot =
-            call.0.checked_sub(self.first).and_then(|nth| self.calls.get_mut(usize::try_from(nth).ok()?));
-        let Some(open) = slot.and_then(Option::take) else { return };
-        if let Some((request, _)) = &open.write {
-            *self.weight_beside(request) -= weight(request);
-            if is_small(request) && reply.is_ok() {
-                self.congestion.on_answered(cx, cx.now + cx.tuning.patience - open.deadline);
-            }
+        let Some(open) = self.slot(call).and_then(Option::take) else { return };
+        if let Some(Write { in_flight: Some((admitted, _)), .. }) = open.write {
+            self.admission.finish(cx.now, &cx.tuning, admitted, reply.is_ok());
         }
         cx.effects.push(Effect::Reply(open.ticket, reply));
         while self.calls.pop_front_if(|open| open.is_none()).is_some() {
@@ -124,33 +124,45 @@ impl Door {
     }
 
     /// Refuses the calls that are out of time, with the reason that writes are halted if it is to blame.
-    /// A door that is `cut_off` refuses them all at once, so that their callers can try another.
-    pub fn expire(&mut self, cx: &mut Context, halt: Option<Refusal>, cut_off: bool) {
+    /// Otherwise the reason is `cause`. If that is [`Unavailability::CutOff`], or the replica `has_stopped`, all calls
+    /// are refused at once, so that their callers can try another.
+    pub fn expire(
+        &mut self,
+        cx: &mut Context,
+        halt: Option<Refusal>,
+        cause: Unavailability,
+        has_stopped: bool,
+    ) {
+        let is_hopeless = has_stopped || cause == Unavailability::CutOff;
         while let Some(Some(open)) = self.calls.front()
-            && (cut_off || cx.due(open.deadline))
+            && (is_hopeless || cx.due(open.deadline))
         {
             let reason = halt.filter(|&reason| open.write.is_some() || reason == Refusal::DataLoss);
-            self.answer(cx, CallId(self.first), Err(reason.unwrap_or(Refusal::Unavailable)));
+            self.answer(cx, CallId(self.first), Err(reason.unwrap_or(Refusal::Unavailable(cause))));
         }
         while self.ungranted.pop_front_if(|(_, call, _)| call.0 < self.first).is_some() {}
         while self.unapplied.pop_front_if(|(_, call, _)| call.0 < self.first).is_some() {}
     }
 
-    /// Sends writes to the primary of this view, a few times in each batch's time.
-    pub fn forward(&mut self, cx: &mut Context, view: View) {
+    /// Sends writes to the primary of this view, a few times in each batch's time. Those that wait too long
+    /// for admission are refused, with the reason that writes are halted if there is one.
+    pub fn forward(&mut self, cx: &mut Context, view: View, halt: Option<Refusal>) {
         if self.sent_in.replace(view) != Some(view) {
-            self.unsent = self.first;
+            self.restart_admission();
         }
-        let end = self.first + self.calls.len() as u64;
+        let mut outgoing = Vec::new();
         if !self.calls.is_empty() && cx.due(self.resend_at) {
             self.resend_at = cx.now + cx.tuning.gossip_period();
-            self.send(cx, view, self.first..self.unsent, cx.tuning.timeout * 6);
+            self.collect_unanswered(cx, &mut outgoing);
         }
-        if self.unsent < end && (cx.quorums.owner(view) == cx.me || cx.due(self.forward_at)) {
-            if self.send(cx, view, self.unsent.max(self.first)..end, Duration::ZERO) {
-                self.forward_at = cx.now + cx.tuning.linger / 3;
-            }
-            self.unsent = end;
+        let has_work = self.unoffered < self.end() || self.admission.shed_at(&cx.tuning).is_some();
+        if has_work && (cx.quorums.owner(view) == cx.me || cx.due(self.forward_at)) {
+            self.collect_admitted(cx, halt, &mut outgoing);
+            cx.wake_by(self.admission.shed_at(&cx.tuning));
+        }
+        if !outgoing.is_empty() {
+            self.forward_at = cx.now + cx.tuning.linger / 3;
+            send(cx, view, outgoing);
         }
     }
 
@@ -167,7 +179,7 @@ impl Door {
         }
         let reached = |point: Head| applied.is_some_and(|applied| applied.blocks >= point.blocks);
         while let Some((_, _, errand)) = self.unapplied.pop_front_if(|(point, ..)| reached(*point)) {
-            reader.send_on(cx, self, errand);
+            reader.send_on(cx, errand);
         }
         self.awaiting.retain(|&(position, ticket, deadline)| {
             let over = applied.is_some_and(|applied| applied.position > position) || cx.due(deadline);
@@ -176,50 +188,85 @@ impl Door {
         });
     }
 
-    fn has_room_for(&mut self, cx: &Context, request: &Request) -> bool {
-        let waiting = *self.weight_beside(request);
-        waiting <= cx.tuning.queue_bytes && !(is_small(request) && self.congestion.sheds(cx, waiting))
+    /// The number of the next call.
+    fn end(&self) -> u64 {
+        self.first + self.calls.len() as u64
     }
 
-    fn weight_beside(&mut self, request: &Request) -> &mut usize {
-        &mut self.weights[usize::from(is_small(request))]
+    fn slot(&mut self, call: CallId) -> Option<&mut Option<Open>> {
+        self.calls.get_mut(usize::try_from(call.0.checked_sub(self.first)?).ok()?)
     }
 
-    fn open(&mut self, cx: &Context, ticket: Ticket, write: Option<Request>) -> CallId {
-        let (deadline, write) = (cx.now + cx.tuning.patience, write.map(|request| (request, cx.now)));
-        self.calls.push_back(Some(Open { ticket, deadline, write }));
-        CallId(self.first + self.calls.len() as u64 - 1)
+    fn open(&mut self, cx: &Context, ticket: Ticket, request: Option<Request>) -> CallId {
+        let write = request.map(|request| Write { request, in_flight: None });
+        self.calls.push_back(Some(Open { ticket, deadline: cx.now + cx.tuning.patience, write }));
+        CallId(self.end() - 1)
     }
 
-    /// Sends those of these writes that have gone unanswered for so long. False if there were none.
-    fn send(
-        &mut self,
-        cx: &mut Context,
-        view: View,
-        numbers: std::ops::Range<u64>,
-        unanswered: Duration,
-    ) -> bool {
-        let (mut messages, mut room) = (Vec::new(), 0);
-        for number in numbers {
-            let Some(Open { write: Some((request, sent_at)), .. }) =
-                &mut self.calls[(number - self.first) as usize]
-            else {
-                continue;
-            };
-            if cx.now - *sent_at >= unanswered {
-                if room == 0 {
-                    messages.push(Vec::new());
-                    room = FORWARD_WEIGHT;
-                }
+    /// A new primary has none of our writes, and its rate is unknown. They all go through admission again,
+    /// so that it is not sent every replica's backlog at once while it is starting its view.
+    fn restart_admission(&mut self) {
+        self.admission = Admission::default();
+        self.unoffered = self.first;
+        for write in self.calls.iter_mut().flatten().filter_map(|open| open.write.as_mut()) {
+            write.in_flight = None;
+        }
+    }
+
+    /// Adds the writes that were sent so long ago that they, or their answers, were probably lost.
+    fn collect_unanswered(&mut self, cx: &Context, outgoing: &mut Vec<(CallId, Request)>) {
+        for write in self.calls.iter_mut().flatten().filter_map(|open| open.write.as_mut()) {
+            if let Some((admitted, sent_at)) = &mut write.in_flight
+                && cx.now - *sent_at >= cx.tuning.resend_after()
+            {
                 *sent_at = cx.now;
-                room = room.saturating_sub(weight(request));
-                messages.last_mut().expect("one was begun").push((CallId(number), request.clone()));
+                outgoing.push((admitted.call, write.request.clone()));
             }
         }
-        let any = !messages.is_empty();
-        for requests in messages {
-            cx.send(cx.quorums.owner(view), Body::Forward { door: cx.boot, requests });
+    }
+
+    /// Adds the writes that admission lets through: first from the backlogs, and then the new ones.
+    fn collect_admitted(
+        &mut self,
+        cx: &mut Context,
+        halt: Option<Refusal>,
+        outgoing: &mut Vec<(CallId, Request)>,
+    ) {
+        let mut released = self.admission.release(cx.now, &cx.tuning);
+        for number in self.unoffered.max(self.first)..self.end() {
+            if let Some(Open { write: Some(write), .. }) = &self.calls[(number - self.first) as usize] {
+                let admitted = self.admission.offer(cx.now, &cx.tuning, CallId(number), &write.request);
+                released.admitted.extend(admitted);
+            }
         }
-        any
+        self.unoffered = self.end();
+        for admitted in released.admitted {
+            if let Some(Some(Open { write: Some(write), .. })) = self.slot(admitted.call) {
+                write.in_flight = Some((admitted, cx.now));
+                outgoing.push((admitted.call, write.request.clone()));
+            } else {
+                // While it waited, it ran out of time or was answered by an earlier primary.
+                self.admission.finish(cx.now, &cx.tuning, admitted, false);
+                cx.wake = cx.now;
+            }
+        }
+        for call in released.shed {
+            self.answer(cx, call, Err(halt.unwrap_or(Refusal::Overloaded(Overload::Admission))));
+        }
+    }
+}
+
+/// Sends writes to the primary of a view, in messages of a bounded size.
+fn send(cx: &mut Context, view: View, mut requests: Vec<(CallId, Request)>) {
+    while !requests.is_empty() {
+        let mut total = 0;
+        let fit = requests.iter().take_while(|(_, request)| {
+            let has_room = total < FORWARD_WEIGHT;
+            total += weight(request);
+            has_room
+        });
+        let rest = requests.split_off(fit.count());
+        cx.send(cx.quorums.owner(view), Body::Forward { door: cx.boot, requests });
+        requests = rest;
     }
 }

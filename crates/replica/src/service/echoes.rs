@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use mendlog_ledger::{Request, RequestId};
 
-use super::{Origin, is_small};
+use super::Origin;
+use super::fair_queue::Size;
 
 /// For one request. The oldest is dropped, as its caller has most likely gone; if not, its door sends again.
 const MOST_ECHOES: usize = 8;
@@ -19,7 +20,7 @@ pub(super) struct Echoes(BTreeMap<RequestId, (Request, Vec<Origin>)>);
 impl Echoes {
     /// From now until it is [concluded](Self::conclude), copies of this request wait for it.
     pub fn expect(&mut self, request: &Request) {
-        if !is_small(request) {
+        if Size::of(request.count()) == Size::Large {
             self.0.entry(request.id()).or_insert_with(|| (request.clone(), Vec::new()));
         }
     }

@@ -3,20 +3,22 @@
 //! It comes in by any replica's [`Door`], which holds it until it is answered or out of time. A write
 //! goes on to the primary's [`Desk`], which seals it into a batch and sends back what came of it. A read
 //! stays, and once it is safe to answer goes to the [`Reader`].
+//!
+//! Flow control is in `admission`, `fair_queue` and `window`. See `docs/design/flow-control.md`.
 
-mod congestion;
+mod admission;
 mod desk;
 mod door;
 mod echoes;
-mod pace;
+mod fair_queue;
 mod placings;
 mod rate_limits;
 mod reader;
+mod window;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::ReplicaId;
 use mendlog_books::Receipt;
-use mendlog_ledger::Request;
 use mendlog_vsr::BootId;
 
 pub(crate) use desk::{Desk, Lead};
@@ -27,11 +29,6 @@ pub(crate) use reader::{Errand, Looked, Reader};
 use crate::Refusal;
 use crate::context::Context;
 use crate::message::Body;
-
-/// Small writes and large ones wait apart all the way, so that the large can never take the others' room.
-fn is_small(request: &Request) -> bool {
-    request.count() <= 256
-}
 
 /// A call's number at its door.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,29 +1,27 @@
 //! Looking things up in the books: clients' reads, and the original answers to their retries.
 //! A look-up that meets damage waits for it to be mended, and is made again.
 //!
-//! All but light errands share the disk with the log, so when payments begin to feel them, each job is
-//! followed by a rest. Their callers then wait, which is all that slows a flood down.
-
-use std::collections::VecDeque;
+//! There are two queues, each [fair](super::fair_queue) between banks. *Point* reads ask for a few accounts
+//! or transfers, and always run at once. *Scans* are statements, pages of the log and large look-ups. They
+//! make many reads of the disk that the log is flushed to, so the [budget](crate::budget) limits how many run.
 
 use mendlog_base::Instant;
 use mendlog_books::{Answer, Books, Query, Recall};
 use mendlog_ledger::{Caller, Request};
 use mendlog_store::{Address, BlockRef, Damage};
 
+use super::fair_queue::{FairQueue, Size, Tenant};
 use super::{Answers, CallId, Door, Origin};
-use crate::budget::Duty;
 use crate::context::Context;
 use crate::job::{Edition, Finished};
 use crate::mend::Mender;
 use crate::shelf::Shelf;
-use crate::{Lane, Refusal, Reply};
+use crate::{Lane, Overload, QueueStatus, Refusal, Reply, Unavailability};
 
-/// The most items in a light errand. A job takes light ones until it has this many.
-const LIGHT_ITEMS: usize = 64;
-const PAGE_ITEMS: usize = 256;
-/// The most items that may wait in each queue.
-const WAITING_ITEMS: usize = 400_000;
+/// The most items in a point read. A job takes reads from its queue until it has this many.
+const POINT_ITEMS: usize = 64;
+/// How many jobs of point reads may run at once.
+const POINT_JOBS: usize = 6;
 
 pub(crate) enum Errand {
     Query(CallId, Caller, Query),
@@ -32,33 +30,16 @@ pub(crate) enum Errand {
     OverLimit(Origin, Request, Refusal),
 }
 
-/// Each kind waits in a queue of its own, so that a flood of one holds up no other.
+/// Which queue a read waits in.
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
-    Light,
-    /// Such as a statement's usual hundred lines.
-    Page,
-    Heavy,
-    /// Many transfers by their IDs. They lie anywhere, so each may take reads of its own.
-    Search,
-}
-
-impl Kind {
-    const ALL: [Self; 4] = [Self::Light, Self::Page, Self::Heavy, Self::Search];
-
-    /// Jobs at once. A commit's trips to the disk may each have to wait for a read of every one.
-    fn jobs(self, duty: &Duty) -> usize {
-        match self {
-            Self::Light => 6,
-            Self::Page | Self::Heavy => 3,
-            Self::Search => duty.share_of(3),
-        }
-    }
+    Point,
+    Scan,
 }
 
 pub(crate) struct Looked {
     kind: Kind,
-    began: Instant,
+    size: Size,
     results: Vec<(Waiting, Result<Finding, Damage>)>,
 }
 
@@ -75,17 +56,17 @@ struct Waiting {
 
 #[derive(Default)]
 pub(crate) struct Reader {
-    queues: [Queue; Kind::ALL.len()],
+    points: Queue,
+    scans: Queue,
     blocked: Vec<(BlockRef, Waiting)>,
 }
 
 #[derive(Default)]
 struct Queue {
-    waiting: VecDeque<Waiting>,
-    items: usize,
-    jobs: usize,
-    /// When the rests end. Until then each takes the place of a job.
-    rests: Vec<Instant>,
+    waiting: FairQueue<Waiting>,
+    /// The jobs that are running, by the size of their reads.
+    small_jobs: usize,
+    large_jobs: usize,
 }
 
 impl Errand {
@@ -96,13 +77,17 @@ impl Errand {
         }
     }
 
-    fn kind(&self) -> Kind {
+    fn tenant(&self) -> Tenant {
         match self {
-            _ if self.items() <= LIGHT_ITEMS => Kind::Light,
-            _ if self.items() <= PAGE_ITEMS => Kind::Page,
-            Self::Query(_, _, Query::Transfers(_) | Query::TransfersFrom(..)) => Kind::Search,
-            _ => Kind::Heavy,
+            Self::Query(_, caller, _) => Tenant::of_reader(*caller),
+            Self::Recall(_, request) | Self::OverLimit(_, request, _) => Tenant::of(request),
         }
+    }
+
+    /// Even a short statement is a scan: each line may take a read that depends on the one before.
+    fn kind(&self) -> Kind {
+        let is_statement = matches!(self, Self::Query(_, _, Query::Statement { .. }));
+        if is_statement || self.items() > POINT_ITEMS { Kind::Scan } else { Kind::Point }
     }
 
     fn run(&self, books: &Books) -> Result<Finding, Damage> {
@@ -140,7 +125,7 @@ impl Errand {
             }
             // The books have been opened afresh, and have not come as far as the original again.
             (Self::Recall(origin, _), Ok(Finding::Recall(Recall::NeverRan))) => {
-                answers.add(origin, Err(Refusal::Unavailable))
+                answers.add(origin, Err(Refusal::Unavailable(Unavailability::Reloading)))
             }
             (Self::Recall(origin, _), Err(refusal)) => answers.add(origin, Err(refusal)),
             _ => unreachable!("an errand finds its own kind of thing"),
@@ -155,23 +140,30 @@ impl Errand {
 }
 
 impl Reader {
-    pub fn send_on(&mut self, cx: &mut Context, door: &mut Door, errand: Errand) {
-        let queue = &mut self.queues[errand.kind() as usize];
-        if queue.items > WAITING_ITEMS {
-            return errand.refuse(cx, Refusal::Overloaded, door);
-        }
-        queue.push(Waiting { errand, until: cx.now + cx.tuning.patience });
+    pub fn send_on(&mut self, cx: &Context, errand: Errand) {
+        self.enqueue(cx.now, Waiting { errand, until: cx.now + cx.tuning.patience });
+    }
+
+    /// The depth and recent delay of the queues of point reads and of scans, for metrics.
+    pub fn queue_status(&self, now: Instant) -> (QueueStatus, QueueStatus) {
+        (self.points.waiting.status(now), self.scans.waiting.status(now))
+    }
+
+    /// How many jobs of scans are running.
+    pub fn running_scans(&self) -> usize {
+        self.scans.small_jobs + self.scans.large_jobs
     }
 
     /// The books are being opened afresh, and will at first be too old for any errand that is waiting.
     pub fn abandon(&mut self, cx: &mut Context, door: &mut Door) {
-        let mut all: Vec<Waiting> = self.blocked.drain(..).map(|(_, waiting)| waiting).collect();
-        for queue in &mut self.queues {
-            all.extend(std::iter::from_fn(|| queue.pop()));
+        let blocked = self.blocked.drain(..).map(|(_, waiting)| waiting);
+        let queued = self.points.waiting.drain(cx.now).chain(self.scans.waiting.drain(cx.now));
+        for waiting in blocked.chain(queued) {
+            waiting.errand.refuse(cx, Refusal::Unavailable(Unavailability::Reloading), door);
         }
-        all.into_iter().for_each(|waiting| waiting.errand.refuse(cx, Refusal::Unavailable, door));
     }
 
+    /// Starts what jobs it may. `scan_jobs` is the budget's present limit on scans.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -179,46 +171,39 @@ impl Reader {
         edition: Edition,
         mender: &Mender,
         door: &mut Door,
-        duty: &Duty,
+        scan_jobs: usize,
     ) {
         let is_lost = |block: &BlockRef| matches!(block.address, Address::Log(_)) && mender.is_lost(block);
         let now = cx.now;
         let over = |(block, waiting): &mut (BlockRef, Waiting)| {
             !mender.wants(block) || is_lost(block) || now >= waiting.until
         };
-        for (block, waiting) in self.blocked.extract_if(.., over) {
+        for (block, waiting) in self.blocked.extract_if(.., over).collect::<Vec<_>>() {
             if is_lost(&block) {
                 waiting.errand.refuse(cx, Refusal::DataLoss, door);
-            } else {
-                self.queues[waiting.errand.kind() as usize].push(waiting);
+            } else if now < waiting.until {
+                self.enqueue(now, waiting);
             }
         }
-        for (queue, kind) in self.queues.iter_mut().zip(Kind::ALL) {
-            // A search can take seconds. If each were begun just before its deadline, none would end in time.
-            while kind == Kind::Search
-                && let Some(waiting) = queue.pop_if_due_by(now + cx.tuning.patience / 2)
-            {
-                waiting.errand.refuse(cx, Refusal::Overloaded, door);
+        for (kind, jobs, overload) in
+            [(Kind::Point, POINT_JOBS, Overload::PointReads), (Kind::Scan, scan_jobs, Overload::Scans)]
+        {
+            let queue = self.queue(kind);
+            for waiting in queue.waiting.shed(now, cx.tuning.max_queue_delay) {
+                waiting.errand.refuse(cx, Refusal::Overloaded(overload), door);
             }
-            queue.rests.retain(|&until| !cx.due(until));
-            let limit = kind.jobs(duty).saturating_sub(queue.rests.len());
-            while queue.jobs < limit && !queue.waiting.is_empty() {
-                let (errands, books) = (
-                    queue.take(cx.now, queue.items.div_ceil(limit - queue.jobs).min(LIGHT_ITEMS)),
-                    books.clone(),
-                );
-                queue.jobs += 1;
+            while let Some((size, errands)) = queue.next_job(now, jobs) {
+                let books = books.clone();
                 cx.run(Lane::Read, "look up", move |_| {
                     let run = |waiting: Waiting| {
                         let result = waiting.errand.run(&books);
                         (waiting, result)
                     };
-                    Finished::Looked(
-                        edition,
-                        Looked { kind, began: now, results: errands.into_iter().map(run).collect() },
-                    )
+                    let results = errands.into_iter().map(run).collect();
+                    Finished::Looked(edition, Looked { kind, size, results })
                 });
             }
+            cx.wake_by(queue.waiting.shed_at(cx.tuning.max_queue_delay));
         }
     }
 
@@ -230,18 +215,17 @@ impl Reader {
         shelf: Option<&Shelf>,
         mender: &mut Mender,
         door: &mut Door,
-        duty: &mut Duty,
     ) {
-        let queue = &mut self.queues[looked.kind as usize];
-        queue.jobs -= 1;
-        if looked.kind != Kind::Light {
-            let items = looked.results.iter().map(|(waiting, _)| waiting.errand.items()).sum();
-            queue.rests.push(cx.now + duty.rest_after(cx.now - looked.began, items));
-        }
+        *self.queue(looked.kind).jobs(looked.size) -= 1;
         let mut answers = Answers::default();
         for (waiting, result) in looked.results {
             match (result, shelf) {
-                (_, None) => waiting.errand.conclude(cx, Err(Refusal::Unavailable), door, &mut answers),
+                (_, None) => waiting.errand.conclude(
+                    cx,
+                    Err(Refusal::Unavailable(Unavailability::Reloading)),
+                    door,
+                    &mut answers,
+                ),
                 (Ok(finding), _) => waiting.errand.conclude(cx, Ok(finding), door, &mut answers),
                 (Err(damage), Some(shelf)) => {
                     shelf.report(cx, mender, damage);
@@ -251,33 +235,47 @@ impl Reader {
         }
         answers.send(cx);
     }
+
+    fn enqueue(&mut self, now: Instant, waiting: Waiting) {
+        let errand = &waiting.errand;
+        self.queue(errand.kind()).waiting.push(now, errand.tenant(), errand.items(), waiting);
+    }
+
+    fn queue(&mut self, kind: Kind) -> &mut Queue {
+        match kind {
+            Kind::Point => &mut self.points,
+            Kind::Scan => &mut self.scans,
+        }
+    }
 }
 
 impl Queue {
-    fn push(&mut self, waiting: Waiting) {
-        self.items += waiting.errand.items();
-        self.waiting.push_back(waiting);
-    }
-
-    fn pop(&mut self) -> Option<Waiting> {
-        self.waiting.pop_front().inspect(|waiting| self.items -= waiting.errand.items())
-    }
-
-    fn pop_if_due_by(&mut self, time: Instant) -> Option<Waiting> {
-        if self.waiting.front()?.until <= time { self.pop() } else { None }
-    }
-
-    /// The oldest errands that anyone still waits for, until there are at least so many items.
-    fn take(&mut self, now: Instant, items: usize) -> Vec<Waiting> {
-        let (mut errands, mut taken) = (Vec::new(), 0);
-        while taken < items.max(1)
-            && let Some(waiting) = self.pop()
-        {
-            if now < waiting.until {
-                taken += waiting.errand.items();
-                errands.push(waiting);
-            }
+    fn jobs(&mut self, size: Size) -> &mut usize {
+        match size {
+            Size::Small => &mut self.small_jobs,
+            Size::Large => &mut self.large_jobs,
         }
-        errands
+    }
+
+    /// The reads for another job, if one may start. A large read can run for seconds, so as in the
+    /// replication window, small ones count only their own jobs against the limit.
+    fn next_job(&mut self, now: Instant, limit: usize) -> Option<(Size, Vec<Waiting>)> {
+        let size = Size::of(self.waiting.peek()?.errand.items());
+        let running = self.small_jobs + if size == Size::Large { self.large_jobs } else { 0 };
+        if running >= limit {
+            return None;
+        }
+        // What is waiting is spread over the jobs that can start now.
+        let wanted = self.waiting.items().div_ceil(limit - running).clamp(1, POINT_ITEMS);
+        let mut errands = Vec::new();
+        let mut items = 0;
+        while items < wanted
+            && let Some(waiting) = self.waiting.pop_if(now, |next| Size::of(next.errand.items()) == size)
+        {
+            items += waiting.errand.items();
+            errands.push(waiting);
+        }
+        *self.jobs(size) += 1;
+        Some((size, errands))
     }
 }

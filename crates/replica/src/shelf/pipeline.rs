@@ -18,7 +18,8 @@ use crate::log::Log;
 use crate::mend::Mender;
 
 const RESOLVERS: usize = 8;
-/// A job takes batches until it has this many blocks.
+/// A job takes batches up to this many blocks, unless its first has more. A job's results come all at once,
+/// so a payment must not share one with a file that was sealed after it.
 const RESOLVE_BLOCKS: usize = 32;
 const APPLY_BLOCKS: usize = 64;
 /// How far resolving runs ahead. Resolved batches take several times their size in memory.
@@ -50,6 +51,13 @@ pub(crate) enum Need {
 struct Slot {
     batch: Batch,
     state: State,
+}
+
+impl Slot {
+    /// Whether this batch may join a job that has `taken` blocks so far.
+    fn fits(&self, taken: usize, limit: usize) -> bool {
+        taken == 0 || taken + self.batch.blocks().len() <= limit
+    }
 }
 
 enum State {
@@ -198,12 +206,11 @@ impl Pipeline {
     }
 
     fn resolve(&mut self, cx: &mut Context) {
-        let mut waiting = self.slots.iter_mut().filter(|slot| matches!(slot.state, State::Waiting));
+        let mut waiting =
+            self.slots.iter_mut().filter(|slot| matches!(slot.state, State::Waiting)).peekable();
         while self.resolving < RESOLVERS {
             let (mut batches, mut blocks) = (Vec::new(), 0);
-            while blocks < RESOLVE_BLOCKS
-                && let Some(slot) = waiting.next()
-            {
+            while let Some(slot) = waiting.next_if(|slot| slot.fits(blocks, RESOLVE_BLOCKS)) {
                 slot.state = State::Resolving;
                 blocks += slot.batch.blocks().len();
                 batches.push(slot.batch.clone());
@@ -234,7 +241,10 @@ impl Pipeline {
         }
         let (mut batches, mut blocks) = (Vec::new(), 0);
         for slot in self.slots.iter().take_while(|slot| slot.batch.head().blocks <= commit.blocks) {
-            let (State::Resolved(resolved), ..APPLY_BLOCKS) = (&slot.state, blocks) else { break };
+            let State::Resolved(resolved) = &slot.state else { break };
+            if !slot.fits(blocks, APPLY_BLOCKS) {
+                break;
+            }
             if resolved.unknown_entry().is_some() {
                 break;
             }

@@ -19,7 +19,7 @@ fn width(lane: Lane) -> usize {
     match lane {
         Lane::Log | Lane::Record | Lane::Apply => 1,
         Lane::Resolve => 8,
-        Lane::Read => 22,
+        Lane::Read => 30,
         Lane::Background => 12,
     }
 }

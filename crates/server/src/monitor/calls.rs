@@ -53,10 +53,7 @@ impl Default for Calls {
         let [accepted, refused] =
             ["accepted", "refused"].map(|it| entries.get_or_create_owned(&[("outcome", it)]));
         // A rate sees nothing of a series' first value, so each starts at 0.
-        use Refusal::*;
-        for refusal in
-            [NumberUsed, Overloaded, DisksFull, Unavailable, DataLoss, TransferRateLimit, NewClientLimit]
-        {
+        for refusal in Refusal::ALL {
             failures.get_or_create_owned(&label(refusal));
         }
         Self { durations, failures, entries, by_kind, accepted, refused, waits: Mutex::new(no_waits()) }
@@ -103,18 +100,5 @@ impl Calls {
 }
 
 fn label(refusal: Refusal) -> Label {
-    [("reason", refusal_reason(refusal))]
-}
-
-/// The `reason` label of a refusal that comes from the replica's core.
-pub fn refusal_reason(refusal: Refusal) -> &'static str {
-    match refusal {
-        Refusal::NumberUsed => "number_used",
-        Refusal::Overloaded => "overloaded",
-        Refusal::DisksFull => "disks_full",
-        Refusal::Unavailable => "unavailable",
-        Refusal::DataLoss => "data_loss",
-        Refusal::TransferRateLimit => "transfer_rate_limit",
-        Refusal::NewClientLimit => "new_client_limit",
-    }
+    [("reason", refusal.reason())]
 }

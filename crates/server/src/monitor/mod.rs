@@ -28,8 +28,8 @@ use crate::rpc::Connections;
 use board::Board;
 pub use callers::CallerMetrics;
 use callers::Callers;
+pub use calls::CallKind;
 use calls::Calls;
-pub use calls::{CallKind, refusal_reason};
 pub use http::serve;
 use vitals::{Growth, Vitals, lag};
 

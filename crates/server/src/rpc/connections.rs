@@ -14,7 +14,7 @@ use connectrpc::ConnectError;
 use hyper::Request;
 use hyper::header::{HeaderName, HeaderValue};
 use mendlog_ledger::Caller;
-use mendlog_replica::Refusal;
+use mendlog_replica::{Overload, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -310,7 +310,7 @@ impl OpenCall {
         } else if call.charge.grow(bytes) {
             return (call, Ok(()));
         } else {
-            encode::refusal(Refusal::Overloaded)
+            encode::refusal(Refusal::Overloaded(Overload::Memory))
         };
         call.charge.set(bytes);
         visitor.limits.spend_control_frames(REFUSED_CALL_FRAMES, Instant::now());

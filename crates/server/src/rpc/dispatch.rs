@@ -10,16 +10,15 @@ use std::time::{Duration, Instant};
 
 use mendlog_books::{BankLimits, Entry, Query};
 use mendlog_ledger::{AccountState, RequestId};
-use mendlog_replica::{Call, Refusal, Reply};
+use mendlog_replica::{Call, Overload, Refusal, Reply, Unavailability};
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use super::crowd::Crowd;
 use super::quota::Charge;
 use super::{House, Visitor};
 use crate::driver::Input;
-use crate::monitor::{CallKind, refusal_reason};
+use crate::monitor::CallKind;
 
 /// Roughly what a call holds besides its items, here and in the replica.
 const OVERHEAD: usize = 512;
@@ -28,7 +27,7 @@ const OVERHEAD: usize = 512;
 pub struct Accepted {
     call: Call,
     kind: CallKind,
-    pub since: Instant,
+    since: Instant,
     pub charge: Charge,
 }
 
@@ -75,15 +74,12 @@ pub struct Dispatcher {
     house: Arc<House>,
     calls: Mutex<Vec<(Call, Waiter)>>,
     called: Notify,
-    pub(super) crowd: Mutex<Crowd>,
 }
 
 impl Dispatcher {
     pub fn open(house: &Arc<House>, runtime: &runtime::Handle, replies: &mut Replies) -> Arc<Self> {
         let (thread, house) = (replies.0.len(), house.clone());
-        let crowd = Mutex::new(Crowd::new(house.config.tuning.timeout / 2));
-        let dispatcher =
-            Arc::new(Self { thread, house, calls: Mutex::default(), called: Notify::new(), crowd });
+        let dispatcher = Arc::new(Self { thread, house, calls: Mutex::default(), called: Notify::new() });
         let (sender, turns) = mpsc::unbounded_channel();
         replies.0.push((Turn::new(), sender));
         runtime.spawn(dispatcher.clone().send_calls());
@@ -94,14 +90,18 @@ impl Dispatcher {
     pub(super) async fn call(&self, visitor: &Visitor, call: Call) -> Result<Reply, Refusal> {
         let (sender, answered) = oneshot::channel();
         self.submit(self.accept(visitor, call)?, ReplyTo::Call(sender));
-        answered.await.map_err(|_| Refusal::Unavailable)?.reply
+        answered.await.map_err(|_| Refusal::Unavailable(Unavailability::Disconnected))?.reply
     }
 
     pub(super) fn accept(&self, visitor: &Visitor, call: Call) -> Result<Accepted, Refusal> {
         let (kind, bytes) = size_up(&call);
         let Some(charge) = visitor.quota.charge(OVERHEAD + bytes) else {
-            self.house.monitor.calls.answered(kind, Duration::ZERO, &Err(Refusal::Overloaded));
-            return Err(Refusal::Overloaded);
+            self.house.monitor.calls.answered(
+                kind,
+                Duration::ZERO,
+                &Err(Refusal::Overloaded(Overload::Memory)),
+            );
+            return Err(Refusal::Overloaded(Overload::Memory));
         };
         Ok(Accepted { call, kind, since: Instant::now(), charge })
     }
@@ -109,12 +109,6 @@ impl Dispatcher {
     pub(super) fn submit(&self, Accepted { call, kind, since, charge }: Accepted, to: ReplyTo) {
         self.calls.lock().push((call, Waiter { thread: self.thread, to, kind, since, charge }));
         self.called.notify_one();
-    }
-
-    /// For a call that will not be submitted after all.
-    pub(super) fn shed(&self, call: &Accepted) {
-        self.house.monitor.calls.answered(call.kind, call.since.elapsed(), &Err(Refusal::Overloaded));
-        call.charge.metrics().refused("stream_backlog");
     }
 
     /// A woken task joins the back of its thread's queue, so this runs after all that were ready.
@@ -131,13 +125,11 @@ impl Dispatcher {
     async fn deliver_replies(self: Arc<Self>, mut turns: mpsc::UnboundedReceiver<Turn>) {
         while let Some(turn) = turns.recv().await {
             let now = Instant::now();
-            let streamed = turn.iter().filter(|(waiter, _)| matches!(waiter.to, ReplyTo::Stream(..)));
-            self.crowd.lock().on_answered(now, streamed.count());
             for (Waiter { to, kind, since, charge, .. }, reply) in turn {
                 self.house.monitor.calls.answered(kind, now - since, &reply);
                 match &reply {
                     Ok(reply) => charge.metrics().answered(reply),
-                    Err(refusal) => charge.metrics().refused(refusal_reason(*refusal)),
+                    Err(refusal) => charge.metrics().refused(refusal.reason()),
                 }
                 // The caller may have gone.
                 match to {

@@ -12,10 +12,11 @@ use mendlog_replica::{Refusal, Reply};
 pub fn refusal(refusal: Refusal) -> ConnectError {
     let code = match refusal {
         Refusal::NumberUsed => ErrorCode::AlreadyExists,
-        Refusal::Overloaded | Refusal::DisksFull | Refusal::TransferRateLimit | Refusal::NewClientLimit => {
-            ErrorCode::ResourceExhausted
-        }
-        Refusal::Unavailable => ErrorCode::Unavailable,
+        Refusal::Overloaded(_)
+        | Refusal::DisksFull
+        | Refusal::TransferRateLimit
+        | Refusal::NewClientLimit => ErrorCode::ResourceExhausted,
+        Refusal::Unavailable(_) => ErrorCode::Unavailable,
         Refusal::DataLoss => ErrorCode::DataLoss,
     };
     ConnectError::new(code, refusal.to_string())

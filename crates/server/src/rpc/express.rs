@@ -20,7 +20,7 @@ use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use hyper::{Method, Version};
 use mendlog_api as api;
 use mendlog_ledger::{Caller, Request};
-use mendlog_replica::Refusal;
+use mendlog_replica::{Overload, Refusal};
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 
 use super::back_room::{BULKY_BYTES, BackRoom};
@@ -100,7 +100,7 @@ impl<B> Requests<B> {
         self.gather(PREFIX);
         let Some(size) = self.size_of_message(&self.gathered)? else { return Ok(None) };
         if size > FREE_BYTES && self.charge.is_none() {
-            let overloaded = || encode::refusal(Refusal::Overloaded);
+            let overloaded = || encode::refusal(Refusal::Overloaded(Overload::Memory));
             self.charge = Some(self.visitor.quota.charge(size).ok_or_else(overloaded)?);
         }
         self.gather(size);

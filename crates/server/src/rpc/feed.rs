@@ -12,7 +12,7 @@ use mendlog_api as api;
 use mendlog_base::Position;
 use mendlog_books::{Entry, Found, Query};
 use mendlog_ledger::Caller;
-use mendlog_replica::{Call, Refusal};
+use mendlog_replica::{Call, Overload, Refusal};
 
 use super::dispatch::Dispatcher;
 use super::quota::Charge;
@@ -94,7 +94,7 @@ impl Feed {
         }
         entries.truncate(self.wanted);
         let charge = self.visitor.quota.charge(size_of_val(&entries[..]));
-        self.charge = Some(charge.ok_or_else(|| encode::refusal(Refusal::Overloaded))?);
+        self.charge = Some(charge.ok_or_else(|| encode::refusal(Refusal::Overloaded(Overload::Memory)))?);
         self.wanted -= entries.len();
         self.after = self.after.max(through);
         self.caught_up = self.after >= answer.position;

@@ -10,7 +10,6 @@
 mod back_room;
 mod connections;
 mod controls;
-mod crowd;
 mod decode;
 mod dispatch;
 mod download;

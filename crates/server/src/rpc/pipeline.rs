@@ -1,12 +1,11 @@
 //! `StreamTransfers`: many requests under way at once, each answered as soon as it can be.
 //!
-//! Requests for which the [`Crowd`](super::crowd::Crowd) has no room wait in line, and are shed if that takes too
-//! long. A stream that has its fill under way is not read, so HTTP/2 holds its sender back.
+//! Each request goes straight to the replica, whose admission stage treats it like any single call. A stream
+//! that has its fill under way is not read, so HTTP/2 holds its sender back.
 //!
 //! An error ends the stream, but first the other requests get a moment to be answered: each one that is not will be sent again.
 //! Under overload they get as long as they need, since copies of them are the last thing that the cluster needs.
 
-use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -16,11 +15,11 @@ use connectrpc::{ConnectError, ErrorCode};
 use futures::{Stream, StreamExt};
 use mendlog_api as api;
 use mendlog_ledger::{Request, RequestId};
-use mendlog_replica::{Call, Refusal};
+use mendlog_replica::Call;
 use tokio::sync::mpsc;
 use tokio::time::Sleep;
 
-use super::dispatch::{Accepted, Answered, Dispatcher, ReplyTo};
+use super::dispatch::{Answered, Dispatcher, ReplyTo};
 use super::{Visitor, encode};
 
 /// In the quota's bytes: about 15,000 single transfers, or 16 full requests.
@@ -28,11 +27,6 @@ const MAX_UNDER_WAY: usize = 8 << 20;
 
 /// After taking this much, a stream lets the other connections of its thread have a turn.
 const TURN: usize = 128 << 10;
-
-/// A line that has grown this long is a backlog, and not the wait for the next batch's answers.
-const BACKLOG: Duration = Duration::from_millis(100);
-/// A line that has grown this long will not be worked off soon.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 const GRACE: Duration = Duration::from_millis(100);
 const LONG_GRACE: Duration = Duration::from_secs(2);
@@ -42,11 +36,8 @@ pub struct Pipeline<Requests> {
     visitor: Visitor,
     /// `None` once no more will be read.
     requests: Option<Requests>,
-    /// The bytes of those in line, and of those submitted.
+    /// The bytes of the requests that have not been answered.
     under_way: usize,
-    line: VecDeque<(RequestId, Accepted)>,
-    has_backlog: bool,
-    submitted: usize,
     sender: mpsc::UnboundedSender<(RequestId, Answered)>,
     answers: mpsc::UnboundedReceiver<(RequestId, Answered)>,
     /// The first error, and the end of the others' grace.
@@ -56,30 +47,18 @@ pub struct Pipeline<Requests> {
 impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Requests> {
     pub(super) fn new(dispatcher: Arc<Dispatcher>, visitor: Visitor, requests: Requests) -> Self {
         let (sender, answers) = mpsc::unbounded_channel();
-        Self {
-            dispatcher,
-            visitor,
-            requests: Some(requests),
-            under_way: 0,
-            line: VecDeque::new(),
-            has_backlog: false,
-            submitted: 0,
-            sender,
-            answers,
-            failure: None,
-        }
+        Self { dispatcher, visitor, requests: Some(requests), under_way: 0, sender, answers, failure: None }
     }
 
     fn take_requests(&mut self, context: &mut Context) {
-        self.advance_line();
         let turn_ends = self.under_way + TURN;
         while self.under_way < MAX_UNDER_WAY
             && (self.under_way == 0 || self.visitor.quota.has_room())
             && let Some(requests) = &mut self.requests
             && let Poll::Ready(next) = requests.poll_next_unpin(context)
         {
-            match next.map(|request| self.line_up(request?)) {
-                Some(Ok(())) => self.advance_line(),
+            match next.map(|request| self.submit(request?)) {
+                Some(Ok(())) => {}
                 Some(Err(error)) => self.fail(error),
                 None => self.requests = None,
             }
@@ -89,45 +68,16 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Re
         }
     }
 
-    fn line_up(&mut self, request: Request) -> Result<(), ConnectError> {
+    fn submit(&mut self, request: Request) -> Result<(), ConnectError> {
         let id = request.id();
         let call = self.dispatcher.accept(&self.visitor, Call::Write(request)).map_err(encode::refusal)?;
         self.under_way += call.charge.bytes();
-        self.line.push_back((id, call));
+        self.dispatcher.submit(call, ReplyTo::Stream(id, self.sender.clone()));
         Ok(())
-    }
-
-    fn advance_line(&mut self) {
-        while let Some((id, call)) =
-            self.line.pop_front_if(|_| self.dispatcher.crowd.lock().admit(self.submitted))
-        {
-            self.submitted += 1;
-            self.dispatcher.submit(call, ReplyTo::Stream(id, self.sender.clone()));
-        }
-        let first = self.line.front().map(|(id, call)| (*id, call.since.elapsed()));
-        if self.has_backlog != first.is_some_and(|(_, waited)| waited > BACKLOG) {
-            self.has_backlog = !self.has_backlog;
-            self.dispatcher.crowd.lock().on_backlog(self.has_backlog);
-        }
-        if let Some((id, _)) = first.filter(|&(_, waited)| waited > LONGEST_WAIT) {
-            self.fail(naming(id, encode::refusal(Refusal::Overloaded)));
-        }
-    }
-
-    fn on_answered(&mut self, answered: &Answered) {
-        self.under_way -= answered.charge.bytes();
-        self.submitted -= 1;
-        if self.submitted == 0 {
-            self.dispatcher.crowd.lock().leave();
-        }
     }
 
     fn fail(&mut self, error: ConnectError) {
         self.requests = None;
-        for (_, call) in self.line.drain(..) {
-            self.under_way -= call.charge.bytes();
-            self.dispatcher.shed(&call);
-        }
         let grace = if error.code == ErrorCode::ResourceExhausted { LONG_GRACE } else { GRACE };
         self.failure.get_or_insert_with(|| (error, Box::pin(tokio::time::sleep(grace))));
     }
@@ -138,7 +88,7 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream for 
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         while let Poll::Ready(Some((id, answered))) = self.answers.poll_recv(context) {
-            self.on_answered(&answered);
+            self.under_way -= answered.charge.bytes();
             match encode::written(id, answered.reply) {
                 Ok(response) => return Poll::Ready(Some(Ok(response))),
                 Err(error) => self.fail(naming(id, error)),
@@ -150,17 +100,6 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream for 
             ready!(grace.as_mut().poll(context));
         }
         Poll::Ready(self.failure.take().map(|(error, _)| Err(error)))
-    }
-}
-
-impl<Requests> Drop for Pipeline<Requests> {
-    fn drop(&mut self) {
-        if self.submitted > 0 {
-            self.dispatcher.crowd.lock().leave();
-        }
-        if self.has_backlog {
-            self.dispatcher.crowd.lock().on_backlog(false);
-        }
     }
 }
 

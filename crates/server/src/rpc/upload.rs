@@ -13,7 +13,7 @@ use bytes::Bytes;
 use connectrpc::ConnectError;
 use hyper::body::{Body, Frame, SizeHint};
 use mendlog_ledger::MAX_ITEMS;
-use mendlog_replica::Refusal;
+use mendlog_replica::{Overload, Refusal};
 use parking_lot::Mutex;
 
 use super::back_room::BULKY_BYTES;
@@ -162,7 +162,7 @@ impl Reading {
             self.arrived * self.cost
         };
         if held > FREE_BYTES.max(self.charge.bytes()) && !self.charge.grow(held - self.charge.bytes()) {
-            return Err(encode::refusal(Refusal::Overloaded));
+            return Err(encode::refusal(Refusal::Overloaded(Overload::Memory)));
         }
         Ok(())
     }

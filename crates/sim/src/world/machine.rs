@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet, Timestamp};
-use mendlog_replica::{Config, Job, Lane, Now, Refusal, Replica, Status, Ticket};
+use mendlog_replica::{Config, Job, Lane, Now, Refusal, Replica, Status, Ticket, Unavailability};
 use parking_lot::MutexGuard;
 
 use super::disk::{Drive, SimulatedDisk};
@@ -233,7 +233,9 @@ impl World {
                     (Some(self.dice.below(6) as u32), false);
                 job.run();
             }
-            process.calls.into_keys().for_each(|ticket| self.reply(ticket, Err(Refusal::Unavailable)));
+            process.calls.into_keys().for_each(|ticket| {
+                self.reply(ticket, Err(Refusal::Unavailable(Unavailability::Disconnected)))
+            });
             for peer in self.setup.everyone().without(me).iter().filter(|_| ending == Ending::Kill) {
                 let delay = self.dice.span(self.setup.network_latency, millis(20));
                 if !self.network.link(me, peer).cut {

@@ -21,7 +21,9 @@ pub use disk::{Drive, Files, Lie, SimulatedDisk};
 pub use machine::{Clock, Condition, Ending, Image, Machine};
 pub use medium::{Medium, SECTOR_SIZE, Spot, is_record};
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
-use mendlog_replica::{Call, Done, Effect, Founding, Job, Lane, Message, Note, Refusal, Reply, Role, Ticket};
+use mendlog_replica::{
+    Call, Done, Effect, Founding, Job, Lane, Message, Note, Refusal, Reply, Role, Ticket, Unavailability,
+};
 use mendlog_store::{ClusterId, FileName, VolumeKind};
 pub use network::{Fate, Link, Messages, Network, Packet, Weather};
 pub use outage::Outage;
@@ -181,7 +183,7 @@ impl World {
             self.stopwatch.observe_sent(request.id(), self.now);
         }
         let Some(process) = &mut self.machine(me).process else {
-            self.reply(ticket, Err(Refusal::Unavailable));
+            self.reply(ticket, Err(Refusal::Unavailable(Unavailability::Disconnected)));
             return ticket;
         };
         process.calls.insert(ticket, (!matches!(call, Call::StateHash | Call::Scrub)).then_some(limit));
@@ -264,8 +266,9 @@ impl World {
         self.stopwatch.observe_clock(me, machine.clock);
         let ticks = process.replica.poll(now, &mut effects).0.saturating_sub(now.instant.0).min(1 << 40);
         let wait = Duration::from_nanos(ticks * 1024 / machine.clock.rate) + micros(1);
-        if let Some((ticket, _)) =
-            process.calls.iter().find(|(_, limit)| limit.is_some_and(|at| at < self.now))
+        // Limits rise with tickets, so only the oldest call that has one need be looked at.
+        if let Some((ticket, &Some(limit))) = process.calls.iter().find(|(_, limit)| limit.is_some())
+            && limit < self.now
         {
             Promise::Prompt.broken(format_args!("replica {me} has left call {} unanswered", ticket.0));
         }
@@ -396,7 +399,7 @@ impl World {
         let (calls, blocks) = drive.take_work();
         let (dead, doom) = (drive.dead, machine.doom);
         drop(drive);
-        let work = self.setup.disk_latency * calls + micros(2) * blocks;
+        let work = self.setup.disk_latency * calls + self.setup.block_time * blocks;
         // A job's delay is fixed here, so it must not outlast by much a slowness that ends meanwhile.
         let work = (work * machine.slowness).min(work + seconds(2));
         let stall = if calls > 0 { machine.stalled_until.saturating_sub(self.now) } else { Duration::ZERO };

@@ -80,6 +80,10 @@ const LIMIT: usize = ReplicaId::LIMIT as usize;
 #[derive(Default)]
 pub struct Network {
     links: [[Link; LIMIT]; LIMIT],
+    /// With limited bandwidth: when each machine will have sent all that it has queued, and when the last
+    /// message on each link arrives.
+    sending_until: [Duration; LIMIT],
+    last_arrival: [[Duration; LIMIT]; LIMIT],
     pub weather: Weather,
     /// The last rule that matches a message decides its fate, whatever the state of its link.
     pub rules: Vec<(Messages, Fate)>,
@@ -152,8 +156,21 @@ impl World {
     /// Hands a message over after the usual latency and `delay`, to whichever process is there by then.
     pub fn deliver(&mut self, packet: Packet, delay: Duration) {
         let distance = self.setup.distance(packet.from, packet.to);
-        let delay = delay + distance + self.dice.about(self.setup.network_latency);
+        let mut delay = delay + distance + self.dice.about(self.setup.network_latency);
+        if let Some(rate) = self.setup.link_bytes_per_second {
+            delay = self.transmit(&packet, rate, delay) - self.now;
+        }
         self.schedule(delay, packet.to, Event::Input(Input::Message(packet.from, packet.message)));
+    }
+
+    /// Queues a message behind all that its sender has yet to send, and gives the time at which it arrives.
+    fn transmit(&mut self, packet: &Packet, bytes_per_second: u64, latency: Duration) -> Duration {
+        let bytes = self.encode(&packet.message).len();
+        let sent = &mut self.network.sending_until[packet.from.index()];
+        *sent = self.now.max(*sent) + Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
+        let arrival = &mut self.network.last_arrival[packet.from.index()][packet.to.index()];
+        *arrival = (*sent + latency).max(*arrival);
+        *arrival
     }
 
     /// Most traffic is heartbeats, so each kind gets its own few places.

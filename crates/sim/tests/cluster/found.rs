@@ -195,7 +195,7 @@ fn when_every_disk_fills_writes_are_told_why_and_a_fail_over_is_no_slower() {
 #[test]
 fn a_queue_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload() {
     let mut setup = Setup::of(6);
-    setup.tuning.queue_bytes = 1;
+    setup.tuning.min_window_transfers = 1;
     let mut cluster = Cluster::with(setup);
     let (paid, primary) = (cluster.commit(transfer(1, 2, 100)), cluster.primary());
     let door = cluster.assert_converges().all_but([primary])[0];
@@ -348,23 +348,6 @@ fn a_donor_that_is_heard_but_deaf_costs_one_timeout_and_not_one_in_every_few_rep
 }
 
 #[test]
-fn a_door_that_is_full_of_large_writes_still_takes_a_small_one() {
-    let mut setup = Setup::of(6);
-    setup.tuning.queue_bytes = 1000;
-    let mut cluster = Cluster::with(setup);
-    let primary = cluster.assert_serves().primary();
-    let door = cluster.assert_converges().all_but([primary])[0];
-    let [_, refused] = [(); 2].map(|()| {
-        let large = cluster.request_all([Operation::Transfer(transfer(1, 2, 1)); 300]);
-        cluster.call(door, Call::Write(large))
-    });
-
-    let small = cluster.submit(door, transfer(1, 2, 1));
-    assert_eq!(cluster.response(refused), Err(Refusal::Overloaded));
-    assert!(cluster.response(small).is_ok());
-}
-
-#[test]
 fn a_large_request_that_is_sent_again_before_it_has_run_is_logged_once() {
     let mut cluster = Cluster::of(6);
     let before = cluster.commit(transfer(1, 2, 1)).position;
@@ -414,23 +397,6 @@ fn a_lone_replica_splices_a_row_longer_than_a_donor_would_give() {
     });
 
     assert_eq!(cluster.start([0]).balance(4), 600);
-}
-
-#[test]
-fn a_door_whose_answers_stay_late_sheds_before_its_queue_is_full_and_then_recovers() {
-    let mut setup = Setup::of(6);
-    setup.tuning.queue_bytes = 8000;
-    let (everyone, timeout) = (setup.everyone(), setup.tuning.timeout);
-    let mut cluster = Cluster::led_by(0, setup);
-    let mut refusals = |delay| {
-        cluster.world.network.change(everyone, everyone, |link| link.delay = delay);
-        let tickets = [(); 40].map(|()| cluster.run_for(timeout / 4).submit(1, transfer(1, 2, 1)));
-        tickets.map(|ticket| cluster.response(ticket) == Err(Refusal::Overloaded))
-    };
-
-    let late = refusals(timeout / 3);
-    assert!(!late[..10].contains(&true) && late.contains(&true), "{late:?}");
-    assert!(!refusals(millis(1)).contains(&true));
 }
 
 #[test]

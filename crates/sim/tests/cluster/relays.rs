@@ -100,15 +100,13 @@ fn a_batch_passed_on_in_an_old_view_is_not_taken_into_a_new_one() {
 #[test]
 fn large_requests_wait_at_the_desk_while_the_links_are_full_and_small_ones_do_not() {
     let mut cluster = six();
-    // Until small requests have been forgotten, large ones go one at a time for their sake.
-    cluster.run_for(seconds(1));
     let before = cluster.hold(Messages::of("follow")).status(A).counters.batches;
     let large = [(); 12].map(|()| {
         let request = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); 10_000]);
         cluster.call(A, Call::Write(request))
     });
     let sealed = cluster.run_for(millis(50)).status(A).counters.batches - before;
-    assert!((4..=8).contains(&sealed), "{sealed} were sealed");
+    assert_eq!(sealed, 2, "the least window has room for two");
 
     cluster.submit(A, transfer(1, 2, 1));
     assert_eq!(cluster.run_for(millis(5)).status(A).counters.batches - before, sealed + 1);

@@ -1,7 +1,7 @@
 //! Holds, when it is hard to know the time. `assert_promises_kept` times each expiry by the world's own clock.
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::{Call, Note, Refusal};
+use mendlog_replica::{Call, Note, Refusal, Unavailability};
 use mendlog_sim::{Cluster, Fate, Messages, hold, millis, seconds, transfer};
 
 use crate::cast::*;
@@ -25,7 +25,10 @@ fn case_13_holds_wait_while_two_clocks_stand_against_two_and_payments_do_not() {
         let mut cluster = six();
         split(&mut cluster, error).commit(transfer(1, 2, 100));
         let request = cluster.request(hold(1, 2, 100, 4));
-        assert_eq!(cluster.ask(B, Call::Write(request.clone())), Err(Refusal::Unavailable));
+        assert_eq!(
+            cluster.ask(B, Call::Write(request.clone())),
+            Err(Refusal::Unavailable(Unavailability::ClockInDoubt))
+        );
         assert!(cluster.noted(|note| *note == Note::TimeInDoubt));
 
         cluster.start([E]).write(&request);
@@ -133,7 +136,10 @@ fn case_13_nor_when_the_silent_ones_come_back_and_have_yet_to_gossip() {
     cluster.run_for(seconds(10)).heal().lose(Messages::of("gossip").from([E, F])).commit(transfer(1, 2, 1));
 
     let request = cluster.run_for(millis(50)).request(hold(1, 2, 100, 4));
-    assert_eq!(cluster.ask(B, Call::Write(request.clone())), Err(Refusal::Unavailable));
+    assert_eq!(
+        cluster.ask(B, Call::Write(request.clone())),
+        Err(Refusal::Unavailable(Unavailability::ClockInDoubt))
+    );
     cluster.heal().write(&request);
     assert_it_expires_on_time(&mut cluster);
 }
@@ -149,5 +155,5 @@ fn case_13_a_doubt_that_comes_and_goes_does_not_leave_holds_to_fill_the_doors() 
 
     let ticket = cluster.submit(primary, hold(1, 2, 100, 4));
     assert!(cluster.run_for(millis(10)).is_answered(ticket));
-    assert_eq!(cluster.response(ticket), Err(Refusal::Unavailable));
+    assert_eq!(cluster.response(ticket), Err(Refusal::Unavailable(Unavailability::ClockInDoubt)));
 }

@@ -2,7 +2,7 @@
 
 use mendlog_books::Query;
 use mendlog_ledger::{AccountId, Caller};
-use mendlog_replica::{Call, Lane, Note, Refusal};
+use mendlog_replica::{Call, Lane, Note, Overload, Refusal};
 use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, seconds, transfer};
 
 use crate::cast::*;
@@ -37,18 +37,19 @@ fn a_page_of_a_statement_does_not_wait_behind_floods_of_large_look_ups() {
 }
 
 #[test]
-fn a_search_that_has_waited_half_its_time_is_shed_and_a_newer_one_gets_its_turn() {
+fn a_search_that_has_waited_too_long_is_shed_and_a_newer_one_gets_its_turn() {
     let mut cluster = six();
     let id = cluster.commit(transfer(1, 2, 100)).transfer.id;
     let search = Call::Read(Caller::Operator, Query::Transfers(vec![id; 1000]));
 
     cluster.assert_converges().stall([F], Lane::Read);
-    let [first, .., stale] = [(); 4].map(|()| cluster.call(F, search.clone()));
-    let newer = cluster.run_for(millis(1500)).call(F, search);
-    cluster.run_for(seconds(1)).unstall([F], Lane::Read);
+    let [first, .., stale] = [(); 9].map(|()| cluster.call(F, search.clone()));
+    let newer = cluster.run_for(millis(500)).call(F, search);
+    assert!(cluster.run_for(millis(500)).is_answered(stale));
+    cluster.unstall([F], Lane::Read);
 
     let refusals = [first, stale, newer].map(|it| cluster.response(it).err());
-    assert_eq!(refusals, [None, Some(Refusal::Overloaded), None]);
+    assert_eq!(refusals, [None, Some(Refusal::Overloaded(Overload::Scans)), None]);
 }
 
 #[test]

@@ -68,7 +68,10 @@ fn case_13_a_paused_primary_that_wakes_to_a_read_gives_no_stale_answer() {
         }
         // A replica that finds itself cut off may send its callers elsewhere.
         let response = cluster.response(read);
-        assert!(response.is_ok() || cut_off && response == Err(Refusal::Unavailable), "{response:?}");
+        assert!(
+            response.is_ok() || cut_off && matches!(response, Err(Refusal::Unavailable(_))),
+            "{response:?}"
+        );
         cluster.assert_holds(x);
     }
 }

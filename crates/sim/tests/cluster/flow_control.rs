@@ -1,0 +1,107 @@
+//! Admission, fairness and the replication window. `make flow-control` tries many more scenarios.
+
+use mendlog_ledger::{BankId, Caller, ClientId, Operation, Request, RequestId};
+use mendlog_replica::{Call, Overload, Refusal, Ticket, Unavailability};
+use mendlog_sim::flow::{Requirement, Scenario};
+use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
+
+use crate::cast::*;
+
+/// Three sites, and disks so slow that a run has few transfers to simulate.
+const SCENARIO: u64 = 3;
+
+#[test]
+fn half_the_best_rate_is_served_promptly_in_a_mix_of_sizes() {
+    Scenario::draw(SCENARIO).check(Requirement::Rate);
+}
+
+#[test]
+fn twice_the_best_rate_is_shared_fairly_and_modest_banks_are_not_refused() {
+    Scenario::draw(SCENARIO).check(Requirement::Overload);
+}
+
+#[test]
+fn a_flood_keeps_its_rate_and_a_small_bank_is_served_beside_it() {
+    Scenario::draw(SCENARIO).check(Requirement::Flood);
+}
+
+#[test]
+fn the_backlog_of_an_outage_drains_at_nearly_the_best_rate() {
+    Scenario::draw(SCENARIO).check(Requirement::Drain);
+}
+
+/// Sends a request of so many transfers as a bank.
+fn send(cluster: &mut Cluster, replica: u8, bank: u32, transfers: usize) -> Ticket {
+    let draft = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); transfers]);
+    let id = RequestId { caller: Caller::Bank(BankId(bank)), client: ClientId(1), number: draft.id().number };
+    let request = Request::new(id, &draft.operations().collect::<Vec<_>>()).unwrap();
+    cluster.call(replica, Call::Write(request))
+}
+
+#[test]
+fn a_replica_with_a_backlog_of_large_writes_still_forwards_small_ones() {
+    let mut cluster = six();
+    cluster.hold(Messages::of("forward"));
+    let large = [(); 3].map(|()| send(&mut cluster, F, 1, 10_000));
+    assert_eq!(cluster.run_for(millis(10)).status(F).flow.admission.items, 10_000);
+
+    cluster.lift("forward");
+    for bank in [1, 2] {
+        let small = send(&mut cluster, F, bank, 1);
+        assert!(cluster.run_for(millis(20)).is_answered(small));
+    }
+    cluster.release(Messages::all());
+    assert!(large.into_iter().all(|ticket| cluster.response(ticket).is_ok()));
+}
+
+#[test]
+fn a_backlog_that_does_not_move_is_shed_and_only_its_own_bank_is_refused() {
+    let mut cluster = six();
+    let max_delay = cluster.world.setup.tuning.max_queue_delay;
+    cluster.hold(Messages::of("forward"));
+    let flood: Vec<_> = (0..80).map(|_| send(&mut cluster, F, 1, 200)).collect();
+    let last = *flood.last().unwrap();
+    cluster.run_for(millis(10)).lift("forward");
+
+    let other = send(&mut cluster, F, 2, 200);
+    assert!(cluster.run_for(millis(20)).is_answered(other));
+    cluster.assert_unanswered(last, max_delay - millis(50));
+    assert_eq!(cluster.response(last), Err(Refusal::Overloaded(Overload::Admission)));
+    assert!(cluster.response(other).is_ok());
+
+    // What was in flight is sent again, and afterwards the bank is served as usual.
+    assert!(cluster.response(flood[0]).is_ok());
+    let later = send(cluster.run_for(millis(100)), F, 1, 200);
+    assert!(cluster.run_for(millis(20)).response(later).is_ok());
+}
+
+#[test]
+fn time_without_a_primary_does_not_count_as_overload() {
+    let mut cluster = six();
+    cluster.crash([A, B, C]);
+    let waiting = [(); 4].map(|()| send(&mut cluster, F, 1, 10_000));
+    cluster.run_for(seconds(2)).start([A, B, C]);
+    assert!(waiting.into_iter().all(|ticket| cluster.response(ticket).is_ok()));
+}
+
+#[test]
+fn a_call_that_cannot_be_answered_is_told_why() {
+    let mut cluster = six();
+    let lost = send(cluster.lose(Messages::of("forward")), F, 1, 1);
+    assert_eq!(cluster.response(lost), Err(Refusal::Unavailable(Unavailability::Deadline)));
+
+    let isolated = send(cluster.heal().partition([F]).run_for(seconds(1)), F, 1, 1);
+    assert_eq!(cluster.response(isolated), Err(Refusal::Unavailable(Unavailability::CutOff)));
+
+    let too_few = send(cluster.heal().crash([A, B, C]).run_for(seconds(1)), F, 1, 1);
+    assert_eq!(cluster.response(too_few), Err(Refusal::Unavailable(Unavailability::NoPrimary)));
+}
+
+#[test]
+fn a_lost_forward_is_sent_again_in_time_however_long_the_timeout_is() {
+    let mut cluster = six();
+    cluster.world.setup.tuning.timeout = seconds(1);
+    cluster.reboot([F]).run_until_confirmed(F);
+    let ticket = send(cluster.lose(Messages::of("forward")), F, 1, 1);
+    assert!(cluster.run_for(millis(10)).lift("forward").response(ticket).is_ok());
+}
