@@ -62,3 +62,21 @@ cores. "After" also includes keying holds by their sender, which adds a look-up 
 
 I guessed that finding each queue's first deadline at every change was most of that, and cached it. Any gain was lost
 in the noise.
+
+## Under attack
+
+Six replicas with TLS and their data in memory, one hostile bank, and an honest bank that makes 1,000 calls a second. The
+machine's load average was 57 to 103 on 32 cores, and large requests still waited in one queue for all banks. Where
+there are two figures, they are from two runs. No honest call failed in any.
+
+| Attack | Largest replica, MiB | Honest p99, ms | Latest honest expiry, ms late |
+|---|---|---|---|
+| None | 68, 72 | 15, 5 | 53, 53 |
+| Holds for 30 days, without pause | 599, 616 | 192, 128 | 114, 80 |
+| About 2 million holds, due together | 427, 438 | 53, 167 | 115, 79 |
+| 3 million of the operator's, due together | 590, 590 | 146, 152 | 85, 104 |
+| Payments, with the rate lowered to 50,000 | 184 | 32 | 59 |
+| A new client ID for each request | 107 | 27 | 68 |
+
+The floods of holds missed the aim of 50 ms. In the second run, single payments had a p99 of up to 193 ms while requests of
+10,000 were arriving, 19 to 22 ms after those had stopped, and 30 to 69 ms while the holds expired.
