@@ -46,3 +46,18 @@ record in a file, and is surveyed as it was until it has installed a view.
 Three meet every majority, but one old disk among them defeats the proof, and the promises allow for one. Calling three
 "not proven" would put the usual case, three lost records, beside a real loss. So it has a verdict of its own, which states
 the condition, and the random runs count the old disks to check exactly that.
+
+## What the random runs found
+
+The stories all passed at the first attempt, and so did the first hundred seeds. Of the next 3,000, 89 failed. Some
+were mistakes in the checker. Those and later runs found these in the command, of which none lost an entry:
+
+- A second run took a record that the first had half written for done. It could not vouch for itself, so the disk did not count.
+- A power cut ruined the very sectors that the plan was writing. The second run then refused the disk as unreadable.
+- One bad sector hid a whole megabyte of a log with no record, so its blocks were not recognized as this ledger's.
+
+## Figures
+
+On a busy machine, with a debug build: six replicas were killed at 100,000 transfers a second with a million entries
+logged, and then four lost their records and one its disk. A survey of a disk with no record took 0.24 s and was 303 kB.
+One with a record was 829 bytes. After the plan was applied, a client was served 1.1 s after the start.

@@ -208,6 +208,11 @@ impl Founder {
         self.membership
     }
 
+    /// Whether the disk has a log, and no record to say what that log is worth.
+    pub fn has_only_a_log(&self) -> bool {
+        self.membership.founding().is_none() && self.logged.ledger() != LedgerId::NONE
+    }
+
     /// Whether the replica has left standby, and so may write to its disk and take part in the protocol.
     pub fn is_running(&self) -> bool {
         self.running

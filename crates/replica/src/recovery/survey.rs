@@ -158,9 +158,8 @@ impl Metadata {
     ) -> Result<(Cluster, ReplicaId, Self), RecoveryError> {
         let reading = read_record(&**disk)?;
         let is_in_doubt = reading.newest.is_none() || reading.has_strays && reading.could_be_outvoted;
-        if let Some(cause) = first_error(&reading).filter(|_| is_in_doubt)
-            && !is_first_write_ruined(&**disk, files, &reading)?
-        {
+        let errors_matter = !is_plan_cut_short(&**disk, files, &reading)?;
+        if let Some(cause) = first_error(&reading).filter(|_| is_in_doubt && errors_matter) {
             return Err(io::Error::other(cause).into());
         }
         let (record, has_record) = match (Record::decode(&reading), assignment) {
@@ -195,7 +194,7 @@ impl Metadata {
         }
         let store = metadata.store(disk, &record.cluster);
         let found = if has_record { resolve(record.state, reading, &store)? } else { Recovered::unknown() };
-        if let Some(cause) = found.obstacle.as_deref().filter(|_| found.is_empty()) {
+        if let Some(cause) = found.obstacle.as_deref().filter(|_| found.is_empty() && errors_matter) {
             return Err(io::Error::other(cause).into());
         }
         metadata.state = found.state;
@@ -232,14 +231,24 @@ impl Metadata {
     }
 }
 
-/// Whether the unreadable sectors are those that an interrupted plan was writing, on a disk that had no record. A
-/// first record goes to the spare file before the other.
-fn is_first_write_ruined(disk: &dyn Disk, files: &[FileName], reading: &Reading) -> io::Result<bool> {
-    if reading.newest.is_some() || reading.unreadable.iter().any(|&(file, _)| file != FileName::SpareRecord) {
+/// Whether the record's unreadable sectors are those that a plan was writing when the power failed. They then hide
+/// nothing but that plan's own record, and running it again will write them anew.
+fn is_plan_cut_short(disk: &dyn Disk, files: &[FileName], reading: &Reading) -> io::Result<bool> {
+    // The plan's record is the newest. Any promise made since would be in the spare file.
+    if let Ok((Record { state, .. }, _)) = Record::decode(reading)
+        && state.terms.oath.view == state.terms.oath.log_view
+        && reading.unreadable.iter().all(|&(file, _)| file == FileName::Record)
+        && Backup::pending(disk, &state)?.is_some()
+    {
+        return Ok(true);
+    }
+    // Or the newest is the one that the plan was replacing. A first record goes to the spare file first.
+    let sequence = reading.newest.as_ref().map_or(0, |copy| copy.sequence);
+    if sequence == 0 && reading.unreadable.iter().any(|&(file, _)| file == FileName::Record) {
         return Ok(false);
     }
     for &file in files.iter().filter(|file| matches!(file, FileName::Recovery(_))) {
-        if Backup::read(disk, file)?.is_some_and(|backup| !backup.original.has_record) {
+        if Backup::read(disk, file)?.is_some_and(|backup| backup.original.sequence == sequence) {
             return Ok(true);
         }
     }

@@ -9,6 +9,8 @@ use crate::peers::Alarms;
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
 const LAST_RESORT: &str = "if what it needs is lost for good, see `mendlog recover --help`";
+const RECORD_LOST: &str = "this replica has lost its record but still has its log, so do not empty its directory, and \
+    see `mendlog recover --help`";
 const OWN_DISK_FULL: &str =
     "this replica's disk is full, and the others go on without it; it catches up when there is room";
 
@@ -23,6 +25,7 @@ impl Replica {
         let why = match self.why_halted() {
             Some(why) => why,
             None if self.health.must_not_grow(&self.cx) => return Some(OWN_DISK_FULL.into()),
+            None if self.founder.has_only_a_log() => format!("{}; {RECORD_LOST}", self.why_no_view()?),
             None => format!("{}; {LAST_RESORT}", self.why_no_view()?),
         };
         Some(format!("writes are refused: {why}"))

@@ -54,7 +54,8 @@ fn three_replicas_lose_their_records_and_the_other_three_prove_that_nothing_is_l
 fn with_every_record_lost_the_log_and_its_checkpoint_are_found_and_nothing_is_called_proven() {
     let mut cluster = six_tiny();
     let paid = cluster.pass_blocks(20).commit(transfer(1, 2, 100));
-    cluster.settle().lose_records(ALL);
+    cluster.settle().lose_records(ALL).start(ALL).run_for(seconds(2));
+    assert!(cluster.status(A).trouble.contains("still has its log"));
     assert_stuck(&mut cluster);
 
     let report = cluster.recover(ALL);
@@ -399,6 +400,8 @@ fn recovery_reports_are_true_whatever_the_disaster() {
     ] {
         assert!(tally.reached(mark) > 0, "never reached: {mark:?}");
     }
+    // A power cut ruins the plan's own record on a disk that had none.
+    disasters(502_656..502_657, 6);
     for replicas in [1, 3, 5] {
         disasters(0..10, replicas);
     }
