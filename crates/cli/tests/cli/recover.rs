@@ -71,7 +71,9 @@ async fn a_cluster_that_lost_three_records_says_what_to_do_and_is_recovered_with
     assert_eq!((&plan["witnesses"], &plan["kept"]["position"]), (&json!([3, 4, 5]), &json!(5002)));
     let token = plan["token"].as_str().unwrap();
     cluster.run(&format!("recover {DISKS} --confirm 0123456789abcdef")).assert_fails(1, "is not the token");
-    cluster.run(&format!("recover --data 2 3 4 5 --confirm {token}")).assert_fails(1, "is not the token");
+    cluster
+        .run(&format!("recover --data 2 3 4 5 --replica 2,3,4,5 --confirm {token}"))
+        .assert_fails(1, "is not the token");
     assert!(files(&cluster, 0..6) == before, "a plan that was not confirmed changed something");
 
     assert!(

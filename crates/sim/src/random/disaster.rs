@@ -73,12 +73,13 @@ impl Nemesis {
                 .iter()
                 .for_each(|victim| harm_log(&mut cluster.world, victim, index.saturating_sub(2), harm));
         }
-        // An operator usually finds out by starting them. But they could rightly lose entries if several disks are old,
-        // or the only one is, and could found another ledger if no log is left.
-        let old = cluster.world.those(|machine| machine.condition.old);
+        // An operator usually finds out by starting them. But they could rightly lose entries if more disks are old than
+        // any two quorums have to spare, and could found another ledger if no log is left.
+        let old = cluster.world.those(|machine| machine.condition.old).len();
+        let overlap = 2 * cluster.world.setup.quorum() - everyone.len();
         let has_log =
             |replica| cluster.files(replica).iter().any(|file| matches!(file, FileName::Segment(_)));
-        let is_safe = old.len() <= 1 && old != everyone && cluster.all().into_iter().any(has_log);
+        let is_safe = old < overlap && cluster.all().into_iter().any(has_log);
         if is_safe && self.dice.one_in(2) {
             cluster.start(cluster.all()).run_for(self.dice.span(millis(10), seconds(2)));
             self.stop_all(cluster);
