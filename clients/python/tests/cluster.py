@@ -1,12 +1,12 @@
 """A cluster of real processes on loopback, from the binary that MENDLOG names."""
 
+import itertools
 import os
 import signal
-import socket
 import subprocess
 import tempfile
 import time
-from contextlib import ExitStack
+from ipaddress import IPv4Address
 from pathlib import Path
 
 import grpc
@@ -16,6 +16,10 @@ from mendlog.v1 import ledger_pb2 as api
 
 REPLICAS = 6
 GET_STATUS = "/mendlog.v1.ReplicaService/GetStatus"
+# A loopback address of this process's own, and ports below those that the kernel hands out. So nothing can
+# take a port before its replica has started.
+HOST = IPv4Address("127.64.0.0") + os.getpid()
+PORTS = itertools.count(10_000)
 
 
 def run(*arguments: object) -> None:
@@ -23,9 +27,7 @@ def run(*arguments: object) -> None:
 
 
 def free_addresses(count: int) -> list[str]:
-    with ExitStack() as stack:
-        sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [f"127.0.0.1:{each.getsockname()[1]}" for each in sockets]
+    return [f"{HOST}:{next(PORTS)}" for _ in range(count)]
 
 
 class Cluster:
@@ -35,7 +37,7 @@ class Cluster:
         addresses = free_addresses(2 * REPLICAS)
         self.addresses, peers = addresses[:REPLICAS], ",".join(addresses[REPLICAS:])
         if tls:
-            names = ["--cluster", "test", "--replicas", REPLICAS, "--hosts", "127.0.0.1", "--banks", "1,2"]
+            names = ["--cluster", "test", "--replicas", REPLICAS, "--hosts", HOST, "--banks", "1,2"]
             run("certs", "--dir", self.home / "certs", *names)
 
         self.processes = []

@@ -86,6 +86,7 @@ class IdempotencyTest(unittest.TestCase):
         with Cluster() as cluster, Client(cluster.addresses, deadline=60) as patient:
             patient.create_accounts(ACCOUNTS)
             self.send_and_die(cluster, [payment])
+            [first] = patient.transfers([payment.id])
             call = Attempts.call
 
             def freeze_before_the_look_up(attempts: Attempts, method: str, *rest: Any) -> Any:
@@ -100,7 +101,7 @@ class IdempotencyTest(unittest.TestCase):
                     Client(cluster.addresses, deadline=2).pay(payment)
             cluster.signal(SIGCONT, *range(REPLICAS))
 
-            self.assertEqual(patient.resolve(raised.exception), [(4, api.OUTCOME_ACCEPTED, True)])
+            self.assertEqual(patient.resolve(raised.exception), [(first.position, api.OUTCOME_ACCEPTED, True)])
             self.assertEqual(patient.accounts([2])[0].balance, 100)
 
     def test_a_bank_gets_its_own_first_outcome_whoever_else_used_the_id(self) -> None:
@@ -114,7 +115,8 @@ class IdempotencyTest(unittest.TestCase):
             for _ in range(2):
                 with self.assertRaises(mendlog.Refused) as refused:
                     two.pay(payment)
-                self.assertEqual(refused.exception.position, 4)
+                [first] = two.transfers([payment.id], sender="own")
+                self.assertEqual(refused.exception.position, first.position)
                 self.assertEqual(refused.exception.outcome, api.OUTCOME_NOT_PERMITTED)
             self.assertEqual(one.pay(payment), one.pay(payment))
 

@@ -142,8 +142,10 @@ async fn a_bank_gets_its_own_first_outcome_whoever_else_used_the_id() {
 
     // Its entry names none of its own accounts, and it must still be able to look it up.
     for earlier in [false, true] {
-        let refusal = Receipt { position: position + 1, outcome: Outcome::NotPermitted, earlier };
-        assert!(matches!(stranger.pay(stored(1, 100)).await, Err(Error::Refused(it)) if it == refusal));
+        let refused = stranger.pay(stored(1, 100)).await;
+        let first = stranger.transfer(Uuid::from_u128(1)).await.unwrap().unwrap();
+        let refusal = Receipt { position: first.position, outcome: Outcome::NotPermitted, earlier };
+        assert!(matches!(refused, Err(Error::Refused(it)) if it == refusal));
     }
     assert_eq!(payer.pay(stored(1, 100)).await.unwrap(), position);
 

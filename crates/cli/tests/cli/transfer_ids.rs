@@ -125,7 +125,7 @@ async fn only_the_sender_and_the_operator_see_a_client_id_and_request_number() {
     for (reader, account, sees_name) in [(&payer, 1, true), (&operator, 2, true), (&payee, 2, false)] {
         let mut entries = reader.transfers(&[payment.id]).await.unwrap();
         entries.extend(reader.statement(AccountId(account), None, 1).await.unwrap().entries);
-        entries.extend(reader.read_log(position - 1).next().await.unwrap().unwrap());
+        entries.push(reader.read_log(position - 1).next().await.unwrap().unwrap().remove(0));
         assert_eq!(entries.len(), 3);
         for entry in entries {
             assert_eq!((entry.position, entry.sender_bank), (position, Some(1)));
