@@ -10,6 +10,7 @@ import json
 import os
 import shutil
 import signal
+import ssl
 import subprocess
 import tempfile
 import time
@@ -31,7 +32,8 @@ class Replica:
 
     def start(self):
         peers = ",".join(f"{self.cluster.host}:750{each.number}" for each in self.cluster.replicas)
-        flags = ["--peers", peers, "--listen", self.address, "--insecure"]
+        flags = ["--peers", peers, "--listen", self.address]
+        flags += as_words(self.cluster.tls(f"replica-{self.number}")) or ["--insecure"]
         with open(self.cluster.root / f"{self.number}.log", "a") as log:
             confine = ["taskset", "--cpu-list", f"0-{self.cluster.cores - 1}"] if self.cluster.cores else []
             self.process = subprocess.Popen(confine + self.command("start", *flags), stderr=log)
@@ -80,18 +82,22 @@ class Replica:
 class Cluster:
     """A context that founds a cluster, and at its end kills it and removes its data.
 
-    The replicas can be kept to so many `cores`, and the last few can keep their data `in_memory`.
+    The replicas can be kept to so many `cores`, and the last few can keep their data `in_memory`. With `banks`,
+    it uses TLS, and there are certificates in `certs` for so many banks. Calls are then made as the operator.
     """
 
-    def __init__(self, replicas=6, accounts=1_000_000, cores=0, in_memory=0):
+    def __init__(self, replicas=6, accounts=1_000_000, cores=0, in_memory=0, banks=0):
         self.root = Path(tempfile.mkdtemp(prefix="bench-", dir=DATA))
         self.annex = Path(tempfile.mkdtemp(prefix="bench-", dir="/dev/shm")) if in_memory else None
         self.cores, self.on_disk = cores, replicas - in_memory
         self.host = f"127.201.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
         self.replicas = [Replica(self, number) for number in range(replicas)]
         self.accounts, self.loads = accounts, []
+        self.banks, self.certs = banks, self.root / "certs"
 
     def __enter__(self):
+        if self.banks:
+            self.make_certificates()
         for replica in self.replicas:
             format = replica.command("format", "--replicas", str(len(self.replicas)))
             subprocess.run(format, check=True, stdout=subprocess.DEVNULL)
@@ -109,7 +115,22 @@ class Cluster:
             subprocess.run(["tail", "-n", "15", *sorted(self.root.glob("*.log"))])
         self.remove()
 
+    def make_certificates(self):
+        flags = {"dir": self.certs, "cluster": "bench", "replicas": len(self.replicas), "hosts": self.host}
+        command = [MENDLOG, "certs", *as_words(flags), f"--banks=1-{self.banks}"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.load_verify_locations(self.certs / "ca.pem")
+        context.load_cert_chain(self.certs / "operator.pem", self.certs / "operator.key")
+        wire.CONTEXTS[self.host] = context
+
+    def tls(self, holder):
+        """The flags with which a holder connects. There are none without TLS."""
+        files = {"tls_ca": "ca.pem", "tls_cert": f"{holder}.pem", "tls_key": f"{holder}.key"}
+        return {flag: self.certs / file for flag, file in files.items() if self.banks}
+
     def remove(self):
+        wire.CONTEXTS.pop(self.host, None)
         for directory in filter(None, (self.root, self.annex)):
             shutil.rmtree(directory)
 
@@ -130,6 +151,11 @@ class Cluster:
         self.loads.append(Load(self, {"accounts": self.accounts, "first_account": 1, **flags}))
         return self.loads[-1]
 
+    def run(self, *words):
+        """Runs one of the operator's commands."""
+        flags = {"addresses": ",".join(replica.address for replica in self.replicas), **self.tls("operator")}
+        subprocess.run([MENDLOG, *words, *as_words(flags)], check=True, stdout=subprocess.DEVNULL)
+
     def open_accounts(self):
         self.load(rate=100, duration="100ms", clients=1).report()
 
@@ -143,7 +169,7 @@ class Cluster:
 class Load:
     def __init__(self, cluster, flags):
         flags = {"addresses": ",".join(replica.address for replica in cluster.replicas), **flags}
-        words = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
+        words = as_words({**cluster.tls("operator"), **flags})
         self.output = tempfile.TemporaryFile()
         self.process = subprocess.Popen([MENDLOG, "bench", "--json", *words], stdout=self.output)
         # It starts the threads that send once it has opened or read all its accounts.
@@ -168,6 +194,11 @@ class Load:
         assert self.process.wait() == 0, "the load failed, or got a wrong answer"
         self.output.seek(0)
         return json.load(self.output)
+
+
+def as_words(flags):
+    """A command line's words. A flag whose value is True takes no value."""
+    return [f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}") for name, value in flags.items()]
 
 
 def until(condition, patience=600):

@@ -3,10 +3,13 @@
 import http.client
 import json
 import random
+import ssl
 import uuid
 from collections import defaultdict
 
 HOLDERS = [2 * 10**9, 2 * 10**9 + 1]
+# For each host that needs TLS, the context to call it with.
+CONTEXTS: dict[str, ssl.SSLContext] = {}
 
 
 def varint(number):
@@ -56,7 +59,10 @@ def post(connection, path, body, encoding="proto"):
 
 
 def call(address, path, body, encoding="proto", timeout=10):
-    connection = http.client.HTTPConnection(address, timeout=timeout)
+    if context := CONTEXTS.get(address.split(":")[0]):
+        connection = http.client.HTTPSConnection(address, timeout=timeout, context=context)
+    else:
+        connection = http.client.HTTPConnection(address, timeout=timeout)
     try:
         return post(connection, path, body, encoding)
     finally:

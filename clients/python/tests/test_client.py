@@ -41,6 +41,19 @@ class ClientTest(unittest.TestCase):
             self.assertRaises(mendlog.Invalid, client.pay, mendlog.transfer(1, 1, 5))
             self.assertRaises(mendlog.NotFound, client.statement, 3)
 
+    def test_a_banks_feed_reports_progress_only_after_its_entries_have_been_taken(self) -> None:
+        with Cluster() as cluster, Client(cluster.addresses, deadline=60) as client:
+            client.create_accounts([*ACCOUNTS, Account(id=3, bank=3, currency="GBP")])
+            own = client.pay(mendlog.transfer(1, 3, 5))
+            end = client.pay(mendlog.transfer(1, 2, 5))
+
+            progress: list[int] = []
+            feed = client.read_log(bank=3, on_progress=progress.append)
+            self.assertEqual([next(feed).position, next(feed).position], [3, own])
+            self.assertEqual(progress, [])
+            self.assertEqual(list(feed), [])
+            self.assertEqual(progress, [end])
+
     def test_payments_run_once_and_a_feed_goes_on_while_the_primary_is_killed(self) -> None:
         self.pay_through(SIGKILL)
 

@@ -13,6 +13,7 @@ use mendlog_store::Damage;
 use crate::books::Glance;
 use crate::catalog::Catalog;
 use crate::draft::Draft;
+use crate::feed::Recipients;
 use crate::index::Key;
 use crate::outcome::OutcomeRecord;
 use crate::resolve::{Decoded, Findings, Group};
@@ -48,6 +49,7 @@ pub enum Verdict {
 struct Results {
     verdicts: Vec<Verdict>,
     records: Vec<OutcomeRecord>,
+    recipients: Vec<Recipients>,
     /// Milestones, and the names of requests that could not otherwise be found.
     keys: Vec<(Key, Position)>,
 }
@@ -69,7 +71,7 @@ impl Books {
         let mut results = self.run(&mut state.ledger, decoded, &findings);
         self.note_requests(decoded, &findings, &mut results.keys);
         open.claim(&results.keys, |_| {});
-        open.append(&decoded.batch, &results.records);
+        open.append(&decoded.batch, &results.records, &results.recipients);
         self.0.watches.tell(&decoded.operations);
         state.position = head.position;
         let glance = Glance::at(&state.ledger);
@@ -121,6 +123,7 @@ impl Books {
         let mut results = Results {
             verdicts: Vec::with_capacity(decoded.groups.len()),
             records: vec![OutcomeRecord::PLACEHOLDER; decoded.entries()],
+            recipients: vec![Recipients::NONE; decoded.entries()],
             keys: Vec::new(),
         };
         let (time, mut postings, mut prefetched) = (decoded.batch.stamp().time, Vec::new(), 0);
@@ -140,6 +143,9 @@ impl Books {
             postings.clear();
             ledger.apply(caller, time, group.first, operations, taken, &mut postings);
             results.add(group, offset, operations, &postings, gap);
+            for (nth, (operation, posting)) in operations.iter().zip(&postings).enumerate() {
+                results.recipients[offset + nth] = Recipients::of(ledger, operation, posting);
+            }
         }
         results
     }

@@ -1,14 +1,16 @@
 //! A chapter: a stretch of the log, and the volume that describes it.
 //!
 //! The volume's first leaves are a table, with a row for each log block: its hash, and its first position.
-//! That lets an old block be found and verified without following the chain back to it. The other leaves
-//! hold an [`OutcomeRecord`] for each entry.
+//! That lets an old block be found and verified without following the chain back to it. The next leaves
+//! hold an [`OutcomeRecord`] for each entry, and the last are the [bank index](crate::feed::index).
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use mendlog_base::{Hash, Head, Position};
+use mendlog_ledger::BankId;
 use mendlog_store::{Address, BODY_SIZE, BlockRef, Damage, Store, Volume, VolumeKind, VolumeName};
 
+use crate::feed::index::{self, BankKey};
 use crate::outcome::OutcomeRecord;
 use crate::work::nonsense;
 
@@ -105,6 +107,26 @@ impl Chapter {
         let records =
             self.items(store, self.table_leaves(), positions.start - first..positions.end - first)?;
         Ok(records.into_iter().map(OutcomeRecord).collect())
+    }
+
+    /// As [`LogReader::scan_bank`](crate::reader::LogReader::scan_bank), for positions in this chapter.
+    pub(crate) fn scan_bank<B>(
+        &self,
+        store: &Store,
+        bank: BankId,
+        positions: Range<Position>,
+        mut visit: impl FnMut(Position, bool) -> ControlFlow<B>,
+    ) -> Result<ControlFlow<B>, Damage> {
+        let entries = self.end.position - self.start.position;
+        if entries >= BankKey::MAX_OFFSET {
+            return Err(nonsense(self.volume));
+        }
+        let first = self.start.position + 1;
+        let bound = |position: Position| BankKey::lower_bound(bank, position - first);
+        let first_leaf = self.table_leaves() + entries.div_ceil(RECORDS_PER_LEAF as u64);
+        index::scan(store, self.volume, first_leaf, bound(positions.start)..bound(positions.end), |key| {
+            visit(first + key.offset(), key.is_accepted())
+        })
     }
 
     fn table_leaves(&self) -> u64 {

@@ -3,20 +3,25 @@
 //! A draft only grows, so a reader that asks about positions that it knows to have been applied gets the
 //! same answer whenever it asks, and needs the locks here only for moments.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use mendlog_base::{Head, Position};
+use mendlog_ledger::{BankId, Outcome};
 use mendlog_store::{Batch, BlockRef, Store, VolumeWriter};
 use parking_lot::RwLock;
 
 use crate::chapter::{Chapter, RECORDS_PER_LEAF, ROWS_PER_LEAF, Row};
+use crate::feed::Recipients;
+use crate::feed::index::{self as bank_index, BankKey};
 use crate::index::{AnyBankKey, Key, Memtable, Run};
 use crate::outcome::OutcomeRecord;
 use crate::work::{self, BoxedWork, STEP_BLOCKS};
 
 /// How many keys are looked up before `apply` is given a chance at the lock.
 const KEYS_PER_TURN: usize = 1024;
+/// Likewise, how many entries are searched for one bank's.
+const ENTRIES_PER_TURN: usize = 8192;
 /// How far ahead of a probe its memory is asked for.
 const PREFETCH_DISTANCE: usize = 16;
 
@@ -33,29 +38,28 @@ struct Contents {
     rows: Vec<Row>,
     /// A leaf's worth in each, so that growing never copies much.
     records: Vec<Vec<OutcomeRecord>>,
+    /// One for each record, in pieces of the same size.
+    recipients: Vec<Vec<Recipients>>,
 }
 
 impl Draft {
     pub fn new(number: u32, start: Head, seed: u64) -> Self {
-        let contents = RwLock::new(Contents { end: start, rows: Vec::new(), records: Vec::new() });
+        let contents = RwLock::new(Contents {
+            end: start,
+            rows: Vec::new(),
+            records: Vec::new(),
+            recipients: Vec::new(),
+        });
         Self { number, start, contents, keys: RwLock::new(Arc::new(Memtable::new(seed))) }
     }
 
-    pub fn append(&self, batch: &Batch, mut records: &[OutcomeRecord]) {
+    pub fn append(&self, batch: &Batch, records: &[OutcomeRecord], recipients: &[Recipients]) {
         let contents = &mut *self.contents.write();
         contents.end = batch.head();
         let rows = batch.blocks().iter().map(|it| Row { hash: it.block().hash(), first: it.stamp().first });
         contents.rows.extend(rows);
-        while !records.is_empty() {
-            match contents.records.last_mut().filter(|leaf| leaf.len() < RECORDS_PER_LEAF) {
-                Some(leaf) => {
-                    let (now, later) = records.split_at(records.len().min(RECORDS_PER_LEAF - leaf.len()));
-                    leaf.extend_from_slice(now);
-                    records = later;
-                }
-                None => contents.records.push(Vec::with_capacity(RECORDS_PER_LEAF)),
-            }
-        }
+        append_in_leaves(&mut contents.records, records);
+        append_in_leaves(&mut contents.recipients, recipients);
     }
 
     /// Gives each key its position, unless it has one already, and tells `lost` of those that had.
@@ -118,10 +122,50 @@ impl Draft {
         offsets.map(|offset| records[offset / RECORDS_PER_LEAF][offset % RECORDS_PER_LEAF]).collect()
     }
 
+    /// As [`Chapter::scan_bank`].
+    pub fn scan_bank<B>(
+        &self,
+        bank: BankId,
+        positions: Range<Position>,
+        mut visit: impl FnMut(Position, bool) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
+        let first = self.start.position + 1;
+        let offsets = (positions.start - first) as usize..(positions.end - first) as usize;
+        for start in offsets.clone().step_by(ENTRIES_PER_TURN) {
+            let contents = self.contents.read();
+            for offset in start..offsets.end.min(start + ENTRIES_PER_TURN) {
+                if contents.recipients(offset).contains(bank) {
+                    visit(first + offset as u64, contents.is_accepted(offset))?;
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// A key for each recipient of each of these entries, in log order, with offsets from the first of them.
+    pub fn bank_keys(&self, positions: Range<Position>) -> Vec<BankKey> {
+        let skipped = (positions.start - (self.start.position + 1)) as usize;
+        let count = (positions.end - positions.start) as usize;
+        let mut keys = Vec::with_capacity(2 * count);
+        let contents = self.contents.read();
+        for nth in 0..count {
+            let accepted = contents.is_accepted(skipped + nth);
+            let banks = contents.recipients(skipped + nth).banks();
+            banks.for_each(|bank| keys.push(BankKey::new(bank, nth as u64, accepted)));
+        }
+        keys
+    }
+
     /// For a finished chapter.
     pub fn write_volume(self: Arc<Self>, store: &Store) -> BoxedWork<Chapter> {
         let (start, end, name) = (self.start, self.end(), Chapter::volume_name(self.number));
-        let volume = work::write_volume(store, name, move |writer| self.contents.read().fill(writer));
+        let mut index_leaves = None;
+        let volume = work::write_volume(store, name, move |writer| {
+            let positions = start.position + 1..end.position + 1;
+            let index_leaves =
+                index_leaves.get_or_insert_with(|| bank_index::encode(self.bank_keys(positions)));
+            self.contents.read().fill(writer, index_leaves)
+        });
         work::map(volume, move |volume| Chapter { start, end, volume })
     }
 
@@ -131,19 +175,45 @@ impl Draft {
     }
 }
 
+fn append_in_leaves<T: Copy>(leaves: &mut Vec<Vec<T>>, mut items: &[T]) {
+    while !items.is_empty() {
+        match leaves.last_mut().filter(|leaf| leaf.len() < RECORDS_PER_LEAF) {
+            Some(leaf) => {
+                let (now, later) = items.split_at(items.len().min(RECORDS_PER_LEAF - leaf.len()));
+                leaf.extend_from_slice(now);
+                items = later;
+            }
+            None => leaves.push(Vec::with_capacity(RECORDS_PER_LEAF)),
+        }
+    }
+}
+
 impl Contents {
+    fn recipients(&self, offset: usize) -> Recipients {
+        self.recipients[offset / RECORDS_PER_LEAF][offset % RECORDS_PER_LEAF]
+    }
+
+    fn is_accepted(&self, offset: usize) -> bool {
+        self.records[offset / RECORDS_PER_LEAF][offset % RECORDS_PER_LEAF].outcome()
+            == Some(Outcome::Accepted)
+    }
+
     /// Adds the volume's next leaves, and says whether they were the last.
-    fn fill(&self, writer: &mut VolumeWriter) -> bool {
-        let table_leaves = self.rows.len().div_ceil(ROWS_PER_LEAF);
-        let leaves = table_leaves + self.records.len();
+    fn fill(&self, writer: &mut VolumeWriter, index_leaves: &[Vec<u8>]) -> bool {
+        let table_end = self.rows.len().div_ceil(ROWS_PER_LEAF);
+        let records_end = table_end + self.records.len();
+        let leaves = records_end + index_leaves.len();
         let mut body = Vec::new();
         for leaf in (writer.leaves() as usize..leaves).take(STEP_BLOCKS) {
             body.clear();
-            match leaf.checked_sub(table_leaves) {
-                None => body.extend(
+            if leaf < table_end {
+                body.extend(
                     self.rows[leaf * ROWS_PER_LEAF..].iter().take(ROWS_PER_LEAF).flat_map(Row::encode),
-                ),
-                Some(nth) => self.records[nth].iter().for_each(|record| body.extend_from_slice(&record.0)),
+                );
+            } else if leaf < records_end {
+                self.records[leaf - table_end].iter().for_each(|record| body.extend_from_slice(&record.0));
+            } else {
+                body.extend_from_slice(&index_leaves[leaf - records_end]);
             }
             writer.push(&body);
         }

@@ -15,6 +15,7 @@ mod catalog;
 mod chapter;
 mod chores;
 mod draft;
+pub mod feed;
 pub mod index;
 mod limits;
 mod lookup;

@@ -40,13 +40,14 @@ impl OutcomeRecord {
 #[cfg(test)]
 mod tests {
     use mendlog_base::Position;
+    use mendlog_ledger::BankId;
 
     use super::*;
 
     #[test]
     fn the_highest_position_does_not_spill_into_its_neighbours() {
         let far = Some(Link { position: Position((1 << 45) - 1), side: Side::Credit });
-        let trail = |previous| Some(Trail { previous, ordinal: 1 });
+        let trail = |previous| Some(Trail { previous, ordinal: 1, bank: BankId(1) });
         for (debit, credit) in [(far, None), (None, far)] {
             let posting = Posting { outcome: Outcome::Accepted, debit: trail(debit), credit: trail(credit) };
             let record = OutcomeRecord::of(&posting);

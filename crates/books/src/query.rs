@@ -8,10 +8,10 @@ use mendlog_ledger::{AccountId, AccountState, BankId, Caller, Operation, Transfe
 use mendlog_store::Damage;
 
 use crate::balances::ITEMS_PER_TURN;
-use crate::reader::LogReader;
+use crate::feed::{Page, history};
 use crate::{BankLimits, Books, Entry, limits, statement};
 
-/// The most positions in a page of the log.
+/// The most entries in a page of the log.
 const MAX_PAGE: usize = 10_000;
 
 /// Sizes have been checked against the API's limits.
@@ -27,7 +27,7 @@ pub enum Query {
         before: Option<Position>,
         limit: usize,
     },
-    /// One page of at most `limit` positions. It may be shorter.
+    /// One page of the caller's feed, with at most `limit` entries. It may have fewer, even before the log's end.
     Log {
         after: Position,
         limit: usize,
@@ -104,9 +104,12 @@ impl Books {
             }
             Query::Log { after, limit } => {
                 let position = self.position();
-                let entries = self.read(position, |reader| log_page(reader, after, limit.min(MAX_PAGE)))?;
-                let through = after + entries.len() as u64;
-                (position, Found::Log { entries: self.visible_entries(caller, entries), through })
+                let limit = limit.min(MAX_PAGE);
+                let Page { entries, through } = self.read(position, |reader| match caller {
+                    Caller::Operator => history::whole_page(reader, after, limit),
+                    Caller::Bank(bank) => history::bank_page(reader, bank, after, limit),
+                })?;
+                (position, Found::Log { entries, through })
             }
             Query::Limits(bank) => {
                 self.with_ledger(|ledger| Found::Limits(limits::query(ledger, caller, bank)))
@@ -138,17 +141,4 @@ impl Books {
 
 fn may_see(caller: Caller, state: &AccountState) -> bool {
     caller == Caller::Operator || caller == Caller::Bank(state.account.bank)
-}
-
-fn log_page(reader: &LogReader, after: Position, limit: usize) -> Result<Vec<Entry>, Damage> {
-    if after >= reader.position || limit == 0 {
-        return Ok(Vec::new());
-    }
-    let stretch = reader.stretch(after + 1, limit as u64);
-    let mut records = reader.records(stretch.clone())?.into_iter();
-    let mut entries = Vec::with_capacity(records.len());
-    reader.visit_stretch(stretch, |payload| {
-        entries.extend(records.next().map(|record| Entry::new(&payload, record.outcome())));
-    })?;
-    Ok(entries)
 }

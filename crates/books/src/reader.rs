@@ -1,9 +1,9 @@
 //! Reading the log as it stood at one position, without minding which chapters are on disk.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{Caller, ClientId, Operation, Outcome, RequestId};
+use mendlog_ledger::{BankId, Caller, ClientId, Operation, Outcome, RequestId};
 use mendlog_store::{BlockRef, Damage, Flaw, LogBlock, Store};
 
 use crate::Chapter;
@@ -59,6 +59,14 @@ pub(crate) struct LogReader<'a> {
     pub position: Position,
 }
 
+/// Whether log blocks that are read from the disk are added to the cache.
+#[derive(Clone, Copy)]
+pub(crate) enum Caching {
+    /// Other readers are likely to want them soon.
+    Keep,
+    Skip,
+}
+
 enum Source<'a> {
     Disk(&'a Chapter),
     Memory(&'a Draft),
@@ -110,17 +118,49 @@ impl LogReader<'_> {
             Source::Disk(chapter) => chapter.log_blocks(self.store, indexes)?,
             Source::Memory(draft) => draft.log_blocks(indexes),
         };
-        self.visit(&names, |position| stretch.contains(&position), visit)
+        self.visit(&names, Caching::Skip, |position| stretch.contains(&position), visit)
+    }
+
+    /// Shows `visit` the position of each entry of a [`stretch`](Self::stretch) that is in a bank's feed, and
+    /// whether it was accepted, until `visit` breaks off.
+    pub fn scan_bank<B>(
+        &self,
+        bank: BankId,
+        stretch: Range<Position>,
+        visit: impl FnMut(Position, bool) -> ControlFlow<B>,
+    ) -> Result<ControlFlow<B>, Damage> {
+        match self.source(stretch.start) {
+            Source::Disk(chapter) => chapter.scan_bank(self.store, bank, stretch, visit),
+            Source::Memory(draft) => Ok(draft.scan_bank(bank, stretch, visit)),
+        }
+    }
+
+    /// The chapter that holds a position, if it is still in memory.
+    pub fn draft(&self, position: Position) -> Option<&Draft> {
+        match self.source(position) {
+            Source::Disk(_) => None,
+            Source::Memory(draft) => Some(draft),
+        }
     }
 
     /// The entries at some scattered positions, which must be rising, with the outcomes given for them.
     pub fn entries(&self, wanted: &[(Position, Option<Outcome>)]) -> Result<Vec<Entry>, Damage> {
+        self.entries_with(wanted, Caching::Skip)
+    }
+
+    /// [`entries`](Self::entries), with a choice about the cache.
+    pub fn entries_with(
+        &self,
+        wanted: &[(Position, Option<Outcome>)],
+        caching: Caching,
+    ) -> Result<Vec<Entry>, Damage> {
         let mut names =
             wanted.iter().map(|&(position, _)| self.locate(position)).collect::<Result<Vec<_>, _>>()?;
         names.dedup();
         let mut entries = Vec::with_capacity(wanted.len());
         self.visit(
             &names,
+            caching,
             |_| true,
             |payload| {
                 if let Some(&(position, outcome)) = wanted.get(entries.len())
@@ -136,11 +176,16 @@ impl LogReader<'_> {
     fn visit(
         &self,
         names: &[BlockRef],
+        caching: Caching,
         wanted: impl Fn(Position) -> bool,
         mut visit: impl FnMut(Payload),
     ) -> Result<(), Damage> {
         for names in names.chunks(STEP_BLOCKS) {
-            for block in self.store.read_all(names)? {
+            let blocks = match caching {
+                Caching::Keep => self.store.read_all_and_cache(names)?,
+                Caching::Skip => self.store.read_all(names)?,
+            };
+            for block in blocks {
                 let garbled = Damage { block: block.name(), flaw: Flaw::Garbled };
                 let block = LogBlock::parse(block).ok_or(garbled)?;
                 payloads(&block).filter(|payload| wanted(payload.position)).for_each(&mut visit);

@@ -1,6 +1,6 @@
 //! The flags by which every command finds a cluster and says who it is.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use mendlog_client::{Client, Options, Replica, Tls};
@@ -40,6 +40,16 @@ impl Cluster {
             _ => None,
         };
         Ok(Options { deadline: self.deadline, tls, ..Options::default() })
+    }
+
+    /// [`options`](Self::options), with another holder's certificate: `holder` with `.pem` and `.key` added.
+    pub fn options_as(&self, holder: &Path) -> Result<Options> {
+        let tls = |ca| Tls::from_files(ca, holder.with_extension("pem"), holder.with_extension("key"));
+        Ok(Options {
+            deadline: self.deadline,
+            tls: self.tls_ca.as_ref().map(tls).transpose()?,
+            ..Options::default()
+        })
     }
 
     /// A client of the whole cluster.

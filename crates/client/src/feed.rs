@@ -1,9 +1,10 @@
 //! The log as a stream that outlives any one replica.
 //!
-//! A feed remembers the last position it handed out, and after a failure asks the next replica for what
+//! A feed remembers how far it has read, and after a failure asks the next replica for what
 //! follows. Silence is harder to judge here than elsewhere, since a quiet log is silent too. So a silent
 //! replica is asked for a linearizable read: one that can answer it is in touch with a quorum and up to
-//! date, and one that is frozen or cut off cannot.
+//! date, and one that is frozen or cut off cannot. A bank's feed is rarely silent, since a healthy replica keeps
+//! telling it how far the log has been read.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::link::{Failure, Link};
 use crate::route::{Pace, Retries, Route};
-use crate::{Entry, Result};
+use crate::{Entry, Error, Result};
 
 /// How long a feed may be silent before its replica is asked to show that it is well.
 const QUIET: Duration = Duration::from_millis(500);
@@ -29,12 +30,23 @@ pub struct Feed {
     after: u64,
     remaining: Option<u64>,
     follow: bool,
+    bank: Option<u32>,
+    interruptions: u64,
     open: Option<(Arc<Link>, Stream)>,
 }
 
 impl Feed {
     pub(crate) fn new(route: Arc<Route>, deadline: Duration, after: u64) -> Self {
-        Self { route, deadline, after, remaining: None, follow: false, open: None }
+        Self {
+            route,
+            deadline,
+            after,
+            remaining: None,
+            follow: false,
+            bank: None,
+            interruptions: 0,
+            open: None,
+        }
     }
 
     /// Waits for new entries at the end of the log, instead of ending there.
@@ -47,7 +59,18 @@ impl Feed {
         Self { remaining: Some(entries), open: None, ..self }
     }
 
-    /// The position of the last entry handed out. Store it, and a later feed can start after it.
+    /// Reads one bank's feed, exactly as that bank sees it. Only the operator may name a bank other than itself.
+    pub fn of_bank(self, bank: u32) -> Self {
+        Self { bank: Some(bank), open: None, ..self }
+    }
+
+    /// How many times a stream that had been opened broke off or fell silent, so that another was needed.
+    pub fn interruptions(&self) -> u64 {
+        self.interruptions
+    }
+
+    /// How far the log has been read: every entry of this feed up to here has been handed out. Store it once
+    /// they are handled, and a later feed can start after it. For a bank it is usually past its last entry.
     pub fn position(&self) -> u64 {
         self.after
     }
@@ -57,6 +80,18 @@ impl Feed {
     /// It waits for as long as a healthy cluster has nothing new, and fails once no replica has been
     /// healthy for the client's deadline. Nothing is lost by an error, or by dropping the future: call again.
     pub async fn next(&mut self) -> Result<Option<Vec<Entry>>> {
+        loop {
+            match self.next_or_progress().await? {
+                Some(entries) if entries.is_empty() => {}
+                entries => return Ok(entries),
+            }
+        }
+    }
+
+    /// Like [`next`](Self::next), but it also returns, with no entries, when the replica only says how far it has
+    /// read. A bank that has few entries should use this and store [`position`](Self::position) each time, so
+    /// that after a restart the log is not searched again from its last entry.
+    pub async fn next_or_progress(&mut self) -> Result<Option<Vec<Entry>>> {
         let mut watch = Watch { retries: Retries::default(), healthy_at: Instant::now() };
         while self.remaining != Some(0) {
             let link = self.open.as_ref().map_or_else(|| self.route.link(), |(link, _)| link.clone());
@@ -69,7 +104,7 @@ impl Feed {
                 },
                 failure = watch.until_unhealthy(&route, &link, deadline) => failure,
             };
-            self.open = None;
+            self.interruptions += u64::from(self.open.take().is_some());
             let deadline = watch.healthy_at + deadline;
             sleep_until(watch.retries.after(failure, &link, &route)?.min(deadline)).await;
             if Instant::now() >= deadline {
@@ -80,6 +115,9 @@ impl Feed {
     }
 
     async fn read(&mut self, link: &Arc<Link>) -> Result<Option<Vec<Entry>>, Failure> {
+        if self.bank == Some(0) {
+            return Err(Failure::Final(Error::Invalid("banks are numbered from 1".to_owned())));
+        }
         let (_, stream) = match &mut self.open {
             Some(open) => open,
             closed => {
@@ -87,18 +125,18 @@ impl Feed {
                     after_position: self.after,
                     limit: self.remaining.unwrap_or(0),
                     follow: self.follow,
+                    bank: self.bank.unwrap_or(0),
                     ..Default::default()
                 };
                 closed.insert((link.clone(), link.open().await?.ledger.read_log(request).await?))
             }
         };
-        while let Some(message) = stream.message().await? {
-            let entries = Entry::all_from_wire(&message.view().entries).ok_or_else(Failure::nonsense)?;
-            if let Some(last) = entries.last() {
-                self.after = last.position;
-                self.remaining = self.remaining.map(|count| count.saturating_sub(entries.len() as u64));
-                return Ok(Some(entries));
-            }
+        if let Some(message) = stream.message().await? {
+            let page = message.view();
+            let entries = Entry::all_from_wire(&page.entries).ok_or_else(Failure::nonsense)?;
+            self.after = entries.last().map_or(self.after, |last| last.position).max(page.through_position);
+            self.remaining = self.remaining.map(|count| count.saturating_sub(entries.len() as u64));
+            return Ok(Some(entries));
         }
         if self.follow { Err(Failure::Unreachable("it ended the feed".to_owned())) } else { Ok(None) }
     }

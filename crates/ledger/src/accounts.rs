@@ -3,7 +3,7 @@
 use mendlog_base::Position;
 
 use crate::table::{Burst, Hasher, Index, Pages, Slab, Slot};
-use crate::{Account, AccountId, AccountState, Link, PackedLink, Side, Standing, Trail};
+use crate::{Account, AccountId, AccountState, BankId, Link, PackedLink, Side, Standing, Trail};
 
 #[derive(Clone, Copy)]
 #[repr(align(64))]
@@ -42,11 +42,11 @@ pub(crate) struct Figures {
 
 impl Figures {
     /// Adds a transfer to the account's statement.
-    pub fn extend(&mut self, position: Position, side: Side) -> Trail {
+    pub fn extend(&mut self, position: Position, side: Side, bank: BankId) -> Trail {
         let previous = self.newest.unpack();
         self.newest = PackedLink::of(Some(Link { position, side }));
         self.count += 1;
-        Trail { previous, ordinal: self.count }
+        Trail { previous, ordinal: self.count, bank }
     }
 }
 

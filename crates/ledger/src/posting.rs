@@ -5,7 +5,7 @@
 
 use mendlog_base::Position;
 
-use crate::{AccountState, Outcome};
+use crate::{AccountState, BankId, Outcome};
 
 /// Which of a transfer's two accounts is meant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +50,8 @@ pub struct Trail {
     pub previous: Option<Link>,
     /// How many accepted transfers have named the account, this one included.
     pub ordinal: u64,
+    /// The bank that owns the account, whose feed gets the transfer.
+    pub bank: BankId,
 }
 
 /// What came of one entry. An accepted transfer has both trails, and anything else has neither.

@@ -200,7 +200,7 @@ impl Ledger {
     /// No sum here can overflow: `balance - held` stays at or above `-overdraft_limit`, and both fit in 63 bits.
     #[inline(always)]
     fn make(&mut self, change: &Change, position: Position) -> Posting {
-        let payer = &mut self.accounts.records[change.debit.0].figures;
+        let Record { account, figures: payer } = &mut self.accounts.records[change.debit.0];
         if let Some(hold) = change.opened {
             payer.held += hold.amount;
             self.holds.open(hold);
@@ -210,11 +210,11 @@ impl Ledger {
             self.holds.close(&hold);
         }
         payer.balance -= change.moved.cast_signed();
-        let debit = Some(payer.extend(position, Side::Debit));
+        let debit = Some(payer.extend(position, Side::Debit, account.bank));
 
-        let payee = &mut self.accounts.records[change.credit.0].figures;
+        let Record { account, figures: payee } = &mut self.accounts.records[change.credit.0];
         payee.balance += change.moved.cast_signed();
-        let credit = Some(payee.extend(position, Side::Credit));
+        let credit = Some(payee.extend(position, Side::Credit, account.bank));
         Posting { outcome: Outcome::Accepted, debit, credit }
     }
 

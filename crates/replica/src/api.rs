@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_books::feed::TailChunk;
 use mendlog_books::{Answer, Query, Receipt};
 use mendlog_ledger::{Caller, Request};
 use mendlog_store::{Address, Damage, FileName};
@@ -27,8 +28,9 @@ pub enum Call {
     Write(Request),
     /// Linearizable.
     Read(Caller, Query),
-    /// Waits until this replica has applied something past a position, or a second has gone by.
-    Await(Position),
+    /// The entries after a position, once this replica has applied any; see
+    /// [`Books::read_tail`](mendlog_books::Books::read_tail). They are committed, but may not be the newest.
+    Tail(Option<Position>),
     StateHash,
     Scrub,
 }
@@ -37,7 +39,8 @@ pub enum Call {
 pub enum Reply {
     Written(Receipt),
     Read(Answer),
-    Awaited,
+    /// `None` if there was nothing new for a second.
+    Tail(Option<TailChunk>),
     StateHash(Position, Hash),
     Scrubbed(ScrubReport),
 }

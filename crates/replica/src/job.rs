@@ -3,11 +3,13 @@
 use std::{fmt, io};
 
 use mendlog_base::{Hash, Position, View};
+use mendlog_books::feed::TailChunk;
 use mendlog_books::{Books, Manifest};
 use mendlog_ledger::Transfer;
 use mendlog_store::record::{Reading, Writer};
 use mendlog_store::{BlockRef, Damage, FileName};
 
+use crate::Ticket;
 use crate::divergence::Comparison;
 use crate::log::{Served, Walked};
 use crate::mend::{Examined, StepId, Swept};
@@ -104,6 +106,7 @@ pub(crate) enum Finished {
     Swept(StepId, Swept),
 
     Looked(Edition, Looked),
+    TailRead(Edition, Ticket, Result<TailChunk, Damage>),
     Expiries(View, Vec<Transfer>),
     Listed(io::Result<Vec<FileName>>),
     Removed,

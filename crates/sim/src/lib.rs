@@ -22,7 +22,7 @@ mod world;
 use std::time::Duration;
 
 pub use check::{History, Loss, Promise, Truth};
-pub use cluster::{Cluster, Harm, Paid, account, hold, transfer};
+pub use cluster::{Cluster, FollowerSpec, Harm, Paid, account, hold, transfer};
 pub use dice::Dice;
 use mendlog_base::{ReplicaId, ReplicaSet};
 pub use random::{Run, simulate, simulate_disaster};

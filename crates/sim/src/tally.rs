@@ -111,6 +111,8 @@ pub enum Mark {
     WriteAnsweredByBackup,
     WriteAcknowledged,
     ReadAnswered,
+    FeedReadTail,
+    FeedFellBack,
     RetryAnswered,
     RetryReachedLog,
     LargestRequest,

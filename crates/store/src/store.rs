@@ -86,6 +86,15 @@ impl Store {
         self.read_each(names).into_iter().collect()
     }
 
+    /// [`read_all`](Self::read_all), for blocks that other readers will want soon. It keeps them in the cache.
+    pub fn read_all_and_cache(&self, names: &[BlockRef]) -> Result<Vec<Block>, Damage> {
+        let blocks = self.read_all(names)?;
+        for block in blocks.iter().filter(|block| self.cached(block.name()).is_none()) {
+            self.0.cache.insert(block.detached());
+        }
+        Ok(blocks)
+    }
+
     /// The whole batches at the start of a row of log blocks, and the damage that cut them short, if any did.
     pub fn read_batches(&self, names: &[BlockRef]) -> (Vec<Batch>, Option<Damage>) {
         let found = self.read_each(names);

@@ -2,7 +2,7 @@
 
 import random
 import threading
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator, Iterable
 from typing import Literal
 from uuid import uuid4
 
@@ -124,13 +124,25 @@ class Client:
         request = api.GetLimitsRequest(bank=bank)
         return list(Attempts(self._route, 1).call("GetLimits", request, api.GetLimitsResponse).banks)
 
-    def read_log(self, after: int = 0, *, follow: bool = False) -> Generator[api.Entry, None, None]:
+    def read_log(
+        self,
+        after: int = 0,
+        *,
+        follow: bool = False,
+        bank: int | None = None,
+        on_progress: Callable[[int], None] | None = None,
+    ) -> Generator[api.Entry, None, None]:
         """Each committed entry after a position, once and in order, whichever replicas fail meanwhile.
 
         With `follow` it waits for new entries, and raises `Unavailable` only once no replica has been
-        healthy for the deadline.
+        healthy for the deadline. With `bank`, the operator reads that bank's feed as the bank sees it.
+
+        `on_progress` is called with a position once you have taken every entry up to it and asked for the
+        next, and also while there are no entries. Store it, and pass it as `after` when you start again.
         """
-        return read_log(self._route, after, follow)
+        if bank is not None and not 0 < bank < 2**32:
+            raise Invalid("banks are numbered from 1")
+        return read_log(self._route, after, follow, bank or 0, on_progress)
 
     def _next(self) -> int:
         with self._lock:

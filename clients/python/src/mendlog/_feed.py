@@ -4,7 +4,7 @@ A quiet log and a frozen replica are both silent. So a silent replica is asked f
 that can answer it is in touch with a quorum, and one that is frozen or cut off cannot.
 """
 
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from concurrent.futures import ThreadPoolExecutor, wait
 from uuid import uuid4
 
@@ -16,14 +16,16 @@ from mendlog.v1 import ledger_pb2 as api
 QUIET = 0.5
 
 
-def read_log(route: Route, after: int, follow: bool) -> Generator[api.Entry, None, None]:
+def read_log(
+    route: Route, after: int, follow: bool, bank: int, on_progress: Callable[[int], None] | None
+) -> Generator[api.Entry, None, None]:
     attempts = Attempts(route)
     # gRPC cannot wait for a stream's next message with a timeout, so another thread does the waiting.
     with ThreadPoolExecutor(1) as reader:
         while True:
             link = route.link
             start: grpc.UnaryStreamMultiCallable[bytes, bytes] = link.channel.unary_stream(LEDGER + "ReadLog")
-            stream = start(api.ReadLogRequest(after_position=after, follow=follow).SerializeToString())
+            stream = start(api.ReadLogRequest(after_position=after, follow=follow, bank=bank).SerializeToString())
             try:
                 while True:
                     reading = reader.submit(lambda: next(iter(stream), None))
@@ -38,9 +40,12 @@ def read_log(route: Route, after: int, follow: bool) -> Generator[api.Entry, Non
                         attempts.restart()
                     if (message := reading.result()) is None:
                         break
-                    for entry in api.ReadLogResponse.FromString(message).entries:
-                        after = entry.position
-                        yield entry
+                    page = api.ReadLogResponse.FromString(message)
+                    yield from page.entries
+                    if page.through_position > after:
+                        after = page.through_position
+                        if on_progress:
+                            on_progress(after)
                     attempts.restart()
                 if not follow:
                     return

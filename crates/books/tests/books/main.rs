@@ -4,6 +4,7 @@
 mod answers;
 mod checkpoints;
 mod faults;
+mod feeds;
 mod model;
 mod rig;
 mod rosters;

@@ -12,12 +12,19 @@ pub struct Model {
     ledger: Ledger,
     pub log: Vec<Entry>,
     ids: BTreeSet<(Caller, TransferId)>,
+    opened_at: BTreeMap<AccountId, Position>,
     requests: BTreeMap<RequestId, (Request, Receipt)>,
 }
 
 impl Model {
     pub fn new() -> Self {
-        Self { ledger: Ledger::new(0), log: Vec::new(), ids: BTreeSet::new(), requests: BTreeMap::new() }
+        Self {
+            ledger: Ledger::new(0),
+            log: Vec::new(),
+            ids: BTreeSet::new(),
+            opened_at: BTreeMap::new(),
+            requests: BTreeMap::new(),
+        }
     }
 
     pub fn apply(&mut self, time: Timestamp, requests: &[Request], expiries: &[Transfer]) -> Vec<Verdict> {
@@ -47,6 +54,9 @@ impl Model {
         self.ledger.apply(caller, time, first, operations, &taken, &mut postings);
         for (&operation, posting) in operations.iter().zip(&postings) {
             self.push(time, request, Some((operation, posting.outcome)));
+            if let (Operation::Account(account), Outcome::Accepted) = (operation, posting.outcome) {
+                self.opened_at.insert(account.id, Position(self.log.len() as u64));
+            }
         }
         Receipt { first, outcomes: postings.iter().map(|posting| posting.outcome).collect() }
     }
@@ -63,7 +73,7 @@ impl Model {
         }
     }
 
-    /// A page of the log is as long as it can be.
+    /// A page of the log covers `limit` positions, or as many as there are.
     pub fn query(&self, caller: Caller, query: &Query) -> Found {
         let may_see =
             |id| caller == Caller::Operator || self.ledger.bank_of(id).map(Caller::Bank) == Some(caller);
@@ -116,10 +126,14 @@ impl Model {
             }
             Query::Limits(_) => unreachable!("the simulator has the model of limits"),
             Query::Log { after, limit } => {
+                let in_feed = |entry: &&Entry| {
+                    let was_theirs = |id| may_see(id) && self.opened_at[&id] <= entry.position;
+                    caller == Caller::Operator || accounts_of(entry).into_iter().any(was_theirs)
+                };
                 let page = self.log.iter().skip(after.0 as usize).take(limit);
                 Found::Log {
                     through: after + page.len() as u64,
-                    entries: page.filter(visible).map(redacted).collect(),
+                    entries: page.filter(in_feed).map(redacted).collect(),
                 }
             }
         }

@@ -134,8 +134,8 @@ impl Rig {
         let answer = self.books.query(caller, query)?;
         assert_eq!(answer.position, self.head().position);
         let query = match (query, &answer.found) {
-            (&Query::Log { after, limit }, &Found::Log { through, .. }) => {
-                assert!(through - after <= limit as u64 && (through > after || after >= answer.position));
+            (&Query::Log { after, limit }, &Found::Log { through, ref entries }) => {
+                assert!(entries.len() <= limit && (through > after || after >= answer.position));
                 &Query::Log { after, limit: (through - after) as usize }
             }
             _ => query,

@@ -13,7 +13,8 @@ Each entry is printed once and in order, even if replicas fail meanwhile.
 
 Examples:
   mendlog log --limit 20
-  mendlog log --after 48211 --follow --json")]
+  mendlog log --after 48211 --follow --json
+  mendlog log --bank 7 --follow --progress")]
 pub struct Args {
     /// Start after this position
     #[arg(long, value_name = "POSITION", default_value_t = 0)]
@@ -24,10 +25,22 @@ pub struct Args {
     /// Wait for new entries at the end, and for the cluster if it is down
     #[arg(long, short)]
     follow: bool,
+    /// Print only this bank's feed, as the bank sees it. A bank's own certificate gives that anyway
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    bank: Option<u32>,
+    /// Also say how far the log has been read, when that is past the last entry. Resume from there with --after
+    #[arg(long)]
+    progress: bool,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
     cluster: Cluster,
+}
+
+/// What `--progress` prints.
+#[derive(serde::Serialize)]
+struct Progress {
+    through_position: u64,
 }
 
 pub async fn run(args: Args) -> Result {
@@ -38,11 +51,23 @@ pub async fn run(args: Args) -> Result {
     if let Some(limit) = args.limit {
         feed = feed.limit(limit);
     }
+    if let Some(bank) = args.bank {
+        feed = feed.of_bank(bank);
+    }
+    let mut printed = args.after;
     loop {
-        match feed.next().await {
+        match feed.next_or_progress().await {
             Ok(None) => return Ok(()),
             Ok(Some(entries)) => {
-                args.format.print(&entries, |all| all.iter().map(line).collect::<Vec<_>>().join("\n"))?;
+                if let Some(last) = entries.last() {
+                    args.format.print(&entries, |all| all.iter().map(line).collect::<Vec<_>>().join("\n"))?;
+                    printed = last.position;
+                }
+                if args.progress && feed.position() > printed {
+                    printed = feed.position();
+                    let text = || format!("{printed:>8}  (read through here)");
+                    args.format.print_one(&Progress { through_position: printed }, text)?;
+                }
             }
             Err(error @ mendlog_client::Error::Unavailable(_)) if args.follow => {
                 eprintln!("warning: {error}; still trying, after position {}", feed.position());

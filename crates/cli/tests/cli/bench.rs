@@ -14,6 +14,11 @@ use crate::payments::json_of;
 async fn under_way(cluster: &Cluster) -> Child {
     let line =
         "bench --rate 500 --duration 4s --clients 6 --accounts 50 --first-account 1 --holds 0.3 --json";
+    started(cluster, line).await
+}
+
+/// A run that uses account 1, once its transfers have begun.
+async fn started(cluster: &Cluster, line: &str) -> Child {
     let bench = cluster.command().args(line.split(' ')).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
     let client = cluster.client();
     eventually(async || match client.statement(AccountId(1), None, 1).await {
@@ -80,6 +85,20 @@ async fn one_transfer_that_it_was_not_told_of_fails_the_run() {
     let bench = under_way(&cluster).await;
 
     cluster.client().pay(Transfer::new(AccountId(1), AccountId(2), 1)).await.unwrap();
+
+    let (code, report) = finish(bench);
+    assert!(code == Some(1) && report["wrong"] == 2, "{report}");
+}
+
+#[tokio::test]
+async fn an_entry_in_a_feed_that_was_never_acknowledged_fails_the_run() {
+    let cluster = Cluster::of(1).await;
+    let line =
+        "bench --rate 200 --duration 2s --clients 2 --accounts 50 --first-account 1 --followers 5 --json";
+    let bench = started(&cluster, line).await;
+
+    // It is refused, so the balances do not show it. Only the feeds of banks 1 and 2 do.
+    cluster.client().pay(Transfer::new(AccountId(1), AccountId(2), i64::MAX as u64)).await.unwrap_err();
 
     let (code, report) = finish(bench);
     assert!(code == Some(1) && report["wrong"] == 2, "{report}");

@@ -8,6 +8,7 @@ mod cluster;
 mod curl;
 mod directories;
 mod faults;
+mod feeds;
 mod foundings;
 mod idempotency;
 mod import;

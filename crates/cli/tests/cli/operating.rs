@@ -9,12 +9,12 @@ use mendlog_client::{AccountId, Transfer};
 use crate::cluster::{Cluster, Ran, eventually};
 use crate::curl;
 
-fn get(cluster: &Cluster, path: &str) -> Result<(u16, String), String> {
+pub fn get(cluster: &Cluster, path: &str) -> Result<(u16, String), String> {
     curl::get(&format!("http://{}{path}", cluster.http_address(0)))
 }
 
 /// The value of the first line that is of a metric and has a label.
-fn sample(page: &str, metric: &str, label: &str) -> f64 {
+pub fn sample(page: &str, metric: &str, label: &str) -> f64 {
     let mut lines = page.lines().filter(|line| line.starts_with(&format!("mendlog_{metric}{{")));
     lines.find(|line| line.contains(label)).expect(metric).rsplit(' ').next().unwrap().parse().unwrap()
 }

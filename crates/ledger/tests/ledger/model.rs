@@ -91,7 +91,11 @@ impl Model {
                 };
                 let trail = |id| {
                     let standing = self.standing(id).filter(|_| outcome == Accepted)?;
-                    Some(Trail { previous: standing.newest, ordinal: standing.count + 1 })
+                    Some(Trail {
+                        previous: standing.newest,
+                        ordinal: standing.count + 1,
+                        bank: standing.state.account.bank,
+                    })
                 };
                 let posting =
                     Posting { outcome, debit: trail(transfer.debit), credit: trail(transfer.credit) };

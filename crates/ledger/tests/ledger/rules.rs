@@ -148,13 +148,15 @@ fn each_accepted_transfer_points_back_along_both_of_its_accounts() {
     let mut world = World::with_limits([100, 0, 0]);
     let postings = world.apply(&[pay(1, 2, 10), pay(2, 3, 99), hold(2, 1, 5, 60)].map(Operation::Transfer));
 
-    let first = Some(Trail { previous: None, ordinal: 1 });
-    let second = |side| Some(Trail { previous: Some(Link { position: Position(4), side }), ordinal: 2 });
-    assert_eq!(postings[0], Posting { outcome: Accepted, debit: first, credit: first });
+    let first = |bank| Some(Trail { previous: None, ordinal: 1, bank: BankId(bank) });
+    let second = |side, bank| {
+        Some(Trail { previous: Some(Link { position: Position(4), side }), ordinal: 2, bank: BankId(bank) })
+    };
+    assert_eq!(postings[0], Posting { outcome: Accepted, debit: first(1), credit: first(2) });
     assert_eq!(postings[1], Posting { outcome: InsufficientFunds, debit: None, credit: None });
     assert_eq!(
         postings[2],
-        Posting { outcome: Accepted, debit: second(Side::Credit), credit: second(Side::Debit) }
+        Posting { outcome: Accepted, debit: second(Side::Credit, 2), credit: second(Side::Debit, 1) }
     );
 
     let standing = world.ledger.account(AccountId(1)).unwrap();

@@ -31,7 +31,7 @@ impl Replica {
                 self.door.write(cx, ticket, request, books, &mut self.reader);
             }
             Call::Read(caller, query) => self.door.read(cx, ticket, caller, query, &mut self.node),
-            Call::Await(position) => self.door.await_beyond(cx, ticket, position),
+            Call::Tail(after) => self.tail_reader.request(cx, ticket, after),
             Call::StateHash => self.keeper.request_hash(ticket),
             Call::Scrub => self.scrubber.request(Some(ticket)),
         }
@@ -80,6 +80,13 @@ impl Replica {
             Finished::Looked(edition, looked) => {
                 let shelf = (edition == keeper.edition()).then_some(&keeper.shelf);
                 self.reader.on_looked(cx, looked, shelf, mender, &mut self.door);
+            }
+            Finished::TailRead(edition, ticket, read) => {
+                let read = (edition == keeper.edition()).then_some(read);
+                if let Some(Err(damage)) = read {
+                    keeper.shelf.report(cx, mender, damage);
+                }
+                self.tail_reader.on_read(cx, ticket, read);
             }
             Finished::Expiries(view, found) => {
                 if let Some(desk) = self.desk.as_mut().filter(|desk| desk.view() == view) {

@@ -30,7 +30,7 @@ use crate::mend::{Cause, Mender, Scrubber};
 use crate::message::Body;
 use crate::peers::{Alarms, Gossip, Peers};
 use crate::record::{Hints, Record, Recorder, Recovered, State, Terms, recover};
-use crate::service::{Desk, Door, Lead, Reader};
+use crate::service::{Desk, Door, Lead, Reader, TailReader};
 use crate::shelf::{Keeper, Need, Remedies, Remedy};
 use crate::{
     Call, Config, Counters, Effect, Note, Now, OpenError, Refusal, StopReason, Ticket, Unavailability,
@@ -63,6 +63,7 @@ pub struct Replica {
     /// While this replica is the primary.
     desk: Option<Desk>,
     reader: Reader,
+    tail_reader: TailReader,
     peers: Peers,
     health: Health,
     alarms: Alarms,
@@ -178,6 +179,7 @@ impl Replica {
             door: Door::default(),
             desk: None,
             reader: Reader::default(),
+            tail_reader: TailReader::default(),
             peers: Peers::default(),
             health: Health::default(),
             alarms: Alarms::default(),
@@ -401,6 +403,7 @@ impl Replica {
         };
         self.keeper.poll_books(&mut self.cx, &mut self.log, &self.mender, need);
         let applied = self.keeper.applied().filter(|_| self.node.is_confirmed() && self.log.is_anchored());
+        self.tail_reader.poll(&mut self.cx, self.keeper.shelf.books().zip(applied), self.keeper.edition());
         self.door.release_reads(&mut self.cx, &self.node, applied, &mut self.reader);
         if let Some(books) = self.keeper.shelf.books() {
             self.reader.poll(

@@ -33,6 +33,7 @@ impl Replica {
             return true;
         }
         self.door.expire(&mut self.cx, None, Unavailability::Standby, stopped);
+        self.tail_reader.poll(&mut self.cx, None, self.keeper.edition());
         self.door.release_reads(&mut self.cx, &self.node, None, &mut self.reader);
         while let Some((_, ticket, _)) = self.deferred.pop_front_if(|call| stopped || self.cx.due(call.0)) {
             self.cx.effects.push(Effect::Reply(ticket, Err(Refusal::Unavailable(Unavailability::Standby))));

@@ -2,9 +2,8 @@
 //! to each new primary, which is safe because a request runs at most once however often it is logged.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use mendlog_base::{Head, Instant, Position, View};
+use mendlog_base::{Head, Instant, View};
 use mendlog_books::{Books, Query, weight};
 use mendlog_ledger::{Caller, Request};
 use mendlog_vsr::{Node, ReadId};
@@ -19,7 +18,6 @@ use crate::{Effect, Overload, QueueStatus, Refusal, Reply, Ticket, Unavailabilit
 
 /// A message to the primary is closed once it weighs this much.
 const FORWARD_WEIGHT: usize = 1 << 20;
-const AWAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Door {
@@ -36,7 +34,6 @@ pub(crate) struct Door {
     /// Rule 12: first the primary says how far to apply, and then that much is applied.
     ungranted: VecDeque<(ReadId, CallId, Errand)>,
     unapplied: VecDeque<(Head, CallId, Errand)>,
-    awaiting: Vec<(Position, Ticket, Instant)>,
 }
 
 struct Open {
@@ -87,10 +84,6 @@ impl Door {
     pub fn read(&mut self, cx: &mut Context, ticket: Ticket, caller: Caller, query: Query, node: &mut Node) {
         let call = self.open(cx, ticket, None);
         self.ungranted.push_back((node.begin_read(), call, Errand::Query(call, caller, query)));
-    }
-
-    pub fn await_beyond(&mut self, cx: &Context, ticket: Ticket, position: Position) {
-        self.awaiting.push((position, ticket, cx.now + AWAIT));
     }
 
     /// Does nothing if the call has been answered already.
@@ -181,11 +174,6 @@ impl Door {
         while let Some((_, _, errand)) = self.unapplied.pop_front_if(|(point, ..)| reached(*point)) {
             reader.send_on(cx, errand);
         }
-        self.awaiting.retain(|&(position, ticket, deadline)| {
-            let over = applied.is_some_and(|applied| applied.position > position) || cx.due(deadline);
-            cx.effects.extend(over.then_some(Effect::Reply(ticket, Ok(Reply::Awaited))));
-            !over
-        });
     }
 
     /// The number of the next call.

@@ -14,6 +14,7 @@ mod fair_queue;
 mod placings;
 mod rate_limits;
 mod reader;
+mod tail;
 mod window;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -25,6 +26,7 @@ pub(crate) use desk::{Desk, Lead};
 pub(crate) use door::Door;
 pub(crate) use placings::Places;
 pub(crate) use reader::{Errand, Looked, Reader};
+pub(crate) use tail::TailReader;
 
 use crate::Refusal;
 use crate::context::Context;

@@ -51,6 +51,7 @@ pub fn scrape(monitor: &Monitor, status: &Status) -> String {
     callers(&mut page, monitor);
     holds_by_bank(&mut page, status);
     monitor.calls.register(&mut page.0);
+    monitor.feeds.register(&mut page.0);
 
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &page.0).expect("writing to a string cannot fail");

@@ -6,6 +6,7 @@
 mod board;
 mod callers;
 mod calls;
+mod feeds;
 mod http;
 mod metrics;
 mod vitals;
@@ -30,6 +31,8 @@ pub use callers::CallerMetrics;
 use callers::Callers;
 pub use calls::CallKind;
 use calls::Calls;
+use feeds::FeedMetrics;
+pub use feeds::PageSource;
 pub use http::serve;
 use vitals::{Growth, Vitals, lag};
 
@@ -45,6 +48,7 @@ const MAX_VITALS: usize = 64 << 10;
 pub struct Monitor {
     pub calls: Calls,
     pub callers: Callers,
+    pub feeds: FeedMetrics,
     config: Config,
     replica: Handle,
     security: Security,
@@ -91,6 +95,7 @@ impl Monitor {
         Arc::new(Self {
             calls: Calls::default(),
             callers: Callers::default(),
+            feeds: FeedMetrics::default(),
             board: Mutex::new(Board::new(config.cluster.replicas)),
             config,
             replica,

@@ -1,7 +1,8 @@
-//! `ReadLog`: the log as a stream of pages.
+//! `ReadLog`: one consumer's stream of pages.
 //!
-//! A page is read only when HTTP/2 has room for it, and nothing is kept between pages but a position. So
-//! a slow consumer holds one page of memory, which is charged to its quota, and slows nobody else.
+//! A [`Cursor`] decides what comes next. This module fetches it, from the shared tail of [`Followers`] or with an
+//! ordinary query, and waits when there is nothing. A page is made only when HTTP/2 has room for it, and only a
+//! position is kept between pages. So a stalled consumer holds one page, charged to its quota, and delays nobody.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,94 +11,139 @@ use connectrpc::ConnectError;
 use futures::{Stream, stream};
 use mendlog_api as api;
 use mendlog_base::Position;
-use mendlog_books::{Entry, Found, Query};
-use mendlog_ledger::Caller;
-use mendlog_replica::{Call, Overload, Refusal};
+use mendlog_books::feed::{Cursor, Page};
+use mendlog_ledger::{BankId, Caller};
+use mendlog_replica::{Call, Overload, Refusal, Reply};
+use tokio::time::{Instant, sleep};
 
 use super::dispatch::Dispatcher;
+use super::followers::{Followers, MAX_FOLLOWERS_PER_BANK, Subscription};
 use super::quota::Charge;
-use super::{Visitor, encode, ledger};
+use super::{Visitor, encode};
+use crate::monitor::PageSource;
 
-/// In positions. An entry is under 500 bytes even as JSON, so a page is well under 4 MiB.
-const LARGE_PAGE: usize = 4096;
+/// How long a feed waits before it tries again for a page that found no room in a quota or a queue.
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
 
-/// For a follower at the end of the log, of which there may be hundreds, each charged for a whole page.
-const SMALL_PAGE: usize = 1024;
+/// A feed that has found no room for this long is ended, so that its consumer can try another replica. Ending it
+/// sooner would only add reconnections to a short overload.
+const OVERLOAD_LIMIT: Duration = Duration::from_secs(4);
 
-/// A follower that has caught up lets this much gather, rather than reading after every batch.
-const GATHER: Duration = Duration::from_millis(5);
-
+/// The state of one `ReadLog` call.
 pub struct Feed {
     dispatcher: Arc<Dispatcher>,
+    followers: Arc<Followers>,
     visitor: Visitor,
-    after: Position,
-    /// How many more entries may be sent.
-    wanted: usize,
-    follow: bool,
-    /// Without `follow`: where the log ended when the first page was read.
-    end: Option<Position>,
-    caught_up: bool,
+    cursor: Cursor,
+    /// `None` without `follow`.
+    subscription: Option<Subscription>,
+    last_source: PageSource,
     /// For the page that the consumer has yet to take.
     charge: Option<Charge>,
 }
 
 impl Feed {
-    pub(super) fn new(
+    pub(super) fn open(
         dispatcher: Arc<Dispatcher>,
+        followers: &Arc<Followers>,
         visitor: Visitor,
         request: &api::ReadLogRequestView,
-    ) -> Self {
-        let wanted = usize::try_from(request.limit).ok().filter(|&limit| limit > 0).unwrap_or(usize::MAX);
-        let after = Position(request.after_position);
-        Self {
-            dispatcher,
-            visitor,
-            after,
-            wanted,
-            follow: request.follow,
-            end: None,
-            caught_up: false,
-            charge: None,
+    ) -> Result<Self, ConnectError> {
+        let feed = match request.bank {
+            0 => visitor.caller,
+            bank => Caller::Bank(BankId(bank)),
+        };
+        if visitor.caller != Caller::Operator && visitor.caller != feed {
+            return Err(ConnectError::permission_denied("only the operator may read another bank's feed"));
         }
+        let too_many = || {
+            visitor.quota.metrics().refused("open_feeds");
+            ConnectError::resource_exhausted(format!(
+                "a bank may follow its feed {MAX_FOLLOWERS_PER_BANK} times at once on one replica; close one"
+            ))
+        };
+        let subscription = request
+            .follow
+            .then(|| followers.subscribe(visitor.caller, feed).ok_or_else(too_many))
+            .transpose()?;
+        let limit = usize::try_from(request.limit).ok().filter(|&limit| limit > 0);
+        let cursor = Cursor::new(feed, Position(request.after_position), limit, request.follow);
+        let last_source = PageSource::History;
+        Ok(Self {
+            dispatcher,
+            followers: followers.clone(),
+            visitor,
+            cursor,
+            subscription,
+            last_source,
+            charge: None,
+        })
     }
 
     pub fn into_stream(self) -> impl Stream<Item = Result<api::ReadLogResponse, ConnectError>> {
         stream::try_unfold(self, |mut feed| async {
-            while feed.wanted > 0 && feed.end.is_none_or(|end| feed.after < end) {
-                let entries = encode::entries(feed.next_page().await?);
-                if !entries.is_empty() {
-                    return Ok(Some((api::ReadLogResponse { entries, ..Default::default() }, feed)));
+            while !feed.cursor.is_finished() {
+                let page = feed.next_page().await.map_err(|refusal| {
+                    feed.followers.monitor.feeds.cut_off(feed.visitor.caller, refusal);
+                    encode::refusal(refusal)
+                })?;
+                // The whole log has an entry at every position, so an empty page would tell its reader nothing.
+                if !page.entries.is_empty() || feed.cursor.feed() != Caller::Operator {
+                    let entries = encode::entries(page.entries);
+                    let through_position = page.through.0;
+                    return Ok(Some((
+                        api::ReadLogResponse { entries, through_position, ..Default::default() },
+                        feed,
+                    )));
                 }
             }
             Ok(None)
         })
     }
 
-    async fn next_page(&mut self) -> Result<Vec<Entry>, ConnectError> {
+    async fn next_page(&mut self) -> Result<Page, Refusal> {
         self.charge = None;
-        let mut limit = LARGE_PAGE;
-        if self.caught_up {
-            tokio::time::sleep(GATHER).await;
-            self.dispatcher.call(&self.visitor, Call::Await(self.after)).await.map_err(encode::refusal)?;
-            limit = SMALL_PAGE;
+        match &mut self.subscription {
+            Some(subscription) if self.cursor.is_caught_up() => subscription.wait().await?,
+            Some(subscription) => subscription.skip_wait()?,
+            None => {}
         }
-        // A bank is shown only some positions, so its limit says nothing of how far to look.
-        if self.visitor.caller == Caller::Operator {
-            limit = limit.min(self.wanted);
+        let give_up_at = Instant::now() + OVERLOAD_LIMIT;
+        loop {
+            match self.read_page().await {
+                Err(Refusal::Overloaded(_)) if Instant::now() < give_up_at => {
+                    self.cursor.shrink_pages();
+                    sleep(OVERLOAD_PAUSE).await;
+                }
+                result => return result,
+            }
         }
-        let answer =
-            ledger::read(&self.dispatcher, &self.visitor, Query::Log { after: self.after, limit }).await?;
-        let Found::Log { mut entries, through } = answer.found else { return Err(encode::mismatch()) };
-        if !self.follow {
-            let end = *self.end.get_or_insert(answer.position);
-            entries.retain(|entry| entry.position <= end);
-        }
-        entries.truncate(self.wanted);
-        let charge = self.visitor.quota.charge(size_of_val(&entries[..]));
-        self.charge = Some(charge.ok_or_else(|| encode::refusal(Refusal::Overloaded(Overload::Memory)))?);
-        self.wanted -= entries.len();
-        self.after = self.after.max(through);
-        self.caught_up = self.after >= answer.position;
-        Ok(entries)
+    }
+
+    /// The cursor moves only if the page is returned, so a failed attempt can be repeated.
+    async fn read_page(&mut self) -> Result<Page, Refusal> {
+        let mut cursor = self.cursor.clone();
+        let (page, source) = match self.subscription.as_ref().and_then(|it| it.read(&mut cursor)) {
+            Some(page) => (page, PageSource::Tail),
+            None => (self.read_history(&mut cursor).await?, PageSource::History),
+        };
+        let charge = self.visitor.quota.charge(size_of_val(&page.entries[..]));
+        self.charge = Some(charge.ok_or(Refusal::Overloaded(Overload::Memory))?);
+        self.cursor = cursor;
+        self.followers.monitor.feeds.sent(&page, source, self.last_source);
+        self.last_source = source;
+        Ok(page)
+    }
+
+    async fn read_history(&self, cursor: &mut Cursor) -> Result<Page, Refusal> {
+        let _read = match cursor.feed() {
+            Caller::Bank(bank) if cursor.is_far_behind() => {
+                Some(self.followers.convoy.begin_read(bank, cursor.position()).await)
+            }
+            _ => None,
+        };
+        let reply = self.dispatcher.call(&self.visitor, Call::Read(cursor.feed(), cursor.query())).await?;
+        let page = if let Reply::Read(answer) = reply { cursor.on_answer(answer) } else { None };
+        Ok(page.expect("a query for a page of the log is answered with one"))
     }
 }

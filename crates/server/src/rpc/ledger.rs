@@ -16,12 +16,14 @@ use mendlog_replica::{Call, Reply};
 use super::back_room::BULKY_ITEMS;
 use super::dispatch::Dispatcher;
 use super::feed::Feed;
+use super::followers::Followers;
 use super::pipeline::Pipeline;
 use super::upload::Meter;
 use super::{Visitor, controls, decode, encode};
 
 pub struct Ledger {
     pub dispatcher: Arc<Dispatcher>,
+    pub followers: Arc<Followers>,
 }
 
 impl Ledger {
@@ -38,11 +40,7 @@ impl Ledger {
     }
 }
 
-pub(super) async fn read(
-    dispatcher: &Dispatcher,
-    visitor: &Visitor,
-    query: Query,
-) -> Result<Answer, ConnectError> {
+async fn read(dispatcher: &Dispatcher, visitor: &Visitor, query: Query) -> Result<Answer, ConnectError> {
     match dispatcher.call(visitor, Call::Read(visitor.caller, query)).await.map_err(encode::refusal)? {
         Reply::Read(answer) => Ok(answer),
         _ => Err(encode::mismatch()),
@@ -154,7 +152,8 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::ReadLogRequest>,
     ) -> ServiceResult<ServiceStream<api::ReadLogResponse>> {
-        let feed = Feed::new(self.dispatcher.clone(), Visitor::of(&context)?.clone(), request.view());
+        let visitor = Visitor::of(&context)?.clone();
+        let feed = Feed::open(self.dispatcher.clone(), &self.followers, visitor, request.view())?;
         Response::stream_ok(feed.into_stream())
     }
 }

@@ -10,12 +10,14 @@
 mod back_room;
 mod connections;
 mod controls;
+mod convoy;
 mod decode;
 mod dispatch;
 mod download;
 mod encode;
 mod express;
 mod feed;
+mod followers;
 mod frames;
 mod health;
 mod http2;
@@ -27,6 +29,7 @@ mod replica;
 mod session;
 mod turns;
 mod upload;
+mod wake_queue;
 
 use std::collections::HashMap;
 use std::io;
@@ -53,6 +56,7 @@ use connections::BankLimits;
 pub use connections::{Connections, Usage};
 use dispatch::Dispatcher;
 pub use dispatch::{Replies, Waiter};
+use followers::Followers;
 use quota::MemoryQuota;
 use session::Session;
 use turns::Turns;
@@ -146,11 +150,15 @@ pub fn start(
     acceptor: &runtime::Handle,
 ) -> io::Result<Replies> {
     let mut replies = Replies::default();
+    let feeds_runtime = threads::spawn_runtime("feeds".into(), Urgency::Live)?;
+    let feeds_dispatcher = Dispatcher::open(&house, &feeds_runtime, &mut replies);
+    let followers = Followers::start(house.monitor.clone(), feeds_dispatcher, &feeds_runtime);
     let open = |number| {
         let runtime = threads::spawn_runtime(format!("clients-{number}"), Urgency::Commit)?;
         let dispatcher = Dispatcher::open(&house, &runtime, &mut replies);
         let status = StatusCache::start(house.replica.clone(), &runtime);
-        let (service, back_room) = (service(&house, dispatcher.clone(), status), BackRoom::open(number)?);
+        let (service, back_room) =
+            (service(&house, dispatcher.clone(), status, followers.clone()), BackRoom::open(number)?);
         Ok(Arc::new(ClientThread {
             house: house.clone(),
             runtime,
@@ -172,9 +180,14 @@ pub fn start(
     Ok(replies)
 }
 
-fn service(house: &Arc<House>, dispatcher: Arc<Dispatcher>, status: StatusCache) -> ConnectRpcService {
+fn service(
+    house: &Arc<House>,
+    dispatcher: Arc<Dispatcher>,
+    status: StatusCache,
+    followers: Arc<Followers>,
+) -> ConnectRpcService {
     let router = Router::new()
-        .add_service(Arc::new(ledger::Ledger { dispatcher: dispatcher.clone() }))
+        .add_service(Arc::new(ledger::Ledger { dispatcher: dispatcher.clone(), followers }))
         .add_service(Arc::new(replica::Replica { house: house.clone(), dispatcher, status: status.clone() }));
     let reflector = Reflector::from_descriptor_set_bytes(mendlog_api::FILE_DESCRIPTOR_SET)
         .expect("the descriptors were made by the build");

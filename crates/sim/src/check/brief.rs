@@ -35,6 +35,7 @@ impl Display for Brief<'_, Response> {
         match self.0 {
             Ok(Reply::Written(receipt)) => write!(f, "a receipt from position {}", receipt.first),
             Ok(Reply::Read(answer)) => write!(f, "an answer as of position {}", answer.position),
+            Ok(Reply::Tail(Some(chunk))) => write!(f, "the tail through position {}", chunk.through()),
             Ok(other) => write!(f, "{other:?}"),
             Err(refusal) => write!(f, "{refusal:?}"),
         }

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use mendlog_base::{Hash, Position, ReplicaId, Timestamp};
+use mendlog_books::feed::Page;
 use mendlog_books::{Answer, Entry, Query, Receipt};
 use mendlog_ledger::{Caller, Operation, Outcome, Request, RequestId, TransferKind};
 use mendlog_replica::{Call, Refusal, Reply, Ticket};
@@ -22,6 +23,8 @@ pub struct History {
     writes: BTreeMap<RequestId, Write>,
     reads: Vec<(Ticket, Answer)>,
     hashes: BTreeMap<Position, Hash>,
+    /// For each follower, whose feed it read from the start of the log, and all its pages joined.
+    feeds: Vec<(Caller, Page)>,
     /// The furthest position that any client has been told of.
     seen: Position,
 }
@@ -56,6 +59,26 @@ impl History {
         }
         self.calls.push(Begun { replica, call, seen: self.seen });
         Ticket(self.calls.len() as u64 - 1)
+    }
+
+    /// Gives the number by which a new follower reports its pages.
+    pub(crate) fn begin_feed(&mut self, feed: Caller) -> usize {
+        self.feeds.push((feed, Page { entries: Vec::new(), through: Position(0) }));
+        self.feeds.len() - 1
+    }
+
+    pub(crate) fn receive_page(&mut self, follower: usize, page: Page) {
+        let (feed, received) = &mut self.feeds[follower];
+        ensure!(
+            page.through >= received.through,
+            Promise::Ordered,
+            "the feed of {feed:?} went back from {} to {}",
+            received.through,
+            page.through
+        );
+        received.entries.extend(page.entries);
+        received.through = page.through;
+        self.seen = self.seen.max(page.through);
     }
 
     pub(crate) fn end(&mut self, ticket: Ticket, response: &Response, tally: &mut Tally) {
@@ -95,7 +118,7 @@ impl History {
                     "replica {replica} has its own state hash at {position}"
                 );
             }
-            (Call::Await(_), Ok(Reply::Awaited)) | (Call::Scrub, Ok(Reply::Scrubbed(_))) => {}
+            (Call::Tail(_), Ok(Reply::Tail(_))) | (Call::Scrub, Ok(Reply::Scrubbed(_))) => {}
             (_, &Err(refusal @ (Refusal::TransferRateLimit | Refusal::NewClientLimit))) => {
                 let is_banks_write =
                     matches!(call, Call::Write(request) if request.id().caller != Caller::Operator);
@@ -139,6 +162,17 @@ impl History {
             replay.check_read(*ticket, (*caller, query), answer);
         }
         replay.run_to(end, tally);
+        for (feed, Page { entries, through }) in &self.feeds {
+            let due = reads::feed(&replay.model, &log[..through.0 as usize], *feed);
+            let same = due.iter().zip(entries).take_while(|(due, got)| due == got).count();
+            ensure!(
+                due == *entries,
+                Promise::Ordered,
+                "a follower of {feed:?} got {:?} where {:?} was due",
+                entries.get(same).map(|entry| entry.position),
+                due.get(same)
+            );
+        }
         for (id, write) in &self.writes {
             write.check(id, replay.ran.get(id));
         }

@@ -20,6 +20,7 @@ pub(crate) struct Model {
     owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
     /// The deadlines of the holds that have ever been accepted under each name.
     timeouts: BTreeMap<HoldName, Vec<Timestamp>>,
+    pub(crate) opened_at: BTreeMap<AccountId, Position>,
 }
 
 /// What a post, void or expiry names a hold by: its ID, its debit account and its credit account.
@@ -108,7 +109,10 @@ impl Model {
             let mut chain_total = 0;
             for operation in chain {
                 let outcome = match *operation {
-                    Operation::Account(account) => self.money.open(account),
+                    Operation::Account(account) => {
+                        self.opened_at.entry(account.id).or_insert(first + outcomes.len() as u64);
+                        self.money.open(account)
+                    }
                     Operation::Control(control) => self.money.control(caller, control),
                     Operation::Transfer(transfer)
                         if !self.claim(caller, transfer, first + outcomes.len() as u64) =>

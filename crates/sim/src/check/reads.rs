@@ -34,8 +34,8 @@ pub(crate) fn is_right(model: &Model, log: &[Entry], caller: Caller, query: &Que
             if after >= end {
                 return entries.is_empty() && *through == after;
             }
-            let is_a_page = after < *through && *through <= end.min(after + limit as u64);
-            is_a_page && shows(model, caller, log[after.0 as usize..through.0 as usize].iter(), entries)
+            let is_a_page = after < *through && *through <= end && entries.len() <= limit;
+            is_a_page && feed(model, &log[after.0 as usize..through.0 as usize], caller) == *entries
         }
         (&Query::Limits(bank), Found::Limits(found)) => model.limits(caller, bank) == *found,
         _ => false,
@@ -79,28 +79,14 @@ fn shown_to(caller: Caller, entry: &Entry) -> Entry {
     Entry { request, ..entry.clone() }
 }
 
-/// The operator is shown all of `due`. A bank is shown nothing that does not name one of its accounts, and
-/// all that was accepted and does; the contract leaves open whether it sees refusals.
-fn shows<'a>(
-    model: &Model,
-    caller: Caller,
-    mut due: impl Iterator<Item = &'a Entry>,
-    shown: &[Entry],
-) -> bool {
-    if caller == Caller::Operator {
-        return due.eq(shown);
-    }
-    let mut shown = shown.iter().peekable();
-    let all_in_order = due.all(|entry| {
-        let (is_shown, is_theirs) = (
-            shown.next_if_eq(&&shown_to(caller, entry)).is_some(),
-            names(entry, |id| model.may_see(caller, id)),
-        );
-        let is_their_own = entry.request.is_some_and(|request| request.caller == caller);
-        let was_accepted = matches!(entry.result, Some((_, Outcome::Accepted)));
-        if is_shown { is_theirs || is_their_own } else { !(is_theirs && was_accepted) }
-    });
-    all_in_order && shown.next().is_none()
+/// A caller's feed over a stretch of the log. A bank's has exactly the entries, accepted or not, that name an
+/// account which was the bank's at their position.
+pub(crate) fn feed(model: &Model, stretch: &[Entry], caller: Caller) -> Vec<Entry> {
+    let is_due = |entry: &&Entry| {
+        let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= entry.position;
+        caller == Caller::Operator || names(entry, was_theirs)
+    };
+    stretch.iter().filter(is_due).map(|entry| shown_to(caller, entry)).collect()
 }
 
 fn is_accepted_transfer(entry: &Entry) -> bool {

@@ -18,6 +18,7 @@
 mod assertions;
 mod calls;
 mod faults;
+mod followers;
 mod recovery;
 mod scenes;
 
@@ -25,6 +26,8 @@ use std::time::Duration;
 
 pub use calls::{Paid, account, hold, transfer};
 pub use faults::Harm;
+pub use followers::FollowerSpec;
+use followers::Followers;
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::Operation;
 use mendlog_replica::{Note, Role, Status};
@@ -37,6 +40,7 @@ pub struct Cluster {
     pub world: World,
     /// In random runs, those who go on calling whatever the script is doing.
     pub(crate) clients: Option<Clients>,
+    followers: Followers,
     /// Requests that the script has made.
     requests: u64,
 }
@@ -64,7 +68,7 @@ impl Cluster {
 
     /// A cluster that has never been started.
     pub fn formatted(setup: Setup) -> Self {
-        Self { world: World::new(setup), clients: None, requests: 0 }
+        Self { followers: Followers::new(setup.seed), world: World::new(setup), clients: None, requests: 0 }
     }
 
     pub fn all(&self) -> Vec<u8> {
@@ -141,9 +145,12 @@ impl Cluster {
 
     /// Lets time pass until `limit`, or until something happens.
     pub(crate) fn step(&mut self, limit: Duration) {
-        let Some(clients) = &mut self.clients else { return self.world.advance(limit) };
-        self.world.advance(limit.min(clients.next_due()));
-        clients.act(&mut self.world);
+        let clients_due = self.clients.as_ref().map_or(Duration::MAX, Clients::next_due);
+        self.world.advance(limit.min(clients_due).min(self.followers.next_due()));
+        if let Some(clients) = &mut self.clients {
+            clients.act(&mut self.world);
+        }
+        self.followers.act(&mut self.world);
     }
 
     /// Lets the messages and writes that are under way arrive.

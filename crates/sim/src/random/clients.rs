@@ -219,7 +219,7 @@ impl Clients {
             (Errand::Feed(..), _) if self.next.is_none() => {}
             (Errand::Feed(_, after), Ok(Reply::Read(answer))) => match answer.found {
                 Found::Log { through, .. } if through > after => self.plan(later, Self::page_after(through)),
-                _ => self.plan(now, Errand::Feed(Call::Await(after), after)),
+                _ => self.plan(now, Errand::Feed(Call::Tail(Some(after)), after)),
             },
             (Errand::Feed(_, after), _) => self.plan(later, Self::page_after(after)),
         }

@@ -22,11 +22,12 @@ use std::time::Duration;
 pub(crate) use clients::Clients;
 pub use disaster::simulate_disaster;
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
+use mendlog_ledger::{BankId, Caller};
 use mendlog_store::BLOCK_SIZE;
 use nemesis::Nemesis;
 
 use crate::check::{Promise, ensure};
-use crate::{Cluster, Dice, Harm, Mark, Setup, Tally, Trace, World, millis, numbers, seconds};
+use crate::{Cluster, Dice, FollowerSpec, Harm, Mark, Setup, Tally, Trace, World, millis, numbers, seconds};
 
 /// What came of a run that kept every promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,6 +83,7 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     }
     cluster.clients = Some(clients);
     cluster.start(cluster.all());
+    draw_followers(&mut cluster, Dice::new(seed.rotate_left(41)));
 
     let mut nemesis = Nemesis::draw(dice.fork(), replicas);
     // Usually there is a log to damage before the first fault, but founding must survive them too.
@@ -118,6 +120,19 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
         entries_in_storms,
         slowest_recovery,
         shipped_timeouts,
+    }
+}
+
+/// In a third of the runs, consumers follow the whole log and the banks' feeds from start to end.
+fn draw_followers(cluster: &mut Cluster, mut dice: Dice) {
+    if !dice.one_in(3) {
+        return;
+    }
+    let feeds = [Caller::Operator].into_iter().chain((1..=3).map(BankId).map(Caller::Bank));
+    for feed in dice.several(3, feeds) {
+        let replica = dice.of(&cluster.all());
+        let pause = millis(dice.of(&[50, 100, 500]));
+        cluster.follow(FollowerSpec { feed, replica, pause, limit: dice.of(&[None, None, Some(40)]) });
     }
 }
 
@@ -178,6 +193,7 @@ impl Nemesis {
         let done = |cluster: &Cluster| cluster.clients.as_ref().is_none_or(Clients::are_done);
         let served = cluster.wait(Cluster::RECOVERY * 2, millis(100), done);
         ensure!(served, Promise::Live, "some clients were never served\n{}", cluster.describe());
+        cluster.assert_followers_catch_up();
         // A scrub cannot check a volume that is half written, and a lie may have struck one just now.
         cluster.run_for(millis(500)).assert_converges().run_until("no volume is being written", |cluster| {
             cluster.all().into_iter().all(|replica| cluster.status(replica).chores == 0)

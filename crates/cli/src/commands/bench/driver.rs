@@ -17,9 +17,7 @@ use mendlog_client::{
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
-use rand::seq::SliceRandom;
 use rand_distr::Exp1;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 
@@ -44,7 +42,8 @@ const DEADLINES_TO_FINISH: u32 = 2;
 struct Shared<'a> {
     args: &'a Args,
     books: &'a Books,
-    options: Options,
+    /// For each bank that sends, or for the operator alone.
+    options: Vec<Options>,
     beats: Vec<Notify>,
     connected: Barrier,
     failed_to_connect: OnceLock<mendlog_client::Error>,
@@ -53,16 +52,19 @@ struct Shared<'a> {
 }
 
 pub fn run(args: &Args, books: &Books) -> Result<Tally> {
-    // After a fail-over each client may have a connection to every replica. If this is refused, dials will say so.
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
     let cores = thread::available_parallelism().map_or(1, usize::from);
     // Four are nearly full at 150,000 single transfers a second, and then much of each wait is theirs.
     let usual_threads = (cores / 2).clamp(1, 8);
     let threads = args.threads.map_or(usual_threads, usize::from).min(args.clients.into());
-    let mut options = args.cluster.options()?;
-    if !args.merge {
-        (options.merge, options.max_in_flight) = (false, MAX_IN_FLIGHT);
+    let sending_banks = if args.bank_certs.is_some() { books.banks.min(args.clients.into()) } else { 1 };
+    let mut options = Vec::new();
+    for bank in books.first_bank..books.first_bank + sending_banks {
+        let usual = Options { in_order: true, ..args.options_of(bank)? };
+        options.push(if args.merge {
+            usual
+        } else {
+            Options { merge: false, max_in_flight: MAX_IN_FLIGHT, ..usual }
+        });
     }
     let shared = &Shared {
         args,
@@ -119,6 +121,8 @@ impl Shared<'_> {
 
 struct Sender {
     client: Client,
+    /// The bank that it sends as, and whose accounts it must pay from. `None` for the operator.
+    bank: Option<u32>,
     /// Its share of an open loop's requests.
     share: f64,
     /// What it took to connect, which is no part of the run.
@@ -129,7 +133,7 @@ struct Sender {
 struct Driver<'a> {
     shared: &'a Shared<'a>,
     start: Instant,
-    workload: RefCell<Workload>,
+    workload: RefCell<Workload<'a>>,
     tally: RefCell<Tally>,
     backlog: Cell<usize>,
 }
@@ -211,7 +215,12 @@ impl<'a> Driver<'a> {
     async fn request(&self, sender: &Sender, due: Duration) {
         let args = self.shared.args;
         let size = usize::from(args.batch);
-        let transfers = self.workload.borrow_mut().request(size, &mut sender.open_holds.borrow_mut());
+        let transfers = self.workload.borrow_mut().request(
+            size,
+            sender.bank,
+            &mut sender.open_holds.borrow_mut(),
+            self.start + due,
+        );
         self.tally.borrow_mut().sent(due, self.start.elapsed());
         let answer = self.submit(sender, &sender.client, transfers).await;
 
@@ -258,10 +267,13 @@ impl<'a> Driver<'a> {
     fn enter(&self, sender: &Sender, transfers: Vec<Transfer>, receipts: &Receipts, tally: &mut Tally) {
         tally.maybe_sample(&transfers, receipts);
         for (transfer, receipt) in transfers.into_iter().zip(receipts.iter()) {
+            self.shared.books.record_logged(&transfer, receipt);
             if receipt.outcome != Outcome::Accepted {
                 tally.wrong(format!("{transfer:?} was refused at {}: {}", receipt.position, receipt.outcome));
             } else if let TransferKind::Hold { .. } = transfer.kind {
-                sender.open_holds.borrow_mut().push_back(transfer);
+                if !self.shared.args.payee_posts {
+                    sender.open_holds.borrow_mut().push_back(transfer);
+                }
             } else {
                 self.shared.books.record_accepted(&transfer);
             }
@@ -296,15 +308,18 @@ async fn connect(shared: &Shared<'_>, thread: usize) -> mendlog_client::Result<V
     let total: f64 = (1..=args.clients).map(weight).sum();
     let ranks = (1..=args.clients).skip(thread).step_by(shared.beats.len());
     try_join_all(ranks.map(async |rank| {
-        // Homes go in turn, so that runs load the replicas alike and can be compared. The rest is drawn, as a
-        // client's order usually is, or all who lose a replica would arrive at the same one.
-        let mut addresses = args.cluster.addresses.clone();
-        addresses.rotate_left(usize::from(rank) % args.cluster.addresses.len());
-        addresses[1..].shuffle(&mut rand::rng());
-        let client = Client::new(addresses, Options { in_order: true, ..shared.options.clone() })?;
+        let nth_bank = usize::from(rank - 1) % shared.options.len();
+        let bank = args.bank_certs.is_some().then_some(shared.books.first_bank + nth_bank as u32);
+        let client = Client::new(args.addresses_for(rank.into()), shared.options[nth_bank].clone())?;
         client.account(AccountId(shared.books.first_account)).await?;
         let stats_at_start = client.stats();
-        Ok(Sender { client, stats_at_start, share: weight(rank) / total, open_holds: RefCell::default() })
+        Ok(Sender {
+            client,
+            bank,
+            stats_at_start,
+            share: weight(rank) / total,
+            open_holds: RefCell::default(),
+        })
     }))
     .await
 }

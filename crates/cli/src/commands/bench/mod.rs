@@ -5,19 +5,26 @@
 //! not only to the few that were. A request that gets no answer counts as having waited the whole deadline.
 //!
 //! `workload` makes up the transfers, `driver` sends them, `books` checks the answers, `tally` counts, and
-//! `report` tells.
+//! `report` tells. `followers` are the banks that follow their feeds meanwhile.
 
 mod books;
 mod driver;
+mod followers;
 mod report;
 mod tally;
 mod workload;
 
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use clap::value_parser;
+use mendlog_client::{AccountId, Options};
+use rand::seq::SliceRandom;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use self::books::Books;
+use self::followers::Followers;
 use self::report::Report;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
@@ -33,7 +40,9 @@ Examples:
   mendlog bench --rate 20000
   mendlog bench --rate 150000 --clients 900 --accounts 40000000 --duration 60s --holds 0.3
   mendlog bench --batch 8000 --clients 8                  # the highest rate
-  mendlog bench --rate 60000 --interval 100ms --json      # with a timeline to plot")]
+  mendlog bench --rate 60000 --interval 100ms --json      # with a timeline to plot
+  mendlog bench --rate 150000 --clients 900 --followers 900 --bank-certs certs
+  mendlog bench --rate 20000 --followers 100 --holds 1 --payee-posts")]
 pub struct Args {
     /// Transfers a second to offer, whether or not the cluster keeps up [default: as fast as it answers]
     #[arg(long, value_parser = value_parser!(u64).range(1..))]
@@ -69,6 +78,24 @@ pub struct Args {
     /// The share of payments, from 0 to 1, that are a hold and then its post or void
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = up_to(1.0))]
     holds: f64,
+    /// Banks to deal the accounts out among [default: as many as --followers, or 1]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    banks: Option<u32>,
+    /// The first bank's number
+    #[arg(long, value_name = "BANK", default_value_t = 1, value_parser = value_parser!(u32).range(1..1 << 31))]
+    first_bank: u32,
+    /// Send and follow as the banks themselves, with bank-N.pem and bank-N.key from here [default: as the operator]
+    #[arg(long, value_name = "DIR", requires = "tls_ca")]
+    bank_certs: Option<PathBuf>,
+    /// Follow so many banks' feeds, check that each has exactly its entries, and measure their lag
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=100_000))]
+    followers: u32,
+    /// The followers stay away for this long at the start, and then all catch up together
+    #[arg(long, value_name = "TIME", requires = "followers", value_parser = parse_span)]
+    followers_away: Option<Duration>,
+    /// The payee posts each of the --holds when its feed shows it. These posts are in addition to --rate
+    #[arg(long, requires_all = ["followers", "holds"])]
+    payee_posts: bool,
     /// Threads that make the load [default: half the cores, and at most 8]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
@@ -79,6 +106,41 @@ pub struct Args {
     format: Format,
     #[command(flatten)]
     cluster: Cluster,
+}
+
+impl Args {
+    fn banks(&self) -> u32 {
+        self.banks.unwrap_or(self.followers.max(1))
+    }
+
+    fn check(&self) -> Result {
+        let mistake = if self.banks() > self.accounts {
+            "each bank needs an account: raise --accounts, or lower --banks or --followers"
+        } else if self.payee_posts && self.banks() != self.followers {
+            "--payee-posts needs one follower for each bank: leave out --banks"
+        } else {
+            return Ok(());
+        };
+        Err(Error::new(mistake).exit(Exit::Usage))
+    }
+
+    /// How to connect on behalf of a bank.
+    fn options_of(&self, bank: u32) -> Result<Options> {
+        match &self.bank_certs {
+            Some(directory) => self.cluster.options_as(&directory.join(format!("bank-{bank}"))),
+            None => self.cluster.options(),
+        }
+    }
+
+    /// The order in which a client tries the replicas. Homes go in turn, so that runs load the replicas alike and can
+    /// be compared. The rest is drawn, as a client's order usually is, or all who lose a replica would arrive at the
+    /// same one.
+    fn addresses_for(&self, client: usize) -> Vec<String> {
+        let mut addresses = self.cluster.addresses.clone();
+        addresses.rotate_left(client % self.cluster.addresses.len());
+        addresses[1..].shuffle(&mut rand::rng());
+        addresses
+    }
 }
 
 fn parse_span(text: &str) -> Result<Duration, String> {
@@ -95,17 +157,31 @@ fn up_to(most: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {
 }
 
 pub async fn run(args: Args) -> Result {
+    args.check()?;
+    // After a fail-over each client may have a connection to every replica. If this is refused, dials will say so.
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
     let client = args.cluster.client()?;
-    let books = Books::open(&client, args.first_account, args.accounts).await?;
+    let books = Arc::new(Books::open(&client, &args).await?);
+    let mut followers = None;
+    if args.followers > 0 {
+        let log_end = client.statement(AccountId(books.first_account), None, 1).await?.position;
+        followers = Some(Followers::start(&args, &books, log_end).await?);
+    }
     // The load has threads of its own. This one has nothing to do meanwhile, and its client would be stale.
     drop(client);
     let mut tally = driver::run(&args, &books)?;
+    let mut feeds = None;
+    if let Some(followers) = followers {
+        let patience = args.cluster.deadline + args.followers_away.unwrap_or_default();
+        feeds = Some(followers.finish(&books, patience, &mut tally).await);
+    }
 
     let checked = match tally.unknown {
         0 => books.check(&args.cluster.client()?, &mut tally).await,
         unknown => Err(Error::new(format!("the outcome of {unknown} transfers could not be learned"))),
     };
-    let report = Report::new(&args, &books, &tally, checked.is_ok());
+    let report = Report::new(&args, &books, &tally, feeds.as_ref(), checked.is_ok());
     args.format.print_one(&report, || report.to_string())?;
     if let Some(first) = tally.first_wrong {
         return Err(Error::new(format!("{} answers were wrong; the first: {first}", tally.wrong)).help(

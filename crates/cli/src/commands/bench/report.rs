@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::Args;
 use super::books::Books;
+use super::followers::FeedTally;
 use super::tally::{Step, Tally, Waits, no_waits};
 
 const WINDOW: Duration = Duration::from_secs(10);
@@ -35,6 +36,8 @@ pub struct Report {
     moves: u64,
     own_delay_ms: Percentiles,
     own_busy_percent: u8,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    feeds: Option<Feeds>,
     checked: bool,
     looked_up: usize,
     wrong: u64,
@@ -48,6 +51,21 @@ struct Percentiles {
     p99: f64,
     p999: f64,
     max: f64,
+}
+
+#[derive(Serialize)]
+struct Feeds {
+    followers: usize,
+    /// A transfer between two banks counts twice.
+    entries: u64,
+    cut_offs: u64,
+    lag_ms: Percentiles,
+    /// When an entry last arrived more than a second late, or 0.
+    behind_until_s: f64,
+    /// With `--payee-posts`: holds that were posted, and the wait from hold to settled.
+    settled: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    settled_ms: Option<Percentiles>,
 }
 
 #[derive(Serialize)]
@@ -71,12 +89,56 @@ impl Percentiles {
     }
 }
 
+impl fmt::Display for Percentiles {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { p50, p90, p99, p999, max } = self;
+        write!(f, "p50 {p50:.2}   p90 {p90:.2}   p99 {p99:.2}   p99.9 {p999:.2}   max {max:.2}")
+    }
+}
+
+impl Feeds {
+    fn of(tally: &FeedTally) -> Self {
+        Self {
+            followers: tally.followers,
+            entries: tally.entries,
+            cut_offs: tally.cut_offs,
+            lag_ms: Percentiles::of(&tally.lag),
+            behind_until_s: tally.behind_until.as_secs_f64(),
+            settled: tally.settled.len(),
+            settled_ms: (!tally.settled.is_empty()).then(|| Percentiles::of(&tally.settled)),
+        }
+    }
+}
+
+impl fmt::Display for Feeds {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { followers, cut_offs, lag_ms, .. } = self;
+        let entries = HumanCount(self.entries);
+        writeln!(
+            f,
+            "feeds          {followers} followers got {entries} entries, and were cut off {cut_offs} times"
+        )?;
+        writeln!(f, "feed lag, ms   {lag_ms}")?;
+        if self.behind_until_s > 0.0 {
+            writeln!(f, "feeds behind   by more than a second, until {:.1} s", self.behind_until_s)?;
+        }
+        if let Some(settled_ms) = &self.settled_ms {
+            writeln!(
+                f,
+                "settled, ms    {settled_ms}   (from hold to post, {} holds)",
+                HumanCount(self.settled)
+            )?;
+        }
+        Ok(())
+    }
+}
+
 fn quantile_ms(waits: &Waits, share: f64) -> f64 {
     waits.value_at_quantile(share) as f64 / 1e3
 }
 
 impl Report {
-    pub fn new(args: &Args, books: &Books, tally: &Tally, checked: bool) -> Self {
+    pub fn new(args: &Args, books: &Books, tally: &Tally, feeds: Option<&FeedTally>, checked: bool) -> Self {
         let (pause, pause_began) = tally.longest_pause();
         let point = |(index, step): (u32, &Step)| Point {
             from_s: (tally.interval * index).as_secs_f64(),
@@ -106,6 +168,7 @@ impl Report {
             moves: tally.moves,
             own_delay_ms: Percentiles::of(&tally.lateness),
             own_busy_percent: (100.0 * tally.busy).round() as u8,
+            feeds: feeds.map(Feeds::of),
             checked,
             looked_up: tally.sample.len(),
             wrong: tally.wrong,
@@ -146,7 +209,6 @@ impl fmt::Display for Report {
         let Self { clients, batch, first_account, seconds, shed, failed, overloads, moves, wrong, .. } = self;
         let [answered, rate, accounts, looked_up] =
             [self.answered, self.rate as u64, self.accounts.into(), self.looked_up as u64].map(HumanCount);
-        let Percentiles { p50, p90, p99, p999, max } = self.wait_ms;
         let Window { from_s, p99_ms } = self.worst_ten_seconds;
         let offered = self.offered_rate.map(|rate| format!("{} a second", HumanCount(rate)));
         let offered = offered.as_deref().unwrap_or("as fast as answered");
@@ -154,10 +216,7 @@ impl fmt::Display for Report {
         writeln!(f, "offered        {offered}, {batch} to a request, from {clients} clients")?;
         writeln!(f, "accounts       {accounts}, from {first_account}")?;
         writeln!(f, "answered       {rate} a second ({answered} in {seconds:.1} s)")?;
-        writeln!(
-            f,
-            "wait, ms       p50 {p50:.2}   p90 {p90:.2}   p99 {p99:.2}   p99.9 {p999:.2}   max {max:.2}"
-        )?;
+        writeln!(f, "wait, ms       {}", self.wait_ms)?;
         writeln!(f, "worst 10 s     p99 {p99_ms:.2} ms, from {from_s:.1} s")?;
         writeln!(f, "longest pause  {} ms, from {:.1} s", self.longest_pause_ms, self.longest_pause_at_s)?;
         writeln!(f, "unanswered     {shed} shed, {failed} timed out")?;
@@ -176,6 +235,9 @@ impl fmt::Display for Report {
             "own load       its busiest thread worked {}% of the time{advice}",
             self.own_busy_percent
         )?;
+        if let Some(feeds) = &self.feeds {
+            write!(f, "{feeds}")?;
+        }
         match self.checked {
             true => {
                 write!(f, "checked        every outcome and balance, and {looked_up} look-ups: {wrong} wrong")

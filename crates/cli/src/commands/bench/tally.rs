@@ -191,7 +191,7 @@ impl Tally {
     }
 }
 
-fn record(waits: &mut Waits, wait: Duration, count: u64) {
+pub fn record(waits: &mut Waits, wait: Duration, count: u64) {
     waits.record_n(wait.as_micros() as u64, count).expect("the histogram grows as needed");
 }
 

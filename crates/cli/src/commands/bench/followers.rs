@@ -1,0 +1,280 @@
+//! `--followers`: banks that follow their feeds during the run, and with `--payee-posts` settle the holds they see.
+//!
+//! Each follower checks that positions rise and that every entry is its bank's, and adds the entries to a
+//! [`FeedDigest`]. The senders add every acknowledged transfer to a digest for each of its banks. At the end the
+//! two must be equal, so one entry that is missing, repeated or altered fails the run.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use futures::future::try_join_all;
+use mendlog_client::{AccountId, Client, Entry, Feed, MAX_ITEMS, Options, Outcome, Transfer, TransferKind};
+use parking_lot::Mutex;
+use tokio::runtime::{self, Runtime};
+
+use super::Args;
+use super::books::{Books, FeedDigest};
+use super::tally::{Tally, Waits, no_waits, record};
+use crate::error::Result;
+
+/// How often the followers are looked at, while the end of the run waits for them.
+const POLL_PERIOD: Duration = Duration::from_millis(10);
+
+/// A follower whose entries are older than this when they arrive has not caught up.
+const BEHIND: Duration = Duration::from_secs(1);
+
+/// The followers of a run, on threads of their own.
+pub struct Followers {
+    /// `None` only while it is being dropped.
+    runtime: Option<Runtime>,
+    all: Vec<Arc<Follower>>,
+}
+
+/// What all the followers saw.
+pub struct FeedTally {
+    pub followers: usize,
+    pub entries: u64,
+    /// Streams that broke off or fell silent.
+    pub cut_offs: u64,
+    /// From each entry's time in the log to its arrival.
+    pub lag: Waits,
+    /// From when each hold was due to be sent, to the acknowledgment of its payee's post.
+    pub settled: Waits,
+    /// The last time, from the followers' start, at which any of them was behind.
+    pub behind_until: Duration,
+}
+
+struct Follower {
+    bank: u32,
+    client: Client,
+    books: Arc<Books>,
+    posts_holds: bool,
+    started: Instant,
+    seen: Mutex<Seen>,
+}
+
+struct Seen {
+    through: u64,
+    digest: FeedDigest,
+    cut_offs: u64,
+    lag: Waits,
+    settled: Waits,
+    behind_until: Duration,
+    unanswered_posts: usize,
+    /// Only for its counts of wrong and unknown answers, and of holds left open.
+    tally: Tally,
+}
+
+impl Followers {
+    /// Opens each feed after position `after`, and returns once all have answered.
+    pub async fn start(args: &Args, books: &Arc<Books>, after: u64) -> Result<Self> {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let threads = args.threads.map_or(cores / 4, usize::from).clamp(1, 4);
+        let mut starting = Vec::new();
+        for nth in 0..args.followers {
+            let bank = books.first_bank + nth % books.banks;
+            let options = Options { in_order: true, ..args.options_of(bank)? };
+            starting.push((bank, args.addresses_for(nth as usize), options));
+        }
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(threads)
+            .thread_name("follow")
+            .enable_all()
+            .build()?;
+        let away = args.followers_away;
+        let start = |(bank, addresses, options)| {
+            runtime.spawn(Follower::start(
+                bank,
+                addresses,
+                options,
+                books.clone(),
+                args.payee_posts,
+                away,
+                after,
+            ))
+        };
+        let started = try_join_all(starting.into_iter().map(start)).await.expect("a follower panicked");
+        let mut followers = Self { runtime: Some(runtime), all: Vec::new() };
+        for follower in started {
+            followers.all.push(follower?);
+        }
+        Ok(followers)
+    }
+
+    /// After the load: waits until every follower has read all that was acknowledged, and checks what each got.
+    /// It gives up on them once none has made progress for `patience`.
+    pub async fn finish(self, books: &Books, patience: Duration, tally: &mut Tally) -> FeedTally {
+        let mut progress = (0, Instant::now());
+        while !self.have_caught_up(books) && progress.1.elapsed() < patience {
+            tokio::time::sleep(POLL_PERIOD).await;
+            let end = books.last_position();
+            let read = self.all.iter().map(|follower| follower.seen.lock().through.min(end)).sum();
+            if read > progress.0 {
+                progress = (read, Instant::now());
+            }
+        }
+
+        let mut feeds = FeedTally {
+            followers: self.all.len(),
+            entries: 0,
+            cut_offs: 0,
+            lag: no_waits(),
+            settled: no_waits(),
+            behind_until: Duration::ZERO,
+        };
+        for follower in &self.all {
+            let mut seen = follower.seen.lock();
+            feeds.entries += seen.digest.entries;
+            feeds.cut_offs += seen.cut_offs;
+            feeds.behind_until = feeds.behind_until.max(seen.behind_until);
+            feeds.lag += &seen.lag;
+            feeds.settled += &seen.settled;
+            tally.wrong += seen.tally.wrong;
+            tally.first_wrong = tally.first_wrong.take().or(seen.tally.first_wrong.take());
+            tally.unknown += seen.tally.unknown;
+            tally.left_holding.extend(seen.tally.left_holding.drain());
+        }
+        // A transfer whose outcome is unknown may rightly be in a feed.
+        if tally.unknown == 0 {
+            self.all.iter().filter_map(|follower| follower.mismatch()).for_each(|what| tally.wrong(what));
+        }
+        feeds
+    }
+
+    fn have_caught_up(&self, books: &Books) -> bool {
+        let end = books.last_position();
+        let is_done = |seen: &Seen| seen.through >= end && seen.unanswered_posts == 0;
+        self.all.iter().all(|follower| is_done(&follower.seen.lock())) && books.last_position() == end
+    }
+}
+
+impl Drop for Followers {
+    fn drop(&mut self) {
+        // A plain drop would block, which is not allowed inside the command's own runtime.
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+impl Follower {
+    async fn start(
+        bank: u32,
+        addresses: Vec<String>,
+        options: Options,
+        books: Arc<Books>,
+        posts_holds: bool,
+        away: Option<Duration>,
+        after: u64,
+    ) -> mendlog_client::Result<Arc<Self>> {
+        let client = Client::new(addresses, options)?;
+        let mut feed = client.read_log(after).of_bank(bank).follow();
+        let seen = Mutex::new(Seen {
+            through: after,
+            digest: FeedDigest::default(),
+            cut_offs: 0,
+            lag: no_waits(),
+            settled: no_waits(),
+            behind_until: Duration::ZERO,
+            unanswered_posts: 0,
+            tally: Tally::new(Duration::MAX),
+        });
+        let follower = Arc::new(Self { bank, client, books, posts_holds, started: Instant::now(), seen });
+        let first = feed.next_or_progress().await?;
+        follower.receive(&first.unwrap_or_default(), feed.position());
+        tokio::spawn(follower.clone().follow(feed, away));
+        Ok(follower)
+    }
+
+    async fn follow(self: Arc<Self>, mut feed: Feed, away: Option<Duration>) {
+        if let Some(away) = away {
+            feed = self.client.read_log(feed.position()).of_bank(self.bank).follow();
+            tokio::time::sleep(away).await;
+        }
+        let interruptions_at_start = feed.interruptions();
+        loop {
+            let page = feed.next_or_progress().await;
+            self.seen.lock().cut_offs = feed.interruptions() - interruptions_at_start;
+            match page {
+                Ok(entries) => self.receive(&entries.unwrap_or_default(), feed.position()),
+                Err(mendlog_client::Error::Unavailable(_)) => {}
+                Err(error) => {
+                    return self.seen.lock().tally.wrong(format!("bank {}'s feed: {error}", self.bank));
+                }
+            }
+        }
+    }
+
+    fn receive(self: &Arc<Self>, entries: &[Entry], through: u64) {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let mut seen = self.seen.lock();
+        let mut holds = Vec::new();
+        for entry in entries {
+            if entry.position <= seen.through {
+                let what = format!("bank {}'s feed had {entry:?} after position {}", self.bank, seen.through);
+                seen.tally.wrong(what);
+            }
+            seen.through = entry.position;
+            // The same banks may have accounts that are no part of this run.
+            let Some(transfer) = entry.transfer().filter(|it| self.books.bank_of(it.debit).is_some()) else {
+                continue;
+            };
+            if !self.owns(transfer.debit) && !self.owns(transfer.credit) {
+                seen.tally.wrong(format!("bank {}'s feed had {entry:?}, which is another's", self.bank));
+            }
+            seen.digest.add(FeedDigest::of(entry.position, transfer, entry.outcome));
+            let lag = now.saturating_sub(Duration::from_nanos(entry.time));
+            record(&mut seen.lag, lag, 1);
+            if lag > BEHIND {
+                seen.behind_until = self.started.elapsed();
+            }
+            let is_open_hold = matches!(transfer.kind, TransferKind::Hold { .. })
+                && entry.outcome == Some(Outcome::Accepted);
+            if self.posts_holds && is_open_hold && self.owns(transfer.credit) {
+                holds.push(transfer.clone());
+            }
+        }
+        seen.through = through;
+        for holds in holds.chunks(MAX_ITEMS) {
+            seen.unanswered_posts += 1;
+            tokio::spawn(self.clone().post(holds.to_vec()));
+        }
+    }
+
+    async fn post(self: Arc<Self>, holds: Vec<Transfer>) {
+        let posts: Vec<Transfer> = holds.iter().map(|hold| hold.post(hold.amount)).collect();
+        let answer = self.client.submit(posts.clone()).await;
+        let mut seen = self.seen.lock();
+        match answer {
+            Ok(receipts) => {
+                for ((hold, post), receipt) in holds.iter().zip(&posts).zip(receipts.iter()) {
+                    self.books.record_logged(post, receipt);
+                    match (receipt.outcome, self.books.due_time(hold)) {
+                        (Outcome::Accepted, Some(due)) => {
+                            self.books.record_accepted(post);
+                            record(&mut seen.settled, due.elapsed(), 1);
+                        }
+                        (outcome, _) => seen.tally.wrong(format!("the post of {hold:?} got: {outcome}")),
+                    }
+                }
+            }
+            Err(mendlog_client::Error::Unknown(_)) => seen.tally.unknown += posts.len() as u64,
+            Err(_) => seen.tally.left_holding.extend(posts.iter().map(|post| post.debit)),
+        }
+        seen.unanswered_posts -= 1;
+    }
+
+    fn owns(&self, account: AccountId) -> bool {
+        self.books.bank_of(account) == Some(self.bank)
+    }
+
+    /// What is wrong, if it did not get exactly the transfers that were acknowledged for its bank.
+    fn mismatch(&self) -> Option<String> {
+        let (seen, expected) = (self.seen.lock(), self.books.expected_feed(self.bank));
+        (seen.digest != expected).then(|| {
+            format!(
+                "bank {}'s feed, read through position {}, had {} transfers, which are not the {} acknowledged",
+                self.bank, seen.through, seen.digest.entries, expected.entries
+            )
+        })
+    }
+}

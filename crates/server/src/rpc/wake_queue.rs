@@ -1,0 +1,101 @@
+//! Decides when each feed with new entries is woken.
+//!
+//! A page costs a wake-up, a TLS record and a system call, however few entries it has. So only a few feeds are
+//! woken on each tick, in the order in which their entries came, and the others gather more meanwhile. When the log
+//! is quiet nobody waits, and when it is busy the writes are spread evenly between the payments' own.
+
+use std::collections::{HashSet, VecDeque};
+use std::hash::Hash;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The least time between two reads of the tail, and two rounds of wake-ups. The timer adds up to a millisecond.
+pub const TICK: Duration = Duration::from_millis(3);
+
+/// About 6,000 pages a second, which takes a tenth of a core.
+const WAKES_PER_TICK: usize = 24;
+
+/// A feed that has waited this long is woken at the next tick, however many are. With the commit and two ticks,
+/// this keeps well within the 50 ms in which an entry should reach its bank.
+const MAX_DELAY: Duration = Duration::from_millis(20);
+
+/// Feeds that have entries which their followers have not been told of.
+pub struct WakeQueue<Feed> {
+    waiting: VecDeque<(Feed, Instant)>,
+    members: HashSet<Feed>,
+}
+
+impl<Feed> Default for WakeQueue<Feed> {
+    fn default() -> Self {
+        Self { waiting: VecDeque::new(), members: HashSet::new() }
+    }
+}
+
+impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Adds a feed. One that is waiting already keeps its place.
+    pub fn push(&mut self, feed: Feed, now: Instant) {
+        if self.members.insert(feed) {
+            self.waiting.push_back((feed, now));
+        }
+    }
+
+    /// Removes the feeds that are to be woken on this tick.
+    pub fn take_due(&mut self, now: Instant) -> Vec<Feed> {
+        let overdue = self.waiting.partition_point(|&(_, since)| now - since >= MAX_DELAY);
+        let count = overdue.max(WAKES_PER_TICK).min(self.waiting.len());
+        let due: Vec<Feed> = self.waiting.drain(..count).map(|(feed, _)| feed).collect();
+        for feed in &due {
+            self.members.remove(feed);
+        }
+        due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// With entries for all of `feeds` on every tick: the longest delay, and the wake-ups for each tick.
+    fn run(feeds: usize) -> (Duration, usize) {
+        const TICKS: u32 = 1000;
+        let mut queue = WakeQueue::default();
+        let start = Instant::now();
+        let mut oldest_entry = vec![None; feeds];
+        let mut longest = Duration::ZERO;
+        let mut wakes = 0;
+        for now in (0..TICKS).map(|tick| start + TICK * tick) {
+            for (feed, oldest) in oldest_entry.iter_mut().enumerate() {
+                oldest.get_or_insert(now);
+                queue.push(feed, now);
+            }
+            for feed in queue.take_due(now) {
+                oldest_entry[feed] = None;
+                wakes += 1;
+            }
+            longest = oldest_entry.iter().flatten().map(|&since| now + TICK - since).fold(longest, Ord::max);
+        }
+        (longest, wakes / TICKS as usize)
+    }
+
+    #[test]
+    fn a_few_feeds_are_woken_at_once() {
+        assert_eq!(run(WAKES_PER_TICK), (Duration::ZERO, WAKES_PER_TICK));
+    }
+
+    #[test]
+    fn more_feeds_wait_longer_and_cost_no_more() {
+        assert_eq!(run(5 * WAKES_PER_TICK), (4 * TICK, WAKES_PER_TICK));
+    }
+
+    #[test]
+    fn no_feed_waits_beyond_the_limit_however_many_there_are() {
+        let (longest, wakes) = run(900);
+        assert!(longest < MAX_DELAY + TICK, "{longest:?}");
+        assert!(wakes < 900 / 7, "{wakes}");
+    }
+}

@@ -1,0 +1,196 @@
+//! Consumers that follow a feed, as the server runs them: with the product's own [`Tail`] and [`Cursor`].
+//!
+//! Each replica that has a follower keeps a tail, fed by [`Call::Tail`]. A follower reads its pages from there, or
+//! from history when it has fallen out, and after a refusal resumes on another replica from the last position that
+//! it was told. All that it gets goes in the [`History`](crate::History), to be checked against the model.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use mendlog_base::{Position, ReplicaId};
+use mendlog_books::feed::{Cursor, Page, Tail};
+use mendlog_ledger::Caller;
+use mendlog_replica::{Call, Reply, Ticket};
+
+use super::Cluster;
+use crate::check::{Promise, ensure};
+use crate::{Dice, Mark, World, millis};
+
+/// How long to leave a replica alone after it has refused a call.
+const RETRY_PAUSE: Duration = millis(200);
+
+/// How a simulated consumer behaves.
+#[derive(Clone, Copy, Debug)]
+pub struct FollowerSpec {
+    /// Whose feed it reads.
+    pub feed: Caller,
+    /// Where it starts.
+    pub replica: u8,
+    /// About how long it takes over a page, once it has caught up.
+    pub pause: Duration,
+    /// The most entries that it asks for in one call, after which it makes another.
+    pub limit: Option<usize>,
+}
+
+/// All of a cluster's followers.
+pub(crate) struct Followers {
+    dice: Dice,
+    tail_capacity: usize,
+    tails: BTreeMap<ReplicaId, ReplicaTail>,
+    followers: Vec<Follower>,
+}
+
+struct ReplicaTail {
+    tail: Tail,
+    next: Next,
+}
+
+struct Follower {
+    spec: FollowerSpec,
+    /// Its number in the history.
+    number: usize,
+    replica: ReplicaId,
+    cursor: Cursor,
+    through: Position,
+    was_in_tail: bool,
+    next: Next,
+}
+
+/// What a tail or a follower is waiting for.
+#[derive(Clone, Copy)]
+enum Next {
+    Time(Duration),
+    Response(Ticket),
+}
+
+impl Followers {
+    pub(crate) fn new(seed: u64) -> Self {
+        let mut dice = Dice::new(seed.rotate_left(17));
+        let tail_capacity = dice.of(&[2, 20, 200]);
+        Self { dice, tail_capacity, tails: BTreeMap::new(), followers: Vec::new() }
+    }
+
+    pub(crate) fn next_due(&self) -> Duration {
+        let all = self.tails.values().map(|it| it.next).chain(self.followers.iter().map(|it| it.next));
+        let times = all.filter_map(|next| if let Next::Time(time) = next { Some(time) } else { None });
+        times.min().unwrap_or(Duration::MAX)
+    }
+
+    pub(crate) fn act(&mut self, world: &mut World) {
+        self.tails.retain(|&replica, _| self.followers.iter().any(|follower| follower.replica == replica));
+        for follower in &mut self.followers {
+            let new = || ReplicaTail {
+                tail: Tail::with_capacity(self.tail_capacity),
+                next: Next::Time(world.now()),
+            };
+            let shared = self.tails.entry(follower.replica).or_insert_with(new);
+            shared.act(world, follower.replica, &mut self.dice);
+            follower.act(world, &shared.tail, &mut self.dice);
+        }
+    }
+}
+
+impl ReplicaTail {
+    fn act(&mut self, world: &mut World, replica: ReplicaId, dice: &mut Dice) {
+        if matches!(self.next, Next::Time(time) if time <= world.now()) {
+            self.next = Next::Response(world.call(replica, Call::Tail(self.tail.through())));
+        }
+        let Next::Response(ticket) = self.next else { return };
+        let pause = match world.responses.remove(&ticket) {
+            None => return,
+            Some(Ok(Reply::Tail(chunk))) => {
+                chunk.into_iter().for_each(|chunk| _ = self.tail.push(chunk));
+                dice.span(millis(1), millis(100))
+            }
+            Some(_) => {
+                self.tail.clear();
+                RETRY_PAUSE
+            }
+        };
+        self.next = Next::Time(world.now() + pause);
+    }
+}
+
+impl Follower {
+    fn act(&mut self, world: &mut World, tail: &Tail, dice: &mut Dice) {
+        if matches!(self.next, Next::Time(time) if time <= world.now()) {
+            if let Some(page) = self.cursor.read_tail(tail) {
+                if !page.entries.is_empty() {
+                    world.tally.reach(Mark::FeedReadTail);
+                }
+                self.was_in_tail = true;
+                return self.receive(world, page, dice);
+            }
+            if std::mem::take(&mut self.was_in_tail) {
+                world.tally.reach(Mark::FeedFellBack);
+            }
+            self.next =
+                Next::Response(world.call(self.replica, Call::Read(self.spec.feed, self.cursor.query())));
+        }
+        let Next::Response(ticket) = self.next else { return };
+        match world.responses.remove(&ticket) {
+            None => {}
+            Some(Ok(Reply::Read(answer))) => {
+                let page = self.cursor.on_answer(answer).expect("it asked for a page");
+                self.receive(world, page, dice);
+            }
+            Some(_) => {
+                self.reconnect(world, dice);
+                self.next = Next::Time(world.now() + RETRY_PAUSE);
+            }
+        }
+    }
+
+    fn receive(&mut self, world: &mut World, page: Page, dice: &mut Dice) {
+        self.through = page.through;
+        world.history.receive_page(self.number, page);
+        let pause = if self.cursor.is_caught_up() { dice.about(self.spec.pause) } else { millis(1) };
+        self.next = Next::Time(world.now() + pause);
+        // A replica that is cut off still has a tail. The server's health check sends its followers away.
+        if self.cursor.is_finished() || dice.one_in(20) {
+            self.reconnect(world, dice);
+        }
+    }
+
+    fn reconnect(&mut self, world: &World, dice: &mut Dice) {
+        self.replica = ReplicaId(dice.below(world.machines.len()) as u8);
+        self.cursor = Cursor::new(self.spec.feed, self.through, self.spec.limit, true);
+        self.was_in_tail = false;
+    }
+}
+
+impl Cluster {
+    /// Starts a consumer that follows a feed from the start of the log, whatever else the script does.
+    pub fn follow(&mut self, spec: FollowerSpec) -> &mut Self {
+        self.followers.followers.push(Follower {
+            spec,
+            number: self.world.history.begin_feed(spec.feed),
+            replica: ReplicaId(spec.replica),
+            cursor: Cursor::new(spec.feed, Position(0), spec.limit, true),
+            through: Position(0),
+            was_in_tail: false,
+            next: Next::Time(self.world.now()),
+        });
+        self
+    }
+
+    /// How many entries the replicas' tails keep, from now on. Otherwise it is drawn from the seed.
+    pub fn keep_in_tails(&mut self, entries: usize) -> &mut Self {
+        self.followers.tail_capacity = entries;
+        self.followers.tails.clear();
+        self
+    }
+
+    /// Waits until every follower has read all that any client has seen, and then stops them. What they got is
+    /// checked with the rest of the history.
+    #[track_caller]
+    pub fn assert_followers_catch_up(&mut self) -> &mut Self {
+        let end = self.world.history.seen();
+        let have =
+            |cluster: &Self| cluster.followers.followers.iter().all(|follower| follower.through >= end);
+        let caught_up = self.wait(Self::RECOVERY * 2, millis(100), have);
+        ensure!(caught_up, Promise::Live, "a follower never reached position {end}\n{}", self.describe());
+        self.followers.followers.clear();
+        self
+    }
+}

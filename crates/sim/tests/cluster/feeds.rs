@@ -1,0 +1,141 @@
+//! Followers get exactly their entries, from the tail and from history, whatever happens to the replicas.
+
+use std::time::Duration;
+
+use mendlog_base::Position;
+use mendlog_books::{Found, Query};
+use mendlog_ledger::{Account, BankId, Caller, Operation};
+use mendlog_replica::{Call, Reply};
+use mendlog_sim::{Cluster, FollowerSpec, Harm, Mark, Setup, account, millis, seconds, transfer};
+use mendlog_store::VolumeKind;
+
+use crate::cast::*;
+use crate::found::volumes;
+
+fn bank(number: u32) -> Caller {
+    Caller::Bank(BankId(number))
+}
+
+/// Accounts 1 to 4 are bank 1's. This gives banks 2 and 3 accounts 20 and 30.
+fn with_three_banks(setup: Setup) -> Cluster {
+    let mut cluster = Cluster::with(setup);
+    cluster.commit_all([2, 3].map(open));
+    cluster
+}
+
+fn open(bank: u32) -> Operation {
+    Operation::Account(Account { bank: BankId(bank), ..account(u64::from(bank) * 10) })
+}
+
+fn follow_all(cluster: &mut Cluster, pause: Duration, limit: Option<usize>) {
+    for feed in [Caller::Operator, bank(1), bank(2), bank(3)] {
+        cluster.follow(FollowerSpec { feed, replica: F, pause, limit });
+    }
+}
+
+/// Within a bank, between banks, and refused.
+fn pay(cluster: &mut Cluster, requests: usize) {
+    for _ in 0..requests {
+        let transfers = [(1, 2), (1, 20), (20, 30), (30, 99), (1, 20)];
+        cluster.commit_all(transfers.map(|(debit, credit)| Operation::Transfer(transfer(debit, credit, 1))));
+        cluster.run_for(millis(20));
+    }
+}
+
+#[test]
+fn followers_that_keep_up_get_their_entries_from_the_tail() {
+    let mut cluster = with_three_banks(Setup::of(6));
+    follow_all(cluster.keep_in_tails(1000), millis(50), None);
+    pay(&mut cluster, 40);
+
+    cluster.assert_followers_catch_up().assert_promises_kept();
+    assert!(cluster.world.tally.reached(Mark::FeedReadTail) > 20);
+}
+
+#[test]
+fn a_slow_follower_falls_back_to_history_and_rejoins_with_no_gap_or_repeat() {
+    let mut cluster = with_three_banks(Setup::of(6));
+    follow_all(cluster.keep_in_tails(40), millis(200), None);
+    pay(&mut cluster, 100);
+
+    cluster.assert_followers_catch_up().assert_promises_kept();
+    assert!(cluster.world.tally.reached(Mark::FeedFellBack) > 0);
+    assert!(cluster.world.tally.reached(Mark::FeedReadTail) > 0);
+}
+
+#[test]
+fn a_page_that_is_cut_short_by_a_limit_is_resumed_at_the_next_entry() {
+    let mut cluster = with_three_banks(Setup::of(6));
+    follow_all(cluster.keep_in_tails(1000).run_for(millis(10)), millis(10), Some(7));
+    for _ in 0..10 {
+        pay(&mut cluster, 2);
+        cluster.run_for(millis(200));
+    }
+
+    cluster.assert_followers_catch_up().assert_promises_kept();
+}
+
+#[test]
+fn followers_that_start_far_behind_read_history_in_small_pages() {
+    let mut cluster = with_three_banks(Setup::of(6).tiny());
+    pay(&mut cluster, 40);
+    follow_all(&mut cluster, millis(10), Some(7));
+
+    cluster.assert_followers_catch_up().assert_promises_kept();
+}
+
+#[test]
+fn a_tail_that_was_overtaken_by_the_chapters_starts_again_and_skips_nothing() {
+    let mut cluster = with_three_banks(Setup::of(6).tiny());
+    follow_all(cluster.keep_in_tails(1000), millis(100), None);
+    pay(&mut cluster, 60);
+
+    cluster.assert_followers_catch_up().assert_promises_kept();
+}
+
+#[test]
+fn followers_go_on_through_crashes_and_a_rebuild() {
+    let mut cluster = with_three_banks(Setup::of(6).tiny());
+    follow_all(&mut cluster, millis(50), None);
+    for replica in [F, A, B] {
+        pay(cluster.crash([replica]), 5);
+        pay(cluster.start([replica]), 5);
+    }
+    pay(cluster.begin_rebuild(C), 5);
+
+    cluster.run_for(seconds(1)).assert_followers_catch_up().assert_promises_kept();
+}
+
+#[test]
+fn a_transfer_that_was_refused_before_an_account_was_opened_never_joins_its_banks_feed() {
+    let mut cluster = Cluster::of(3);
+    cluster.commit_all([Operation::Transfer(transfer(1, 20, 1))]);
+    let opened = cluster.commit_all([open(2)]).first;
+
+    assert_eq!(first_page(&mut cluster, A, bank(2)), [opened]);
+    cluster.assert_promises_kept();
+}
+
+#[test]
+fn a_damaged_bank_index_is_repaired_by_the_read_that_meets_it() {
+    let mut cluster = with_three_banks(Setup::of(6).tiny());
+    pay(&mut cluster, 8);
+    cluster.assert_converges().settle();
+    let expected = first_page(&mut cluster, A, bank(3));
+
+    // A small chapter's leaves are its table, its outcomes, the index's directory, and the index's keys.
+    let chapter = volumes(&cluster, VolumeKind::Chapter)[1];
+    for leaf in [2, 3] {
+        cluster.damage_block([F], (chapter, leaf), Harm::FlipBit);
+    }
+    assert_eq!(first_page(&mut cluster, F, bank(3)), expected);
+    assert_eq!(cluster.world.tally.reached(Mark::VolumeBlockMended), 2);
+    cluster.assert_promises_kept();
+}
+
+fn first_page(cluster: &mut Cluster, replica: u8, feed: Caller) -> Vec<Position> {
+    let reply = cluster.ask(replica, Call::Read(feed, Query::Log { after: Position(0), limit: 100 }));
+    let Ok(Reply::Read(answer)) = reply else { panic!("{reply:?}") };
+    let Found::Log { entries, .. } = answer.found else { panic!("{answer:?}") };
+    entries.iter().map(|entry| entry.position).collect()
+}

@@ -1,0 +1,80 @@
+# 900 banks following their feeds
+
+Every figure here is from a 32-core machine that was shared with other work, at a load average of 25 to 100. Bytes,
+counts and processor time can be trusted roughly. Waits and lags from that machine cannot, so none are given.
+
+## The problem
+
+A payee learns of a hold from its feed, so every bank follows its own. Each feed decoded the whole log, asked the ledger
+who owned each account, and threw away all but its own entries. With 900 followers, 60,000 transfers a second had a lag of
+1.5 s at p99, and at 150,000 only a quarter of the entries had been delivered by the end of the run.
+
+It had a subtler fault. Ownership was judged when the feed was read. A transfer that was refused because an account did not
+exist appeared in a bank's feed once that account was opened, behind a position that a follower had already passed. Two readers of
+one feed could disagree.
+
+[docs/design/feeds.md](../docs/design/feeds.md) describes what replaced it.
+
+## Finding an entry's banks
+
+They must be found when the entry is applied, which is the one stage that cannot use more cores. Processor time for each
+entry, by `perf` on `examples/books` with a million accounts, 900 banks and batches of 8,000, in two runs:
+
+| | On the apply thread |
+|---|---|
+| Look both accounts up again after each request | 370 to 385 ns more. The accounts have left the cache by then, and nothing prefetches them |
+| **The ledger passes on the banks of the records that it has just changed.** Only refusals are looked up | **14 to 16 ns more** |
+
+`Ledger::apply` itself took 140 to 180 ns in those runs. Sorting and encoding the index takes another 50 to 55 ns for each entry, in the
+background job that writes the chapter.
+
+## The index
+
+| Design | Bytes for each transfer | What a bank reads, besides the blocks with its own entries |
+|---|---|---|
+| None: scan the log, as before | 0 | The whole log and its outcomes |
+| A column with each entry's two banks | 4, with 16-bit bank numbers for each chapter | The whole column, a block for each 1,000 entries of anyone's |
+| A link to each bank's previous entry, as statements have | 11.5 | A dependent read for each entry, backward. A feed goes forward |
+| A copy of each entry for each bank | 100 or more, which breaks the limit of 150 in all | Nothing, and its own entries are side by side |
+| **Sorted (bank, position) keys in each chapter, as varint differences** | **4, measured with 900 even banks** | **About two blocks for each chapter of half a million entries** |
+
+Only the first and the last were built. The other rows are arithmetic. The column costs as much as the sorted keys, and a quiet bank
+still pays for everyone's traffic. Keys in the ID index's runs were ruled out because those runs are rewritten by every merge.
+
+Each key has a bit that says that the entry was accepted. Without it, each entry would cost a second read for its outcome.
+
+One bank of 900 reading its feed from the start of 3 million transfers, with the data in memory:
+
+| | Bytes read | The replica's processor time |
+|---|---|---|
+| Before | 179 MB | 1.49 s |
+| With the index | 25 MB | 0.10 s |
+
+What is left is a 4 KiB block for each of its entries. The quieter the bank, the larger the gain.
+
+## Everyone catching up at once
+
+The index alone makes this case worse than one shared scan, because a block is read again for each bank that has an entry in it.
+150 banks, which is one replica's share, reading those 3 million transfers from a log of 148 MB:
+
+| | Bytes read | Processor time |
+|---|---|---|
+| Each by itself: 150 times the row above | 3,700 MB | |
+| Reads go through the cache, and pages end at multiples of 65,536 positions | 1,590 and 1,676 MB | 12.1 and 11.2 s |
+| **And a bank that is ahead of a crowd waits for it** | **250 MB** | **6.3 s** |
+
+The wrong guess was that serving the banks in turn would keep them together. It does if they start together, as they do in a unit
+test. Real ones connect at different moments, and taking turns then preserves the distances between them.
+
+## The tail
+
+- **Where it is decoded.** In a job on a read thread, and not by the apply thread, which already has the entries decoded. That would have
+  saved a decoding, but put an allocation for each entry on the commit path.
+- **Followers pull.** Pushing entries into a buffer for each follower needs a rule for a full buffer. With one shared tail, a slow
+  follower just finds its position gone.
+- **No read index for the tail.** It would add a round trip between sites to every entry's lag. One linearizable read every 200 ms, for all
+  followers together, is enough to find out that the replica is cut off.
+- **Wake-ups are spread over ticks.** Waking all followers every 25 ms would put 150 writes in a row before some payments' answers, and
+  would delay a quiet log for no reason.
+
+`scripts/bench/feeds.py followers` measures the lag and the processor time, with and without followers.
