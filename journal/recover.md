@@ -50,11 +50,13 @@ the condition, and the random runs count the old disks to check exactly that.
 ## What the random runs found
 
 The stories all passed at the first attempt, and so did the first hundred seeds. Of the next 3,000, 89 failed. Some
-were mistakes in the checker. Those and later runs found these in the command, of which none lost an entry:
+were mistakes in the checker. Those and later runs found these in the command, of which the last could have destroyed entries:
 
 - A second run took a record that the first had half written for done. It could not vouch for itself, so the disk did not count.
 - A power cut ruined the very sectors that the plan was writing. The second run then refused the disk as unreadable.
 - One bad sector hid a whole megabyte of a log with no record, so its blocks were not recognized as this ledger's.
+- A second recovery from a disk with no record saw no sign of the first, as the checkpoint hid the stamps. It took the same
+  range of views, so a disk that it left out passed for one of its own, and joined.
 
 ## Figures
 

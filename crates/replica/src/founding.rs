@@ -61,10 +61,8 @@ impl Founding {
         Self { ledger: LedgerId(ledger), incarnation: 0 }
     }
 
-    /// The identity of a ledger after a recovery from disks that had seen views up to `highest_view`. `plan` tells
-    /// it from any other recovery of those disks.
-    pub(crate) fn recovered(ledger: LedgerId, highest_view: View, plan: u64) -> Self {
-        let generation = Self::generation_of(highest_view) + 1;
+    /// The identity of a ledger after a recovery. `plan` tells it from any other of the same `generation`.
+    pub(crate) fn recovered(ledger: LedgerId, generation: u64, plan: u64) -> Self {
         Self { ledger, incarnation: generation << PLAN_BITS | plan >> (u64::BITS - PLAN_BITS) }
     }
 

@@ -6,6 +6,7 @@
 use std::io;
 
 use bytes::Bytes;
+use mendlog_base::View;
 use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock};
 
 use crate::Founding;
@@ -24,7 +25,7 @@ pub(crate) struct LogOrigin {
     /// The ledger of each block that was sampled.
     ledgers: Vec<LedgerId>,
     marked_generation: u64,
-    logged_generation: u64,
+    newest_view: View,
 }
 
 impl LogOrigin {
@@ -64,8 +65,7 @@ impl LogOrigin {
             let blocks = reads.into_iter().filter_map(|bytes| Block::verify(bytes).ok());
             if let Some(newest) = blocks.filter_map(LogBlock::parse).max_by_key(|block| block.stamp().view) {
                 self.ledgers.push(newest.block().ledger());
-                self.logged_generation =
-                    self.logged_generation.max(Founding::generation_of(newest.stamp().view));
+                self.newest_view = self.newest_view.max(newest.stamp().view);
             }
         }
         Ok(self.ledgers.len() > sampled)
@@ -77,6 +77,11 @@ impl LogOrigin {
         self.ledgers.iter().copied().max_by_key(count).unwrap_or(LedgerId::NONE)
     }
 
+    /// The highest view in a stamp at the end of the log.
+    pub fn newest_view(&self) -> View {
+        self.newest_view
+    }
+
     /// The latest recovery that has left its file on the disk.
     pub fn marked_generation(&self) -> u64 {
         self.marked_generation
@@ -85,7 +90,8 @@ impl LogOrigin {
     /// Whether joining this founding could overwrite entries that are not its own: the log is of another ledger,
     /// or was left out of the recovery that began this incarnation.
     pub fn excludes(&self, founding: Founding) -> bool {
-        let was_left_out = self.marked_generation.max(self.logged_generation) < founding.generation();
+        let logged_generation = Founding::generation_of(self.newest_view);
+        let was_left_out = self.marked_generation.max(logged_generation) < founding.generation();
         !self.ledgers.is_empty() && (!self.ledgers.contains(&founding.ledger) || was_left_out)
     }
 }

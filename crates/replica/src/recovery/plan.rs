@@ -100,10 +100,14 @@ impl Plan {
             disks.iter().map(|(&replica, disk)| (replica, Step::new(disk, &prefixes, committed))).collect();
         let token =
             Token(Hash::of(&borsh::to_vec(&(cluster, &disks)).expect("a Vec takes any write")).short());
-        let highest_view = evidence.iter().map(|disk| disk.highest_view()).max().unwrap_or_default();
+        // Past every recovery of which any disk shows a trace, so that no disk left out can seem to belong to this one.
+        let traces = |disk: &&Evidence| {
+            Founding::generation_of(disk.highest_view()).max(disk.metadata.marked_generation)
+        };
+        let generation = evidence.iter().map(traces).max().unwrap_or(0) + 1;
         let report = Report {
             cluster: cluster.clone(),
-            founding: Founding::recovered(ledger, highest_view, token.0),
+            founding: Founding::recovered(ledger, generation, token.0),
             recovered_before: generation_of(newest) > 0,
             kept,
             holders: steps

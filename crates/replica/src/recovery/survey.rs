@@ -80,6 +80,8 @@ pub(super) struct Metadata {
     pub found_checkpoint: Option<Checkpoint>,
     /// If the record names no founding, the latest recovery that has left a file here. See [`Founding::generation`].
     pub marked_generation: u64,
+    /// Likewise, the highest view at the end of the log, which a checkpoint may keep out of the scan.
+    pub logged_view: View,
     /// [`Assignment::label`], if there is no record.
     pub label: u64,
 }
@@ -182,6 +184,7 @@ impl Metadata {
             ledger: record.state.terms.membership.ledger(),
             found_checkpoint: None,
             marked_generation: 0,
+            logged_view: View(0),
             label: assignment.filter(|_| !has_record).map_or(0, |given| given.label),
         };
         if metadata.founding().is_none() {
@@ -191,6 +194,7 @@ impl Metadata {
             }
             metadata.ledger = origin.ledger();
             metadata.marked_generation = origin.marked_generation();
+            metadata.logged_view = origin.newest_view();
         }
         let store = metadata.store(disk, &record.cluster);
         let found = if has_record { resolve(record.state, reading, &store)? } else { Recovered::unknown() };
@@ -331,7 +335,8 @@ impl Evidence {
 
     /// The highest view that the record or the log mentions.
     pub fn highest_view(&self) -> View {
-        self.links.iter().map(|link| link.view).fold(self.metadata.state.terms.oath.view, View::max)
+        let known = self.metadata.state.terms.oath.view.max(self.metadata.logged_view);
+        self.links.iter().map(|link| link.view).fold(known, View::max)
     }
 }
 

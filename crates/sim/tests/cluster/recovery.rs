@@ -402,6 +402,8 @@ fn recovery_reports_are_true_whatever_the_disaster() {
     }
     // A power cut ruins the plan's own record on a disk that had none.
     disasters(502_656..502_657, 6);
+    // A second recovery, from a disk with no record whose checkpoint covers all the later views' blocks.
+    disasters(9_002_030..9_002_031, 6);
     for replicas in [1, 3, 5] {
         disasters(0..10, replicas);
     }
