@@ -40,10 +40,11 @@ rm -rf "$work"/*/source "$work/results"
 mkdir "$work/results"
 trap 'rm -rf "$work"/*/source' EXIT
 
+# copy_source JOB FROM
 # The copies are newer than any build, so a bug that an interrupted run left in one is compiled out again.
 copy_source() {
     mkdir -p "$work/$1/source"
-    tar --create --exclude=./target --exclude=./.git --exclude-caches-all . |
+    tar --create --directory="$2" --exclude=./target --exclude=./.git --exclude-caches-all . |
         tar --extract --touch --directory="$work/$1/source"
 }
 
@@ -84,7 +85,7 @@ try_bug() {
     fi
 }
 
-copy_source 1
+copy_source 1 .
 for test in $(for bug in "$@"; do test_of "$bug"; done | sort -u); do
     if [[ $(run_test 1 "$test" "$work/results/control") != ok ]]; then
         tail -n 40 "$work/results/control"
@@ -93,7 +94,7 @@ for test in $(for bug in "$@"; do test_of "$bug"; done | sort -u); do
     fi
 done
 for ((job = 2; job <= jobs; job++)); do
-    copy_source $job
+    copy_source $job "$work/1/source"
     [[ -d $work/$job/target ]] || cp -Rp "$work/1/target" "$work/$job/target"
 done
 

@@ -63,6 +63,7 @@ pub enum StartError {
 pub struct Server {
     handle: Handle,
     address: SocketAddr,
+    boot_id: u64,
 }
 
 impl Server {
@@ -88,7 +89,7 @@ impl Server {
         let (disk, clock) = (Arc::new(FileDisk::open(&data)?), Clock::start());
         let seed = getrandom::u64().map_err(io::Error::from)?;
         let replica = Replica::open(config.clone(), disk.clone(), seed, clock.now())?;
-        tracing::info!(boot_id = replica.boot_id(), "opened the data directory");
+        let boot_id = replica.boot_id();
 
         let handle = Handle::default();
         let connections = rpc::Connections::within(open_files);
@@ -117,11 +118,16 @@ impl Server {
         spawn_janitor(disk, config.tuning.reserve_bytes)?;
         crate::heap::spawn_trimmer(handle.clone(), connections)?;
         Driver::new(replica, clock, handle.clone(), links, replies).spawn(&live)?;
-        Ok(Self { handle, address })
+        Ok(Self { handle, address, boot_id })
     }
 
     pub fn handle(&self) -> Handle {
         self.handle.clone()
+    }
+
+    /// The random number that tells this start of the replica from every other.
+    pub fn boot_id(&self) -> u64 {
+        self.boot_id
     }
 
     /// Where clients connect.

@@ -75,7 +75,8 @@ pub async fn run(args: Args) -> Result {
     let server = Server::start(options).await.map_err(|error| explain(&args, &cluster, error))?;
     let (version, listen) = (env!("CARGO_PKG_VERSION"), server.address());
     let (replica, http, tls) = (args.member.replica, args.http, !args.security.insecure);
-    tracing::info!(cluster = cluster.name, replica, %listen, http, tls, version, "started");
+    let boot_id = server.boot_id();
+    tracing::info!(cluster = cluster.name, replica, %listen, http, tls, version, boot_id, "started");
 
     tokio::select! {
         () = stop => {}
