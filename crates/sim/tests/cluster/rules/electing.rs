@@ -162,6 +162,24 @@ fn rule_9_a_half_copied_log_does_not_outrank_a_whole_one() {
     cluster.heal().assert_serves().assert_holds(x);
 }
 
+/// A replica that has copied nothing is also held back by rule 17. One that has copied a part has only rule 9.
+#[test]
+fn rule_9_a_log_that_was_copied_in_part_does_not_outrank_a_whole_one() {
+    let mut cluster = six();
+    cluster.lose(Messages::of("prepare").to([E, F])).lose(Messages::of("pulled"));
+    let first = cluster.commit(transfer(1, 2, 1));
+    let x = cluster.run_for(millis(200)).commit_and_crash(A, transfer(1, 2, 100));
+
+    // Only E and F hear that B's view has started. C and D give them what is known to be committed, but not x.
+    cluster.nominate(B).lose(Messages::of("lead").to([C, D])).run_until_leading(B);
+    cluster.lift("pulled").lose(Messages::of("pulled").from([B]));
+    cluster.run_until("E and F have the first payment", |cluster| {
+        [E, F].iter().all(|&replica| cluster.status(replica).durable == first.position)
+    });
+
+    cluster.settle().crash([B]).heal().assert_serves().assert_holds(x);
+}
+
 #[test]
 fn rule_9_hearing_the_start_of_a_view_again_erases_nothing() {
     let mut cluster = six();

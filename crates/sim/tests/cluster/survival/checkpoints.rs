@@ -160,11 +160,8 @@ fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view() {
 
     // B still follows A. All that it hears of the later view is gossip, which offers the checkpoint,
     // and says that the log behind it includes B's own.
-    cluster
-        .allow(Messages::of("gossip").from([B]))
-        .tap(Messages::of("gossip").to([B]))
-        .resume([B])
-        .run_for(millis(300));
+    cluster.allow(Messages::of("gossip").from([B])).allow(Messages::of("commit-hash").to([B]));
+    cluster.tap(Messages::of("gossip").to([B])).resume([B]).run_for(millis(300));
     assert!(cluster.held(&Messages::of("gossip")) > 0);
     assert_eq!(cluster.status(B).view, view);
     assert!(cluster.status(B).durable < x.position);
