@@ -191,7 +191,8 @@ fn rule_17_a_candidate_that_stopped_before_the_fork_does_not_start_from_the_fork
 
     // E has the best log by view and by length, and only F hears it.
     cluster.mount_foreign([E], &ALL.map(|replica| copy.snapshot(replica)));
-    cluster.cut([E], [A, B, C, D]).cut([A, B, C, D], [E]).nominate(F).start(ALL).run_for(seconds(3));
+    cluster.cut([E], [A, B, C, D]).cut([A, B, C, D], [E]).nominate(F);
+    cluster.start([E]).run_for(seconds(3)).start(ALL).run_for(seconds(3));
     assert_stops(cluster.heal(), E);
     cluster.stop([E]).assert_converges().assert_holds(x);
 }

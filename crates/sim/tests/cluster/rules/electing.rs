@@ -21,6 +21,19 @@ fn rule_2_two_wiped_holders_and_two_non_holders_do_not_lose_an_entry() {
 }
 
 #[test]
+fn rule_2_two_wiped_holders_that_have_joined_three_non_holders_do_not_lose_an_entry() {
+    let mut cluster = six();
+    let before_x = cluster.snapshot(B);
+    let x = commit_on_four(&mut cluster);
+
+    // With B, enough replicas are up for the wiped ones to join their founding, and so to promise.
+    cluster.wipe([C, D]).roll_back(B, &before_x).start([B, C, D, E, F]).assert_refuses_writes();
+    assert!(cluster.status(C).founding.is_some() && cluster.status(D).founding.is_some());
+    cluster.reboot([C, D]).assert_refuses_writes();
+    cluster.start([A]).assert_converges().assert_holds(x);
+}
+
+#[test]
 fn rule_3_an_old_holder_two_non_holders_and_an_empty_promiser_are_not_trusted() {
     let mut cluster = six();
     let before = cluster.snapshot(D);
@@ -177,6 +190,22 @@ fn rule_9_a_log_that_was_copied_in_part_does_not_outrank_a_whole_one() {
         [E, F].iter().all(|&replica| cluster.status(replica).durable == first.position)
     });
 
+    cluster.settle().crash([B]).heal().assert_serves().assert_holds(x);
+}
+
+#[test]
+fn rule_9_a_log_with_the_first_of_two_missing_batches_does_not_outrank_a_whole_one() {
+    let mut cluster = six();
+    cluster.lose(Messages::of("pulled")).lose(Messages::of("prepare").to([F])).submit(A, transfer(3, 4, 1));
+    let first = cluster.run_for(millis(100)).status(E).commit;
+    assert!(cluster.status(F).durable < first);
+    let x = cluster.lose(Messages::of("prepare").to([E, F])).commit_and_crash(A, transfer(1, 2, 100));
+
+    // Only E and F hear that B's view has started. F can copy from E alone, which lacks the second batch.
+    cluster.nominate(B).lose(Messages::of("lead").to([C, D])).run_until_leading(B).settle();
+    cluster
+        .allow(Messages::of("pulled").from([E]))
+        .run_until("F has the first", |cluster| cluster.status(F).durable >= first);
     cluster.settle().crash([B]).heal().assert_serves().assert_holds(x);
 }
 

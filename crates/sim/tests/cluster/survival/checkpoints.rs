@@ -168,3 +168,19 @@ fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view() {
 
     cluster.heal().resume([A]).assert_converges().assert_holds(x);
 }
+
+#[test]
+fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view_even_if_that_continues_its_log() {
+    let mut cluster = six_tiny();
+    let x = cluster.partition([A, B]).pause([A, B]).commit(transfer(1, 2, 100));
+    let view = cluster.pass_blocks(60).status(B).view;
+
+    // B still follows A. Its peers offer their checkpoint, and confirm the hash of its commit point.
+    cluster.allow(Messages::of("gossip")).tap(Messages::of("commit-hash").to([B]));
+    cluster.resume([B]).run_for(millis(300));
+    assert!(cluster.held(&Messages::of("commit-hash")) > 0);
+    assert_eq!(cluster.status(B).view, view);
+    assert!(cluster.status(B).durable < x.position);
+
+    cluster.heal().resume([A]).assert_converges().assert_holds(x);
+}
