@@ -212,6 +212,8 @@ pub struct Reading {
     pub damaged: Vec<(FileName, u64)>,
     /// Those of them whose reads failed, with the error. They are not known to be blank, and may be intact.
     pub unreadable: Vec<(FileName, String)>,
+    /// How many slots hold a copy of that directory's.
+    pub owned_slots: usize,
     /// Whether some sectors are another directory's.
     pub has_strays: bool,
     /// Whether another directory could have the most sectors, if the unreadable ones were its own.
@@ -267,6 +269,7 @@ impl Reading {
             newest,
             doubt,
             damaged: damaged.map(|(&place, _)| place).collect(),
+            owned_slots: slots.iter().filter(|copies| !copies.is_empty()).count(),
             has_strays: rival_votes > 0,
             could_be_outvoted: !unreadable.is_empty()
                 && rival_votes + unreadable.len() * SECTORS >= own_votes,
@@ -281,6 +284,13 @@ impl Reading {
 /// Reads every slot. The caller must look at [`Reading::unreadable`] before it takes anything for lost.
 pub fn read(disk: &dyn Disk) -> Reading {
     Reading::of(read_slots(disk), None)
+}
+
+/// [`read`], with the sectors of one directory taken for damage however many they are.
+pub fn read_without(disk: &dyn Disk, stray: DirectoryId) -> Reading {
+    let mut slots = read_slots(disk);
+    slots.iter_mut().flatten().for_each(|copies| copies.retain(|copy| copy.directory != stray));
+    Reading::of(slots, None)
 }
 
 fn read_slots(disk: &dyn Disk) -> Vec<io::Result<Vec<Copy>>> {

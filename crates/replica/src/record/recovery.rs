@@ -87,8 +87,19 @@ pub(crate) fn recover(
 }
 
 fn recover_once(disk: &Arc<dyn Disk>, cluster: &Cluster, me: ReplicaId) -> Result<Recovered, OpenError> {
-    let reading = read_record(&**disk)?;
-    let decoded = Record::decode(&reading).and_then(|(record, _)| record.expect_owner(cluster, me));
+    let decode =
+        |reading: &Reading| Record::decode(reading).and_then(|(record, _)| record.expect_owner(cluster, me));
+    let mut reading = read_record(&**disk)?;
+    // One misdirected write can fill a slot, so one slot does not make the directory another replica's.
+    let is_stray = reading.owned_slots == 1 && matches!(decode(&reading), Err(OpenError::Mismatch { .. }));
+    if let Some(stray) = reading.newest.as_ref().filter(|_| is_stray) {
+        let rest = record::read_without(&**disk, stray.directory);
+        // With no copy of our own in sight, the slots that cannot be read may well be the other replica's.
+        if rest.newest.is_some() || rest.unreadable.is_empty() {
+            reading = rest;
+        }
+    }
+    let decoded = decode(&reading);
     let is_foreign = !matches!(decoded, Ok(_) | Err(OpenError::NoRecord));
     let unclear_owner = first_error(&reading)
         .filter(|_| reading.could_be_outvoted && (is_foreign || reading.has_strays))

@@ -324,6 +324,23 @@ fn stray_sectors_from_a_peer_or_an_earlier_founding_are_only_damage() {
     }
 }
 
+#[test]
+fn a_stray_block_does_not_stop_a_start_even_if_it_is_most_of_what_is_left_of_the_record() {
+    for own_sectors in [0, 1] {
+        let mut cluster = six();
+        let x = cluster.commit(transfer(1, 2, 100));
+        let (own, peers) =
+            (cluster.assert_converges().crash([F]).snapshot(F).medium, cluster.snapshot(A).medium);
+        SLOTS.into_iter().for_each(|slot| _ = cluster.damage_block([F], slot, Harm::Zero));
+        cluster.may_be_empty([F]).tamper([F], |drive| {
+            copy_sectors(&peers, &mut drive.medium, SLOTS[4], 8);
+            copy_sectors(&own, &mut drive.medium, SLOTS[5], own_sectors);
+        });
+
+        cluster.start([F]).assert_mends().assert_holds(x);
+    }
+}
+
 /// F is given a copy of A's directory, in which one block of its own record has survived.
 fn with_a_peers_directory() -> Cluster {
     let mut cluster = six();
