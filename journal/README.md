@@ -53,5 +53,6 @@ machine that was shared with other work, so compare them within a table only.
 | [threads.md](threads.md) | Which work shares a thread, when waking one costs more than the work |
 | [rpc.md](rpc.md) | The RPC library, and the one call that goes around it |
 | [identity.md](identity.md) | Who is calling: certificates, permissions, and shutting out |
+| [hostile-callers.md](hostile-callers.md) | Counting all that a bank can make a replica hold or do, and handshakes from strangers |
 | [client.md](client.md) | When to leave a replica, how to merge requests, and what an error may claim |
 | [packets.md](packets.md) | Why waits were seconds long on separate machines, and after the loss of a site |
