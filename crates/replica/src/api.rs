@@ -9,6 +9,7 @@ use mendlog_books::{Answer, Query, Receipt};
 use mendlog_ledger::{Caller, Request};
 use mendlog_store::{Address, Damage, FileName};
 
+use crate::Reason;
 use crate::{Founding, Job, Message};
 
 /// Both clocks, read together. The wall clock may jump either way; the other only goes forward.
@@ -204,8 +205,10 @@ pub enum Note {
     Leading { view: View, start: Head, cold_start: bool },
     #[error("following replica {primary} in view {view}")]
     Following { view: View, primary: ReplicaId },
-    #[error("no longer leading view {view}: {why}")]
-    Resigned { view: View, why: &'static str },
+    #[error("no longer leading view {view}: {reason}")]
+    Resigned { view: View, reason: Reason },
+    #[error("gave up standing for view {view}: {reason}")]
+    Withdrew { view: View, reason: Reason },
     #[error("confirmed in view {0}: this replica now counts")]
     Confirmed(View),
     #[error("set aside replica {0}'s report, as no intact copy of its log could be had")]
@@ -315,6 +318,14 @@ impl StopReason {
 }
 
 impl Note {
+    /// The label of its cause, if it tells of a resignation or an abandoned candidacy.
+    pub fn reason(&self) -> Option<&'static str> {
+        match self {
+            Self::Resigned { reason, .. } | Self::Withdrew { reason, .. } => Some(reason.label()),
+            _ => None,
+        }
+    }
+
     /// Whether it tells of something wrong, rather than of ordinary life.
     pub fn is_warning(&self) -> bool {
         use Note::*;

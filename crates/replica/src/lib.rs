@@ -48,6 +48,7 @@ pub use api::{
 pub use config::{Cluster, Config, Tuning};
 pub use founding::Founding;
 pub use job::{Done, Job, Lane};
+pub use mendlog_vsr::{Reason, ReasonCounts};
 pub use message::{Malformed, Message};
 pub use offline::{Finding, Place, Verification, format, inspect, verify};
 pub use record::{OpenError, RecordedLog};

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Position, ReplicaId, ReplicaSet, View};
 use mendlog_books::HoldCounts;
 
-use crate::{Founding, StopReason};
+use crate::{Founding, ReasonCounts, StopReason};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Role {
@@ -105,6 +105,10 @@ pub struct Counters {
     pub pushed_blocks: u64,
     pub scrubbed_blocks: u64,
     pub views: u64,
+    /// Views that this replica has stopped leading.
+    pub resignations: ReasonCounts,
+    /// Views that this replica stood for and never led.
+    pub abandoned_candidacies: ReasonCounts,
     pub batches: u64,
     /// Writes that this door answered from its own books, before the primary could.
     pub early_answers: u64,

@@ -10,7 +10,7 @@ use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::seat::{Repeater, Seat};
 use crate::watch::too_far;
-use crate::{BootId, Effect, Local, Message, Report};
+use crate::{BootId, Effect, Local, Message, Reason, Report};
 
 pub(crate) struct Candidate {
     pub view: View,
@@ -39,7 +39,7 @@ enum Stage {
 
 pub(crate) enum Verdict {
     Undecided,
-    Failed,
+    Failed(Reason),
     Elected(Election),
 }
 
@@ -105,7 +105,7 @@ impl Candidate {
             self.on_promise(seat, seat.me, report);
         }
         if too_far(seat, local, self.commit()) {
-            return Verdict::Failed;
+            return Verdict::Failed(Reason::TooFarBehind);
         }
         match (self.stage, self.choose(seat)) {
             (Stage::Rechecking { start, pending }, _) if pending.is_empty() => {
@@ -118,7 +118,11 @@ impl Candidate {
             _ => {}
         }
         if seat.now >= self.gives_up_at(seat) {
-            return Verdict::Failed;
+            return Verdict::Failed(match self.stage {
+                Stage::Gathering => Reason::TooFewPromises,
+                Stage::Fetching(_) => Reason::FetchTimeout,
+                Stage::Rechecking { .. } => Reason::ConfirmTimeout,
+            });
         }
         if self.repeater.fires(seat) {
             // Those who have answered hear it again too, and so know that the attempt goes on.
@@ -153,7 +157,7 @@ impl Candidate {
 
     fn conclude(&self, seat: &Seat, local: &Local, start: Head) -> Verdict {
         if seat.report(local) != self.reports.get(&seat.me).copied() {
-            return Verdict::Failed;
+            return Verdict::Failed(Reason::ReportChanged);
         }
         Verdict::Elected(Election {
             start,

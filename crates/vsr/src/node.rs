@@ -11,7 +11,7 @@ use crate::reads::Reads;
 use crate::seat::Seat;
 use crate::voter::Voter;
 use crate::watch::Watch;
-use crate::{BootId, Effect, Local, Message, Oath, Quorums, ReadId, Timing};
+use crate::{BootId, Effect, Local, Message, Oath, Quorums, ReadId, Reason, Timing};
 
 pub struct Node {
     seat: Seat,
@@ -221,7 +221,7 @@ impl Node {
             {
                 let unchanged = candidate.on_rechecked(from, report);
                 if !unchanged {
-                    self.resign("a replica changed its report");
+                    self.resign(Reason::ReportChanged);
                 }
             }
             (Message::Refuse { view, seen }, _) => self.on_refuse(view, seen),
@@ -306,14 +306,14 @@ impl Node {
     }
 
     /// Gives up leading or standing, and tells the others so.
-    pub fn resign(&mut self, why: &'static str) {
+    pub fn resign(&mut self, reason: Reason) {
         let view = self.seat.oath.view;
         match &self.role {
             Role::Primary(primary) => {
                 self.was_remote = primary.distance.is_remote(&self.seat);
-                self.seat.effects.push(Effect::Resigned { view, why });
+                self.seat.effects.push(Effect::Resigned { view, reason });
             }
-            Role::Candidate(_) => {}
+            Role::Candidate(_) => self.seat.effects.push(Effect::Withdrew { view, reason }),
             _ => return,
         }
         self.seat.setbacks = self.seat.setbacks.saturating_add(1);
@@ -323,9 +323,9 @@ impl Node {
     }
 
     /// For a candidate: ends the attempt, and leaves the next to others.
-    pub fn give_up(&mut self) {
+    pub fn give_up(&mut self, reason: Reason) {
         if let Role::Candidate(_) = self.role {
-            self.resign("the view change failed");
+            self.resign(reason);
             self.watch.stand_back(&self.seat);
         }
     }
@@ -347,7 +347,7 @@ impl Node {
     /// Resigns, and never stands again.
     pub fn retire(&mut self) {
         self.retired = true;
-        self.resign("it was told to stop");
+        self.resign(Reason::Shutdown);
     }
 
     /// Does what can be done now, and says by when to call again.
@@ -373,15 +373,15 @@ impl Node {
             Role::Backup(backup) => backup.poll(seat, local),
             Role::Candidate(candidate) => match candidate.poll(seat, local) {
                 Verdict::Undecided => {}
-                Verdict::Failed => self.give_up(),
+                Verdict::Failed(reason) => self.give_up(reason),
                 Verdict::Elected(election) => {
                     self.role = Role::Primary(Box::new(Primary::take_office(seat, candidate.view, election)));
                     self.poll_role(local);
                 }
             },
             Role::Primary(primary) => {
-                if let Err(why) = primary.poll(seat, local) {
-                    self.resign(why);
+                if let Err(reason) = primary.poll(seat, local) {
+                    self.resign(reason);
                 }
             }
         }
@@ -423,9 +423,12 @@ impl Node {
     }
 
     fn take_role(&mut self, role: Role) {
-        if let Role::Primary(primary) = std::mem::replace(&mut self.role, role) {
-            self.seat.effects.push(Effect::Resigned { view: primary.view, why: "a later view has begun" });
-        }
+        let reason = Reason::LaterView;
+        self.seat.effects.extend(match std::mem::replace(&mut self.role, role) {
+            Role::Primary(primary) => Some(Effect::Resigned { view: primary.view, reason }),
+            Role::Candidate(candidate) => Some(Effect::Withdrew { view: candidate.view, reason }),
+            Role::Idle | Role::Voter(_) | Role::Backup(_) => None,
+        });
     }
 
     fn refuse(&mut self, view: View) {
@@ -437,7 +440,7 @@ impl Node {
     fn on_refuse(&mut self, view: View, seen: View) {
         self.seat.seen = self.seat.seen.max(seen);
         if view == self.seat.oath.view && (seen > view || matches!(self.role, Role::Candidate(_))) {
-            self.resign("a replica has seen a later view");
+            self.resign(if seen > view { Reason::LaterView } else { Reason::Refused });
         }
     }
 

@@ -10,7 +10,7 @@ use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 use crate::candidate::Election;
 use crate::seat::Seat;
 use crate::tally::{Distance, Tally};
-use crate::{BootId, Effect, Local, Message, Progress, ReadId};
+use crate::{BootId, Effect, Local, Message, Progress, ReadId, Reason};
 
 /// How many timeouts the log may stand uncommitted, with the backups in touch, before the primary goes.
 /// Their disks are the likely cause, which a new view would only add to.
@@ -120,7 +120,7 @@ impl Primary {
     }
 
     /// Gives the reason to resign, if there is one.
-    pub fn poll(&mut self, seat: &mut Seat, local: &Local) -> Result<(), &'static str> {
+    pub fn poll(&mut self, seat: &mut Seat, local: &Local) -> Result<(), Reason> {
         seat.install(self.view, self.start, local);
         seat.confirm(self.view, self.start, local);
         self.count_acks(seat, local);
@@ -221,13 +221,13 @@ impl Primary {
         self.peers.iter().filter(short).count() < seat.quorums.witnesses()
     }
 
-    fn judge(&self, seat: &Seat) -> Result<(), &'static str> {
+    fn judge(&self, seat: &Seat) -> Result<(), Reason> {
         if self.in_touch(seat).count() + 1 < seat.quorums.majority() {
-            Err("too few replicas are in touch")
+            Err(Reason::QuorumLost)
         } else if self.in_touch(seat).filter(|(_, peer)| peer.counts).count() + 1 < seat.quorums.witnesses() {
-            Err("too few confirmed replicas are left to confirm the rest")
+            Err(Reason::TooFewConfirmed)
         } else if seat.now - self.progressed_at > seat.patience_for(STALL) {
-            Err("nothing is being committed")
+            Err(Reason::NoProgress)
         } else {
             Ok(())
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
-use crate::{BootId, Local, Message, Oath, Quorums, Report, Standing};
+use crate::{BootId, Local, Message, Oath, Quorums, Reason, Report, Standing};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -48,7 +48,12 @@ pub enum Effect {
     },
     Resigned {
         view: View,
-        why: &'static str,
+        reason: Reason,
+    },
+    /// This replica stood for the view, and has given up before leading it.
+    Withdrew {
+        view: View,
+        reason: Reason,
     },
     Confirmed(View),
     SetAside(ReplicaId),

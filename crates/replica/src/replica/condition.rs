@@ -5,7 +5,7 @@ use std::time::Duration;
 use mendlog_base::{Head, Position};
 use mendlog_books::Manifest;
 use mendlog_store::{Address, BLOCK_SIZE};
-use mendlog_vsr::Office;
+use mendlog_vsr::{Office, Reason};
 
 use super::Replica;
 use crate::peers::{Alarms, Gossip};
@@ -74,8 +74,6 @@ impl Replica {
         }
         let cx = &self.cx;
         let full = self.health.is_full(cx);
-        let behind = self.keeper.applied().is_none()
-            || self.log.heard_commit().blocks > applied.blocks + cx.tuning.window_blocks * 2;
         self.alarms = Alarms {
             // One that is cut off cannot know that nobody has it.
             lost: self.mender.summary().loss.is_some() && self.peers.has_majority(cx),
@@ -85,14 +83,7 @@ impl Replica {
                 && !self.keeper.is_stuck(cx)
                 && !self.health.must_not_grow(cx),
             fetching: (!self.keeper.shelf.has_whole_checkpoint()).then(|| self.keeper.shelf.chapters()),
-            // Another may be in touch with more replicas that have room.
-            reluctant: full
-                || self.halt == Some(Refusal::DisksFull)
-                || behind
-                || self.retiring
-                || self.node.is_remote()
-                || self.misses.are_chronic()
-                || self.health.is_slow(cx),
+            reluctant: self.reason_not_to_lead().is_some(),
         };
         self.halt = self.reason_to_halt();
         let is_cramped = full || self.halt == Some(Refusal::DisksFull);
@@ -100,6 +91,24 @@ impl Replica {
         if self.peers.should_tell(&mut self.cx, self.alarms) {
             self.gossip();
             self.take_stock();
+        }
+    }
+
+    /// Why this replica would make a poor primary, if it would.
+    fn reason_not_to_lead(&self) -> Option<Reason> {
+        let (cx, heard_commit) = (&self.cx, self.log.heard_commit());
+        let keeps_up = |applied: Head| heard_commit.blocks <= applied.blocks + cx.tuning.window_blocks * 2;
+        if self.retiring {
+            Some(Reason::Shutdown)
+        } else if self.health.is_full(cx) || self.halt == Some(Refusal::DisksFull) {
+            // Another may be in touch with more replicas that have room.
+            Some(Reason::DiskFull)
+        } else if !self.keeper.applied().is_some_and(keeps_up) {
+            Some(Reason::Lagging)
+        } else if self.node.is_remote() || self.misses.are_chronic() {
+            Some(Reason::PoorLinks)
+        } else {
+            self.health.is_slow(cx).then_some(Reason::Slow)
         }
     }
 
@@ -183,8 +192,11 @@ impl Replica {
         if let Some(remedy) = remedy.filter(can_be_done) {
             self.start_over(remedy);
         }
-        if matches!(self.node.office(), Office::Primary { .. }) && self.should_make_way() {
-            self.node.resign("another replica is in better condition to lead");
+        if matches!(self.node.office(), Office::Primary { .. })
+            && self.should_make_way()
+            && let Some(reason) = self.reason_not_to_lead()
+        {
+            self.node.resign(reason);
         }
     }
 

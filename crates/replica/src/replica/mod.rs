@@ -14,7 +14,7 @@ use std::sync::Arc;
 use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
 use mendlog_store::record::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
-use mendlog_vsr::{self as vsr, BootId, Local, Node, Office, Quorums, Timing};
+use mendlog_vsr::{self as vsr, BootId, Local, Node, Office, Quorums, Reason, Timing};
 
 pub(crate) use unreadable::Attempt;
 use unreadable::Unreadable;
@@ -282,7 +282,7 @@ impl Replica {
             .as_ref()
             .is_some_and(|fetch| fetch.is_hung(&self.cx, &self.mender, self.node.patience() * 2))
         {
-            self.node.give_up();
+            self.node.give_up(Reason::FetchTimeout);
             self.fetch_hung = true;
         }
         loop {
@@ -310,7 +310,7 @@ impl Replica {
             self.divergence.has_diverged(voter) || fetched.is_some() && fetch.contradicts(commit)
         };
         if commits.iter().any(has_forked) {
-            self.node.give_up();
+            self.node.give_up(Reason::ForkedLog);
         } else if let Some((head, intact)) = fetched {
             self.node.fetched(head, intact);
         }
@@ -350,9 +350,14 @@ impl Replica {
                     self.desk = Some(Desk::new(view));
                     cx.note(Note::Leading { view, start, cold_start });
                 }
-                vsr::Effect::Resigned { view, why } => {
+                vsr::Effect::Resigned { view, reason } => {
                     self.desk = None;
-                    cx.note(Note::Resigned { view, why });
+                    cx.counters.resignations.add(reason);
+                    cx.note(Note::Resigned { view, reason });
+                }
+                vsr::Effect::Withdrew { view, reason } => {
+                    cx.counters.abandoned_candidacies.add(reason);
+                    cx.note(Note::Withdrew { view, reason });
                 }
                 vsr::Effect::Confirmed(view) => cx.note(Note::Confirmed(view)),
                 vsr::Effect::SetAside(replica) => cx.note(Note::SetAside(replica)),

@@ -24,7 +24,7 @@ impl Notes {
             Note::Lost(_) | Note::Diverged(_) | Note::DivergedPeer { .. } | Note::Stopped(_) => {
                 tracing::error!(event, skipped, "{note}")
             }
-            _ if note.is_warning() => tracing::warn!(event, skipped, "{note}"),
+            _ if note.is_warning() => tracing::warn!(event, reason = note.reason(), skipped, "{note}"),
             _ => tracing::info!(event, skipped, "{note}"),
         }
     }

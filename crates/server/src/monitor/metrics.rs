@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::UNIX_EPOCH;
 
-use mendlog_replica::{Role, Status};
+use mendlog_replica::{ReasonCounts, Role, Status};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -28,6 +28,14 @@ impl Page {
 
     fn counter(&mut self, name: &str, help: &str, value: u64) {
         self.0.register(name, help, ConstCounter::new(value));
+    }
+
+    fn counter_by_reason(&mut self, name: &str, help: &str, counts: &ReasonCounts) {
+        let family = Family::<[(&str, &str); 1], Counter>::default();
+        for (reason, count) in counts.iter() {
+            family.get_or_create(&[("reason", reason.label())]).inc_by(count);
+        }
+        self.0.register(name, help, family);
     }
 
     fn labelled<'a>(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (&'a str, bool)>) {
@@ -78,6 +86,9 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
     page.level("checkpoint_position", "The position of the newest checkpoint", status.checkpoint.0);
     page.level("lag_entries", "Committed entries that are not applied here", lag(status));
     page.counter("view_changes", "Views that this replica has joined", status.counters.views);
+    let (resignations, abandoned) = (&status.counters.resignations, &status.counters.abandoned_candidacies);
+    page.counter_by_reason("resignations", "Views that this replica has stopped leading", resignations);
+    page.counter_by_reason("abandoned_candidacies", "Views that it stood for and never led", abandoned);
     let early = "Writes answered from this replica's own books, before a far primary could";
     page.counter("early_answers", early, status.counters.early_answers);
     page.counter("batches", "Batches sealed as the primary", status.counters.batches);

@@ -1,6 +1,7 @@
 //! Whole clusters, in scripted stories and in random runs.
 
 mod evaluation;
+mod failover;
 mod feeds;
 mod flow_control;
 mod found;

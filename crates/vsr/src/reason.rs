@@ -1,0 +1,113 @@
+//! Why a primary resigned or a candidate gave up. Every such decision names one of these, which the owner
+//! counts and logs, so that an operator can tell what caused each view change.
+
+use std::fmt;
+
+/// The cause of a resignation, or of an abandoned candidacy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// The primary no longer hears from a majority.
+    QuorumLost,
+    /// So many replicas have restarted that only a view change can confirm them.
+    TooFewConfirmed,
+    /// The backups are in touch, but nothing commits.
+    NoProgress,
+    /// This replica or another has joined a later view.
+    LaterView,
+    /// The operator is stopping this replica.
+    Shutdown,
+    /// The primary's disk is nearly full, or it reaches too few replicas that have room.
+    DiskFull,
+    /// The primary's state machine is loading, or is far behind the log.
+    Lagging,
+    /// The primary's links are slow or lose batches.
+    PoorLinks,
+    /// The primary's disk or state machine keeps finishing late.
+    Slow,
+    /// A voter refused the candidate's view.
+    Refused,
+    /// Too few replicas promised in time, or those that did are not a trusted set.
+    TooFewPromises,
+    /// The candidate could not fetch the chosen log in time.
+    FetchTimeout,
+    /// A voter did not answer round two in time.
+    ConfirmTimeout,
+    /// A voter's report in round two was not the one that it gave in round one.
+    ReportChanged,
+    /// The candidate's log is so short that another replica should lead.
+    TooFarBehind,
+    /// A voter has committed a log that differs from the chosen one.
+    ForkedLog,
+}
+
+impl Reason {
+    /// Every reason, in the order of their declaration.
+    pub const ALL: [Self; 16] = [
+        Self::QuorumLost,
+        Self::TooFewConfirmed,
+        Self::NoProgress,
+        Self::LaterView,
+        Self::Shutdown,
+        Self::DiskFull,
+        Self::Lagging,
+        Self::PoorLinks,
+        Self::Slow,
+        Self::Refused,
+        Self::TooFewPromises,
+        Self::FetchTimeout,
+        Self::ConfirmTimeout,
+        Self::ReportChanged,
+        Self::TooFarBehind,
+        Self::ForkedLog,
+    ];
+
+    /// The name in metrics and log lines. Operators' alerts depend on it, so it must not change.
+    pub fn label(self) -> &'static str {
+        self.label_and_text().0
+    }
+
+    fn label_and_text(self) -> (&'static str, &'static str) {
+        match self {
+            Self::QuorumLost => ("quorum_lost", "too few replicas are in touch"),
+            Self::TooFewConfirmed => {
+                ("too_few_confirmed", "too few confirmed replicas are left to confirm the rest")
+            }
+            Self::NoProgress => ("no_progress", "nothing is being committed"),
+            Self::LaterView => ("later_view", "a later view has begun"),
+            Self::Shutdown => ("shutdown", "it was told to stop"),
+            Self::DiskFull => ("disk_full", "it is short of disk space, and another replica is not"),
+            Self::Lagging => ("lagging", "its state machine is behind, and another replica's is not"),
+            Self::PoorLinks => ("poor_links", "its links are slow or lossy"),
+            Self::Slow => ("slow", "its disk or state machine is slower than another replica's"),
+            Self::Refused => ("refused", "a replica refused the view"),
+            Self::TooFewPromises => ("too_few_promises", "too few trusted replicas promised in time"),
+            Self::FetchTimeout => ("fetch_timeout", "the chosen log could not be fetched in time"),
+            Self::ConfirmTimeout => ("confirm_timeout", "a replica did not confirm its promise in time"),
+            Self::ReportChanged => ("report_changed", "a replica changed its report"),
+            Self::TooFarBehind => ("too_far_behind", "its log is too far behind the others'"),
+            Self::ForkedLog => ("forked_log", "a replica has committed a different log"),
+        }
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.label_and_text().1)
+    }
+}
+
+/// A count for each [`Reason`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReasonCounts([u64; Reason::ALL.len()]);
+
+impl ReasonCounts {
+    /// Counts one more.
+    pub fn add(&mut self, reason: Reason) {
+        self.0[reason as usize] += 1;
+    }
+
+    /// Every reason with its count, including those that are zero.
+    pub fn iter(&self) -> impl Iterator<Item = (Reason, u64)> {
+        Reason::ALL.into_iter().map(|reason| (reason, self.0[reason as usize]))
+    }
+}
