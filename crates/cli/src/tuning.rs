@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use mendlog_replica::Tuning;
+use mendlog_server::IoMode;
 use mendlog_store::BLOCK_SIZE;
 
 #[derive(clap::Args)]
@@ -37,6 +38,9 @@ pub struct TuningFlags {
     #[arg(long, value_name = "SIZE", env = "MENDLOG_CACHE")]
     #[arg(default_value_t = ByteSize((Tuning::default().cache_blocks * BLOCK_SIZE) as u64))]
     cache: ByteSize,
+    /// How to write the log
+    #[arg(long, value_name = "KIND", env = "MENDLOG_IO", default_value = "auto")]
+    io: Io,
     /// Threads that serve clients. Raise it if those named clients-N are nearly always busy [default: 1 or 2]
     #[arg(long, value_name = "N", env = "MENDLOG_CLIENT_THREADS")]
     pub client_threads: Option<NonZero<u8>>,
@@ -45,7 +49,26 @@ pub struct TuningFlags {
     pub roam: bool,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Io {
+    /// With io_uring if the kernel allows it, and otherwise on a thread
+    Auto,
+    /// With io_uring, or refuse to start
+    Uring,
+    /// On a thread
+    Thread,
+}
+
 impl TuningFlags {
+    /// How the log and the record are to be written.
+    pub fn io(&self) -> IoMode {
+        match self.io {
+            Io::Auto => IoMode::Auto,
+            Io::Uring => IoMode::Uring,
+            Io::Thread => IoMode::Thread,
+        }
+    }
+
     pub fn tuning(&self) -> Tuning {
         let usual = Tuning::default();
         Tuning {

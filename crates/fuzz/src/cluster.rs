@@ -241,12 +241,16 @@ impl World {
 
     fn turn(&mut self, from: ReplicaId) {
         let (now, mut effects) = (self.clock(), Vec::new());
-        let Machine { replica: Some(replica), jobs, .. } = &mut self.machines[from.index()] else { return };
+        let Machine { replica: Some(replica), jobs, disk } = &mut self.machines[from.index()] else { return };
         jobs.drain(..).for_each(|job| replica.finish(now, job.run()));
         replica.poll(now, &mut effects);
         for effect in effects {
             match effect {
                 Effect::Run(job) => jobs.push(job),
+                Effect::Write(write) => {
+                    let disk = disk.clone();
+                    jobs.push(write.into_job(move |data| data.perform(&*disk)));
+                }
                 Effect::Send(to, message) => self.packets.push(Packet { from, to, message }),
                 Effect::Broadcast(all, message) => {
                     self.packets.extend(all.iter().map(|to| Packet { from, to, message: message.clone() }));

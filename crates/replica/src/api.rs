@@ -195,6 +195,8 @@ pub enum Effect {
     Reply(Ticket, Result<Reply, Refusal>),
     /// Run it, on any thread and in any order with others, and hand back what it gives.
     Run(Job),
+    /// Make it durable, and hand back what [`Write::finish`](crate::Write::finish) gives.
+    Write(crate::Write),
     Note(Note),
 }
 

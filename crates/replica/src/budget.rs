@@ -54,11 +54,6 @@ impl Allowance {
         self.bytes_per_second.is_some()
     }
 
-    /// How fast a step must read and write so many bytes to be over well within the time that its cost buys.
-    pub fn pace(&self, bytes: u64, cost: u64) -> Option<f64> {
-        self.bytes_per_second.map(|rate| 2.0 * rate * bytes as f64 / cost.max(1) as f64)
-    }
-
     pub fn spend(&mut self, cx: &mut Context, bytes: u64) -> bool {
         let Some(rate) = self.bytes_per_second else { return true };
         let allowed = cx.due(self.next);

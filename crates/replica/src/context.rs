@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::io;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
-use mendlog_store::Store;
+use mendlog_store::{DurableWrite, Store};
 use mendlog_vsr::{BootId, Quorums};
 
-use crate::job::Finished;
+use crate::job::{Finished, Purpose};
 use crate::message::Body;
-use crate::{Counters, Effect, Founding, Job, Lane, Message, Note, Tuning};
+use crate::{Counters, Effect, Founding, Job, Lane, Message, Note, Tuning, Write};
 
 pub(crate) struct Context {
     pub me: ReplicaId,
@@ -74,6 +74,11 @@ impl Context {
     ) {
         let store = self.store.clone();
         self.effects.push(Effect::Run(Job::new(lane, name, move || work(&store))));
+    }
+
+    /// Asks for a durable write.
+    pub fn write(&mut self, data: DurableWrite, purpose: Purpose) {
+        self.effects.push(Effect::Write(Write { data, purpose }));
     }
 
     pub fn note(&mut self, note: Note) {

@@ -1,4 +1,6 @@
 //! Work that blocks. A job owns all that it needs, and gives back a value; it never calls the replica.
+//!
+//! The two writes of a commit are not jobs but [`Write`]s, which say what is to be written and leave open how.
 
 use std::{fmt, io};
 
@@ -7,7 +9,7 @@ use mendlog_books::feed::TailChunk;
 use mendlog_books::{Books, Manifest};
 use mendlog_ledger::Transfer;
 use mendlog_store::record::{Reading, Writer};
-use mendlog_store::{BlockRef, Damage, FileName};
+use mendlog_store::{BlockRef, Damage, DurableWrite, FileName};
 
 use crate::Ticket;
 use crate::divergence::Comparison;
@@ -37,7 +39,6 @@ pub enum Lane {
 pub struct Job {
     lane: Lane,
     name: &'static str,
-    pace: Option<f64>,
     work: Box<dyn FnOnce() -> Finished + Send>,
 }
 
@@ -47,16 +48,7 @@ impl Job {
         name: &'static str,
         work: impl FnOnce() -> Finished + Send + 'static,
     ) -> Self {
-        Self { lane, name, pace: None, work: Box::new(work) }
-    }
-
-    pub(crate) fn paced(self, pace: Option<f64>) -> Self {
-        Self { pace, ..self }
-    }
-
-    /// How many bytes a second are fast enough for its reads and writes, if it is in no hurry.
-    pub fn pace(&self) -> Option<f64> {
-        self.pace
+        Self { lane, name, work: Box::new(work) }
     }
 
     pub fn lane(&self) -> Lane {
@@ -79,7 +71,57 @@ impl fmt::Debug for Job {
     }
 }
 
-/// What came of a job, for [`Replica::finish`](crate::Replica::finish).
+/// An append to the log, or a record that only says that the log has grown.
+///
+/// A replica has at most one under way, because the log and the record take turns.
+#[derive(Debug)]
+pub struct Write {
+    pub(crate) data: DurableWrite,
+    pub(crate) purpose: Purpose,
+}
+
+#[derive(Debug)]
+pub(crate) enum Purpose {
+    /// It holds the batches with these hashes.
+    Append(Vec<Hash>),
+    /// With the record's writer as it is while the write is in flight.
+    Record(Writer),
+}
+
+impl Write {
+    /// What must be made durable.
+    pub fn data(&self) -> &DurableWrite {
+        &self.data
+    }
+
+    /// Gives the result to hand back. `Ok` promises that all the data would now survive a power cut, and any result
+    /// promises that none of it is still being written.
+    pub fn finish(self, result: io::Result<()>) -> Done {
+        Done(match self.purpose {
+            Purpose::Append(hashes) => Finished::Appended(result.map(|()| hashes)),
+            Purpose::Record(mut writer) => {
+                if result.is_ok() {
+                    writer.end_growth();
+                }
+                Finished::RecordWritten(writer, result)
+            }
+        })
+    }
+
+    /// Makes it a job that calls `perform`, for a caller that schedules all disk work alike.
+    pub fn into_job(self, perform: impl FnOnce(&DurableWrite) -> io::Result<()> + Send + 'static) -> Job {
+        let (lane, name) = match self.purpose {
+            Purpose::Append(_) => (Lane::Log, "append"),
+            Purpose::Record(_) => (Lane::Record, "write record"),
+        };
+        Job::new(lane, name, move || {
+            let result = perform(&self.data);
+            self.finish(result).0
+        })
+    }
+}
+
+/// What came of a job or a write, for [`Replica::finish`](crate::Replica::finish).
 pub struct Done(pub(crate) Finished);
 
 /// Counts the times that the books have been put away and opened afresh. A job that was begun for

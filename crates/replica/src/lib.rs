@@ -1,7 +1,7 @@
 //! One whole replica, with no clock, thread or socket of its own.
 //!
 //! Calls, messages and finished jobs go in; [`Effect`]s come out. The server and the simulator are two
-//! worlds around this same code. Nothing here blocks: whatever touches the disk is a [`Job`].
+//! worlds around this same code. Nothing here blocks: whatever touches the disk is a [`Job`] or a [`Write`].
 //!
 //! | | |
 //! |---|---|
@@ -47,7 +47,7 @@ pub use api::{
 };
 pub use config::{Cluster, Config, Tuning};
 pub use founding::Founding;
-pub use job::{Done, Job, Lane};
+pub use job::{Done, Job, Lane, Write};
 pub use mendlog_vsr::{Reason, ReasonCounts};
 pub use message::{Malformed, Message};
 pub use offline::{Finding, Place, Verification, format, inspect, verify};

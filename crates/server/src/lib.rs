@@ -9,6 +9,8 @@
 //!                               a pool for each lane ──▶ FileDisk
 //! ```
 //!
+//! The log's appends and their records are not jobs: `disk::writer` makes them from the live thread, on an io_uring.
+//!
 //! One task, the driver, owns the replica. Waking a thread costs more than most of what it is woken for.
 //! So the driver shares its thread with the links that a commit waits for, and all that crosses between
 //! threads crosses in batches. `journal/threads.md` has the measurements.
@@ -29,7 +31,7 @@ mod server;
 mod status_cache;
 mod threads;
 
-pub use disk::{DirectoryError, FileDisk};
+pub use disk::{DirectoryError, FileDisk, IoInUse, IoMode};
 pub use driver::Handle;
 pub use security::{Claim, Identity, Security, TlsError, TlsFiles};
 pub use server::{Options, Server, StartError};

@@ -12,11 +12,12 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime;
 
-use crate::driver::{Clock, Driver, Handle};
+use crate::disk::Writer;
+use crate::driver::{Clock, Driver, Handle, Input};
 use crate::monitor::Monitor;
 use crate::peers::{Links, Runtimes};
 use crate::threads::{Urgency, home, spawn_janitor, spawn_runtime, spawn_warmers, usual_client_threads};
-use crate::{DirectoryError, FileDisk, Security, handshakes, monitor, rpc};
+use crate::{DirectoryError, FileDisk, IoInUse, IoMode, Security, handshakes, monitor, rpc};
 
 /// How long a replica that is told to stop waits for another to take over.
 const HANDOVER: Duration = Duration::from_secs(1);
@@ -40,6 +41,8 @@ pub struct Options {
     /// Where to serve metrics, probes and the console.
     pub http: Option<String>,
     pub security: Security,
+    /// How the log and the record are written.
+    pub io: IoMode,
     /// How many threads serve clients, if not as many as suit this machine.
     pub client_threads: Option<NonZero<u8>>,
     /// Leaves it to the scheduler alone where threads run.
@@ -64,11 +67,12 @@ pub struct Server {
     handle: Handle,
     address: SocketAddr,
     boot_id: u64,
+    io: IoInUse,
 }
 
 impl Server {
     pub async fn start(options: Options) -> Result<Self, StartError> {
-        let Options { config, data, peers, peer_listen, listen, http, security, client_threads, roam } =
+        let Options { config, data, peers, peer_listen, listen, http, security, io, client_threads, roam } =
             options;
         assert_eq!(peers.len(), usize::from(config.cluster.replicas));
         let open_files = raise_open_file_limit();
@@ -92,6 +96,9 @@ impl Server {
         let boot_id = replica.boot_id();
 
         let handle = Handle::default();
+        let inbox = handle.clone();
+        let (writer, io) =
+            Writer::start(disk.clone(), io, &runtimes.live, move |done| inbox.send(Input::Done(done)))?;
         let connections = rpc::Connections::within(open_files);
         let monitor = Monitor::new(config.clone(), handle.clone(), security.clone(), connections.clone());
         let house = rpc::House::new(
@@ -117,8 +124,8 @@ impl Server {
         spawn_warmers()?;
         spawn_janitor(disk, config.tuning.reserve_bytes)?;
         crate::heap::spawn_trimmer(handle.clone(), connections)?;
-        Driver::new(replica, clock, handle.clone(), links, replies).spawn(&live)?;
-        Ok(Self { handle, address, boot_id })
+        Driver::new(replica, clock, handle.clone(), links, replies, writer).spawn(&live)?;
+        Ok(Self { handle, address, boot_id, io })
     }
 
     pub fn handle(&self) -> Handle {
@@ -128,6 +135,11 @@ impl Server {
     /// The random number that tells this start of the replica from every other.
     pub fn boot_id(&self) -> u64 {
         self.boot_id
+    }
+
+    /// How it writes the log and the record.
+    pub fn io(&self) -> &IoInUse {
+        &self.io
     }
 
     /// Where clients connect.

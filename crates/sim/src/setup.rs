@@ -27,6 +27,8 @@ pub struct Setup {
     pub disk_latency: Duration,
     /// What each block that is read or written adds to that.
     pub block_time: Duration,
+    /// Whether each extent of a write is flushed and fails by itself, as on an io_uring. Otherwise all share a flush.
+    pub separate_flushes: bool,
     /// How fast a machine can send. If this is set, its messages queue, and stay in order on each link.
     pub link_bytes_per_second: Option<u64>,
     /// The share of messages that are encoded and decoded on their way.
@@ -46,6 +48,7 @@ impl Setup {
             site_latency: Duration::ZERO,
             disk_latency: micros(200),
             block_time: BLOCK_TIME,
+            separate_flushes: false,
             link_bytes_per_second: None,
             encoded: 1.0,
             trace: Trace::OnFailure,
@@ -109,6 +112,8 @@ impl Setup {
             site_latency: Duration::ZERO,
             disk_latency: dice.span(micros(30), millis(2)),
             block_time: BLOCK_TIME,
+            // Not drawn from the dice either.
+            separate_flushes: seed % 2 == 1,
             link_bytes_per_second: None,
             encoded: dice.of(&[0.02, 0.02, 0.1, 1.0]),
             trace: Trace::Off,

@@ -6,7 +6,7 @@
 //! it, so a read gives either the right bytes or a [`Damage`] that says exactly what to fetch. What
 //! one replica knows about itself is in its [`record`].
 //!
-//! All calls block. The replica makes them from jobs, never from its own loop. `docs/format.md` has
+//! All calls block. The replica makes them from jobs, or asks for a [`DurableWrite`]. `docs/format.md` has
 //! the bytes.
 
 mod address;
@@ -14,6 +14,7 @@ mod batch;
 mod block;
 mod cache;
 mod disk;
+mod durable_write;
 mod entry;
 mod geometry;
 mod lineage;
@@ -28,6 +29,7 @@ pub use address::{Address, FileName, VolumeKind, VolumeName};
 pub use batch::{Batch, BatchWriter, MAX_BATCH_BLOCKS};
 pub use block::{BLOCK_SIZE, BODY_SIZE, Block, BlockRef, Damage, FORMAT_VERSION, Fault, Flaw};
 pub use disk::Disk;
+pub use durable_write::{DurableWrite, Extent};
 pub use entry::{LogBlock, RawEntry, Stamp};
 pub use geometry::{ClusterId, Geometry, LedgerId};
 pub use lineage::Lineage;

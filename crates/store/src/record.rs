@@ -15,7 +15,7 @@ use std::io;
 use bytes::Bytes;
 use mendlog_base::Hash;
 
-use crate::{BLOCK_SIZE, Disk, FORMAT_VERSION, FileName};
+use crate::{BLOCK_SIZE, Disk, DurableWrite, Extent, FORMAT_VERSION, FileName};
 
 const SECTOR_SIZE: usize = 512;
 const SECTORS: usize = BLOCK_SIZE / SECTOR_SIZE;
@@ -106,15 +106,33 @@ impl Writer {
         };
         pairs.sort_by_key(|&pair| !self.bad[pair]);
         for pair in pairs {
-            self.bad[pair] = true;
-            for slot in [2 * pair, 2 * pair + 1] {
-                disk.write(SLOTS[slot].0, SLOTS[slot].1, &[self.encode(slot, contents)])?;
-            }
-            disk.flush(SLOTS[2 * pair].0)?;
+            self.begin_pair(pair, contents).perform(disk)?;
             self.bad[pair] = false;
         }
         self.next = self.next.wrapping_add(1);
         Ok(())
+    }
+
+    /// Begins a record of [`Change::Growth`], which takes a single write. The caller makes that write, and calls
+    /// [`end_growth`](Self::end_growth) if it succeeds. Otherwise the same record must be written again.
+    pub fn begin_growth(&mut self, contents: &[u8]) -> DurableWrite {
+        self.begin_pair(turn(self.next), contents)
+    }
+
+    /// Notes that the write from [`begin_growth`](Self::begin_growth) is durable.
+    pub fn end_growth(&mut self) {
+        self.bad[turn(self.next)] = false;
+        self.next = self.next.wrapping_add(1);
+    }
+
+    /// The write of both twins of a pair, which counts as bad until that has succeeded.
+    fn begin_pair(&mut self, pair: usize, contents: &[u8]) -> DurableWrite {
+        self.bad[pair] = true;
+        let extent = |slot: usize| {
+            let (file, first_block) = SLOTS[slot];
+            Extent { file, first_block, blocks: vec![self.encode(slot, contents)] }
+        };
+        DurableWrite { extents: vec![extent(2 * pair), extent(2 * pair + 1)] }
     }
 
     /// Reads the slots back, and notes which pairs have gone bad. Only its own directory's copies count as intact.

@@ -8,8 +8,8 @@ use bytes::Bytes;
 
 use crate::cache::Cache;
 use crate::{
-    Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, Flaw, Geometry, LedgerId, VolumeKind,
-    VolumeName,
+    Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, DurableWrite, Extent, Flaw, Geometry,
+    LedgerId, VolumeKind, VolumeName,
 };
 
 /// The most blocks in one call to the disk.
@@ -224,20 +224,23 @@ impl Store {
     }
 
     pub(crate) fn write_unflushed(&self, blocks: &[Block]) -> io::Result<()> {
+        self.plan_write(blocks).write_unflushed(self.disk())
+    }
+
+    /// Says where some blocks go, for the caller to write them. They count as [written](Self::written_bytes).
+    pub fn plan_write(&self, blocks: &[Block]) -> DurableWrite {
         self.0.written.fetch_add((blocks.len() * BLOCK_SIZE) as u64, Ordering::Relaxed);
+        let mut extents = Vec::new();
         for mut run in blocks.chunk_by(|a, b| is_next(a.address(), b.address())) {
             while let Some(first) = run.first() {
-                let (file, offset) = self.0.geometry.place(first.address());
+                let (file, first_block) = self.0.geometry.place(first.address());
                 let (now, later) = run.split_at(run.len().min(self.stride_from(first.address())));
-                self.0.disk.write(
-                    file,
-                    offset,
-                    &now.iter().map(|block| block.bytes().clone()).collect::<Vec<_>>(),
-                )?;
+                let blocks = now.iter().map(|block| block.bytes().clone()).collect();
+                extents.push(Extent { file, first_block, blocks });
                 run = later;
             }
         }
-        Ok(())
+        DurableWrite { extents }
     }
 
     pub fn cached(&self, name: BlockRef) -> Option<Block> {

@@ -75,8 +75,8 @@ pub async fn run(args: Args) -> Result {
     let server = Server::start(options).await.map_err(|error| explain(&args, &cluster, error))?;
     let (version, listen) = (env!("CARGO_PKG_VERSION"), server.address());
     let (replica, http, tls) = (args.member.replica, args.http, !args.security.insecure);
-    let boot_id = server.boot_id();
-    tracing::info!(cluster = cluster.name, replica, %listen, http, tls, version, boot_id, "started");
+    let (boot_id, io) = (server.boot_id(), server.io().to_string());
+    tracing::info!(cluster = cluster.name, replica, %listen, http, tls, version, boot_id, io, "started");
 
     tokio::select! {
         () = stop => {}
@@ -106,6 +106,7 @@ impl Args {
             peer_listen,
             listen: self.listen.clone(),
             http: self.http.clone(),
+            io: self.tuning.io(),
             client_threads: self.tuning.client_threads,
             roam: self.tuning.roam,
             security: self.security.open(&self.member)?,

@@ -10,7 +10,7 @@ use mendlog_server::FileDisk;
 use mendlog_store::{BLOCK_SIZE, Disk, FileName, VolumeKind, VolumeName};
 use tempfile::TempDir;
 
-use crate::cluster::{Cluster, eventually};
+use crate::cluster::{Cluster, Ran, eventually};
 use crate::load::Load;
 use crate::volatile_storage::VolatileStorage;
 
@@ -128,12 +128,33 @@ fn a_read_comes_from_the_medium_and_not_from_the_page_cache() {
     });
 }
 
+/// How the replicas of a test write their logs and records.
+#[derive(Clone, Copy, PartialEq)]
+enum Io {
+    /// As they choose, which is with io_uring if this machine allows it.
+    Uring,
+    /// On a thread, because the kernel refuses them io_uring.
+    Fallback,
+}
+
 /// Runs an asynchronous test in which every process uses volatile storage.
-fn with_replicas(test: impl AsyncFnOnce(&VolatileStorage) + Send) {
+fn with_replicas(io: Io, test: impl AsyncFnOnce(&VolatileStorage) + Send) {
+    let expects_ring = io == Io::Uring && machine_has_io_uring();
     VolatileStorage::run(|storage| {
+        if io == Io::Fallback {
+            storage.forbid_io_uring();
+        }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         runtime.block_on(test(storage));
+        assert_eq!(storage.ring_writes() > 0, expects_ring, "the wrong kind of I/O was tested");
     });
+}
+
+/// A kernel that allows io_uring gets as far as finding that the call has no parameters.
+fn machine_has_io_uring() -> bool {
+    // SAFETY: the kernel checks the pointer.
+    unsafe { libc::syscall(libc::SYS_io_uring_setup, 1_usize, std::ptr::null_mut::<u8>()) };
+    std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
 }
 
 fn cut_power_to_all(storage: &VolatileStorage, cluster: &mut Cluster) {
@@ -143,7 +164,16 @@ fn cut_power_to_all(storage: &VolatileStorage, cluster: &mut Cluster) {
 
 #[test]
 fn a_power_cut_of_every_replica_loses_no_acknowledged_payment() {
-    with_replicas(async |storage| {
+    cut_power_under_load(Io::Fallback);
+}
+
+#[test]
+fn a_power_cut_of_every_replica_loses_no_acknowledged_payment_on_io_uring() {
+    cut_power_under_load(Io::Uring);
+}
+
+fn cut_power_under_load(io: Io) {
+    with_replicas(io, async |storage| {
         for replicas in [1, 6] {
             let mut cluster = Cluster::formatted(replicas);
             cut_power_to_all(storage, &mut cluster);
@@ -165,11 +195,20 @@ fn a_power_cut_of_every_replica_loses_no_acknowledged_payment() {
 
 #[test]
 fn failing_flushes_and_then_a_power_cut_lose_no_acknowledged_payment() {
+    fail_flushes_and_cut_power(Io::Fallback);
+}
+
+#[test]
+fn failing_flushes_and_then_a_power_cut_lose_no_acknowledged_payment_on_io_uring() {
+    fail_flushes_and_cut_power(Io::Uring);
+}
+
+fn fail_flushes_and_cut_power(io: Io) {
     /// Seldom enough for payments to get through. It is odd, so that it strikes the log and the record in turn.
     const FAILURE_PERIOD: u32 = 23;
     const FAILURES: u32 = 10;
 
-    with_replicas(async |storage| {
+    with_replicas(io, async |storage| {
         for replicas in [1, 3] {
             let mut cluster = Cluster::of(replicas).await;
             let load = Load::start(&cluster).await;
@@ -191,5 +230,27 @@ fn failing_flushes_and_then_a_power_cut_lose_no_acknowledged_payment() {
             load.assert_goes_on().await;
             load.assert_nothing_lost(&mut cluster).await;
         }
+    });
+}
+
+#[test]
+fn the_kind_of_io_can_be_chosen_and_a_fallback_is_logged() {
+    with_replicas(Io::Fallback, async |_| {
+        let mut cluster = Cluster::formatted(1);
+        Ran::of(cluster.start_command(0).env("MENDLOG_IO", "uring"))
+            .assert_fails(1, "io_uring is unavailable");
+
+        cluster.start([0]).settle().await;
+        assert!(cluster.log(0).contains("thread, since io_uring is unavailable"), "{}", cluster.log(0));
+    });
+    VolatileStorage::run(|storage| {
+        let mut cluster = Cluster::formatted(1);
+        cluster.flags = Box::new(|_| ["--insecure", "--io", "thread"].map(String::from).into());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async {
+            cluster.start([0]).settle().await;
+            Load::start(&cluster).await.assert_nothing_lost(&mut cluster).await;
+        });
+        assert_eq!(storage.ring_writes(), 0);
     });
 }

@@ -12,8 +12,12 @@
 //! - A directory's entries reach the medium when the directory is flushed.
 //! - A flush that fails drops the writes that it covered, and the next flush succeeds, as on Linux.
 //!
-//! A way of writing that is not modelled here, such as `mmap` or `io_uring`, never reaches the medium. So code
+//! Writes on an io_uring follow the same rules, and count from when they are submitted: see [`uring`].
+//!
+//! A way of writing that is not modelled here, such as `mmap`, never reaches the medium. So code
 //! that starts to use one fails the tests until the model has been taught about it.
+
+mod uring;
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -29,7 +33,9 @@ use std::thread;
 use parking_lot::Mutex;
 
 /// The system calls that go to the supervisor. Sockets use none of them, and so run at full speed.
-const INTERCEPTED: [libc::c_long; 9] = [
+const INTERCEPTED: [libc::c_long; 11] = [
+    libc::SYS_io_uring_setup,
+    libc::SYS_io_uring_enter,
     libc::SYS_pwrite64,
     libc::SYS_pwritev,
     libc::SYS_pwritev2,
@@ -85,6 +91,16 @@ impl VolatileStorage {
         self.0.lock().flushes_before_failure = None;
     }
 
+    /// Has the kernel refuse io_uring from now on, as it does in many containers.
+    pub fn forbid_io_uring(&self) {
+        self.0.lock().forbids_io_uring = true;
+    }
+
+    /// How many writes have been submitted on an io_uring so far.
+    pub fn ring_writes(&self) -> u32 {
+        self.0.lock().ring_writes
+    }
+
     /// How many flushes have failed so far.
     pub fn failed_flushes(&self) -> u32 {
         self.0.lock().failed_flushes
@@ -130,6 +146,8 @@ struct Model {
     flushes_before_failure: Option<u32>,
     failure_period: u32,
     failed_flushes: u32,
+    forbids_io_uring: bool,
+    ring_writes: u32,
 }
 
 struct FileState {
@@ -158,6 +176,14 @@ enum Handled {
 
 impl Model {
     fn handle(&mut self, call: &SystemCall) -> io::Result<Handled> {
+        match call.number() {
+            libc::SYS_io_uring_setup if self.forbids_io_uring => {
+                return Err(io::Error::from_raw_os_error(libc::EPERM));
+            }
+            libc::SYS_io_uring_setup => return Ok(Handled::ByKernel),
+            libc::SYS_io_uring_enter => return self.submit(call),
+            _ => {}
+        }
         let Ok(metadata) = fs::metadata(call.path()) else { return Ok(Handled::ByKernel) };
         let inode = Inode::of(&metadata);
         match call.number() {
@@ -187,18 +213,32 @@ impl Model {
     fn write(&mut self, call: &SystemCall) -> io::Result<Handled> {
         let Some(write) = call.to_write()? else { return Ok(Handled::ByKernel) };
         let length = write.bytes.len();
-        let is_synchronous = call.is_synchronous()?;
+        self.make_write(&call.path(), write, call.is_synchronous()?)?;
+        Ok(Handled::Returns(length))
+    }
+
+    /// Makes the writes that are waiting in an io_uring's queue. The kernel then repeats those that succeeded.
+    fn submit(&mut self, call: &SystemCall) -> io::Result<Handled> {
+        uring::Queue::of(call)?.for_each_write(|write| {
+            self.ring_writes += 1;
+            let Some(bytes) = write.to_write()? else { return Err(io::ErrorKind::InvalidInput.into()) };
+            self.make_write(&write.path(), bytes, write.is_synchronous()?)
+        });
+        Ok(Handled::ByKernel)
+    }
+
+    fn make_write(&mut self, path: &Path, write: Write, is_synchronous: bool) -> io::Result<()> {
         if is_synchronous && self.next_flush_fails() {
             return Err(io::Error::from_raw_os_error(libc::EIO));
         }
-        let file = self.file(&call.path())?;
+        let file = self.file(path)?;
         file.cache.write_all_at(&write.bytes, write.offset as u64)?;
         if is_synchronous {
             write.apply_to(&mut file.medium);
         }
         // Even a synchronous write is kept here, so that a flush does not put an earlier write over it.
         file.unflushed.push(write);
-        Ok(Handled::Returns(length))
+        Ok(())
     }
 
     fn next_flush_fails(&mut self) -> bool {
@@ -286,7 +326,7 @@ impl Write {
     }
 }
 
-/// A call that is waiting for the supervisor. The first argument of each intercepted call is a descriptor.
+/// A call that is waiting for the supervisor. Its first argument is a descriptor, unless it sets up a ring.
 struct SystemCall(libc::seccomp_notif);
 
 impl SystemCall {
@@ -317,7 +357,8 @@ impl SystemCall {
     }
 
     fn is_synchronous(&self) -> io::Result<bool> {
-        let call_flags = if self.number() == libc::SYS_pwritev2 { self.argument(5) as i32 } else { 0 };
+        let has_flags = [libc::SYS_pwritev2, libc::SYS_io_uring_enter].contains(&self.number());
+        let call_flags = if has_flags { self.argument(5) as i32 } else { 0 };
         // `O_SYNC` includes the bit of `O_DSYNC`.
         Ok(call_flags & (libc::RWF_DSYNC | libc::RWF_SYNC) != 0 || self.open_flags()? & libc::O_DSYNC != 0)
     }
@@ -334,7 +375,7 @@ impl SystemCall {
             memory.read_exact_at(&mut bytes, address).map(|()| bytes)
         };
         let mut bytes = Vec::new();
-        if self.number() == libc::SYS_pwrite64 {
+        if [libc::SYS_pwrite64, libc::SYS_io_uring_enter].contains(&self.number()) {
             bytes = read(self.argument(1), self.argument(2))?;
         } else {
             let iovecs = read(self.argument(1), self.argument(2) * size_of::<libc::iovec>() as u64)?;

@@ -38,7 +38,7 @@ use walk::walk_durably;
 pub(crate) use walk::{Walked, last_block, walk_back};
 
 use crate::context::Context;
-use crate::job::Finished;
+use crate::job::{Finished, Purpose};
 use crate::record::State;
 use crate::{Lane, Note};
 
@@ -379,13 +379,14 @@ impl Log {
         }
         self.writing = true;
         let first = &self.recent[self.written];
-        let fills_hole = !first.extends;
-        let after_failure = self.failed;
         self.writing_end = first.batch.start() + blocks.len() as u64;
+        if first.extends {
+            return cx.write(cx.store.plan_write(&blocks), Purpose::Append(hashes));
+        }
+        // Filling a hole reads what is there first, and may save a copy, so it is a job.
+        let after_failure = self.failed;
         cx.run(Lane::Log, "append", move |store| {
-            let written =
-                if fills_hole { store.repair(&blocks, after_failure) } else { store.write(&blocks) };
-            Finished::Appended(written.map(|()| hashes))
+            Finished::Appended(store.repair(&blocks, after_failure).map(|()| hashes))
         });
     }
 

@@ -12,7 +12,7 @@ use mendlog_vsr::Durable;
 
 use super::{Record, State, Terms};
 use crate::context::Context;
-use crate::job::Finished;
+use crate::job::{Finished, Purpose};
 use crate::log::Log;
 use crate::{Lane, Note, ScrubReport};
 
@@ -118,6 +118,11 @@ impl Recorder {
         self.attempt = Some((state, change));
         self.busy = true;
         let record = Record { state, ..self.durable.clone() };
+        if change == Change::Growth {
+            let data = writer.begin_growth(&borsh::to_vec(&record).expect("a record can be encoded"));
+            return cx.write(data, Purpose::Record(writer));
+        }
+        // Any other record takes several writes, one after another, so it is a job.
         cx.run(Lane::Record, "write record", move |store| {
             let result = record.write(store.disk(), &mut writer, change);
             Finished::RecordWritten(writer, result)

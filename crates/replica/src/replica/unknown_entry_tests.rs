@@ -22,8 +22,13 @@ fn run_for_a_second(replica: &mut Replica) {
         let (now, mut effects) = (Now { instant, wall: Timestamp(instant.0) }, Vec::new());
         replica.poll(now, &mut effects);
         for effect in effects {
-            if let Effect::Run(job) = effect {
-                replica.finish(now, job.run());
+            match effect {
+                Effect::Run(job) => replica.finish(now, job.run()),
+                Effect::Write(write) => {
+                    let result = write.data().perform(replica.cx.store.disk());
+                    replica.finish(now, write.finish(result));
+                }
+                _ => {}
             }
         }
     }

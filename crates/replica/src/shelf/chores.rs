@@ -59,11 +59,10 @@ impl Chores {
             .map(|(&number, _)| number);
         for number in numbers.collect::<Vec<_>>() {
             let Some((kind, stepper)) = self.running.get_mut(&number) else { continue };
-            // A merge's step reads as much as it writes.
-            let (allowance, bytes, cost) = match kind {
-                ChoreKind::Chapter | ChoreKind::Roster => (&mut budget.chapters, step_bytes, step_bytes),
-                ChoreKind::Merge => (&mut budget.merges, 2 * step_bytes, step_bytes / merges),
-                ChoreKind::Checkpoint => (&mut budget.snapshots, step_bytes, step_bytes),
+            let (allowance, cost) = match kind {
+                ChoreKind::Chapter | ChoreKind::Roster => (&mut budget.chapters, step_bytes),
+                ChoreKind::Merge => (&mut budget.merges, step_bytes / merges),
+                ChoreKind::Checkpoint => (&mut budget.snapshots, step_bytes),
             };
             let cost = cost >> (2 * books.backlog()).min(8);
             if stepper.is_ready(cx, mender) && allowance.spend(cx, cost) {
@@ -74,8 +73,7 @@ impl Chores {
                     ChoreKind::Checkpoint => "checkpoint",
                 };
                 self.last = number;
-                let pace = allowance.pace(bytes, cost);
-                stepper.step(cx, name, edition, pace, move |stepped| BooksFinished::Chore(number, stepped));
+                stepper.step(cx, name, edition, move |stepped| BooksFinished::Chore(number, stepped));
             }
         }
     }

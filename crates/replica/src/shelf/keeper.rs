@@ -155,7 +155,7 @@ impl Keeper {
                 cx.wake = cx.now;
             }
             Stage::Opening(opening) if opening.is_ready(cx, mender) => {
-                opening.step(cx, "open books", edition, None, BooksFinished::Opening);
+                opening.step(cx, "open books", edition, BooksFinished::Opening);
             }
             Stage::Open(open) => {
                 open.pipeline.poll(cx, log, mender, need);
@@ -325,7 +325,7 @@ impl Keeper {
             open.hashing = Some(Stepper::new(open.books.state_hash()));
         }
         if let Some(hashing) = open.hashing.as_mut().filter(|hashing| hashing.is_ready(cx, mender)) {
-            hashing.step(cx, "hash state", self.edition, None, BooksFinished::Hashing);
+            hashing.step(cx, "hash state", self.edition, BooksFinished::Hashing);
         }
     }
 }

@@ -38,7 +38,6 @@ impl<T: 'static> Stepper<T> {
         cx: &mut Context,
         name: &'static str,
         edition: Edition,
-        pace: Option<f64>,
         wrap: impl FnOnce(Stepped<T>) -> BooksFinished + Send + 'static,
     ) {
         let mut work = self.work.take().expect("it was ready");
@@ -50,7 +49,7 @@ impl<T: 'static> Stepper<T> {
             };
             Finished::Books(edition, wrap(stepped))
         });
-        cx.effects.push(Effect::Run(job.paced(pace)));
+        cx.effects.push(Effect::Run(job));
     }
 
     pub fn on_stepped(

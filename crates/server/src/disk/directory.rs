@@ -5,12 +5,16 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, RenameFlags, StatxFlags};
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, RenameFlags, ResolveFlags, StatxFlags};
 use rustix::io::Errno;
+
+/// How long to wait for a dead process's asynchronous writes. They end in milliseconds unless the disk is stalled.
+const ASYNC_WRITES_WAIT: Duration = Duration::from_secs(30);
+const ASYNC_WRITES_POLL: Duration = Duration::from_millis(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum DirectoryError {
@@ -59,12 +63,34 @@ impl Directory {
     fn lock(self, try_lock: fn(&File) -> Result<(), TryLockError>) -> Result<Self, DirectoryError> {
         for _ in 0..25 {
             match try_lock(&self.0) {
-                Ok(()) => return Ok(self),
+                Ok(()) => return self.wait_for_async_writes(),
                 Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(20)),
                 Err(TryLockError::Error(error)) => return Err(error.into()),
             }
         }
         Err(DirectoryError::InUse)
+    }
+
+    /// Takes a second lock, which lasts as long as the file that is returned is open anywhere.
+    ///
+    /// A write on an io_uring can outlive its process, and so the lock on the directory. If it landed after the next
+    /// process had started, it could undo a later write. So a ring holds this lock, and the next process waits for it.
+    pub fn lock_for_async_writes(&self) -> io::Result<File> {
+        let file = self.open(".", OFlags::RDONLY | OFlags::DIRECTORY)?;
+        record_lock(&file, libc::F_OFD_SETLK, libc::F_RDLCK)?;
+        Ok(file)
+    }
+
+    fn wait_for_async_writes(self) -> Result<Self, DirectoryError> {
+        let deadline = Instant::now() + ASYNC_WRITES_WAIT;
+        // Where this kind of lock does not work, nobody has had a ring.
+        while record_lock(&self.0, libc::F_OFD_GETLK, libc::F_WRLCK).is_ok_and(|held| held != libc::F_UNLCK) {
+            if Instant::now() > deadline {
+                return Err(DirectoryError::InUse);
+            }
+            std::thread::sleep(ASYNC_WRITES_POLL);
+        }
+        Ok(self)
     }
 
     /// All that is in it, but for what an empty file system has.
@@ -87,6 +113,24 @@ impl Directory {
             Err(Errno::NOENT) => Ok(None),
             found => Ok(Some(found?)),
         }
+    }
+
+    /// Whether the kernel can look a name up without blocking.
+    pub fn has_cached_lookups(&self) -> bool {
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
+        matches!(
+            rustix::fs::openat2(self, ".", flags, Mode::empty(), ResolveFlags::CACHED),
+            Ok(_) | Err(Errno::AGAIN)
+        )
+    }
+
+    /// It never blocks. `None` if there is no such file, or if the kernel's caches do not have the answer.
+    pub fn cached_inode_and_length(&self, name: &str) -> Option<(u64, u64)> {
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
+        let file = rustix::fs::openat2(self, name, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let stat = rustix::fs::statx(file, "", flags, StatxFlags::INO | StatxFlags::SIZE).ok()?;
+        Some((stat.stx_ino, stat.stx_size))
     }
 
     /// Whether a symbolic link has this name.
@@ -121,6 +165,17 @@ impl Directory {
     pub fn free_bytes(&self) -> io::Result<u64> {
         let space = rustix::fs::fstatvfs(self)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+}
+
+/// Takes or tests an `fcntl` lock on a whole file. A test gives the kind of lock that is in the way, or `F_UNLCK`.
+fn record_lock(file: &File, command: libc::c_int, kind: libc::c_int) -> io::Result<libc::c_int> {
+    let mut lock =
+        libc::flock { l_type: kind as _, l_whence: libc::SEEK_SET as _, l_start: 0, l_len: 0, l_pid: 0 };
+    // SAFETY: the descriptor is open, and both commands take a pointer to a `flock`, which outlives the call.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) } {
+        0 => Ok(lock.l_type.into()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

@@ -3,17 +3,21 @@
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::num::NonZero;
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{BufMut, Bytes};
-use mendlog_store::{BLOCK_SIZE, FileName};
+use mendlog_store::{BLOCK_SIZE, Extent, FileName};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, OFlags};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::directory::Directory;
-use super::{gait, runway};
+use super::runway;
+
+/// Volumes are written in pieces of this many blocks, so that a commit never queues behind more at the device.
+const VOLUME_PIECE_BLOCKS: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
@@ -99,9 +103,7 @@ impl OpenFile {
         let mut filled = 0;
         // A piece of a block can only be the end of the file, and direct I/O could not go on from there.
         while filled < buffer.len() && filled.is_multiple_of(BLOCK_SIZE) {
-            let size = gait::read_size().min(buffer.len() - filled);
-            let piece = &mut buffer[filled..][..size];
-            match gait::step(size, || self.file.read_at(piece, start + filled as u64)) {
+            match self.file.read_at(&mut buffer[filled..], start + filled as u64) {
                 Ok(0) => break,
                 Ok(length) => filled += length,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -117,11 +119,9 @@ impl OpenFile {
             Pattern::Log { length } => self.append(start, blocks, length),
             Pattern::Record { cached } => cached.write_all_at(&blocks.concat(), start),
             Pattern::Volume => {
-                let size = gait::write_size();
-                let mut pieces = blocks.chunks(size / BLOCK_SIZE).zip((start..).step_by(size));
-                pieces.try_for_each(|(piece, start)| {
-                    gait::step(piece.len() * BLOCK_SIZE, || self.write_padded(start, piece, 0))
-                })
+                let starts = (start..).step_by(VOLUME_PIECE_BLOCKS * BLOCK_SIZE);
+                let mut pieces = blocks.chunks(VOLUME_PIECE_BLOCKS).zip(starts);
+                pieces.try_for_each(|(piece, start)| self.write_padded(start, piece, 0))
             }
         }
     }
@@ -166,21 +166,82 @@ impl OpenFile {
     }
 }
 
+/// A file that the [ring](super::ring) may write: its name is durable, and it is open for direct I/O.
+///
+/// It has a descriptor of its own, because the kernel reports a failed write-back once to each.
+pub struct RingFile {
+    file: File,
+    name: FileName,
+    path: String,
+    inode: u64,
+}
+
+impl RingFile {
+    /// Opens `source` again, or brings `earlier` up to date if it is that file. `None` if the ring may not write it.
+    pub fn open(
+        directory: &Directory,
+        name: FileName,
+        source: &OpenFile,
+        earlier: Option<Self>,
+    ) -> Option<Self> {
+        if !source.name_is_durable.load(Ordering::Acquire) {
+            return None;
+        }
+        let path = name.to_string();
+        let file = match earlier.filter(|earlier| (earlier.name, earlier.inode) == (name, source.inode)) {
+            Some(earlier) => earlier.file,
+            None => {
+                let file = directory.open(&path, OFlags::WRONLY | OFlags::DIRECT).ok()?;
+                (file.metadata().ok()?.ino() == source.inode).then_some(file)?
+            }
+        };
+        Some(Self { file, name, path, inode: source.inode })
+    }
+
+    pub fn name(&self) -> FileName {
+        self.name
+    }
+
+    /// Whether it is certain that the file still has its name, and that these extents lie within it. It never blocks.
+    ///
+    /// Zeros are only written past the end of a file, so they cannot land on a write that passes this test.
+    pub fn holds(&self, directory: &Directory, extents: &[Extent]) -> bool {
+        let Some((inode, length)) = directory.cached_inode_and_length(&self.path) else { return false };
+        let is_within = |extent: &Extent| {
+            let end = offset(extent.first_block.saturating_add(extent.blocks.len() as u64));
+            extent.file == self.name && end.is_ok_and(|end| end <= length)
+        };
+        inode == self.inode && extents.iter().all(is_within)
+    }
+}
+
+impl AsRawFd for RingFile {
+    fn as_raw_fd(&self) -> RawFd {
+        self.file.as_raw_fd()
+    }
+}
+
 fn offset(block: u64) -> io::Result<u64> {
     let bytes = block.checked_mul(BLOCK_SIZE as u64).filter(|&bytes| i64::try_from(bytes).is_ok());
     bytes.ok_or_else(|| io::ErrorKind::FileTooLarge.into())
 }
 
 /// Memory that is aligned as direct I/O requires.
-struct Pages(Vec<Page>);
+pub struct Pages(Vec<Page>);
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C, align(4096))]
 struct Page([u8; BLOCK_SIZE]);
 
 impl Pages {
-    fn zeroed(count: usize) -> io::Result<Self> {
+    pub fn zeroed(count: usize) -> io::Result<Self> {
         Page::new_vec_zeroed(count).map(Self).map_err(|_| io::ErrorKind::OutOfMemory.into())
+    }
+}
+
+impl AsMut<[u8]> for Pages {
+    fn as_mut(&mut self) -> &mut [u8] {
+        self.0.as_mut_bytes()
     }
 }
 

@@ -7,10 +7,11 @@
 mod ballast;
 mod directory;
 mod file;
-pub(crate) mod gait;
+mod ring;
 mod runway;
 mod spent;
 mod unflushed;
+mod writer;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -25,9 +26,11 @@ use parking_lot::Mutex;
 use ballast::Ballast;
 use directory::Directory;
 pub use directory::DirectoryError;
-use file::{Access, OpenFile};
+use file::{Access, OpenFile, RingFile};
 use spent::Spent;
 use unflushed::Unflushed;
+pub(crate) use writer::Writer;
+pub use writer::{IoInUse, IoMode};
 
 /// A full disk has tens of thousands of files, of which a few dozen are busy.
 const MAX_HANDLES: usize = 256;
@@ -94,6 +97,11 @@ impl FileDisk {
         let Ok(free) = self.directory.free_bytes() else { return };
         self.ballast.top_up(&self.directory, free, reserve_bytes).ok();
         self.spent.shed(&self.directory, free.saturating_sub(reserve_bytes));
+    }
+
+    /// Opens a file for the ring, if the ring may write it. `earlier` is used again if it is the same file.
+    fn open_for_ring(&self, name: FileName, earlier: Option<RingFile>) -> Option<RingFile> {
+        RingFile::open(&self.directory, name, &*self.find(name).ok()??, earlier)
     }
 
     /// The file that has this name now, if any does.

@@ -200,11 +200,9 @@ fn a_volume_that_is_still_open_when_it_is_removed_is_never_written_over() {
 }
 
 #[test]
-fn a_paced_write_is_all_there() {
+fn a_write_that_is_made_in_pieces_is_all_there() {
     let (_directory, disk) = disk();
     let blocks: Vec<_> = (0..100).map(block).collect();
-    gait::at(Some(1e8), || {
-        disk.write(VOLUME, 3, &blocks).unwrap();
-        assert_eq!(disk.read(VOLUME, 3, 200).unwrap(), blocks.concat());
-    });
+    disk.write(VOLUME, 3, &blocks).unwrap();
+    assert_eq!(disk.read(VOLUME, 3, 200).unwrap(), blocks.concat());
 }

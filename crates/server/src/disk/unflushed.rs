@@ -7,13 +7,17 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::mem::take;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, ThreadId};
 
 use mendlog_store::FileName;
 use parking_lot::Mutex;
 
 #[derive(Default)]
-pub struct Unflushed(Mutex<BTreeMap<FileName, Writers>>);
+pub struct Unflushed {
+    files: Mutex<BTreeMap<FileName, Writers>>,
+    failures: AtomicU64,
+}
 
 #[derive(Default, PartialEq)]
 struct Writers {
@@ -39,31 +43,37 @@ fn insert(threads: &mut Vec<ThreadId>, thread: ThreadId) {
 
 impl Unflushed {
     pub fn note_write(&self, file: FileName) {
-        insert(&mut self.0.lock().entry(file).or_default().waiting, thread::current().id());
+        insert(&mut self.files.lock().entry(file).or_default().waiting, thread::current().id());
     }
 
     pub fn has(&self, file: FileName) -> bool {
-        self.0.lock().get(&file).is_some_and(|writers| !writers.waiting.is_empty())
+        self.files.lock().get(&file).is_some_and(|writers| !writers.waiting.is_empty())
     }
 
-    /// The file was deleted or replaced by someone else.
+    /// How many flushes have failed, of any file.
+    pub fn failures(&self) -> u64 {
+        self.failures.load(Ordering::SeqCst)
+    }
+
+    /// The file was deleted or replaced by someone else, or a flush that was not made here has failed.
     pub fn lose(&self, file: FileName) {
-        self.0.lock().entry(file).and_modify(Writers::lose);
+        self.files.lock().entry(file).and_modify(Writers::lose);
     }
 
     /// The file was removed on purpose.
     pub fn forgive(&self, file: FileName) {
-        self.0.lock().remove(&file);
+        self.files.lock().remove(&file);
     }
 
     /// Runs a flush, and fails if it does or if the caller's writes were lost earlier.
     pub fn flush(&self, file: FileName, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let covered = self.0.lock().get_mut(&file).map(|writers| take(&mut writers.waiting));
+        let covered = self.files.lock().get_mut(&file).map(|writers| take(&mut writers.waiting));
         let result = flush();
 
-        let mut files = self.0.lock();
+        let mut files = self.files.lock();
         let writers = files.entry(file).or_default();
         if result.is_err() {
+            self.failures.fetch_add(1, Ordering::SeqCst);
             writers.waiting.extend(covered.unwrap_or_default());
             writers.lose();
         }
@@ -96,6 +106,6 @@ mod tests {
 
         unflushed.note_write(FILE);
         unflushed.flush(FILE, || Ok(())).unwrap();
-        assert!(unflushed.0.lock().is_empty());
+        assert!(unflushed.files.lock().is_empty());
     }
 }

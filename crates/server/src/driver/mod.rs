@@ -18,6 +18,7 @@ use mendlog_replica::{Effect, Now, Replica, Ticket};
 use tokio::runtime;
 use tokio::sync::oneshot;
 
+use crate::disk::Writer;
 use crate::peers::Links;
 use crate::rpc::{Replies, Waiter};
 use alarm::Alarm;
@@ -51,6 +52,7 @@ pub struct Driver {
     links: Links,
     replies: Replies,
     pools: Pools,
+    writer: Writer,
     notes: Notes,
     next_ticket: u64,
     waiters: HashMap<Ticket, Waiter>,
@@ -58,11 +60,19 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(replica: Replica, clock: Clock, inbox: Handle, links: Links, replies: Replies) -> Self {
+    pub fn new(
+        replica: Replica,
+        clock: Clock,
+        inbox: Handle,
+        links: Links,
+        replies: Replies,
+        writer: Writer,
+    ) -> Self {
         Self {
             replica,
             clock,
             pools: Pools::new(&inbox),
+            writer,
             inbox,
             links,
             replies,
@@ -130,6 +140,7 @@ impl Driver {
                     self.replies.push(waiter, reply);
                 }
                 Effect::Run(job) => self.pools.run(job),
+                Effect::Write(write) => self.writer.submit(write),
                 Effect::Note(note) => self.notes.log(&note),
             }
         }

@@ -12,7 +12,6 @@ use mendlog_replica::{Job, Lane};
 use parking_lot::Mutex;
 
 use super::{Handle, Input};
-use crate::disk::gait;
 use crate::threads::Urgency;
 
 fn width(lane: Lane) -> usize {
@@ -95,7 +94,7 @@ fn work(lane: Lane, queue: &Mutex<Queue>, inbox: &Handle) {
             inbox.send(Input::Done(done));
         }
         match job {
-            Some(job) => done = Some(gait::at(job.pace(), || job.run())),
+            Some(job) => done = Some(job.run()),
             None => thread::park(),
         }
     }

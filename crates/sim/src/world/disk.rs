@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use mendlog_store::{BLOCK_SIZE, Disk, FileName};
+use mendlog_store::{BLOCK_SIZE, Disk, DurableWrite, FileName};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::medium::{Medium, SECTOR_SIZE, Spot, is_record};
@@ -79,6 +79,18 @@ impl SimulatedDisk {
 
     pub fn drive(&self) -> MutexGuard<'_, Drive> {
         self.0.lock()
+    }
+
+    /// Makes a write as an io_uring does. Its extents become durable one by one in any order, and the failure of one
+    /// does not stop the others.
+    pub fn write_separately(&self, write: &DurableWrite) -> io::Result<()> {
+        let mut extents = write.extents.clone();
+        let mut result = Ok(());
+        while !extents.is_empty() {
+            let next = self.drive().dice.below(extents.len());
+            result = result.and(DurableWrite { extents: vec![extents.swap_remove(next)] }.perform(self));
+        }
+        result
     }
 
     fn begin(

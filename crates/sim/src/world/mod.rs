@@ -304,6 +304,13 @@ impl World {
                 self.reply(ticket, response);
             }
             Effect::Run(job) => self.hand_out(me, job),
+            Effect::Write(write) => {
+                let (disk, separately) = (self.machine(me).disk.clone(), self.setup.separate_flushes);
+                let job = write.into_job(move |data| {
+                    if separately { disk.write_separately(data) } else { data.perform(&*disk) }
+                });
+                self.hand_out(me, job);
+            }
             Effect::Note(note) => self.note(me, note),
         }
     }

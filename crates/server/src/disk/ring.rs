@@ -1,0 +1,271 @@
+//! Durable writes through an io_uring, made from a thread that must never block.
+//!
+//! Each extent is one direct write with `RWF_DSYNC`, so the kernel goes from the write to its flush without waking
+//! a thread of ours. The ring takes only the common case: a small write over existing space, in a file that is open
+//! and whose name is durable. It declines everything else, and the [writer](super::writer) then uses its thread.
+
+use std::io;
+use std::mem::ManuallyDrop;
+use std::os::fd::AsRawFd;
+
+use bytes::BufMut;
+use io_uring::{IoUring, Probe, opcode, types};
+use mendlog_store::{BLOCK_SIZE, DurableWrite};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use super::FileDisk;
+use super::file::{Pages, RingFile};
+
+/// The largest write that the ring takes. Its blocks are copied on the driver's thread, and a larger write gains
+/// too little from saving a wake-up to be worth that.
+const MAX_BLOCKS: usize = 64;
+/// The record has two copies, and an append within one file has one extent.
+const MAX_EXTENTS: u32 = 2;
+
+/// What became of a write that was offered to the ring.
+pub enum Outcome {
+    /// It is durable, or it has failed.
+    Finished(io::Result<()>),
+    /// It must be made again, whole, by blocking calls. None of it is still in flight.
+    Declined,
+    /// Likewise, and the ring must not be used again.
+    Broken(io::Error),
+}
+
+/// An io_uring that makes one durable write at a time.
+pub struct Ring {
+    ring: AsyncFd<IoUring>,
+    /// Never freed, so that the kernel cannot read freed memory even if a write's future is dropped.
+    buffer: ManuallyDrop<Pages>,
+}
+
+impl Ring {
+    /// Fails if the kernel forbids io_uring or lacks something that is needed. The ring belongs to the runtime on
+    /// which it is made.
+    pub fn new(disk: &FileDisk) -> io::Result<Self> {
+        let ring = IoUring::new(MAX_EXTENTS)?;
+        let mut probe = Probe::new();
+        ring.submitter().register_probe(&mut probe)?;
+        if !probe.is_supported(opcode::Write::CODE) || !disk.directory.has_cached_lookups() {
+            return Err(io::Error::other("it needs Linux 5.12 or later"));
+        }
+        // The kernel keeps a registered file open until the ring's last write has ended, even after a kill.
+        let lock = disk.directory.lock_for_async_writes()?;
+        ring.submitter().register_files(&[lock.as_raw_fd()])?;
+        // SAFETY: an `IoUring` keeps the same descriptor open until it is dropped, and nothing here replaces it.
+        let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
+        Ok(Self { ring, buffer: ManuallyDrop::new(Pages::zeroed(MAX_BLOCKS)?) })
+    }
+
+    /// Makes a write to `file`, if the ring can.
+    pub async fn write(&mut self, disk: &FileDisk, file: &RingFile, write: &DurableWrite) -> Outcome {
+        let is_small = write.blocks() <= MAX_BLOCKS && write.extents.len() <= MAX_EXTENTS as usize;
+        if !is_small || !file.holds(&disk.directory, &write.extents) {
+            return Outcome::Declined;
+        }
+        let failed_flushes = disk.unflushed.failures();
+        self.queue(file, write);
+        let (submitted, refusal) = self.submit(write.extents.len());
+        let mut results = Vec::with_capacity(submitted);
+        while results.len() < submitted {
+            results.push(self.next_completion().await);
+        }
+        if let Some(error) = refusal {
+            return Outcome::Broken(error);
+        }
+
+        let mut is_whole = true;
+        for (extent, result) in results {
+            match result {
+                Ok(bytes) => is_whole &= bytes == write.extents[extent].blocks.len() * BLOCK_SIZE,
+                Err(error) => {
+                    // The failure may have cost other threads their unflushed writes to this file.
+                    disk.unflushed.lose(file.name());
+                    return Outcome::of_error(error);
+                }
+            }
+        }
+        // Likewise another thread's failed flush may have cost us ours. And a file may be deleted at any time.
+        let is_undisturbed = disk.unflushed.failures() == failed_flushes;
+        let is_in_place = file.holds(&disk.directory, &write.extents);
+        if is_whole && is_undisturbed && is_in_place { Outcome::Finished(Ok(())) } else { Outcome::Declined }
+    }
+
+    fn queue(&mut self, file: &RingFile, write: &DurableWrite) {
+        let mut free = self.buffer.as_mut();
+        for (nth, extent) in write.extents.iter().enumerate() {
+            let (bytes, rest) = free.split_at_mut(extent.blocks.len() * BLOCK_SIZE);
+            free = rest;
+            let mut unfilled = &mut *bytes;
+            extent.blocks.iter().for_each(|block| unfilled.put_slice(block));
+            let entry = opcode::Write::new(types::Fd(file.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32)
+                .offset(extent.first_block * BLOCK_SIZE as u64)
+                .rw_flags(libc::RWF_DSYNC)
+                .build()
+                .user_data(nth as u64);
+            // SAFETY: the buffer is never freed, and is not touched again until this write has completed. The
+            // caller borrows the file for as long.
+            unsafe { self.ring.get_mut().submission().push(&entry) }
+                .expect("the last write has left the queue");
+        }
+    }
+
+    /// Gives how many of the queued entries the kernel took, and why it did not take the rest.
+    fn submit(&mut self, queued: usize) -> (usize, Option<io::Error>) {
+        loop {
+            let result = self.ring.get_ref().submit();
+            let waiting = self.ring.get_mut().submission().len();
+            match result {
+                _ if waiting == 0 => return (queued, None),
+                Ok(0) => return (queued - waiting, Some(io::ErrorKind::WriteZero.into())),
+                Err(error) if error.kind() != io::ErrorKind::Interrupted => {
+                    return (queued - waiting, Some(error));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The number of an extent, and how many of its bytes are durable.
+    async fn next_completion(&mut self) -> (usize, io::Result<usize>) {
+        loop {
+            if let Some(entry) = self.ring.get_mut().completion().next() {
+                let result = usize::try_from(entry.result())
+                    .map_err(|_| io::Error::from_raw_os_error(-entry.result()));
+                return (entry.user_data() as usize, result);
+            }
+            self.ring.readable().await.expect("the runtime is never shut down").clear_ready();
+        }
+    }
+}
+
+impl Outcome {
+    fn of_error(error: io::Error) -> Self {
+        match error.kind() {
+            // The blocking path can release ballast, and can wait.
+            io::ErrorKind::StorageFull | io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted => {
+                Self::Declined
+            }
+            // The file system does not take this kind of write.
+            io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported => Self::Broken(error),
+            _ => Self::Finished(Err(error)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::sync::atomic::{AtomicBool, Ordering};
+    use std::time::Duration;
+
+    use bytes::Bytes;
+    use futures::FutureExt;
+    use mendlog_store::{Disk, Extent, FileName};
+    use tempfile::TempDir;
+
+    use super::*;
+
+    const FILE: FileName = FileName::Record;
+
+    fn block(byte: u8) -> Bytes {
+        vec![byte; BLOCK_SIZE].into()
+    }
+
+    /// A write of one block at each of these places, filled with the place's number.
+    fn write_at(places: &[u8]) -> DurableWrite {
+        let extent =
+            |&place: &u8| Extent { file: FILE, first_block: place.into(), blocks: vec![block(place)] };
+        DurableWrite { extents: places.iter().map(extent).collect() }
+    }
+
+    /// A disk on which `FILE` has four blocks. `None` where io_uring or direct I/O is not to be had.
+    fn disk_with_ring() -> Option<(TempDir, FileDisk, Ring, RingFile)> {
+        let directory = TempDir::new().unwrap();
+        let disk = FileDisk::open(directory.path()).unwrap();
+        write_at(&[3]).perform(&disk).unwrap();
+        let ring = Ring::new(&disk).inspect_err(|error| eprintln!("skipped: {error}")).ok()?;
+        let file = disk.open_for_ring(FILE, None)?;
+        Some((directory, disk, ring, file))
+    }
+
+    #[tokio::test]
+    async fn it_writes_within_a_file_and_declines_to_extend_one() {
+        let Some((_directory, disk, mut ring, file)) = disk_with_ring() else { return };
+
+        // Any write may be declined, such as when a mount elsewhere on the machine disturbs the kernel's caches.
+        let mut attempts = 0;
+        while !matches!(ring.write(&disk, &file, &write_at(&[2, 1])).await, Outcome::Finished(Ok(()))) {
+            attempts += 1;
+            assert!(attempts < 10, "the ring takes no writes");
+        }
+        assert!(matches!(ring.write(&disk, &file, &write_at(&[4])).await, Outcome::Declined));
+
+        assert_eq!(disk.read(FILE, 0, 9).unwrap(), [0, 1, 2, 3].map(block).concat());
+    }
+
+    #[tokio::test]
+    async fn it_leaves_alone_a_file_that_has_been_replaced() {
+        let Some((directory, disk, mut ring, file)) = disk_with_ring() else { return };
+        let [path, old] = [&FILE.to_string(), "old"].map(|name| directory.path().join(name));
+        fs::rename(&path, &old).unwrap();
+        fs::copy(&old, &path).unwrap();
+
+        assert!(matches!(ring.write(&disk, &file, &write_at(&[1])).await, Outcome::Declined));
+
+        assert_eq!(fs::read(old).unwrap(), [0, 0, 0, 3].map(block).concat());
+    }
+
+    /// Runs `disturb` while a write is in flight, and checks that the write is not called durable.
+    async fn assert_declined_after(disturb: impl Fn(&TempDir, &FileDisk)) {
+        // A file system in memory may finish a write at once, and then there is nothing to test.
+        for _ in 0..100 {
+            let Some((directory, disk, mut ring, file)) = disk_with_ring() else { return };
+            let write = write_at(&[1]);
+            let mut in_flight = Box::pin(ring.write(&disk, &file, &write));
+            if (&mut in_flight).now_or_never().is_none() {
+                disturb(&directory, &disk);
+                return assert!(matches!(in_flight.await, Outcome::Declined));
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_write_whose_file_is_deleted_in_flight_is_not_called_durable() {
+        assert_declined_after(|directory, _| {
+            fs::remove_file(directory.path().join(FILE.to_string())).unwrap()
+        })
+        .await;
+    }
+
+    #[tokio::test]
+    async fn a_write_in_flight_during_another_threads_failed_flush_is_not_called_durable() {
+        assert_declined_after(|_, disk| drop(disk.unflushed.flush(FILE, || Err(io::Error::other("EIO")))))
+            .await;
+    }
+
+    #[test]
+    fn a_file_is_kept_from_the_ring_until_its_name_is_durable() {
+        let directory = TempDir::new().unwrap();
+        let disk = FileDisk::open(directory.path()).unwrap();
+        disk.write(FILE, 0, &[block(1)]).unwrap();
+        assert!(disk.open_for_ring(FILE, None).is_none());
+    }
+
+    #[tokio::test]
+    async fn a_directory_is_not_opened_again_until_its_last_ring_has_gone() {
+        let Some((directory, disk, ring, _file)) = disk_with_ring() else { return };
+        drop(disk);
+        let has_ring = AtomicBool::new(true);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                FileDisk::open(directory.path()).unwrap();
+                assert!(!has_ring.load(Ordering::SeqCst), "the ring could still be writing");
+            });
+            std::thread::sleep(Duration::from_millis(200));
+            has_ring.store(false, Ordering::SeqCst);
+            drop(ring);
+        });
+    }
+}

@@ -1,0 +1,157 @@
+//! Carries out the replica's durable writes: appends to the log, and the records that follow them.
+//!
+//! The writer is a task on the driver's thread, and makes one write at a time. It offers each to the
+//! [ring](super::ring), if there is one. Whatever the ring declines goes to one thread, which makes ordinary blocking
+//! calls to the [`FileDisk`]. So every rare case, such as a new file or a full disk, has only one implementation.
+
+use std::sync::{Arc, mpsc};
+use std::{fmt, io, thread};
+
+use mendlog_replica::{Done, Write};
+use mendlog_store::FileName;
+use tokio::runtime;
+use tokio::sync::{mpsc as async_mpsc, oneshot};
+
+use super::FileDisk;
+use super::file::RingFile;
+use super::ring::{Outcome, Ring};
+use crate::threads::Urgency;
+
+/// How the log and the record are to be written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IoMode {
+    /// Through io_uring if the kernel allows it, and otherwise on a thread.
+    Auto,
+    /// Through io_uring. The start fails if the kernel does not allow it.
+    Uring,
+    /// On a thread.
+    Thread,
+}
+
+/// What an [`IoMode`] came to on this machine.
+#[derive(Debug)]
+pub enum IoInUse {
+    Uring,
+    Thread,
+    /// A thread, because io_uring could not be set up.
+    Fallback(io::Error),
+}
+
+impl fmt::Display for IoInUse {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Uring => f.write_str("uring"),
+            Self::Thread => f.write_str("thread"),
+            Self::Fallback(error) => write!(f, "thread, since io_uring is unavailable: {error}"),
+        }
+    }
+}
+
+/// The driver's handle on the writer. The task and its thread end when this is dropped.
+pub struct Writer(async_mpsc::UnboundedSender<Write>);
+
+impl Writer {
+    /// Starts the task on `runtime`. It calls `on_done` there, once for each write.
+    pub fn start(
+        disk: Arc<FileDisk>,
+        mode: IoMode,
+        runtime: &runtime::Handle,
+        on_done: impl Fn(Done) + Send + 'static,
+    ) -> io::Result<(Self, IoInUse)> {
+        let _inside = runtime.enter();
+        let (ring, in_use) = match (mode != IoMode::Thread).then(|| Ring::new(&disk)) {
+            None => (None, IoInUse::Thread),
+            Some(Ok(ring)) => (Some(ring), IoInUse::Uring),
+            Some(Err(error)) if mode == IoMode::Auto => (None, IoInUse::Fallback(error)),
+            Some(Err(error)) => return Err(io::Error::other(format!("io_uring is unavailable: {error}"))),
+        };
+        let mut task = Task { thread: spawn_thread(disk.clone())?, disk, ring, files: RingFiles::default() };
+        let (sender, mut writes) = async_mpsc::unbounded_channel();
+        runtime.spawn(async move {
+            while let Some(write) = writes.recv().await {
+                let done = task.write(write).await;
+                on_done(done);
+            }
+        });
+        Ok((Self(sender), in_use))
+    }
+
+    /// Queues a write. It never blocks.
+    pub fn submit(&self, write: Write) {
+        self.0.send(write).expect("the task runs for as long as its handle lives");
+    }
+}
+
+struct Task {
+    disk: Arc<FileDisk>,
+    ring: Option<Ring>,
+    files: RingFiles,
+    thread: mpsc::Sender<BlockingWrite>,
+}
+
+/// The files that the ring may write. Opening and closing can block, so only the thread changes these.
+#[derive(Default)]
+struct RingFiles {
+    log: Option<RingFile>,
+    record: Option<RingFile>,
+}
+
+/// A write for the thread, which borrows the ring's files meanwhile if there is a ring.
+struct BlockingWrite {
+    write: Write,
+    files: Option<RingFiles>,
+    reply: oneshot::Sender<(Done, Option<RingFiles>)>,
+}
+
+impl Task {
+    async fn write(&mut self, write: Write) -> Done {
+        if let Some(ring) = &mut self.ring
+            && let Some(file) = self.files.slot(last_file(&write))
+        {
+            match ring.write(&self.disk, file, write.data()).await {
+                Outcome::Finished(result) => return write.finish(result),
+                Outcome::Declined => {}
+                Outcome::Broken(error) => {
+                    tracing::warn!(%error, "io_uring has failed; writing on a thread from now on");
+                    self.ring = None;
+                }
+            }
+        }
+        let (reply, replied) = oneshot::channel();
+        let files = self.ring.is_some().then(|| std::mem::take(&mut self.files));
+        self.thread.send(BlockingWrite { write, files, reply }).expect("the thread outlives the task");
+        let (done, files) = replied.await.expect("the thread answers every write");
+        if let Some(files) = files {
+            self.files = files;
+        }
+        done
+    }
+}
+
+impl RingFiles {
+    fn slot(&mut self, name: FileName) -> &mut Option<RingFile> {
+        if name == FileName::Record { &mut self.record } else { &mut self.log }
+    }
+}
+
+/// The file that the next write of this kind will most likely go to.
+fn last_file(write: &Write) -> FileName {
+    write.data().extents.last().expect("a write is never empty").file
+}
+
+fn spawn_thread(disk: Arc<FileDisk>) -> io::Result<mpsc::Sender<BlockingWrite>> {
+    let (sender, writes) = mpsc::channel();
+    thread::Builder::new().name("writer".into()).spawn(move || {
+        Urgency::Commit.declare();
+        for BlockingWrite { write, mut files, reply } in writes {
+            let result = write.data().perform(&*disk);
+            if let Some(files) = &mut files {
+                let name = last_file(&write);
+                let slot = files.slot(name);
+                *slot = disk.open_for_ring(name, slot.take());
+            }
+            reply.send((write.finish(result), files)).ok();
+        }
+    })?;
+    Ok(sender)
+}
