@@ -12,9 +12,13 @@ use crate::{Answer, Found, Query};
 /// The most entries in a page. An entry is under 500 bytes even as JSON, so a page is well under gRPC's 4 MiB.
 const MAX_PAGE: usize = 4096;
 
-/// The fewest entries that are asked for. A query is charged for a full page of memory while it waits, and
+/// The fewest entries that are asked for, but for a bank's first page. A query is charged for a full page of memory while it waits, and
 /// hundreds of followers may connect at once, so pages start at this size and grow only if they are filled.
 const MIN_PAGE: usize = 256;
+
+/// The size of a bank's first page. Its entries may each cost several reads, so on a slow disk a larger page can
+/// outlast its call's deadline. The consumer then opens the feed again, and must get further each time that it does.
+const FIRST_BANK_PAGE: usize = 32;
 
 /// Where a consumer is in a feed, and how far it wants to go.
 ///
@@ -38,7 +42,8 @@ impl Cursor {
     /// A cursor on what `feed` may see of the log after `after`. With `follow`, it does not stop at the log's end.
     pub fn new(feed: Caller, after: Position, limit: Option<usize>, follow: bool) -> Self {
         let remaining = limit.unwrap_or(usize::MAX);
-        Self { feed, after, remaining, follow, opened_at: None, behind: None, page_size: MIN_PAGE }
+        let page_size = if feed == Caller::Operator { MIN_PAGE } else { FIRST_BANK_PAGE };
+        Self { feed, after, remaining, follow, opened_at: None, behind: None, page_size }
     }
 
     /// Whose feed it reads. Queries must be made as this caller.

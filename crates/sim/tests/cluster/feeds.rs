@@ -139,3 +139,25 @@ fn first_page(cluster: &mut Cluster, replica: u8, feed: Caller) -> Vec<Position>
     let Found::Log { entries, .. } = answer.found else { panic!("{answer:?}") };
     entries.iter().map(|entry| entry.position).collect()
 }
+
+#[test]
+fn a_follower_gets_through_history_on_disks_too_slow_for_a_full_page() {
+    let mut setup = Setup::of(6);
+    setup.tuning.patience = seconds(1);
+    let mut cluster = with_three_banks(setup);
+    // No two of the bank's entries are in neighbouring blocks, so each costs a read.
+    for _ in 0..600 {
+        cluster.commit(transfer(1, 20, 1));
+        cluster.commit(transfer(1, 2, 1));
+    }
+    cluster.world.machines.iter_mut().for_each(|machine| machine.slowness = 50);
+
+    cluster.keep_in_tails(2).follow(FollowerSpec {
+        feed: bank(2),
+        replica: F,
+        pause: millis(50),
+        limit: None,
+    });
+
+    cluster.assert_followers_catch_up().assert_promises_kept();
+}
