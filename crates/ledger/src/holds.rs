@@ -94,7 +94,20 @@ impl Holds {
         }
     }
 
+    /// False if no open hold is from this kind of sender. Nearly all of a ledger's holds are from one kind, banks or
+    /// the operator, so this saves every second look-up.
+    #[inline]
+    pub fn may_have_any_from(&self, sender: Caller) -> bool {
+        match sender {
+            Caller::Bank(_) => self.queues.opened_by_banks() > 0,
+            Caller::Operator => self.queues.opened_by_banks() < self.len(),
+        }
+    }
+
     fn find(&self, sender: Caller, id: TransferId) -> Option<Slot> {
+        if !self.may_have_any_from(sender) {
+            return None;
+        }
         let is_wanted = |hold: &Hold| hold.id == id && hold.sender == sender;
         self.index.find(self.tag(sender, id), |slot| is_wanted(&self.records[slot]))
     }

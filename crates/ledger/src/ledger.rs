@@ -131,9 +131,10 @@ impl Ledger {
         for transfer in transfers {
             let Some(bank) = self.bank_of(transfer.debit) else { continue };
             let id = transfer.kind.closes().unwrap_or(transfer.id);
-            names[count] = (Caller::Bank(bank), id);
-            names[count + 1] = (Caller::Operator, id);
-            count += 2;
+            for sender in [Caller::Bank(bank), Caller::Operator] {
+                names[count] = (sender, id);
+                count += usize::from(self.holds.may_have_any_from(sender));
+            }
         }
         let names = &names[..count];
         Burst::of(|burst| {
