@@ -135,7 +135,7 @@ pub enum Unavailability {
     Reloading,
     #[error("the replicas' clocks disagree, so holds cannot be timed")]
     ClockInDoubt,
-    /// Never given by a replica. It stands for a connection that broke, or a process that is ending.
+    /// The caller has gone, its connection broke, or the process is ending. A replica gives it only for the first.
     #[error("the replica has stopped")]
     Disconnected,
 }

@@ -90,6 +90,17 @@ mod tests {
     }
 
     #[test]
+    fn work_is_held_down_for_only_seconds_when_the_load_steps_up() {
+        let mut throttle = Throttle::new(TERMS);
+        let mut report = |millis| throttle.adjust(Duration::from_millis(millis), TERMS.ceiling);
+        (0..100).for_each(|_| _ = report(5));
+        // There are ten reports a second.
+        let limits: Vec<f64> = (0..200).map(|_| report(30)).collect();
+        assert!(limits.iter().filter(|&&limit| limit < TERMS.ceiling / 2.0).count() < 80);
+        assert_eq!(limits[100], TERMS.ceiling);
+    }
+
+    #[test]
     fn a_busier_cluster_does_come_to_be_usual() {
         assert_eq!(settles_at(|nth, _| if nth < 100 { 4.0 } else { 30.0 }), TERMS.ceiling);
     }

@@ -1,5 +1,7 @@
 //! What comes in from the world, and which part it goes to.
 
+use std::collections::BTreeSet;
+
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Request;
 use mendlog_store::Address;
@@ -21,6 +23,12 @@ impl Replica {
         if let Some(call) = self.defer(ticket, call) {
             self.dispatch(ticket, call);
         }
+    }
+
+    /// Says that the callers of these reads have gone. Those that have not begun are refused at their turn instead
+    /// of being run. It takes a pass over all open calls, so gather the tickets for a while.
+    pub fn cancel_reads(&mut self, tickets: &BTreeSet<Ticket>) {
+        self.door.cancel(tickets);
     }
 
     pub(super) fn dispatch(&mut self, ticket: Ticket, call: Call) {

@@ -1,7 +1,7 @@
 //! Every replica is a front door. It hides a fail-over from its clients by sending their writes again
 //! to each new primary, which is safe because a request runs at most once however often it is logged.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use mendlog_base::{Head, Instant, View};
 use mendlog_books::{Books, Query, weight};
@@ -40,6 +40,8 @@ struct Open {
     ticket: Ticket,
     deadline: Instant,
     write: Option<Write>,
+    /// Its caller has gone.
+    is_cancelled: bool,
 }
 
 /// A write that is for the primary.
@@ -84,6 +86,20 @@ impl Door {
     pub fn read(&mut self, cx: &mut Context, ticket: Ticket, caller: Caller, query: Query, node: &mut Node) {
         let call = self.open(cx, ticket, None);
         self.ungranted.push_back((node.begin_read(), call, Errand::Query(call, caller, query)));
+    }
+
+    /// Marks calls whose callers have gone. They are not answered yet: a call stays charged to its bank until its
+    /// reply, and a read that is in a queue still holds its memory.
+    pub fn cancel(&mut self, tickets: &BTreeSet<Ticket>) {
+        for open in self.calls.iter_mut().flatten() {
+            open.is_cancelled |= tickets.contains(&open.ticket);
+        }
+    }
+
+    /// Whether anybody is still waiting for the answer to a call.
+    pub fn is_awaited(&self, call: CallId) -> bool {
+        let nth = call.0.checked_sub(self.first).and_then(|nth| usize::try_from(nth).ok());
+        nth.and_then(|nth| self.calls.get(nth)?.as_ref()).is_some_and(|open| !open.is_cancelled)
     }
 
     /// Does nothing if the call has been answered already.
@@ -187,7 +203,12 @@ impl Door {
 
     fn open(&mut self, cx: &Context, ticket: Ticket, request: Option<Request>) -> CallId {
         let write = request.map(|request| Write { request, in_flight: None });
-        self.calls.push_back(Some(Open { ticket, deadline: cx.now + cx.tuning.patience, write }));
+        self.calls.push_back(Some(Open {
+            ticket,
+            deadline: cx.now + cx.tuning.patience,
+            write,
+            is_cancelled: false,
+        }));
         CallId(self.end() - 1)
     }
 

@@ -20,6 +20,9 @@ use crate::{Lane, Overload, QueueStatus, Refusal, Reply, Unavailability};
 
 /// The most items in a point read. A job takes reads from its queue until it has this many.
 const POINT_ITEMS: usize = 64;
+/// A job of scans takes them from its queue until it has this many items. With a single statement in each job, a
+/// backlog would be served no faster than the replica's loop hands out jobs.
+const SCAN_JOB_ITEMS: usize = 512;
 /// How many jobs of point reads may run at once.
 const POINT_JOBS: usize = 6;
 
@@ -88,6 +91,10 @@ impl Errand {
     fn kind(&self) -> Kind {
         let is_statement = matches!(self, Self::Query(_, _, Query::Statement { .. }));
         if is_statement || self.items() > POINT_ITEMS { Kind::Scan } else { Kind::Point }
+    }
+
+    fn is_cancelled(&self, door: &Door) -> bool {
+        matches!(self, Self::Query(call, ..) if !door.is_awaited(*call))
     }
 
     fn run(&self, books: &Books) -> Result<Finding, Damage> {
@@ -185,14 +192,23 @@ impl Reader {
                 self.enqueue(now, waiting);
             }
         }
-        for (kind, jobs, overload) in
-            [(Kind::Point, POINT_JOBS, Overload::PointReads), (Kind::Scan, scan_jobs, Overload::Scans)]
-        {
+        for (kind, jobs, job_items, overload) in [
+            (Kind::Point, POINT_JOBS, POINT_ITEMS, Overload::PointReads),
+            (Kind::Scan, scan_jobs, SCAN_JOB_ITEMS, Overload::Scans),
+        ] {
             let queue = self.queue(kind);
             for waiting in queue.waiting.shed(now, cx.tuning.max_queue_delay) {
                 waiting.errand.refuse(cx, Refusal::Overloaded(overload), door);
             }
-            while let Some((size, errands)) = queue.next_job(now, jobs) {
+            while let Some((size, mut errands)) = queue.next_job(now, jobs, job_items) {
+                let cancelled: Vec<_> = errands.extract_if(.., |it| it.errand.is_cancelled(door)).collect();
+                for waiting in cancelled {
+                    waiting.errand.refuse(cx, Refusal::Unavailable(Unavailability::Disconnected), door);
+                }
+                if errands.is_empty() {
+                    continue;
+                }
+                *queue.jobs(size) += 1;
                 let books = books.clone();
                 cx.run(Lane::Read, "look up", move |_| {
                     let run = |waiting: Waiting| {
@@ -259,14 +275,14 @@ impl Queue {
 
     /// The reads for another job, if one may start. A large read can run for seconds, so as in the
     /// replication window, small ones count only their own jobs against the limit.
-    fn next_job(&mut self, now: Instant, limit: usize) -> Option<(Size, Vec<Waiting>)> {
+    fn next_job(&mut self, now: Instant, limit: usize, job_items: usize) -> Option<(Size, Vec<Waiting>)> {
         let size = Size::of(self.waiting.peek()?.errand.items());
         let running = self.small_jobs + if size == Size::Large { self.large_jobs } else { 0 };
         if running >= limit {
             return None;
         }
         // What is waiting is spread over the jobs that can start now.
-        let wanted = self.waiting.items().div_ceil(limit - running).clamp(1, POINT_ITEMS);
+        let wanted = self.waiting.items().div_ceil(limit - running).clamp(1, job_items);
         let mut errands = Vec::new();
         let mut items = 0;
         while items < wanted
@@ -275,7 +291,6 @@ impl Queue {
             items += waiting.errand.items();
             errands.push(waiting);
         }
-        *self.jobs(size) += 1;
         Some((size, errands))
     }
 }

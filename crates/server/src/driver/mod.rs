@@ -4,6 +4,7 @@
 //! carry them out, and sleeps until there is more or the replica's deadline comes. It never waits for a
 //! disk or a socket. The busier the machine, the more each turn finds waiting, so batches grow by themselves.
 
+mod abandoned;
 mod alarm;
 mod inbox;
 mod notes;
@@ -21,6 +22,7 @@ use tokio::sync::oneshot;
 use crate::disk::Writer;
 use crate::peers::Links;
 use crate::rpc::{Replies, Waiter};
+use abandoned::OpenReads;
 use alarm::Alarm;
 pub use inbox::Handle;
 pub(crate) use inbox::Input;
@@ -56,6 +58,7 @@ pub struct Driver {
     notes: Notes,
     next_ticket: u64,
     waiters: HashMap<Ticket, Waiter>,
+    open_reads: OpenReads,
     retiring: Option<oneshot::Sender<()>>,
 }
 
@@ -79,6 +82,7 @@ impl Driver {
             notes: Notes::default(),
             next_ticket: 0,
             waiters: HashMap::new(),
+            open_reads: OpenReads::default(),
             retiring: None,
         }
     }
@@ -94,6 +98,7 @@ impl Driver {
         loop {
             let now = self.clock.now();
             inputs.drain(..).for_each(|input| self.take(now, input));
+            self.open_reads.cancel_abandoned(now.instant, &self.waiters, &mut self.replica);
             let deadline = self.replica.poll(now, &mut effects);
             self.carry_out(&mut effects);
             if let Some(retired) = self.retiring.take_if(|_| self.replica.has_retired()) {
@@ -116,6 +121,7 @@ impl Driver {
                 for (call, waiter) in calls {
                     self.next_ticket += 1;
                     self.waiters.insert(Ticket(self.next_ticket), waiter);
+                    self.open_reads.track(Ticket(self.next_ticket), &call);
                     self.replica.call(now, Ticket(self.next_ticket), call);
                 }
             }

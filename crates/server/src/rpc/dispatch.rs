@@ -51,6 +51,13 @@ pub struct Waiter {
     charge: Charge,
 }
 
+impl Waiter {
+    /// Whether the call was a single one, and its caller has reset it or hung up.
+    pub fn is_abandoned(&self) -> bool {
+        matches!(&self.to, ReplyTo::Call(call) if call.is_closed())
+    }
+}
+
 type Turn = Vec<(Waiter, Result<Reply, Refusal>)>;
 
 /// The driver's end of the dispatchers. For each thread, it gathers a turn's replies and hands them over at once.

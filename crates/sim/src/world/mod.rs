@@ -46,6 +46,7 @@ enum Event {
 enum Input {
     Message(ReplicaId, Message),
     Call(Ticket, Call),
+    CancelRead(Ticket),
     Done { boot: u64, lane: Lane, done: Box<Done> },
     Disconnected(ReplicaId),
     Retire,
@@ -191,6 +192,11 @@ impl World {
         ticket
     }
 
+    /// Tells a replica that the caller of a read has gone.
+    pub fn cancel_read(&mut self, me: ReplicaId, ticket: Ticket) {
+        self.schedule(Duration::ZERO, me, Event::Input(Input::CancelRead(ticket)));
+    }
+
     /// A replica's patience, with allowance for a slow clock.
     fn time_limit(&self) -> Duration {
         self.setup.tuning.patience * 9 / 8 + millis(100)
@@ -243,6 +249,7 @@ impl World {
                 replica.finish(now, *done);
             }
             Input::Disconnected(peer) => replica.disconnected(now, peer),
+            Input::CancelRead(ticket) => replica.cancel_reads(&[ticket].into()),
             Input::Retire => replica.retire(now),
             // They were meant for an earlier process.
             Input::Call(..) | Input::Done { .. } => {}

@@ -1,8 +1,9 @@
 //! The bounds on memory and on work under way, which only a flood reaches.
 
+use mendlog_base::ReplicaId;
 use mendlog_books::Query;
 use mendlog_ledger::{AccountId, Caller};
-use mendlog_replica::{Call, Lane, Note, Overload, Refusal};
+use mendlog_replica::{Call, Lane, Note, Overload, Refusal, Unavailability};
 use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, seconds, transfer};
 
 use crate::cast::*;
@@ -50,6 +51,30 @@ fn a_search_that_has_waited_too_long_is_shed_and_a_newer_one_gets_its_turn() {
 
     let refusals = [first, stale, newer].map(|it| cluster.response(it).err());
     assert_eq!(refusals, [None, Some(Refusal::Overloaded(Overload::Scans)), None]);
+}
+
+#[test]
+fn a_queued_statement_whose_caller_has_gone_is_not_run() {
+    let mut cluster = six();
+    cluster.commit(transfer(1, 2, 100));
+    let page = Query::Statement { account: AccountId(1), before: None, limit: 100 };
+    let read = |cluster: &mut Cluster| {
+        let ticket = cluster.call(F, Call::Read(Caller::Operator, page.clone()));
+        cluster.run_for(millis(10));
+        ticket
+    };
+
+    // These take every job that the budget allows.
+    cluster.assert_converges().stall([F], Lane::Read);
+    let running = [(); 8].map(|()| read(&mut cluster));
+    let [gone, waiting] = [(); 2].map(|()| read(&mut cluster));
+    cluster.world.cancel_read(ReplicaId(F), gone);
+    // Its reply would release its bank's memory quota, so there is none while it is in the queue.
+    assert!(!cluster.run_for(millis(10)).is_answered(gone));
+
+    cluster.unstall([F], Lane::Read);
+    assert_eq!(cluster.response(gone).err(), Some(Refusal::Unavailable(Unavailability::Disconnected)));
+    assert!(running.into_iter().chain([waiting]).all(|it| cluster.response(it).is_ok()));
 }
 
 #[test]
