@@ -149,7 +149,7 @@ impl Books {
         position: Position,
         read: impl Fn(&LogReader) -> Result<T, Damage>,
     ) -> Result<T, Damage> {
-        self.with_catalog(|catalog| read(&LogReader { store: &self.0.store, catalog, position }))
+        self.with_catalog(|catalog| read(&LogReader::new(&self.0.store, catalog, position)))
     }
 
     /// Reads from the current catalog. A run may be merged away and removed under a slow reader, and that

@@ -4,11 +4,12 @@
 //! That lets an old block be found and verified without following the chain back to it. The next leaves
 //! hold an [`OutcomeRecord`] for each entry, and the last are the [bank index](crate::feed::index).
 
+use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
 
 use mendlog_base::{Hash, Head, Position};
 use mendlog_ledger::BankId;
-use mendlog_store::{Address, BODY_SIZE, BlockRef, Damage, Store, Volume, VolumeKind, VolumeName};
+use mendlog_store::{Address, BODY_SIZE, Block, BlockRef, Damage, Store, Volume, VolumeKind, VolumeName};
 
 use crate::feed::index::{self, BankKey};
 use crate::outcome::OutcomeRecord;
@@ -41,6 +42,25 @@ impl Row {
     }
 }
 
+/// The leaf that one reader used last. Neighboring entries share a leaf, so a page reads each leaf once
+/// however little the store's cache holds.
+#[derive(Default)]
+pub(crate) struct LastLeaf(Cell<Option<Block>>);
+
+impl LastLeaf {
+    fn get_or_read(
+        &self,
+        volume: Volume,
+        index: u64,
+        read: impl FnOnce() -> Result<Block, Damage>,
+    ) -> Result<Block, Damage> {
+        let last = self.0.take().filter(|leaf| leaf.address() == Address::Volume(volume.name, index));
+        let leaf = last.map_or_else(read, Ok)?;
+        self.0.set(Some(leaf.clone()));
+        Ok(leaf)
+    }
+}
+
 /// A stretch of the log, and the volume that holds its blocks' hashes and its entries' outcomes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Chapter {
@@ -63,6 +83,16 @@ impl Chapter {
 
     /// The log block that holds a position of this chapter.
     pub fn locate(&self, store: &Store, position: Position) -> Result<BlockRef, Damage> {
+        self.locate_with(store, position, &LastLeaf::default())
+    }
+
+    /// [`locate`](Self::locate), for a reader that will locate several.
+    pub(crate) fn locate_with(
+        &self,
+        store: &Store,
+        position: Position,
+        last: &LastLeaf,
+    ) -> Result<BlockRef, Damage> {
         // Blocks hold much the same number of entries, so a guess by proportion usually finds the right
         // leaf at once. After two misses, the traffic was uneven and halving is safer.
         let (mut leaves, mut positions) =
@@ -78,7 +108,7 @@ impl Chapter {
                 (1, 2)
             };
             let leaf = leaves.start + part.saturating_mul(leaves.end - leaves.start) / whole;
-            let block = self.volume.block(store, leaf)?;
+            let block = last.get_or_read(self.volume, leaf, || self.volume.directory_block(store, leaf))?;
             let rows = block.body().as_chunks().0;
             let reached = rows.partition_point(|row| Row::decode(row).first <= position);
             let Some(nth) = reached.checked_sub(1) else {
@@ -95,6 +125,28 @@ impl Chapter {
             positions.start = row.first;
         }
         best.ok_or_else(|| nonsense(self.volume))
+    }
+
+    /// What came of one of this chapter's entries. The reader is likely to want the entry too, so in a part of
+    /// the chapter that has not been read lately, its row of the table is fetched at the same time.
+    pub(crate) fn record(
+        &self,
+        store: &Store,
+        position: Position,
+        last: &LastLeaf,
+    ) -> Result<OutcomeRecord, Damage> {
+        let offset = position - (self.start.position + 1);
+        let leaf = self.table_leaves() + offset / RECORDS_PER_LEAF as u64;
+        let block = last.get_or_read(self.volume, leaf, || {
+            if !self.volume.is_name_cached(store, leaf) {
+                let entries = self.end.position - self.start.position;
+                let likely_table_leaf = offset.saturating_mul(self.table_leaves()) / entries.max(1);
+                self.volume.prefetch(store, &[likely_table_leaf, leaf]);
+            }
+            self.volume.block(store, leaf)
+        })?;
+        let record = block.body().as_chunks().0.get((offset % RECORDS_PER_LEAF as u64) as usize);
+        record.copied().map(OutcomeRecord).ok_or_else(|| nonsense(self.volume))
     }
 
     /// What came of some of this chapter's entries.

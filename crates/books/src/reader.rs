@@ -8,6 +8,7 @@ use mendlog_store::{BlockRef, Damage, Flaw, LogBlock, Store};
 
 use crate::Chapter;
 use crate::catalog::Catalog;
+use crate::chapter::LastLeaf;
 use crate::draft::Draft;
 use crate::index::{self, AnyBankKey, Key};
 use crate::outcome::OutcomeRecord;
@@ -57,13 +58,20 @@ pub(crate) struct LogReader<'a> {
     pub store: &'a Store,
     pub catalog: &'a Catalog,
     pub position: Position,
+    last_table: LastLeaf,
+    last_records: LastLeaf,
 }
 
-/// Whether log blocks that are read from the disk are added to the cache.
+/// A stretch of more blocks than this is read in one piece, past every cache.
+const SHORT_STRETCH_BLOCKS: usize = 8;
+
+/// Where log blocks that are read from the disk are kept.
 #[derive(Clone, Copy)]
 pub(crate) enum Caching {
     /// Other readers are likely to want them soon.
     Keep,
+    /// Only in the operating system's cache.
+    PageCache,
     Skip,
 }
 
@@ -72,7 +80,12 @@ enum Source<'a> {
     Memory(&'a Draft),
 }
 
-impl LogReader<'_> {
+impl<'a> LogReader<'a> {
+    /// A reader for one query.
+    pub fn new(store: &'a Store, catalog: &'a Catalog, position: Position) -> Self {
+        Self { store, catalog, position, last_table: LastLeaf::default(), last_records: LastLeaf::default() }
+    }
+
     /// Where each key leads, leaving out those that came later.
     pub fn look_up(&self, keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
         let mut found = self.catalog.look_up_finished(self.store, keys)?;
@@ -89,8 +102,12 @@ impl LogReader<'_> {
         Ok(found)
     }
 
+    /// What came of one entry, which the caller is likely to read next.
     pub fn record(&self, position: Position) -> Result<OutcomeRecord, Damage> {
-        Ok(self.records(position..position + 1)?[0])
+        match self.source(position) {
+            Source::Disk(chapter) => chapter.record(self.store, position, &self.last_records),
+            Source::Memory(draft) => Ok(draft.records(position..position + 1)[0]),
+        }
     }
 
     /// What came of some entries, which are all in one chapter.
@@ -118,7 +135,8 @@ impl LogReader<'_> {
             Source::Disk(chapter) => chapter.log_blocks(self.store, indexes)?,
             Source::Memory(draft) => draft.log_blocks(indexes),
         };
-        self.visit(&names, Caching::Skip, |position| stretch.contains(&position), visit)
+        let caching = if names.len() <= SHORT_STRETCH_BLOCKS { Caching::PageCache } else { Caching::Skip };
+        self.visit(&names, caching, |position| stretch.contains(&position), visit)
     }
 
     /// Shows `visit` the position of each entry of a [`stretch`](Self::stretch) that is in a bank's feed, and
@@ -145,7 +163,7 @@ impl LogReader<'_> {
 
     /// The entries at some scattered positions, which must be rising, with the outcomes given for them.
     pub fn entries(&self, wanted: &[(Position, Option<Outcome>)]) -> Result<Vec<Entry>, Damage> {
-        self.entries_with(wanted, Caching::Skip)
+        self.entries_with(wanted, Caching::PageCache)
     }
 
     /// [`entries`](Self::entries), with a choice about the cache.
@@ -182,7 +200,8 @@ impl LogReader<'_> {
     ) -> Result<(), Damage> {
         for names in names.chunks(STEP_BLOCKS) {
             let blocks = match caching {
-                Caching::Keep => self.store.read_all_and_cache(names)?,
+                Caching::Keep => self.store.read_scattered_and_cache(names)?,
+                Caching::PageCache => self.store.read_scattered(names)?,
                 Caching::Skip => self.store.read_all(names)?,
             };
             for block in blocks {
@@ -196,7 +215,7 @@ impl LogReader<'_> {
 
     fn locate(&self, position: Position) -> Result<BlockRef, Damage> {
         match self.source(position) {
-            Source::Disk(chapter) => chapter.locate(self.store, position),
+            Source::Disk(chapter) => chapter.locate_with(self.store, position, &self.last_table),
             Source::Memory(draft) => Ok(draft.locate(position)),
         }
     }

@@ -57,6 +57,7 @@ pub struct Tuning {
     pub max_queue_delay: Duration,
     /// The most blocks in one step of a scrub or a catch-up.
     pub stride_blocks: u64,
+    /// Two thirds are for the log, and the rest for volumes.
     pub cache_blocks: usize,
     /// The background scrubber covers everything this often.
     pub scrub_period: Duration,
@@ -102,7 +103,7 @@ impl Default for Tuning {
             min_window_transfers: 16_000,
             max_queue_delay: Duration::from_millis(750),
             stride_blocks: 252,
-            cache_blocks: 8192,
+            cache_blocks: 12_288,
             scrub_period: Duration::from_secs(24 * 3600),
             budget: true,
             reserve_bytes: 512 << 20,

@@ -13,6 +13,16 @@ pub trait Disk: Send + Sync {
     /// begun at its first block may go on with the blocks of one that was removed.
     fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes>;
 
+    /// A hint that [`read_buffered`](Self::read_buffered) will soon be asked for this block. It does not wait,
+    /// so several hints make the device work on several blocks at once.
+    fn prefetch(&self, _file: FileName, _block: u64) {}
+
+    /// Reads one block through the operating system's cache, so the bytes say nothing about the medium. After
+    /// `None`, or bytes that are wrong, the caller must use [`read`](Self::read).
+    fn read_buffered(&self, _file: FileName, _block: u64) -> Option<Bytes> {
+        None
+    }
+
     /// Writes consecutive blocks, making or extending the file if need be. Until a flush, a crash may
     /// keep any of their sectors and lose the rest.
     fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()>;

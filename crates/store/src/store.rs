@@ -14,6 +14,10 @@ use crate::{
 
 /// The most blocks in one call to the disk.
 const STRIDE: usize = 256;
+/// The most scattered blocks that one reader asks of the disk at once. More would queue ahead of the log's flushes.
+const PARALLEL_READS: usize = 8;
+/// Volumes' leaves get one part in so many of the cache, and their directories as much. The log gets the rest.
+const CACHE_PARTS: usize = 6;
 
 /// A handle on one replica's blocks. Clones share the disk and the cache.
 #[derive(Clone)]
@@ -23,16 +27,30 @@ struct Shared {
     disk: Arc<dyn Disk>,
     ledger: LedgerId,
     geometry: Geometry,
-    cache: Cache,
-    /// The newest runs of the index, as they were written. In `cache`, the log would crowd them out in seconds.
+    /// Each kind of block has its own cache. The log streams through in seconds, and leaves faster still under a
+    /// load of statements, so either would evict the few blocks that every reader needs.
+    log: Cache,
+    leaves: Cache,
+    /// Blocks that lead to other blocks: the trees of volumes, and the tables of chapters.
+    directories: Cache,
+    /// The newest runs of the index, as they were written.
     fresh_runs: Cache,
     written: AtomicU64,
 }
 
 impl Store {
     pub fn new(disk: Arc<dyn Disk>, ledger: LedgerId, geometry: Geometry, cache_blocks: usize) -> Self {
-        let (cache, written) = (Cache::new(cache_blocks), AtomicU64::new(0));
-        Self(Arc::new(Shared { disk, ledger, geometry, cache, fresh_runs: Cache::new(0), written }))
+        let part = cache_blocks / CACHE_PARTS;
+        Self(Arc::new(Shared {
+            disk,
+            ledger,
+            geometry,
+            log: Cache::new(cache_blocks - 2 * part),
+            leaves: Cache::new(part),
+            directories: Cache::new(part),
+            fresh_runs: Cache::new(0),
+            written: AtomicU64::new(0),
+        }))
     }
 
     /// A store on the same disk for a replica that has just learned its ledger ID. Its cache starts empty.
@@ -67,18 +85,68 @@ impl Store {
         if let Some(block) = self.cached(name) {
             return Ok(block);
         }
-        let block = self.check(&[name]).remove(0)?;
-        self.0.cache.insert(block.clone());
+        self.prefetch(name.address);
+        let block = self.read_prefetched(name)?;
+        self.cache_for(name.address).insert(block.clone());
         Ok(block)
+    }
+
+    /// [`read`](Self::read), for a block of a volume that leads to other blocks.
+    pub(crate) fn read_directory(&self, name: BlockRef) -> Result<Block, Damage> {
+        if let Some(block) = self.cached(name) {
+            return Ok(block);
+        }
+        self.prefetch(name.address);
+        let block = self.read_prefetched(name)?;
+        self.0.directories.insert(block.clone());
+        Ok(block)
+    }
+
+    /// Reads blocks that are far apart, several at once. They stay only in the operating system's cache.
+    pub fn read_scattered(&self, names: &[BlockRef]) -> Result<Vec<Block>, Damage> {
+        let mut blocks = Vec::with_capacity(names.len());
+        for names in names.chunks(PARALLEL_READS) {
+            let found = self.read_each_with(names, |missing| {
+                missing.iter().for_each(|name| self.prefetch(name.address));
+                let buffered = missing.iter().map(|&name| self.read_buffered(name)).collect();
+                fill_gaps(missing, buffered, |failed| self.check(failed))
+            });
+            for block in found {
+                blocks.push(block?);
+            }
+        }
+        Ok(blocks)
+    }
+
+    /// Starts reading a block that will soon be needed, perhaps before its hash is known.
+    pub(crate) fn prefetch(&self, address: Address) {
+        let (file, offset) = self.0.geometry.place(address);
+        self.0.disk.prefetch(file, offset);
+    }
+
+    /// Only a read of the medium can show damage.
+    fn read_prefetched(&self, name: BlockRef) -> Result<Block, Damage> {
+        self.read_buffered(name).map_or_else(|| self.check(&[name]).remove(0), Ok)
+    }
+
+    /// The block, if the operating system's cache gives exactly the right one.
+    fn read_buffered(&self, name: BlockRef) -> Option<Block> {
+        let (file, offset) = self.0.geometry.place(name.address);
+        let buffered = self.verify(name.address, self.0.disk.read_buffered(file, offset)?).ok()?;
+        (buffered.hash() == name.hash).then_some(buffered)
     }
 
     /// Reads many blocks, neighbours together, without crowding others out of the cache.
     pub fn read_each(&self, names: &[BlockRef]) -> Vec<Result<Block, Damage>> {
-        let cached: Vec<Option<Block>> = names.iter().map(|&name| self.cached(name)).collect();
-        let rest: Vec<BlockRef> =
-            names.iter().zip(&cached).filter(|(_, block)| block.is_none()).map(|(&name, _)| name).collect();
-        let mut read = self.check(&rest).into_iter();
-        cached.into_iter().filter_map(|block| block.map(Ok).or_else(|| read.next())).collect()
+        self.read_each_with(names, |missing| self.check(missing))
+    }
+
+    fn read_each_with(
+        &self,
+        names: &[BlockRef],
+        read_missing: impl FnOnce(&[BlockRef]) -> Vec<Result<Block, Damage>>,
+    ) -> Vec<Result<Block, Damage>> {
+        fill_gaps(names, names.iter().map(|&name| self.cached(name)).collect(), read_missing)
     }
 
     /// [`read_each`](Self::read_each), for callers that need them all.
@@ -86,11 +154,11 @@ impl Store {
         self.read_each(names).into_iter().collect()
     }
 
-    /// [`read_all`](Self::read_all), for blocks that other readers will want soon. It keeps them in the cache.
-    pub fn read_all_and_cache(&self, names: &[BlockRef]) -> Result<Vec<Block>, Damage> {
-        let blocks = self.read_all(names)?;
+    /// [`read_scattered`](Self::read_scattered), for blocks that other readers will want soon. It keeps them in the cache.
+    pub fn read_scattered_and_cache(&self, names: &[BlockRef]) -> Result<Vec<Block>, Damage> {
+        let blocks = self.read_scattered(names)?;
         for block in blocks.iter().filter(|block| self.cached(block.name()).is_none()) {
-            self.0.cache.insert(block.detached());
+            self.cache_for(block.address()).insert(block.detached());
         }
         Ok(blocks)
     }
@@ -245,7 +313,21 @@ impl Store {
 
     pub fn cached(&self, name: BlockRef) -> Option<Block> {
         let fresh = || self.is_in_short_run(name.address).then(|| self.0.fresh_runs.get(name.hash))?;
-        self.0.cache.get(name.hash).or_else(fresh).filter(|block| block.name() == name)
+        let found = match name.address {
+            Address::Log(_) => self.0.log.get(name.hash),
+            Address::Volume(..) => {
+                self.0.directories.get(name.hash).or_else(|| self.0.leaves.get(name.hash)).or_else(fresh)
+            }
+        };
+        found.filter(|block| block.name() == name)
+    }
+
+    /// Where a block is kept, unless it is known to be a directory.
+    fn cache_for(&self, address: Address) -> &Cache {
+        match address {
+            Address::Log(_) => &self.0.log,
+            Address::Volume(..) => &self.0.leaves,
+        }
     }
 
     /// Longer runs are made of IDs that are no longer new.
@@ -258,12 +340,12 @@ impl Store {
 
     /// Lets a block be read before it has reached the disk, until it is unpinned.
     pub fn pin(&self, block: &Block) {
-        self.0.cache.pin(block.clone());
+        self.cache_for(block.address()).pin(block.clone());
     }
 
     /// Leaves it in the cache like any other block, whether or not it was pinned.
     pub fn unpin(&self, block: &Block) {
-        self.0.cache.unpin(block);
+        self.cache_for(block.address()).unpin(block);
     }
 
     fn verify(&self, address: Address, bytes: Bytes) -> Result<Block, Flaw> {
@@ -285,6 +367,18 @@ impl Store {
             Address::Volume(..) => STRIDE,
         }
     }
+}
+
+/// A result for each name: the block that was `found` for it, or else what `read_missing` gives.
+fn fill_gaps(
+    names: &[BlockRef],
+    found: Vec<Option<Block>>,
+    read_missing: impl FnOnce(&[BlockRef]) -> Vec<Result<Block, Damage>>,
+) -> Vec<Result<Block, Damage>> {
+    let missing: Vec<BlockRef> =
+        names.iter().zip(&found).filter(|(_, block)| block.is_none()).map(|(&name, _)| name).collect();
+    let mut read = read_missing(&missing).into_iter();
+    found.into_iter().filter_map(|block| block.map(Ok).or_else(|| read.next())).collect()
 }
 
 /// The first block of these bytes, with zeros for whatever is missing.

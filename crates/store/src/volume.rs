@@ -48,7 +48,7 @@ impl Volume {
                     break;
                 }
                 let (parent, slot) = ((index - level.start) / FAN_OUT, (index - level.start) % FAN_OUT);
-                let parent = self.block(store, level.end + parent)?;
+                let parent = self.directory_block(store, level.end + parent)?;
                 let count = (end - index).min(FAN_OUT - slot);
                 let hashes = parent.body().as_chunks().0.get(slot as usize..(slot + count) as usize);
                 let hashes = hashes.ok_or(Damage { block: parent.name(), flaw: Flaw::Garbled })?;
@@ -64,11 +64,53 @@ impl Volume {
         Ok(names)
     }
 
+    /// Names one block.
+    pub fn block_name(&self, store: &Store, index: u64) -> Result<BlockRef, Damage> {
+        let name = self.names(store, index..index.saturating_add(1))?.pop();
+        name.ok_or_else(|| Damage { block: self.root_name(), flaw: Flaw::Garbled })
+    }
+
     /// Reads one block, through the cache.
     pub fn block(&self, store: &Store, index: u64) -> Result<Block, Damage> {
-        let root = BlockRef { address: Address::Volume(self.name, self.blocks() - 1), hash: self.root };
-        let name = self.names(store, index..index.saturating_add(1))?.pop();
-        store.read(name.ok_or(Damage { block: root, flaw: Flaw::Garbled })?)
+        store.read(self.block_name(store, index)?)
+    }
+
+    /// [`block`](Self::block), for one that leads to other blocks. Those are cached apart, and so for longer.
+    pub fn directory_block(&self, store: &Store, index: u64) -> Result<Block, Damage> {
+        store.read_directory(self.block_name(store, index)?)
+    }
+
+    /// Whether the tree above a leaf is in the cache, which shows that this part of the volume was read lately.
+    pub fn is_name_cached(&self, store: &Store, leaf: u64) -> bool {
+        self.cached_name(store, leaf).is_some()
+    }
+
+    fn cached_name(&self, store: &Store, index: u64) -> Option<BlockRef> {
+        let level = self.levels().find(|level| level.contains(&index))?;
+        if level.end - level.start == 1 {
+            return Some(self.root_name());
+        }
+        let offset = index - level.start;
+        let parent = store.cached(self.cached_name(store, level.end + offset / FAN_OUT)?)?;
+        let hash = *parent.body().as_chunks().0.get((offset % FAN_OUT) as usize)?;
+        Some(BlockRef { address: Address::Volume(self.name, index), hash: Hash(hash) })
+    }
+
+    /// Starts reading these leaves and the tree above them, all at once. Otherwise each level would be asked for
+    /// only when the one above had been read.
+    pub fn prefetch(&self, store: &Store, leaves: &[u64]) {
+        let mut offsets = leaves.to_vec();
+        for level in self.levels() {
+            offsets.dedup();
+            for offset in &mut offsets {
+                store.prefetch(Address::Volume(self.name, level.start.saturating_add(*offset)));
+                *offset /= FAN_OUT;
+            }
+        }
+    }
+
+    fn root_name(&self) -> BlockRef {
+        BlockRef { address: Address::Volume(self.name, self.blocks() - 1), hash: self.root }
     }
 
     /// Reads a row of leaves, past the cache. Indexes past the last leaf are left out.

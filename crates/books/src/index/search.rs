@@ -4,19 +4,34 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use mendlog_base::Position;
-use mendlog_store::{Damage, Store};
+use mendlog_store::{Block, Damage, Store};
 
 use super::{AnyBankKey, Key, Run};
+
+/// How many leaves are held in memory at once.
+const LEAVES_PER_STEP: usize = 64;
 
 /// The position of each key in the first of the runs that has it, so list them oldest first.
 pub fn look_up(store: &Store, runs: &[Run], keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
     let mut found = vec![None; keys.len()];
     let mut candidates = Vec::new();
     for run in runs {
-        run.summary.filter.sift(keys, |nth| candidates.push(nth));
-        for nth in candidates.drain(..) {
+        run.summary.filter.sift(keys, |nth| candidates.push((run, nth)));
+    }
+    // All the filters are asked first, so that the disk can be given several leaves to read at once.
+    for candidates in candidates.chunks(LEAVES_PER_STEP) {
+        let mut probes = Vec::with_capacity(candidates.len());
+        let mut names = Vec::with_capacity(candidates.len());
+        for &(run, nth) in candidates.iter().filter(|&&(_, nth)| found[nth].is_none()) {
+            let leaves = run.leaves_for(keys[nth]);
+            if !leaves.is_empty() {
+                names.push(run.volume.block_name(store, leaves.start.midpoint(leaves.end) as u64)?);
+                probes.push((run, nth));
+            }
+        }
+        for ((run, nth), leaf) in probes.into_iter().zip(store.read_scattered_and_cache(&names)?) {
             if found[nth].is_none() {
-                found[nth] = run.find(store, keys[nth])?;
+                found[nth] = run.find(store, keys[nth], leaf)?;
             }
         }
     }
@@ -65,9 +80,11 @@ impl Run {
         Ok(())
     }
 
-    fn find(&self, store: &Store, key: Key) -> Result<Option<Position>, Damage> {
+    /// `middle` is the middle one of the key's leaves, and nearly always the only one.
+    fn find(&self, store: &Store, key: Key, middle: Block) -> Result<Option<Position>, Damage> {
+        let mut middle = Some(middle);
         bisect(self.leaves_for(key), |leaf| {
-            let leaf = self.volume.block(store, leaf as u64)?;
+            let leaf = middle.take().map_or_else(|| self.volume.block(store, leaf as u64), Ok)?;
             let pairs = self.summary.shape.pairs(&leaf)?;
             if key < pairs.get(0)?.key() {
                 return Ok(Look::Earlier);

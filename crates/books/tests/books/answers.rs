@@ -110,6 +110,17 @@ fn a_page_from_deep_in_a_statement_costs_its_size_and_not_the_way_there() {
 }
 
 #[test]
+fn neighboring_lines_of_a_statement_share_their_reads_even_with_no_cache() {
+    let mut rig = Rig::new(Geometry::default());
+    rig.commit(&[request(1, 1, [account(1), account(2)])]);
+    rig.commit(&[request(1, 2, (1..=8000).map(|id| payment(id, 1 + id as u64 % 2, 2 - id as u64 % 2)))]);
+    rig.finish_chores();
+    let query = Query::Statement { account: AccountId(1), before: None, limit: 500 };
+    let reads = rig.reads_during(|| rig.check_query(Caller::Operator, &query).unwrap());
+    assert!((1..30).contains(&reads), "{reads}");
+}
+
+#[test]
 fn every_block_of_a_long_and_uneven_chapter_is_found() {
     let mut rig = Rig::new(Geometry::default());
     for number in 1..=1900 {

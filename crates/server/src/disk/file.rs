@@ -5,6 +5,7 @@ use std::io::{self, Seek, SeekFrom};
 use std::num::NonZero;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{BufMut, Bytes};
@@ -14,6 +15,7 @@ use rustix::fs::{Advice, OFlags};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::directory::Directory;
+use super::page_cache::BufferedFile;
 use super::runway;
 
 /// Volumes are written in pieces of this many blocks, so that a commit never queues behind more at the device.
@@ -45,6 +47,7 @@ pub struct OpenFile {
     pattern: Pattern,
     inode: u64,
     direct: bool,
+    buffered: OnceLock<BufferedFile>,
     /// Whether the directory has been flushed since this was opened. An earlier process may not have.
     name_is_durable: AtomicBool,
     flushing: Mutex<()>,
@@ -84,6 +87,7 @@ impl OpenFile {
             pattern,
             inode,
             direct,
+            buffered: OnceLock::new(),
             name_is_durable: false.into(),
             flushing: Mutex::new(()),
         }))
@@ -91,6 +95,17 @@ impl OpenFile {
 
     pub fn inode(&self) -> u64 {
         self.inode
+    }
+
+    /// The same file through the page cache, which is opened at the first call that is able to.
+    pub fn buffered(&self, directory: &Directory, name: FileName) -> Option<&BufferedFile> {
+        if self.buffered.get().is_none() {
+            let file = directory.open(&name.to_string(), OFlags::RDONLY).ok()?;
+            if file.metadata().ok()?.ino() == self.inode {
+                self.buffered.get_or_init(|| BufferedFile::new(file));
+            }
+        }
+        self.buffered.get()
     }
 
     pub fn read(&self, first_block: u64, blocks: usize) -> io::Result<Bytes> {

@@ -1,12 +1,13 @@
 //! A [`Disk`] that is a directory of real files.
 //!
 //! Reads and writes go around the page cache where the file system allows it, since a scrub that reads
-//! the cache checks nothing. Files may be deleted or replaced while the replica runs, by an accident or by
+//! the cache checks nothing. Only [look-ups](page_cache) use it. Files may be deleted or replaced while the replica runs, by an accident or by
 //! an operator putting bytes back, so every call first makes sure that its handle still has the name.
 
 mod ballast;
 mod directory;
 mod file;
+mod page_cache;
 mod ring;
 mod runway;
 mod spent;
@@ -32,7 +33,7 @@ use unflushed::Unflushed;
 pub(crate) use writer::Writer;
 pub use writer::{IoInUse, IoMode};
 
-/// A full disk has tens of thousands of files, of which a few dozen are busy.
+/// A full disk has tens of thousands of files, of which a few dozen are busy. Each takes up to two descriptors.
 const MAX_HANDLES: usize = 256;
 
 pub struct FileDisk {
@@ -169,6 +170,20 @@ impl FileDisk {
 impl Disk for FileDisk {
     fn read(&self, name: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
         self.find(name)?.map_or(Ok(Bytes::new()), |file| file.read(first_block, blocks))
+    }
+
+    fn prefetch(&self, name: FileName, block: u64) {
+        // A stale handle only wastes a hint, so it is not worth a system call to check.
+        let open = self.handles.lock().get(&name).map(|(file, _)| file.clone());
+        if let Some(file) = open.or_else(|| self.find(name).ok()?)
+            && let Some(buffered) = file.buffered(&self.directory, name)
+        {
+            buffered.prefetch(block);
+        }
+    }
+
+    fn read_buffered(&self, name: FileName, block: u64) -> Option<Bytes> {
+        self.find(name).ok()??.buffered(&self.directory, name)?.read(block)
     }
 
     fn write(&self, name: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {

@@ -34,6 +34,28 @@ fn holes_read_as_zeros_and_a_read_is_short_where_the_file_ends() {
 }
 
 #[test]
+fn a_buffered_read_gives_whole_blocks_and_follows_writes_and_replacements() {
+    let (directory, disk) = disk();
+    disk.prefetch(FILE, 0);
+    assert_eq!(disk.read_buffered(FILE, 0), None);
+    assert_eq!(disk.list().unwrap(), []);
+
+    for byte in 1..40 {
+        disk.write(VOLUME, 0, &[block(0), block(byte)]).unwrap();
+        disk.prefetch(VOLUME, 1);
+        assert_eq!(disk.read_buffered(VOLUME, 1), Some(block(byte)));
+    }
+    for beyond in [2, u64::MAX] {
+        disk.prefetch(VOLUME, beyond);
+        assert_eq!(disk.read_buffered(VOLUME, beyond), None);
+    }
+
+    fs::write(directory.path().join("copy"), block(99)).unwrap();
+    fs::rename(directory.path().join("copy"), directory.path().join(VOLUME.to_string())).unwrap();
+    assert_eq!(disk.read_buffered(VOLUME, 0), Some(block(99)));
+}
+
+#[test]
 fn a_file_that_is_replaced_under_it_is_read_anew() {
     let (directory, disk) = disk();
     disk.write(FILE, 0, &[block(1)]).unwrap();

@@ -2,10 +2,12 @@
 
 mod batches;
 mod blocks;
+mod caches;
 mod records;
 mod splicing;
 mod volumes;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -85,6 +87,10 @@ fn flip(bytes: &mut [u8], bit: usize) {
 struct FallibleDisk {
     memory: MemoryDisk,
     faults: Mutex<Faults>,
+    /// What `read_buffered` gives, whatever is on the medium.
+    page_cache: Mutex<BTreeMap<(FileName, u64), Bytes>>,
+    /// Each prefetch, with the number of blocks that had been read before it.
+    prefetches: Mutex<Vec<(u64, usize)>>,
 }
 
 #[derive(Default)]
@@ -125,6 +131,14 @@ impl Disk for FallibleDisk {
             return Err(io::Error::other("a bad sector"));
         }
         self.memory.read(file, first, blocks)
+    }
+
+    fn prefetch(&self, _: FileName, block: u64) {
+        self.prefetches.lock().push((block, self.memory.blocks_read()));
+    }
+
+    fn read_buffered(&self, file: FileName, block: u64) -> Option<Bytes> {
+        self.page_cache.lock().get(&(file, block)).cloned()
     }
 
     fn write(&self, file: FileName, first: u64, blocks: &[Bytes]) -> io::Result<()> {
