@@ -24,4 +24,5 @@ and the log blocks are then read in order, neighbours together.
 volume's root, two blocks of its tree, the outcome, the table and the log block. A page of 10,000 with each entry in
 a different chapter, which needs half a terabyte of log, would take 6 s from a cold disk. That is arithmetic, and over
 the API's 5 s; smaller pages are the way round it. A binary search of the table would have made it eleven reads, so
-the table's leaf is guessed by proportion first.
+the table's leaf is guessed by proportion first. Most of those reads have since been overlapped or cached:
+see [page-cache.md](page-cache.md).
