@@ -9,6 +9,7 @@ machine that was shared with other work, so compare them within a table only.
 | [one-record.md](one-record.md) | Telling a torn write from damage, with one record for the whole log |
 | [foundings.md](foundings.md) | Telling a disk of a rehearsal, a copy or a mistaken `format` from the cluster's own |
 | [judging-a-disk.md](judging-a-disk.md) | Failed reads, stray sectors, missing files and destroyed writes, as a start sees them |
+| [mixed-disks.md](mixed-disks.md) | A review of those rules against restored files, copied clusters and faults in pairs |
 | [one-way-to-mend.md](one-way-to-mend.md) | Repair, catch-up and recomputing as one mechanism |
 | [recover.md](recover.md) | A way out when too few disks can vouch for the log |
 | [who-answers.md](who-answers.md) | Who answers a write, and why a short pause made a long wait |

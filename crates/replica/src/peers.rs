@@ -27,6 +27,8 @@ pub(crate) struct Gossip {
     /// The peers whose committed log it has found to differ from its own.
     pub diverged: ReplicaSet,
     pub commit: Head,
+    /// Its log view, and the blocks in its log, by which a view change would rank it.
+    pub rank: (View, u64),
     /// Whether a view has shown that its committed log has not forked.
     pub may_be_copied: bool,
     pub applied: Position,

@@ -5,6 +5,7 @@ use std::os::unix::fs::{FileExt, symlink};
 use std::path::{Path, PathBuf};
 
 use mendlog_client::{AccountId, Transfer};
+use rustix::fs::{CWD, FileType, Mode, mknodat};
 
 use crate::cluster::{Cluster, Ran, eventually};
 use crate::load::open_accounts;
@@ -84,6 +85,21 @@ async fn the_offline_tools_say_that_a_file_cannot_be_opened_and_not_that_it_is_d
         hidden.put_back();
     }
     cluster.run("verify --data 0").assert_ok();
+}
+
+#[tokio::test]
+async fn something_else_with_a_files_name_is_not_taken_for_a_damaged_file() {
+    let mut cluster = Cluster::of(1).await;
+    open_accounts(&cluster.client()).await;
+    cluster.stop([0]);
+    let pipe = cluster.root().join("pipe");
+    mknodat(CWD, &pipe, FileType::Fifo, Mode::RUSR | Mode::WUSR, 0).unwrap();
+
+    for target in [cluster.root(), Path::new("/dev/null"), &pipe] {
+        let hidden = Hidden::behind_link(&cluster, 0, "log-00000000", target);
+        cluster.run("verify --data 0").assert_fails(2, "cannot open log-00000000: it is not a regular file");
+        hidden.put_back();
+    }
 }
 
 fn copy_first_sector(from: &Path, to: &Path) {

@@ -14,14 +14,15 @@ use mendlog_store::record::{self, Doubt, Reading};
 use mendlog_store::{
     Address, BLOCK_SIZE, Block, Disk, FileName, Flaw, LedgerId, LogBlock, MAX_BATCH_BLOCKS, Store,
 };
+use mendlog_vsr::Oath;
 
 use super::{FLUSH_ATTEMPTS, OpenError, Record, State};
-use crate::Cluster;
-use crate::log::WRITE_BLOCKS;
-use crate::recovery::LogOrigin;
+use crate::founding::ledgers_in_log;
+use crate::log::{WRITE_BLOCKS, last_block};
+use crate::recovery::{LogOrigin, checkpoints_on_disk};
+use crate::{Cluster, Founding};
 
-/// How far beyond a certain head whole batches are looked for. One write can be unrecorded at a crash, and this
-/// is the largest.
+/// The most that a crash can leave beyond a certain head: one write, and this is the largest.
 const UNRECORDED_BLOCKS: u64 = (WRITE_BLOCKS + MAX_BATCH_BLOCKS) as u64;
 /// Blocks read at a time.
 const STRIDE: u64 = 256;
@@ -99,6 +100,9 @@ fn recover_once(disk: &Arc<dyn Disk>, cluster: &Cluster, me: ReplicaId) -> Resul
             reading = rest;
         }
     }
+    if let Some(rest) = without_another_foundings_record(&**disk, &reading)? {
+        reading = rest;
+    }
     let decoded = decode(&reading);
     let is_foreign = !matches!(decoded, Ok(_) | Err(OpenError::NoRecord));
     let unclear_owner = first_error(&reading)
@@ -108,6 +112,10 @@ fn recover_once(disk: &Arc<dyn Disk>, cluster: &Cluster, me: ReplicaId) -> Resul
         return Err(io::Error::other(cause).into());
     }
     match decoded {
+        // No log is written before the record names its founding, so this record is not the log's.
+        Ok(record) if record.state.terms.membership.founding().is_none() && has_log(&**disk)? => {
+            Ok(recover_without_record(disk, cluster, reading)?)
+        }
         Ok(record) => {
             let store = Store::new(disk.clone(), record.state.terms.membership.ledger(), cluster.geometry, 0);
             store.finish_repairs()?;
@@ -115,14 +123,43 @@ fn recover_once(disk: &Arc<dyn Disk>, cluster: &Cluster, me: ReplicaId) -> Resul
             let found = (1..FLUSH_ATTEMPTS).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)?;
             Ok(Recovered { obstacle: unclear_owner.or(found.obstacle), ..found })
         }
-        Err(OpenError::NoRecord) => {
-            let (logged, log_error) = LogOrigin::read(&**disk, cluster.geometry)?;
-            let obstacle = first_error(&reading).or(log_error);
-            let debris_end = log_end(&Store::new(disk.clone(), LedgerId::NONE, cluster.geometry, 0), 0)?;
-            Ok(Recovered { reading, debris_end, logged, obstacle, ..Recovered::unknown() })
-        }
+        Err(OpenError::NoRecord) => Ok(recover_without_record(disk, cluster, reading)?),
         Err(error) => Err(error),
     }
+}
+
+/// Reads the slots again without their apparent owner, if the log shows that to be a stray from another founding. It
+/// must have only one slot, or else have to share the directory with a whole file of the log's own record.
+fn without_another_foundings_record(disk: &dyn Disk, reading: &Reading) -> io::Result<Option<Reading>> {
+    let ledger =
+        |reading: &Reading| Some(Record::decode(reading).ok()?.0.state.terms.membership.founding()?.ledger);
+    let is_contested = reading.has_strays || reading.owned_slots == 1;
+    let Some((owner, claimed)) = reading.newest.as_ref().zip(ledger(reading)).filter(|_| is_contested) else {
+        return Ok(None);
+    };
+    let (logged, _) = ledgers_in_log(disk)?;
+    if logged.is_empty() || logged.contains(&claimed) {
+        return Ok(None);
+    }
+    let rest = record::read_without(disk, owner.directory);
+    let has_rival = rest.owned_slots > 1 && ledger(&rest).is_some_and(|it| logged.contains(&it));
+    Ok((has_rival || reading.owned_slots == 1).then_some(rest))
+}
+
+/// The replica is empty. Its log, if it has one, says which founding it may join.
+fn recover_without_record(
+    disk: &Arc<dyn Disk>,
+    cluster: &Cluster,
+    reading: Reading,
+) -> io::Result<Recovered> {
+    let (logged, log_error) = LogOrigin::read(&**disk, cluster.geometry)?;
+    let obstacle = first_error(&reading).or(log_error);
+    let debris_end = log_end(&Store::new(disk.clone(), LedgerId::NONE, cluster.geometry, 0), 0)?;
+    Ok(Recovered { reading, debris_end, logged, obstacle, ..Recovered::unknown() })
+}
+
+fn has_log(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|file| matches!(file, FileName::Segment(_))))
 }
 
 /// Reads the record's slots. It fails if one of their files cannot be opened, which is not damage to its contents.
@@ -151,12 +188,16 @@ pub(crate) fn first_error(reading: &Reading) -> Option<String> {
 pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
     let oath = state.terms.oath;
     // A replica acknowledges only in a view that it has installed, and not once it has promised a later one.
-    let is_installed = oath.view == oath.log_view && oath.log_view != View(0);
-    let may_have_acked_more = reading.doubt == Doubt::Growth && is_installed && !oath.empty;
+    let may_have_acked_more = reading.doubt == Doubt::Growth && is_installed(oath) && !oath.empty;
 
-    let tail = Tail::scan(store, state.head, is_installed.then_some(oath.log_view), may_have_acked_more)?;
+    let tail = Tail::scan(store, state.head, oath, may_have_acked_more)?;
     let is_cut_short = may_have_acked_more && tail.may_be_cut_short(store, &state, &reading);
+    if tail.head.blocks - state.head.blocks > UNRECORDED_BLOCKS {
+        state.hints.commit = checkpoint_within(store, state.head, tail.head)?.unwrap_or(state.hints.commit);
+    }
     state.head = tail.head;
+    state.terms.oath.log_view = tail.log_view;
+    state.terms.oath.view = oath.view.max(tail.log_view);
 
     let mut obstacle = None;
     if reading.doubt == Doubt::Anything || is_cut_short {
@@ -178,6 +219,20 @@ pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::
         logged: LogOrigin::default(),
         obstacle,
     })
+}
+
+/// Whether the replica has installed the latest view that it has promised.
+fn is_installed(oath: Oath) -> bool {
+    oath.view == oath.log_view && oath.log_view != View(0)
+}
+
+/// The head of the newest checkpoint on the disk that lies in the log between these heads, and so is committed.
+/// A candidate holds all of its log beyond the commit point in memory, which could be too much with an old record.
+fn checkpoint_within(store: &Store, recorded: Head, head: Head) -> io::Result<Option<Head>> {
+    let files = store.disk().list()?;
+    let mut heads = checkpoints_on_disk(store, &files).map(|checkpoint| checkpoint.head);
+    let is_within = |it: &Head| (recorded.blocks..=head.blocks).contains(&it.blocks);
+    Ok(heads.find(|it| is_within(it) && store.read(last_block(*it)).is_ok()))
 }
 
 /// [`resolve`]s, and flushes the record and whatever lies beyond its head. Otherwise the replica could come to rely
@@ -225,10 +280,19 @@ fn log_end(store: &Store, from: u64) -> io::Result<u64> {
     Ok(from)
 }
 
+/// Whether a replica may move its head to the end of a batch of this view, which it has found beyond its record's.
+fn may_adopt(oath: Oath, view: View) -> bool {
+    // An empty replica's ceiling belongs to its log view, and a recovery's views to another incarnation.
+    let is_same_incarnation = Founding::generation_of(view) == Founding::generation_of(oath.log_view);
+    view == oath.log_view && is_installed(oath) || view > oath.log_view && !oath.empty && is_same_incarnation
+}
+
 /// What the log's files hold beyond the recorded head.
 struct Tail {
-    /// The recorded head, or the end of a later batch of the log view.
+    /// The recorded head, or the end of a later batch.
     head: Head,
+    /// The view whose log `head` is the end of.
+    log_view: View,
     /// The index after the last block that is damaged.
     damage_end: u64,
     /// The index after the last block that is not blank.
@@ -237,28 +301,34 @@ struct Tail {
 }
 
 impl Tail {
-    /// Reads on from `recorded`, and moves the head over the batches of `view`. Any other block is a leftover.
+    /// Reads on from `recorded`, and moves the head over batches of the log view or a later one. Any other block is
+    /// a leftover.
     ///
-    /// If the record is certain, only batches that follow the head without a break are taken. They were never
-    /// acknowledged here, but may be the only proof that a peer which is unsure of its own head has lost nothing.
+    /// If the record is certain, only batches that follow the head without a break are taken. After a crash they were
+    /// never acknowledged here, but may be the only proof that a peer which is unsure of its own head has lost
+    /// nothing. If the record was restored from a backup they were, and there may be any number. A primary orders
+    /// blocks only after its view's starting log, so a batch of a later view raises the log view too.
     ///
     /// If it is `in_doubt`, every file is read to its end. Since the log view was raised, all growth has been that
     /// view's, and a view has only one log. So a block with its stamp vouches for itself, whatever is missing before.
-    fn scan(store: &Store, recorded: Head, view: Option<View>, in_doubt: bool) -> io::Result<Self> {
+    fn scan(store: &Store, recorded: Head, oath: Oath, in_doubt: bool) -> io::Result<Self> {
         let used_end = log_end(store, recorded.blocks)?;
-        let end =
-            if in_doubt { used_end } else { used_end.min(recorded.blocks.saturating_add(UNRECORDED_BLOCKS)) };
-        let mut tail = Self { head: recorded, damage_end: 0, used_end, last_unreadable: None };
+        let mut tail =
+            Self { head: recorded, log_view: oath.log_view, damage_end: 0, used_end, last_unreadable: None };
         let mut chain = recorded;
-        for file in log_files(store, recorded.blocks..end)? {
+        for file in log_files(store, recorded.blocks..used_end)? {
             for first in file.clone().step_by(STRIDE as usize) {
+                if first > chain.blocks && !in_doubt {
+                    return Ok(tail);
+                }
                 for (block, index) in survey(store, first, &file)?.into_iter().zip(first..) {
                     let Some(block) = tail.note(index, block.map(LogBlock::parse)) else { continue };
                     let follows = index == chain.blocks && block.block().parent() == chain.hash;
-                    if Some(block.stamp().view) == view && (follows || in_doubt) {
+                    let view = block.stamp().view;
+                    if follows || in_doubt && view == oath.log_view && view == tail.log_view {
                         chain = block.head();
-                        if block.ends_batch() {
-                            tail.head = chain;
+                        if block.ends_batch() && may_adopt(oath, view) {
+                            (tail.head, tail.log_view) = (chain, view);
                         }
                     }
                 }

@@ -11,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Head};
+use mendlog_base::{Hash, Head, ReplicaId};
 use mendlog_store::record::{self, Change, DirectoryId, Writer};
 use mendlog_store::{Address, BLOCK_SIZE, BlockRef, Disk, FileName, Store};
 use mendlog_vsr::Oath;
@@ -86,6 +86,22 @@ impl Plan {
         Ok(Applied::Now)
     }
 
+    /// Compares the log on one of the plan's disks with the commit points of those that are behind it, and writes
+    /// nothing. Surveys have too few hashes for that, so a plan may take a disk whose log has forked for the most
+    /// recent. [`apply`](Self::apply) then refuses that disk, and no view can form without it.
+    pub fn compare_commits(&self, disk: Arc<dyn Disk>, replica: ReplicaId) -> Result<(), RecoveryError> {
+        let own = &self.steps.get(&replica).ok_or(RecoveryError::NotInPlan(replica))?.evidence.metadata;
+        let store = own.store(&disk, &self.report().cluster);
+        for (&other, step) in &self.steps {
+            let commit = step.evidence.metadata.commit();
+            let Some(index) = commit.blocks.checked_sub(1) else { continue };
+            if own.committed_block(&store, index).is_some_and(|ours| ours.hash != commit.hash) {
+                return Err(RecoveryError::Conflict(other, replica, commit.position));
+            }
+        }
+        Ok(())
+    }
+
     /// Makes one of the plan's disks a member of the recovered cluster. No replica may be running on it. The cluster
     /// can form a view once a majority of the disks, and one of the report's holders, have been given the plan.
     pub fn apply(&self, disk: Arc<dyn Disk>, assignment: &Assignment) -> Result<Applied, RecoveryError> {
@@ -101,6 +117,7 @@ impl Plan {
         let has_promised = current.state.terms.oath.view > self.report().founding.first_view();
         let state = match applied {
             Applied::Now => {
+                self.compare_commits(disk.clone(), survey.replica)?;
                 self.back_up(&store, step)?;
                 self.recovered_state(step, &current.state)
             }

@@ -29,6 +29,7 @@ use mendlog_base::{Position, ReplicaId};
 pub(crate) use origin::LogOrigin;
 pub use plan::{Plan, Token};
 pub use report::{DiskReport, Dropped, RecordStatus, Report, Verdict};
+pub(crate) use survey::checkpoints_on_disk;
 pub use survey::{Assignment, Survey};
 
 use crate::{Cluster, OpenError};

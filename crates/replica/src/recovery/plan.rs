@@ -235,8 +235,8 @@ fn is_covered(disk: &Evidence, best: Candidate, committed: Head) -> bool {
     most_blocks <= committed.blocks || (state.terms.oath.log_view, most_blocks) <= best.rank()
 }
 
-/// Refuses disks whose commit points are not on one chain. Those too far behind to compare are left to the running
-/// replicas, which stop if they find such a difference.
+/// Refuses disks whose commit points are not on one chain. Those too far behind to compare are left to
+/// [`Plan::compare_commits`].
 fn check_commits(
     disks: &Disks,
     prefixes: &BTreeMap<u64, Hash>,

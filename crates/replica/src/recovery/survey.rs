@@ -11,11 +11,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Position, ReplicaId, View};
 use mendlog_books::{Checkpoint, Manifest};
 use mendlog_store::record::Reading;
-use mendlog_store::{Address, Disk, FORMAT_VERSION, FileName, Flaw, LedgerId, LogBlock, Store, VolumeKind};
+use mendlog_store::{
+    Address, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, LedgerId, LogBlock, Store, VolumeKind,
+};
 
 use super::apply::Backup;
 use super::{LogOrigin, RecordStatus, RecoveryError};
 use crate::founding::Membership;
+use crate::log::{last_block, walk_back};
 use crate::record::{Record, Recovered, State, first_error, read_record, resolve};
 use crate::{Cluster, Founding, OpenError};
 
@@ -202,10 +205,10 @@ impl Metadata {
             return Err(io::Error::other(cause).into());
         }
         metadata.state = found.state;
-        if metadata.state.terms.oath.empty {
+        if metadata.state.terms.oath.empty || metadata.founding().is_none() {
             let known = metadata.commit();
             metadata.found_checkpoint =
-                find_checkpoint(&store, files).filter(|it| it.head.blocks > known.blocks);
+                checkpoints_on_disk(&store, files).next().filter(|it| it.head.blocks > known.blocks);
         }
         Ok((record.cluster, record.me, metadata))
     }
@@ -221,6 +224,19 @@ impl Metadata {
     /// The most that this disk shows to be committed. Only committed entries are ever checkpointed.
     pub fn commit(&self) -> Head {
         self.found_checkpoint.map_or(self.state.hints.commit, |checkpoint| checkpoint.head)
+    }
+
+    /// The name of a block before the commit point, unless the blocks that vouch for it are damaged or missing.
+    pub fn committed_block(&self, store: &Store, index: u64) -> Option<BlockRef> {
+        let commit = self.commit();
+        let checkpoint = self.found_checkpoint.or(self.state.terms.checkpoint);
+        let Some(checkpoint) = checkpoint.filter(|checkpoint| index < checkpoint.head.blocks) else {
+            let walked = walk_back(store, last_block(commit), commit.blocks.checked_sub(index + 1)?, drop);
+            return Some(walked.next).filter(|block| block.address == Address::Log(index));
+        };
+        let chapters = Manifest::read(store, checkpoint).ok()?.chapters;
+        let chapter = chapters.iter().find(|chapter| index < chapter.end.blocks)?;
+        chapter.log_blocks(store, index..index + 1).ok()?.pop()
     }
 
     pub fn record_status(&self) -> RecordStatus {
@@ -259,9 +275,9 @@ fn is_plan_cut_short(disk: &dyn Disk, files: &[FileName], reading: &Reading) -> 
     Ok(false)
 }
 
-/// The newest checkpoint whose manifest is intact.
-fn find_checkpoint(store: &Store, files: &[FileName]) -> Option<Checkpoint> {
-    files.iter().rev().find_map(|file| match *file {
+/// The checkpoints whose manifests are intact, newest first.
+pub(crate) fn checkpoints_on_disk(store: &Store, files: &[FileName]) -> impl Iterator<Item = Checkpoint> {
+    files.iter().rev().filter_map(|file| match *file {
         FileName::Volume(name) if name.kind == VolumeKind::Manifest => Manifest::find(store, name),
         _ => None,
     })

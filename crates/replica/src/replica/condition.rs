@@ -138,6 +138,7 @@ impl Replica {
         let own_latency = self.desk.as_mut().map(|desk| desk.take_worst_latency());
         self.misses.end_period(self.cx.quorums.witnesses());
         self.health.observe_latency(&self.cx, own_latency);
+        let durable = self.recorder.durable();
         let gossip = Gossip {
             boot: self.cx.boot,
             view: self.node.oath().view,
@@ -147,6 +148,7 @@ impl Replica {
             hears: self.peers.in_touch(&self.cx),
             diverged: self.divergence.peers(&self.cx),
             commit: self.log.commit(),
+            rank: (durable.oath.log_view, durable.head.blocks),
             may_be_copied: self.log.may_be_copied(),
             applied: self.applied().position,
             checkpoints: whole.map_or([None; 2], |_| [shelf.current, shelf.previous]),

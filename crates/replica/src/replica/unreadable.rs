@@ -7,14 +7,15 @@
 //! - The failed reads no longer matter. It starts as usual.
 //! - They have gone on for [`PATIENCE`], though the files open and the disk takes a write. It then starts on
 //!   what it can read. If that leaves it empty, its peers must also be a trusted set without it (rule 3), so that
-//!   the cluster never depends on a record that was given up.
+//!   the cluster never depends on a record that was given up. If it is only unsure of its head, a peer whose log
+//!   is at least as good as its own could have been will do, since it counts beside that one (rule 14).
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_base::{Instant, ReplicaId};
+use mendlog_base::{Instant, ReplicaId, View};
 use mendlog_store::{Disk, record};
-use mendlog_vsr::Standing;
+use mendlog_vsr::{Oath, Standing};
 
 use super::Replica;
 use crate::context::Context;
@@ -42,8 +43,15 @@ pub(super) struct Unreadable {
     attempted_at: Instant,
     /// When the next attempt is due, or `None` while one is under way.
     retry_at: Option<Instant>,
-    /// What each peer last said of itself, and when.
-    peers: [Option<(Standing, Instant)>; ReplicaId::LIMIT as usize],
+    peers: [Option<Peer>; ReplicaId::LIMIT as usize],
+}
+
+/// What a peer last said of itself.
+#[derive(Clone, Copy)]
+struct Peer {
+    standing: Standing,
+    rank: (View, u64),
+    heard_at: Instant,
 }
 
 /// The result of one more attempt to read the disk.
@@ -84,7 +92,8 @@ impl Unreadable {
     /// Notes how far a peer's word counts. No message is acted on otherwise.
     pub fn observe(&mut self, now: Instant, from: ReplicaId, message: &Message) {
         if let Body::Gossip(gossip) = &message.body {
-            self.peers[from.index()] = Some((gossip.standing, now));
+            self.peers[from.index()] =
+                Some(Peer { standing: gossip.standing, rank: gossip.rank, heard_at: now });
         }
     }
 
@@ -97,17 +106,22 @@ impl Unreadable {
         )
     }
 
-    /// Whether the peers could form a view if this replica knew nothing.
-    fn peers_suffice(&self, cx: &Context) -> bool {
-        let in_touch = self.peers.iter().flatten().filter(|&&(_, at)| cx.now - at < cx.tuning.silence());
-        cx.quorums.trust(in_touch.map(|&(standing, _)| standing), true)
+    /// Whether a replica that started with this oath would count, or its peers could form a view without it.
+    /// The oath is soon written down, and stays however well the disk reads afterwards.
+    fn can_afford(&self, cx: &Context, oath: Oath) -> bool {
+        let in_touch =
+            self.peers.iter().flatten().filter(|peer| cx.now - peer.heard_at < cx.tuning.silence());
+        let is_covered = |ceiling| in_touch.clone().any(|peer| peer.rank >= (oath.log_view, ceiling));
+        !oath.empty
+            || oath.ceiling.is_some_and(is_covered)
+            || cx.quorums.trust(in_touch.map(|peer| peer.standing), true)
     }
 
     /// Gives the state to start on, if the attempt has settled that.
     fn conclude(&mut self, cx: &mut Context, attempt: Attempt) -> Result<Option<Recovered>, OpenError> {
         let cause = match attempt.found {
             Ok(found) => {
-                let may_give_up = attempt.is_final && (!found.is_empty() || self.peers_suffice(cx));
+                let may_give_up = attempt.is_final && self.can_afford(cx, found.state.terms.oath);
                 let Some(cause) = found.obstacle.clone().filter(|_| !may_give_up) else {
                     return Ok(Some(found));
                 };

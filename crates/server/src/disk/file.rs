@@ -60,7 +60,8 @@ impl OpenFile {
             Access::Write => OFlags::RDWR,
             Access::Create => OFlags::RDWR | OFlags::CREATE,
         };
-        let open = || directory.open(&name.to_string(), flags);
+        // Opening a pipe would otherwise wait for its other end. The flag does nothing to a regular file.
+        let open = || directory.open(&name.to_string(), flags | OFlags::NONBLOCK);
         let file = match open() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 // A link to a disk that is not mounted gives the same error, and its file is not absent.
@@ -71,6 +72,9 @@ impl OpenFile {
             }
             opened => opened?,
         };
+        if !file.metadata()?.is_file() {
+            return Err(io::Error::other("it is not a regular file"));
+        }
         let direct = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
         let inode = file.metadata()?.ino();
         let pattern = match name {

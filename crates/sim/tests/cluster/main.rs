@@ -8,6 +8,7 @@ mod found;
 mod harness;
 mod hindered;
 mod limits;
+mod mistakes;
 mod recovery;
 mod relays;
 mod reviewed;

@@ -12,7 +12,7 @@ use mendlog_store::{BLOCK_SIZE, FileName, record};
 
 use crate::cast::*;
 
-const SLOTS: [Spot; 6] = [
+pub const SLOTS: [Spot; 6] = [
     (FileName::Record, 0),
     (FileName::Record, 256),
     (FileName::Record, 1),
@@ -26,7 +26,7 @@ fn failing_reads(files: Files) -> Option<Outage> {
 }
 
 /// What a replica has written to each block of its disk.
-fn contents(cluster: &Cluster, replica: u8) -> Vec<(Spot, Vec<u8>)> {
+pub fn contents(cluster: &Cluster, replica: u8) -> Vec<(Spot, Vec<u8>)> {
     let medium = cluster.snapshot(replica).medium;
     let spots = |file| medium.written(file).into_iter().map(move |index| (file, index));
     let spots = medium.list().into_iter().flat_map(spots);
@@ -34,7 +34,7 @@ fn contents(cluster: &Cluster, replica: u8) -> Vec<(Spot, Vec<u8>)> {
 }
 
 /// The twins that the record after the newest goes to.
-fn next_twins(cluster: &Cluster, replica: u8) -> [Spot; 2] {
+pub fn next_twins(cluster: &Cluster, replica: u8) -> [Spot; 2] {
     let newest = record::read(&*cluster.world.machines[usize::from(replica)].disk).newest.unwrap();
     [0, 256].map(|twin| (FileName::Record, twin + (newest.sequence + 1) % 2))
 }
@@ -300,7 +300,7 @@ fn a_log_that_is_cut_off_within_a_block_is_not_taken_for_a_shorter_one() {
 }
 
 /// Copies the first so many sectors of a block from one disk to another.
-fn copy_sectors(from: &Medium, to: &mut Medium, spot: Spot, sectors: usize) {
+pub fn copy_sectors(from: &Medium, to: &mut Medium, spot: Spot, sectors: usize) {
     let stray = &from.intended(spot).unwrap()[..sectors * SECTOR_SIZE];
     to.edit(spot, |bytes| bytes[..stray.len()].copy_from_slice(stray));
 }

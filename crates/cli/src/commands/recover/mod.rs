@@ -91,6 +91,10 @@ pub fn run(args: Args) -> Result {
         surveys.push(directory.survey.clone());
     }
     let plan = Plan::new(&surveys).map_err(explain)?;
+    for Directory { path, survey, .. } in &directories {
+        let disk = FileDisk::open_stopped(path).map_err(|error| unusable(path, error))?;
+        plan.compare_commits(Arc::new(disk), survey.replica()).map_err(explain)?;
+    }
     let sources: BTreeMap<_, _> = sources.into_iter().collect();
     args.format.print_one(&report::to_json(&plan, &sources), || report::describe(&plan, &sources))?;
 
