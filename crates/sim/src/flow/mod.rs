@@ -188,7 +188,10 @@ impl<'a> Run<'a> {
     fn check_drain(&mut self) -> String {
         let offered = self.best / 4.0;
         self.traffic.offer(self.uneven_banks(1..self.scenario.banks + 1, offered));
-        let stopped = self.traffic.run_for(WARM_UP).end;
+        let before = self.traffic.run_for(WARM_UP);
+        let stopped = before.end;
+        let bytes_per_transfer = self.traffic.byte_rate(&before) / self.traffic.rate(&before, |_| true);
+        let best_for_mix = self.best_bytes / bytes_per_transfer;
         self.traffic.cluster.crash(0..REPLICAS);
         self.traffic.run_for(seconds(3));
         self.traffic.cluster.start(0..REPLICAS);
@@ -200,7 +203,7 @@ impl<'a> Run<'a> {
         let resumed = self.traffic.now();
         let usual = self.commit_time() + self.time_for(30_000);
         let backlog = offered * (resumed - stopped).as_secs_f64();
-        let limit = Duration::from_secs_f64(backlog / (0.8 * self.best - offered)) + millis(500);
+        let limit = Duration::from_secs_f64(backlog / (0.8 * best_for_mix - offered)) + millis(500);
         while self.traffic.oldest_unanswered().is_some_and(|due| due + usual < self.traffic.now()) {
             assert!(self.traffic.now() < resumed + limit, "the backlog has not drained in {limit:.1?}");
             self.traffic.run_for(millis(20));
