@@ -65,7 +65,7 @@ impl Replica {
     pub(super) fn poll_condition(&mut self) {
         let (commit, applied) = (self.log.commit(), self.applied());
         self.health.poll(&mut self.cx, commit, self.recorder.durable().head, applied);
-        if self.desk.as_ref().is_some_and(|desk| desk.is_saturated(&self.cx)) {
+        if self.desk.as_ref().is_some_and(|desk| desk.is_saturated()) {
             self.health.excuse_lateness();
         }
         if self.working != self.node.working_view() {

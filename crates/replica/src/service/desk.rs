@@ -15,7 +15,7 @@ use mendlog_vsr::BootId;
 use super::echoes::Echoes;
 use super::fair_queue::{FairQueue, Tenant};
 use super::rate_limits::RateLimits;
-use super::window::{Load, ReplicationWindow, Sealed};
+use super::window::{Limits, ReplicationWindow};
 use super::{Answers, ByDoor, CallId, Errand, Origin, Reader};
 use crate::clocks::Time;
 use crate::context::Context;
@@ -37,6 +37,8 @@ pub(crate) struct Desk {
     queue: FairQueue<(Origin, Request)>,
     flights: VecDeque<Flight>,
     window: ReplicationWindow,
+    /// Whether a request has found no room in the window, since room was last freed.
+    is_saturated: bool,
     echoes: Echoes,
     rate_limits: RateLimits,
     sealed_at: Instant,
@@ -67,7 +69,7 @@ type Taken = (Vec<Origin>, Vec<Request>);
 /// A batch that has been sealed and not yet applied.
 struct Flight {
     head: Head,
-    sealed: Sealed,
+    sealed_at: Instant,
     origins: Vec<Origin>,
     requests: Vec<Request>,
 }
@@ -95,6 +97,7 @@ impl Desk {
             queue: FairQueue::default(),
             flights: VecDeque::new(),
             window: ReplicationWindow::default(),
+            is_saturated: false,
             echoes: Echoes::default(),
             rate_limits: RateLimits::default(),
             sealed_at: Instant(0),
@@ -122,12 +125,12 @@ impl Desk {
 
     /// The transfers that are sealed and not yet applied, and the present limit on them.
     pub fn window_status(&self, cx: &Context) -> (usize, usize) {
-        (self.window.in_flight(), self.window.limit(&cx.tuning))
+        (self.window.in_flight(), self.window.limits(&cx.tuning).all)
     }
 
-    /// Whether the replication window is full and requests are waiting for it.
-    pub fn is_saturated(&self, cx: &Context) -> bool {
-        !self.queue.is_empty() && self.window.in_flight() >= self.window.limit(&cx.tuning)
+    /// Whether requests are waiting for room in the replication window.
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated
     }
 
     /// Takes the time in which a majority last answered a heartbeat.
@@ -228,10 +231,7 @@ impl Desk {
             self.expiries = Expiries::NotBefore(if more { cx.now } else { cx.now + EXPIRY_GAP });
             self.seek_from = batch.head().blocks;
         }
-        let mut load = Load::default();
-        requests.iter().for_each(|request| load.add(request.count()));
-        let sealed = self.window.on_sealed(cx.now, load);
-        self.flights.push_back(Flight { head: batch.head(), sealed, origins, requests });
+        self.flights.push_back(Flight { head: batch.head(), sealed_at: cx.now, origins, requests });
         cx.counters.batches += 1;
         Some(batch)
     }
@@ -253,8 +253,9 @@ impl Desk {
             // Any that were passed over went by in a peer's checkpoint. Their doors will send them again.
             while let Some(flight) = self.flights.pop_front_if(|flight| flight.head.blocks <= head.blocks) {
                 let verdicts = if flight.head == head { &verdicts[..] } else { &[] };
-                let latency = self.window.on_applied(cx.now, flight.sealed);
-                self.worst_latency = self.worst_latency.max(latency);
+                self.window.on_applied(cx.now, &flight.requests);
+                self.is_saturated = false;
+                self.worst_latency = self.worst_latency.max(cx.now - flight.sealed_at);
                 for (nth, (origin, request)) in flight.origins.into_iter().zip(flight.requests).enumerate() {
                     for origin in self.echoes.conclude(origin, &request) {
                         match verdicts.get(nth) {
@@ -299,6 +300,7 @@ impl Desk {
         let (mut kept, mut refusals) = (Taken::default(), Answers::default());
         for (origin, request) in origins.into_iter().zip(requests) {
             if request.operations().any(is_hold) {
+                self.window.release(&request);
                 let waiting = self.echoes.conclude(origin, &request);
                 if matches!(self.doubt, Some((Doubt::Lasting, _))) {
                     waiting.for_each(|origin| {
@@ -315,19 +317,17 @@ impl Desk {
 
     /// Whether there is something that may be sealed, and it is not worth waiting for more.
     fn is_batch_due(&mut self, cx: &mut Context, lead: &Lead) -> bool {
-        let limit = self.window.limit(&cx.tuning);
-        let has_requests = if self.all_fit(limit) {
-            !self.queue.is_empty()
-        } else {
-            self.queue
-                .peek()
-                .is_some_and(|(_, next)| self.window.has_room(limit, Load::default(), next.count()))
-        };
+        let limits = self.window.limits(&cx.tuning);
+        let next = if self.all_fit(limits) { None } else { self.queue.peek() };
+        let is_blocked = next.is_some_and(|(_, next)| !self.window.has_room(limits, next));
+        self.is_saturated |= is_blocked;
+        // What waits but has no room does not count, or each scrap of room would get a batch of its own.
+        let room = if self.is_saturated { 0 } else { limits.all.saturating_sub(self.window.in_flight()) };
+        let is_full = self.queue.items().min(room) >= FULL_TRANSFERS;
+        let has_requests = !self.queue.is_empty() && !is_blocked;
         if !has_requests && !matches!(self.expiries, Expiries::Found(_)) {
             return false;
         }
-        // What waits but has no room does not count, or each scrap of room would get a batch of its own.
-        let is_full = self.queue.items().min(limit.saturating_sub(self.window.in_flight())) >= FULL_TRANSFERS;
         // A batch that is sealed while the log is being written would only wait for it. Each batch ends in
         // padding, so many small ones would use up a disk that is already the bottleneck.
         let linger = if lead.is_log_busy { cx.tuning.busy_linger() } else { cx.tuning.linger };
@@ -335,23 +335,25 @@ impl Desk {
     }
 
     /// Whether everything that waits can go in one batch, as it usually can.
-    fn all_fit(&self, limit: usize) -> bool {
-        self.queue.items() <= BATCH_TRANSFERS.min(limit.saturating_sub(self.window.in_flight()))
+    fn all_fit(&self, limits: Limits) -> bool {
+        self.queue.items() <= BATCH_TRANSFERS && self.window.has_room_for_all(limits, self.queue.items())
     }
 
     /// Takes requests in their fair order, for as long as they fit in the batch and in the window.
     fn take_batch(&mut self, cx: &Context) -> Taken {
-        let limit = self.window.limit(&cx.tuning);
-        if self.all_fit(limit) {
-            return self.queue.drain(cx.now).unzip();
-        }
+        let limits = self.window.limits(&cx.tuning);
         let mut taken = Taken::default();
-        let mut load = Load::default();
+        if self.all_fit(limits) {
+            taken.extend(self.queue.drain(cx.now).inspect(|(_, request)| self.window.reserve(request)));
+            return taken;
+        }
+        let mut transfers = 0;
         while let Some((origin, request)) = self.queue.pop_if(cx.now, |(_, next)| {
-            let fits_batch = load.transfers() == 0 || load.transfers() + next.count() <= BATCH_TRANSFERS;
-            fits_batch && self.window.has_room(limit, load, next.count())
+            let fits_batch = transfers == 0 || transfers + next.count() <= BATCH_TRANSFERS;
+            fits_batch && self.window.has_room(limits, next)
         }) {
-            load.add(request.count());
+            self.window.reserve(&request);
+            transfers += request.count();
             taken.extend([(origin, request)]);
         }
         taken

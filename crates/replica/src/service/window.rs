@@ -7,18 +7,27 @@
 //! The size is the highest recent rate times a span of time, as in TCP BBR. The span covers the network's
 //! round trips, plus an allowance for writing and applying. It is not taken from the latency of batches,
 //! because that includes the queueing that the window itself causes, and so would grow without end.
+//!
+//! The allowance is a trade-off. Under a heavy load from many banks, writing and applying take tens of
+//! milliseconds without any part being saturated, and a short allowance would cap the rate. But a bank that
+//! floods fills whatever it is given, and all of that is added to everyone's wait. So the window as a whole
+//! has a long allowance, and one bank's large requests have a short one.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use mendlog_base::Instant;
+use mendlog_ledger::Request;
 
-use super::fair_queue::Size;
+use super::fair_queue::{Size, Tenant};
 use crate::Tuning;
 
 /// A relayed batch commits in one and a half round trips. Two leave room for the rate to grow.
 const ROUND_TRIPS: u32 = 2;
-/// The time allowed for writing and applying. It is also about what a flood adds to a payment's wait.
-const PROCESSING: Duration = Duration::from_millis(10);
+/// The time allowed for writing and applying: in all, and for one bank's large requests.
+const PROCESSING: Duration = Duration::from_millis(50);
+const PROCESSING_FOR_ONE_BANK: Duration = Duration::from_millis(10);
 /// The rate is measured over at least this long. Batches are applied in bursts, so a shorter time would
 /// overestimate it, and the larger window would then make the bursts larger still.
 const RATE_PERIOD: Duration = Duration::from_millis(100);
@@ -30,7 +39,10 @@ const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(10);
 /// The transfers in flight in one view, and the measurements that limit them.
 #[derive(Default)]
 pub(super) struct ReplicationWindow {
-    in_flight: Load,
+    in_flight: usize,
+    /// How much of that is in small requests, and how much in each bank's large ones.
+    small: usize,
+    large: BTreeMap<Tenant, usize>,
     /// The transfers that have been applied since the present measurement of the rate began.
     delivered: usize,
     measuring_since: Instant,
@@ -39,74 +51,82 @@ pub(super) struct ReplicationWindow {
     round_trip: Extreme<Duration>,
 }
 
-/// A number of transfers, and how many of them are in small requests.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Load {
-    all: usize,
-    small: usize,
-}
-
-/// A sealed batch's part of the window.
-pub(super) struct Sealed {
-    load: Load,
-    at: Instant,
-}
-
-impl Load {
-    pub fn transfers(self) -> usize {
-        self.all
-    }
-
-    /// Counts a request of so many transfers.
-    pub fn add(&mut self, transfers: usize) {
-        self.all += transfers;
-        if Size::of(transfers) == Size::Small {
-            self.small += transfers;
-        }
-    }
+/// The window's size at one moment, in transfers.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    pub all: usize,
+    /// For one bank's large requests.
+    pub one_bank: usize,
 }
 
 impl ReplicationWindow {
-    /// The present size, in transfers.
-    pub fn limit(&self, tuning: &Tuning) -> usize {
+    pub fn limits(&self, tuning: &Tuning) -> Limits {
         let rate = self.rate.get(u64::max).unwrap_or(0);
         let round_trip = self.round_trip.get(Duration::min).unwrap_or_default();
-        // Batches share their links with heartbeats, which must get through within the timeout.
-        let span = (round_trip * ROUND_TRIPS + PROCESSING).min(tuning.timeout * 3 / 4);
-        tuning.min_window_transfers.max((rate as f64 * span.as_secs_f64()) as usize)
+        let limit = |processing: Duration| {
+            // Batches share their links with heartbeats, which must get through within the timeout.
+            let span = (round_trip * ROUND_TRIPS + processing).min(tuning.timeout * 3 / 4);
+            tuning.min_window_transfers.max((rate as f64 * span.as_secs_f64()) as usize)
+        };
+        Limits { all: limit(PROCESSING), one_bank: limit(PROCESSING_FOR_ONE_BANK) }
     }
 
     pub fn in_flight(&self) -> usize {
-        self.in_flight.all
+        self.in_flight
     }
 
-    /// Whether a request may join a batch that already has the load `batch`. A small request is judged
-    /// against the small ones only, so it does not wait for a large one to finish.
-    pub fn has_room(&self, limit: usize, batch: Load, transfers: usize) -> bool {
-        match Size::of(transfers) {
-            Size::Small => self.in_flight.small + batch.small < limit,
-            Size::Large => self.in_flight.all + batch.all < limit,
+    /// Whether a request may be sealed now. A small request is judged against the small ones only, so it
+    /// does not wait for a large one to finish.
+    pub fn has_room(&self, limits: Limits, request: &Request) -> bool {
+        match Size::of(request.count()) {
+            Size::Small => self.small < limits.all,
+            Size::Large => {
+                let own = self.large.get(&Tenant::of(request)).copied().unwrap_or(0);
+                self.in_flight < limits.all && own < limits.one_bank
+            }
         }
     }
 
-    pub fn on_sealed(&mut self, now: Instant, load: Load) -> Sealed {
-        self.in_flight.all += load.all;
-        self.in_flight.small += load.small;
-        Sealed { load, at: now }
+    /// Whether requests of so many transfers in all would have room, whatever their sizes and banks.
+    pub fn has_room_for_all(&self, limits: Limits, transfers: usize) -> bool {
+        let most_of_one_bank = self.large.values().copied().max().unwrap_or(0);
+        self.in_flight + transfers <= limits.all && most_of_one_bank + transfers <= limits.one_bank
     }
 
-    /// Frees a batch's room, and gives the time since it was sealed.
-    pub fn on_applied(&mut self, now: Instant, batch: Sealed) -> Duration {
-        self.in_flight.all -= batch.load.all;
-        self.in_flight.small -= batch.load.small;
-        self.delivered += batch.load.all;
+    /// Takes room for a request that is being sealed.
+    pub fn reserve(&mut self, request: &Request) {
+        self.in_flight += request.count();
+        match Size::of(request.count()) {
+            Size::Small => self.small += request.count(),
+            Size::Large => *self.large.entry(Tenant::of(request)).or_default() += request.count(),
+        }
+    }
+
+    /// Gives back a request's room.
+    pub fn release(&mut self, request: &Request) {
+        self.in_flight -= request.count();
+        if Size::of(request.count()) == Size::Small {
+            self.small -= request.count();
+        } else if let Entry::Occupied(mut own) = self.large.entry(Tenant::of(request)) {
+            *own.get_mut() -= request.count();
+            if *own.get() == 0 {
+                own.remove();
+            }
+        }
+    }
+
+    /// Frees the room of a batch's requests, and counts them toward the rate.
+    pub fn on_applied(&mut self, now: Instant, requests: &[Request]) {
+        for request in requests {
+            self.release(request);
+            self.delivered += request.count();
+        }
         let elapsed = now - self.measuring_since;
         if elapsed >= RATE_PERIOD {
             let rate = std::mem::take(&mut self.delivered) as f64 / elapsed.as_secs_f64();
             self.rate.observe(now, RATE_MEMORY, rate as u64, u64::max);
             self.measuring_since = now;
         }
-        now - batch.at
     }
 
     /// Takes the time in which a majority last answered a heartbeat.
