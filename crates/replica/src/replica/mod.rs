@@ -468,7 +468,6 @@ impl Replica {
                     books,
                     start,
                     head: self.log.head(),
-                    commit,
                     applied,
                     time,
                     is_log_busy: !self.log.is_idle(),

@@ -58,7 +58,6 @@ pub(crate) struct Lead<'a> {
     pub books: &'a Books,
     pub start: Head,
     pub head: Head,
-    pub commit: Head,
     pub applied: Head,
     pub time: Time,
     /// Whether earlier batches have yet to be flushed to this replica's log.
@@ -211,8 +210,6 @@ impl Desk {
         self.time = self.time.max(lead.time.latest.unwrap_or(lead.time.earliest)).max(lead.head.time);
         self.weigh_doubt(cx, lead.time);
         self.seek_expiries(cx, lead);
-        let uncommitted = self.flights.iter().filter(|flight| flight.head.blocks > lead.commit.blocks);
-        self.window.set_uncommitted(uncommitted.flat_map(|flight| &flight.requests));
         if !self.is_batch_due(cx, lead) {
             return None;
         }

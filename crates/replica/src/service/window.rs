@@ -23,9 +23,6 @@ use mendlog_ledger::Request;
 use super::fair_queue::{Size, Tenant};
 use crate::Tuning;
 
-/// A switch for comparing designs: a bank's next large request waits until its last one has committed.
-static ONE_UNCOMMITTED: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("MENDLOG_ONE_UNCOMMITTED").is_some());
 /// A relayed batch commits in one and a half round trips. Two leave room for the rate to grow.
 const ROUND_TRIPS: u32 = 2;
 /// The time allowed for writing and applying: in all, and for one bank's large requests.
@@ -46,7 +43,6 @@ pub(super) struct ReplicationWindow {
     /// How much of that is in small requests, and how much in each bank's large ones.
     small: usize,
     large: BTreeMap<Tenant, usize>,
-    uncommitted_large: usize,
     /// The transfers that have been applied since the present measurement of the rate began.
     delivered: usize,
     measuring_since: Instant,
@@ -75,13 +71,6 @@ impl ReplicationWindow {
         Limits { all: limit(PROCESSING), one_bank: limit(PROCESSING_FOR_ONE_BANK) }
     }
 
-    pub fn set_uncommitted<'a>(&mut self, requests: impl Iterator<Item = &'a Request>) {
-        if *ONE_UNCOMMITTED {
-            self.uncommitted_large =
-                requests.map(Request::count).filter(|&it| Size::of(it) == Size::Large).sum();
-        }
-    }
-
     pub fn in_flight(&self) -> usize {
         self.in_flight
     }
@@ -93,9 +82,7 @@ impl ReplicationWindow {
             Size::Small => self.small < limits.all,
             Size::Large => {
                 let own = self.large.get(&Tenant::of(request)).copied().unwrap_or(0);
-                self.in_flight < limits.all
-                    && own < limits.one_bank
-                    && (!*ONE_UNCOMMITTED || own == 0 || self.uncommitted_large == 0)
+                self.in_flight < limits.all && own < limits.one_bank
             }
         }
     }
