@@ -21,7 +21,10 @@ const RESOLVERS: usize = 8;
 /// A job takes batches up to this many blocks, unless its first has more. A job's results come all at once,
 /// so a payment must not share one with a file that was sealed after it.
 const RESOLVE_BLOCKS: usize = 32;
-const APPLY_BLOCKS: usize = 64;
+/// Applying stops between two jobs, for a trip through the replica's loop. So when it has fallen behind, a job takes
+/// many batches. Only one that is larger than `APPLY_JOIN_BLOCKS`, as a full request's is, must begin a job.
+const APPLY_BLOCKS: usize = 384;
+const APPLY_JOIN_BLOCKS: usize = 100;
 /// How far resolving runs ahead. Resolved batches take several times their size in memory.
 const AHEAD_BLOCKS: u64 = 1024;
 /// With the chores this many chapters behind, applying waits for them.
@@ -242,7 +245,7 @@ impl Pipeline {
         let (mut batches, mut blocks) = (Vec::new(), 0);
         for slot in self.slots.iter().take_while(|slot| slot.batch.head().blocks <= commit.blocks) {
             let State::Resolved(resolved) = &slot.state else { break };
-            if !slot.fits(blocks, APPLY_BLOCKS) {
+            if !slot.fits(blocks, APPLY_BLOCKS.min(blocks + APPLY_JOIN_BLOCKS)) {
                 break;
             }
             if resolved.unknown_entry().is_some() {
