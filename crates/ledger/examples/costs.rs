@@ -33,6 +33,7 @@ fn main() {
     bench.scan_under_load();
     bench.use_every_account();
     bench.scan_and_restore("all used");
+    bench.short_holds();
     bench.holds();
     clients();
 }
@@ -139,6 +140,23 @@ impl Bench {
         scanning.report("slices of 32 KiB when idle");
         restoring.report("restore them all");
         println!("  {which}: {size} bytes of snapshot, and {listed} of rosters");
+    }
+
+    /// As in card traffic: each hold is posted soon after it is opened, so the banks' queues stay short.
+    fn short_holds(&mut self) {
+        let [mut opening, mut posting] = <[Timer; 2]>::default();
+        for _ in 0..2000 {
+            let holds = self.batch(TransferKind::Hold { timeout_seconds: 60 }, false);
+            opening.time(BATCH, || self.apply(&holds));
+            let post = |hold: &Transfer| {
+                let (id, kind) = (TransferId(self.rng.u128(1..)), TransferKind::Post { hold: hold.id });
+                Operation::Transfer(Transfer { id, kind, ..*hold })
+            };
+            let posts = Vec::from_iter(holds.iter().filter_map(Operation::as_transfer).map(post));
+            posting.time(BATCH, || self.apply(&posts));
+        }
+        opening.report("open holds that are soon posted");
+        posting.report("post them");
     }
 
     fn holds(&mut self) {

@@ -37,7 +37,7 @@ impl Holds {
             vacant: None,
             index: Index::new(Pages::Small),
             hasher,
-            queues: ExpiryQueues::default(),
+            queues: ExpiryQueues::new(seed),
         }
     }
 

@@ -4,14 +4,17 @@
 //! whose holds fell due by the million would delay everyone else's expiries until all of its own had been logged.
 //! The length of a bank's queue is also what its limit on open holds is compared with.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Unbounded};
+mod queue;
+mod tournament;
+
+use std::collections::BTreeMap;
 
 use mendlog_base::{Position, Timestamp};
 
-use crate::table::Slot;
+use crate::table::{Hasher, Index, Pages, Slot};
 use crate::{BankId, Caller};
+use queue::{Key, Queue};
+use tournament::Tournament;
 
 /// Names a queue. Holds that the operator opens on a bank's accounts are kept apart from the bank's own, so that they
 /// neither count toward its limit nor delay its expiries.
@@ -45,24 +48,39 @@ pub(crate) struct Turn {
     pub position: Position,
 }
 
-#[derive(Default)]
-struct Queue {
-    holds: BTreeMap<(Timestamp, Position), Slot>,
-    /// The first hold's deadline. Finding it in the tree at every change would cost cache misses.
-    earliest: Option<Timestamp>,
+impl Turn {
+    fn key(self) -> Key {
+        (self.deadline, self.position)
+    }
 }
 
-/// All the queues. None is empty.
-#[derive(Default)]
+/// All the queues. They are numbered in order of first use, which a restored ledger does not know, so no result may
+/// depend on the numbers. An empty queue is kept: there are at most two for each bank.
 pub(crate) struct ExpiryQueues {
-    queues: BTreeMap<QueueId, Queue>,
-    /// Each queue's earliest deadline, so that finding what is due does not visit every bank.
-    earliest: BTreeSet<(Timestamp, QueueId)>,
+    queues: Vec<(QueueId, Queue)>,
+    /// Finds a queue's number, for every hold that opens or closes.
+    index: Index,
+    hasher: Hasher<1>,
+    /// The same numbers, for what goes through the queues in order.
+    ordered: BTreeMap<QueueId, usize>,
+    earliest: Tournament,
     len: usize,
     opened_by_banks: usize,
 }
 
 impl ExpiryQueues {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            queues: Vec::new(),
+            index: Index::new(Pages::Small),
+            hasher: Hasher::new(seed),
+            ordered: BTreeMap::new(),
+            earliest: Tournament::default(),
+            len: 0,
+            opened_by_banks: 0,
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }
@@ -72,53 +90,53 @@ impl ExpiryQueues {
         self.opened_by_banks
     }
 
+    #[inline]
     pub fn opened_by(&self, bank: BankId) -> usize {
-        self.queues.get(&QueueId::of(Caller::Bank(bank), bank)).map_or(0, |queue| queue.holds.len())
+        self.find(QueueId::of(Caller::Bank(bank), bank)).map_or(0, |number| self.queue(number).len())
     }
 
     /// The banks that have holds open, in order, and how many each has.
     pub fn counts_by_bank(&self) -> impl Iterator<Item = (BankId, usize)> {
-        self.queues
+        self.ordered
             .iter()
             .take_while(|(id, _)| !id.is_operators())
-            .map(|(id, queue)| (id.bank(), queue.holds.len()))
+            .map(|(id, &number)| (id.bank(), self.queue(number).len()))
+            .filter(|&(_, count)| count > 0)
     }
 
     pub fn insert(&mut self, turn: Turn, slot: Slot) {
-        let queue = self.queues.entry(turn.queue).or_default();
-        queue.holds.insert((turn.deadline, turn.position), slot);
-        if queue.earliest.is_none_or(|earliest| turn.deadline < earliest) {
-            queue.update_earliest(turn.queue, &mut self.earliest);
+        let number = self.find(turn.queue).unwrap_or_else(|| self.add_queue(turn.queue));
+        self.queues[number].1.insert(turn.key(), slot);
+        if self.earliest.get(number).is_none_or(|earliest| turn.deadline < earliest) {
+            self.earliest.set(number, Some(turn.deadline));
         }
         self.len += 1;
         self.opened_by_banks += usize::from(!turn.queue.is_operators());
     }
 
     pub fn remove(&mut self, turn: Turn) {
-        let Entry::Occupied(mut queue) = self.queues.entry(turn.queue) else {
-            unreachable!("an open hold is in a queue");
-        };
-        queue.get_mut().holds.remove(&(turn.deadline, turn.position));
-        if queue.get().earliest == Some(turn.deadline) {
-            queue.get_mut().update_earliest(turn.queue, &mut self.earliest);
-        }
-        if queue.get().holds.is_empty() {
-            queue.remove();
+        let number = self.find(turn.queue).expect("an open hold has a queue");
+        self.queues[number].1.remove(turn.key());
+        if self.earliest.get(number) == Some(turn.deadline) {
+            self.earliest.set(number, self.queue(number).first().map(|(deadline, _)| deadline));
         }
         self.len -= 1;
         self.opened_by_banks -= usize::from(!turn.queue.is_operators());
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.earliest.first().map(|&(deadline, _)| deadline)
+        self.earliest.earliest()
     }
 
     /// Up to `limit` holds whose time is up, in order of deadline. If more are due, every overdue queue gets an
     /// equal share, and what one does not need goes to the others.
     pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Slot> {
-        let overdue = self.earliest.iter().take_while(|&&(deadline, _)| deadline <= now).take(limit);
-        let mut queues: Vec<_> = overdue.map(|(_, id)| self.queues[id].holds.iter()).collect();
-        let mut chosen = Vec::new();
+        let mut overdue = self.earliest.overdue(now);
+        overdue.sort_unstable_by_key(|&(deadline, number)| (deadline, self.queues[number].0));
+        overdue.truncate(limit);
+        let mut queues: Vec<_> =
+            overdue.into_iter().map(|(_, number)| self.queue(number).after(Key::default())).collect();
+        let mut chosen = Vec::<(Key, Slot)>::new();
         while !queues.is_empty() {
             queues.retain_mut(|queue| {
                 let next = queue.next().filter(|((deadline, _), _)| *deadline <= now && chosen.len() < limit);
@@ -127,29 +145,33 @@ impl ExpiryQueues {
             });
         }
         chosen.sort_unstable();
-        chosen.into_iter().map(|(_, &slot)| slot).collect()
+        chosen.into_iter().map(|(_, slot)| slot).collect()
     }
 
     /// The holds that come after `turn`, in order.
     pub fn after(&self, turn: Turn) -> impl Iterator<Item = Slot> {
-        let same_queue = self.queues.get(&turn.queue).into_iter();
-        let rest = same_queue
-            .flat_map(move |it| it.holds.range((Excluded((turn.deadline, turn.position)), Unbounded)));
-        let later_queues =
-            self.queues.range((Excluded(turn.queue), Unbounded)).flat_map(|(_, queue)| &queue.holds);
-        rest.chain(later_queues).map(|(_, &slot)| slot)
+        let holds = self.ordered.range(turn.queue..).flat_map(move |(&id, &number)| {
+            self.queue(number).after(if id == turn.queue { turn.key() } else { Key::default() })
+        });
+        holds.map(|&(_, slot)| slot)
     }
-}
 
-impl Queue {
-    /// Brings `earliest` up to date, and this queue's entry in the set of `all` queues.
-    fn update_earliest(&mut self, id: QueueId, all: &mut BTreeSet<(Timestamp, QueueId)>) {
-        let earliest = self.holds.first_key_value().map(|(&(deadline, _), _)| deadline);
-        if earliest != self.earliest {
-            if let Some(old) = std::mem::replace(&mut self.earliest, earliest) {
-                all.remove(&(old, id));
-            }
-            all.extend(earliest.map(|deadline| (deadline, id)));
-        }
+    fn queue(&self, number: usize) -> &Queue {
+        &self.queues[number].1
+    }
+
+    #[inline]
+    fn find(&self, id: QueueId) -> Option<usize> {
+        let is_wanted = |number: Slot| self.queues[number as usize].0 == id;
+        self.index.find(self.hasher.tag([id.0]), is_wanted).map(|number| number as usize)
+    }
+
+    #[cold]
+    fn add_queue(&mut self, id: QueueId) -> usize {
+        let number = self.queues.len();
+        self.queues.push((id, Queue::default()));
+        self.index.insert(self.hasher.tag([id.0]), number as Slot);
+        self.ordered.insert(id, number);
+        number
     }
 }

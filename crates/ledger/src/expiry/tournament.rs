@@ -1,0 +1,98 @@
+//! Each queue's earliest deadline, arranged so that finding what is due does not visit every bank.
+//!
+//! It is a tournament tree in one array. The earliest deadline of a short queue changes with almost every hold, and
+//! here that usually costs a step or two, with no search and no allocation.
+
+use mendlog_base::Timestamp;
+
+/// Stands for an empty queue. No deadline is this late.
+const NEVER: Timestamp = Timestamp(u64::MAX);
+
+/// A deadline, or none, for each queue number from 0.
+pub(super) struct Tournament {
+    /// The second half has the queues' own. Before that, node `n` is the earlier of nodes `2n` and `2n + 1`.
+    nodes: Vec<Timestamp>,
+}
+
+impl Default for Tournament {
+    fn default() -> Self {
+        Self { nodes: vec![NEVER; 2] }
+    }
+}
+
+impl Tournament {
+    /// The earliest deadline of all.
+    pub fn earliest(&self) -> Option<Timestamp> {
+        Some(self.nodes[1]).filter(|&deadline| deadline != NEVER)
+    }
+
+    #[inline]
+    pub fn get(&self, queue: usize) -> Option<Timestamp> {
+        self.nodes.get(self.leaves() + queue).copied().filter(|&deadline| deadline != NEVER)
+    }
+
+    #[inline]
+    pub fn set(&mut self, queue: usize, deadline: Option<Timestamp>) {
+        while queue >= self.leaves() {
+            self.grow();
+        }
+        let mut node = self.leaves() + queue;
+        let mut earliest = deadline.unwrap_or(NEVER);
+        while node > 0 && self.nodes[node] != earliest {
+            self.nodes[node] = earliest;
+            earliest = earliest.min(self.nodes[node ^ 1]);
+            node /= 2;
+        }
+    }
+
+    /// The queues whose deadlines are at or before `now`, with those deadlines, in no particular order.
+    pub fn overdue(&self, now: Timestamp) -> Vec<(Timestamp, usize)> {
+        let mut found = Vec::new();
+        let mut pending = vec![1];
+        while let Some(node) = pending.pop() {
+            let deadline = self.nodes[node];
+            if deadline > now || deadline == NEVER {
+                continue;
+            }
+            match node.checked_sub(self.leaves()) {
+                Some(queue) => found.push((deadline, queue)),
+                None => pending.extend([2 * node, 2 * node + 1]),
+            }
+        }
+        found
+    }
+
+    fn leaves(&self) -> usize {
+        self.nodes.len() / 2
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        let mut larger = Self { nodes: vec![NEVER; 2 * self.nodes.len()] };
+        (0..self.leaves()).for_each(|queue| larger.set(queue, self.get(queue)));
+        *self = larger;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn agrees_with_a_list_as_it_grows() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut tournament, mut model) = (Tournament::default(), [None; 100]);
+        for step in 0..5000 {
+            let queue = rng.usize(..=step / 50);
+            model[queue] = rng.bool().then(|| Timestamp(rng.u64(..200)));
+            tournament.set(queue, model[queue]);
+            assert_eq!(tournament.earliest(), model.into_iter().flatten().min());
+
+            let now = Timestamp([rng.u64(..200), u64::MAX][step % 2]);
+            let mut overdue = tournament.overdue(now);
+            overdue.sort_by_key(|&(_, queue)| queue);
+            let all = model.into_iter().zip(0..).filter_map(|(deadline, queue)| Some((deadline?, queue)));
+            assert_eq!(overdue, Vec::from_iter(all.filter(|&(deadline, _)| deadline <= now)));
+        }
+    }
+}
