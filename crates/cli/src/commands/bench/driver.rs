@@ -205,6 +205,8 @@ impl<'a> Driver<'a> {
         let args = self.shared.args;
         let slots = senders.iter().flat_map(|sender| std::iter::repeat_n(sender, args.in_flight.into()));
         let keep_sending = async |sender| {
+            // The first is due at the start. So `--in-flight` are sent, however long it takes to make them all.
+            self.request(sender, Duration::ZERO).await;
             while self.start.elapsed() < args.duration {
                 self.request(sender, self.start.elapsed()).await;
             }
