@@ -28,10 +28,14 @@ pub fn host() -> Ipv4Addr {
     Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 0).to_bits() + std::process::id())
 }
 
-/// The first of 300 ports on [`host`] that no other test will use.
+/// A port on [`host`] that no other test will use. Nor will any use the nine after it, or those ten plus 50, 100,
+/// 150, 200 or 250. `mendlog dev` takes ports that far apart, so five callers share each block of 300.
 pub fn ports() -> u16 {
-    static NEXT: AtomicU16 = AtomicU16::new(10_000);
-    NEXT.fetch_add(300, Ordering::Relaxed)
+    static CALLS: AtomicU16 = AtomicU16::new(0);
+    let call = u32::from(CALLS.fetch_add(1, Ordering::Relaxed));
+    let block = 10_000 + call / 5 * 300;
+    assert!(block + 300 <= u16::MAX.into(), "the tests have used up their ports");
+    (block + call % 5 * 10) as u16
 }
 
 /// The binary, deaf to the developer's own settings, and bound to die with the test's thread.

@@ -9,8 +9,10 @@
 //! - `TEST_CLUSTERS_DIR`: where the replicas keep their data.
 
 use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
+use futures::FutureExt;
 use mendlog_client::{AccountId, Client, Options, Transfer, TransferKind};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -33,6 +35,8 @@ const NO_ATTACK: Attack =
 /// The waits of one kind of call, each counted from when it was due.
 struct Waits {
     sorted: Vec<Duration>,
+    /// The 99th percentile of the calls that were due in each second.
+    p99_by_second: Vec<Duration>,
     failed: usize,
 }
 
@@ -47,12 +51,15 @@ impl Waits {
             let due = began + Duration::from_secs(number.into()) / per_second;
             sleep_until(due).await;
             let call = timeout(DEADLINE, call(number));
-            calls.spawn(async move { (call.await == Ok(true), due.elapsed()) });
+            calls.spawn(async move { (number / per_second, call.await == Ok(true), due.elapsed()) });
         }
-        let calls = calls.join_all().await;
-        let mut sorted: Vec<_> = calls.iter().map(|&(_, wait)| wait).collect();
+        let mut calls = calls.join_all().await;
+        calls.sort_by_key(|&(second, _, wait)| (second, wait));
+        let seconds = calls.chunks(per_second as usize);
+        let p99_by_second = seconds.map(|calls| calls[calls.len() * 99 / 100].2).collect();
+        let mut sorted: Vec<_> = calls.iter().map(|&(.., wait)| wait).collect();
         sorted.sort();
-        Self { sorted, failed: calls.iter().filter(|&&(succeeded, _)| !succeeded).count() }
+        Self { sorted, p99_by_second, failed: calls.iter().filter(|&&(_, succeeded, _)| !succeeded).count() }
     }
 
     fn percentile(&self, percent: usize) -> Duration {
@@ -89,8 +96,23 @@ async fn worst_lateness(client: &Client) -> Option<Duration> {
     open.is_empty().then_some(worst)
 }
 
-/// Prints the attack's row, and says whether all is within its limit.
-async fn measure(attack: &Attack, banks: u32, seconds: u32) -> bool {
+/// One attack's line of the table, and whether all was within its limit.
+struct Row {
+    text: String,
+    passed: bool,
+}
+
+/// Measures one attack. If that panics, as it does when a replica dies, only this row fails.
+async fn row_of(attack: &Attack, banks: u32, seconds: u32) -> Row {
+    eprintln!("measuring {} for {seconds} s", attack.name);
+    let row = AssertUnwindSafe(measure(attack, banks, seconds)).catch_unwind().await;
+    row.unwrap_or_else(|_| Row {
+        text: format_row([attack.name, "-", "-", "-", "-", "-", "-", "FAILED", "it panicked: see above"]),
+        passed: false,
+    })
+}
+
+async fn measure(attack: &Attack, banks: u32, seconds: u32) -> Row {
     let mut cluster = cluster_of(6, 1 + banks).await;
     let primary = cluster.settle().await;
     let (address, http) = (cluster.address(primary), cluster.http_address(primary));
@@ -122,7 +144,7 @@ async fn measure(attack: &Attack, banks: u32, seconds: u32) -> bool {
         && lateness.is_some_and(|lateness| lateness < MAX_LATENESS)
         && named.is_ok();
     let millis = |wait: Duration| format!("{:.1}", wait.as_secs_f64() * 1e3);
-    print_row([
+    let mut text = format_row([
         attack.name,
         &memory.to_string(),
         &millis(payments.percentile(50)),
@@ -133,13 +155,17 @@ async fn measure(attack: &Attack, banks: u32, seconds: u32) -> bool {
         if passed { "ok" } else { "FAILED" },
         &named.map_or_else(|why| why, |mut all| all.remove(0)),
     ]);
-    passed
+    if payments.percentile(99) >= MAX_P99 {
+        let by_second = Vec::from_iter(payments.p99_by_second.iter().map(Duration::as_millis));
+        text += &format!("\n    p99 by second: {by_second:?}");
+    }
+    Row { text, passed }
 }
 
-fn print_row([name, memory, p50, p99, connect, failed, late, verdict, named]: [&str; 9]) {
-    println!(
+fn format_row([name, memory, p50, p99, connect, failed, late, verdict, named]: [&str; 9]) -> String {
+    format!(
         "{name:36} {memory:>5} {p50:>7} {p99:>7} {connect:>8} {failed:>10} {late:>7}  {verdict:7} {named}"
-    );
+    )
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -150,24 +176,31 @@ async fn all_attacks() {
     let chosen = std::env::var("ATTACKS").unwrap_or_default();
     let is_chosen = |attack: &&Attack| chosen.is_empty() || chosen.split(',').any(|name| name == attack.name);
 
+    if let Some(parent) = std::env::var_os("TEST_CLUSTERS_DIR") {
+        std::fs::create_dir_all(parent).unwrap();
+    }
+
+    let mut rows = Vec::new();
+    for attack in [&NO_ATTACK].into_iter().chain(ALL).filter(is_chosen) {
+        rows.push(row_of(attack, banks, seconds).await);
+    }
+    let mut flood_rows = Vec::new();
+    for attack in ledger_floods::ALL.iter().filter(is_chosen) {
+        flood_rows.push(row_of(attack, 1, ledger_floods::SECONDS).await);
+    }
+
+    // The table comes last and in one piece, so that no panic or replica's log is printed into it.
     println!(
         "\n{banks} hostile banks, {seconds} s each. Memory is the largest replica's peak, and times are in ms."
     );
     println!("Failures are of payments, of new connections, and of /livez.\n");
-    print_row(["attack", "MiB", "p50", "p99", "connect", "failures", "expiry", "", "named in the metrics"]);
-    let mut failures = Vec::new();
-    for attack in [&NO_ATTACK].into_iter().chain(ALL).filter(is_chosen) {
-        if !measure(attack, banks, seconds).await {
-            failures.push(attack.name);
-        }
-    }
+    let titles = ["attack", "MiB", "p50", "p99", "connect", "failures", "expiry", "", "named in the metrics"];
+    println!("{}", format_row(titles));
+    rows.iter().for_each(|row| println!("{}", row.text));
     println!("\nOne hostile bank against its limits, {} s each.\n", ledger_floods::SECONDS);
-    for attack in ledger_floods::ALL.iter().filter(is_chosen) {
-        if !measure(attack, 1, ledger_floods::SECONDS).await {
-            failures.push(attack.name);
-        }
-    }
-    assert!(failures.is_empty(), "{failures:?}");
+    flood_rows.iter().for_each(|row| println!("{}", row.text));
+    let failures = rows.iter().chain(&flood_rows).filter(|row| !row.passed).count();
+    assert_eq!(failures, 0, "some rows failed");
 }
 
 /// The limits must not be felt by honest banks, even if all of them come to one replica at the same moment.
