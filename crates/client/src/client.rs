@@ -15,7 +15,7 @@ use crate::idempotency::{Owners, chains, duplicate_ids};
 use crate::link::{Address, Failure, Services};
 use crate::pipeline::Pipeline;
 use crate::request::{Answered, Items, Numbering};
-use crate::route::Route;
+use crate::route::{CallKind, Route};
 use crate::transfer::id_to_wire;
 use crate::{
     Account, AccountId, AccountState, BankLimits, Control, Entry, Error, Feed, Options, Outcome, Receipt,
@@ -302,7 +302,7 @@ impl Client {
         F: Future<Output = Result<T, Failure>>,
     {
         check_count(items)?;
-        self.route.call(items, self.due(), attempt).await.map_err(|gave_up| gave_up.error)
+        self.route.call(CallKind::Read, items, self.due(), attempt).await.map_err(|gave_up| gave_up.error)
     }
 
     fn due(&self) -> Instant {

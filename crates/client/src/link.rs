@@ -21,6 +21,7 @@ use hyper::client::conn::http2;
 use hyper::http::uri::Authority;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use mendlog_api::{GetStatusRequest, GetTransfersRequest, LedgerServiceClient, ReplicaServiceClient, Role};
+use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -177,6 +178,12 @@ impl Link {
         Ok(())
     }
 
+    /// Why the replica refuses writes, if its last status said that it does.
+    pub fn trouble(&self) -> Option<String> {
+        let trouble = self.opened()?.0.ok()?.trouble.lock().clone();
+        (!trouble.is_empty()).then_some(trouble)
+    }
+
     fn opened(&self) -> Option<Opened> {
         self.opening.get()?.clone().now_or_never()
     }
@@ -196,6 +203,8 @@ pub(crate) struct Services {
     pub ledger: LedgerServiceClient<Transport>,
     pub replica: ReplicaServiceClient<Transport>,
     pub transport: Transport,
+    /// From the replica's last status.
+    trouble: Mutex<String>,
 }
 
 impl Services {
@@ -211,6 +220,7 @@ impl Services {
                 ledger: LedgerServiceClient::new(transport.clone(), config.clone()),
                 replica: ReplicaServiceClient::new(transport.clone(), config),
                 transport,
+                trouble: Mutex::default(),
             };
             services.greet().await?;
             Ok(Arc::new(services))
@@ -220,13 +230,23 @@ impl Services {
 
     /// Whether the replica answers, and is not still finding its place after a start.
     pub async fn is_up(&self) -> bool {
-        let status = self.replica.get_status(GetStatusRequest::default()).await;
-        status.is_ok_and(|status| status.view().role != Role::Recovering)
+        self.role().await.is_ok_and(|role| role != Some(Role::Recovering))
+    }
+
+    /// Whether it leads or follows, and knows of no reason to refuse writes.
+    pub async fn is_serving(&self) -> bool {
+        matches!(self.role().await, Ok(Some(Role::Primary | Role::Backup))) && self.trouble.lock().is_empty()
     }
 
     async fn greet(&self) -> Result<(), Failure> {
-        self.replica.get_status(GetStatusRequest::default()).await?;
-        Ok(())
+        self.role().await.map(drop)
+    }
+
+    /// Asks for the replica's status, and keeps its trouble. A role that this version does not know is `None`.
+    async fn role(&self) -> Result<Option<Role>, Failure> {
+        let status = self.replica.get_status(GetStatusRequest::default()).await?;
+        status.view().trouble.clone_into(&mut self.trouble.lock());
+        Ok(status.view().role.as_known())
     }
 }
 

@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 use uuid::Uuid;
 
 use crate::link::Failure;
-use crate::route::{GaveUp, Route};
+use crate::route::{CallKind, GaveUp, Route};
 use crate::transfer::id_to_wire;
 use crate::{Account, Control, Error, Receipts, Result, Transfer, Unresolved};
 
@@ -79,7 +79,7 @@ impl Request {
             Receipts::from_wire(answer.view(), self.len()).ok_or_else(Failure::nonsense)
         };
         // Boxed, so that the many that may be waiting for a turn are small.
-        Box::pin(route.call(self.len(), deadline, attempt)).await
+        Box::pin(route.call(CallKind::Write, self.len(), deadline, attempt)).await
     }
 
     /// The error for the caller who owns `items`, when the request may have run and then met `error`.

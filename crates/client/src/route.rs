@@ -28,8 +28,12 @@ const MAX_PATIENCE: Duration = Duration::from_secs(6);
 const PATIENCE_PER_ITEM: Duration = Duration::from_micros(50);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
-/// Overload is usually the whole cluster's, and new connections would add to it. But it may be one replica's.
-const OVERLOADS_BEFORE_MOVING: u32 = 4;
+/// A bank's share and its rate limits are the same at every replica, so moving would only add connections. But one
+/// replica may have a poor link or be short of memory, so it is left once it has done nothing but refuse for this long.
+const MAX_OVERLOADED: Duration = Duration::from_secs(3);
+/// A write may wait 750 ms at its replica and as long again at the primary, before it runs or is refused. A copy
+/// sent meanwhile would only join the same queues.
+const MAX_QUEUED: Duration = Duration::from_millis(1750);
 /// After an outage every caller has a write to resolve. All at once, they would make another outage.
 const WRITES_AT_ONCE: usize = 32;
 /// A greeting needs no primary, so it is slow after this part of the patience that allows for a fail-over.
@@ -80,6 +84,13 @@ impl Place {
         self.links[replica] = Arc::new(self.links[replica].again());
         self.links[replica].clone()
     }
+}
+
+/// Decides how long a silent replica is waited for. Each replica has its own queues for reads, so another may be quicker.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CallKind {
+    Read,
+    Write,
 }
 
 /// A call that ended without an answer.
@@ -146,14 +157,38 @@ impl Route {
             .then(|| place.links[place.next()].clone())
     }
 
-    /// Ends when a stream whose patience has so long `left` should give up, if it is still silent then.
+    /// Ends when a write whose patience has so long `left` should give up, if it is still silent then.
     ///
     /// If the replica is up, the silence is most likely a change of primary, and the same everywhere. Its door
-    /// will send everything again by itself, sooner than the client could do so elsewhere.
+    /// will send everything again by itself, sooner than the client could do so elsewhere. And while it says
+    /// that it is serving, the write is most likely waiting for its turn in a queue.
     pub async fn sit_out(&self, services: &Services, left: Duration) {
-        let end = Instant::now() + left;
-        let is_up = timeout_at(end, services.is_up()).await.unwrap_or(false);
-        sleep_until(if is_up { end + self.options.patience * REPRIEVE } else { end }).await;
+        let began = Instant::now();
+        let mut end = began + left;
+        if timeout_at(end, services.is_up()).await.unwrap_or(false) {
+            // Each answer buys only a little more time, so a replica that fails meanwhile is soon left.
+            end += self.options.patience * REPRIEVE;
+            while end < began + MAX_QUEUED {
+                sleep_until(end - self.options.patience / 2).await;
+                if !timeout_at(end, services.is_serving()).await.unwrap_or(false) {
+                    break;
+                }
+                end = (end + self.options.patience).min(began + MAX_QUEUED);
+            }
+        }
+        sleep_until(end).await;
+    }
+
+    /// Ends when a call whose patience runs out at `limit` should try another replica.
+    async fn outlast(&self, kind: CallKind, services: &Services, limit: Instant) {
+        if kind == CallKind::Write {
+            let half = limit.saturating_duration_since(Instant::now()) / 2;
+            sleep(half).await;
+            // Boxed, because few calls get this far.
+            Box::pin(self.sit_out(services, half)).await;
+        } else {
+            sleep_until(limit).await;
+        }
     }
 
     /// Many calls see one link fail, and only the first of them moves the client.
@@ -213,6 +248,7 @@ impl Route {
     /// Cancelling it would throw a slow read's work away each time, and the read might never finish.
     pub async fn call<T, F>(
         &self,
+        kind: CallKind,
         items: usize,
         deadline: Instant,
         attempt: impl Fn(Arc<Services>) -> F,
@@ -231,24 +267,32 @@ impl Route {
                 Waited::InVain => silence,
                 Waited::Done(Err(failure)) => failure,
                 Waited::Done(Ok(services)) => {
-                    let mut sent = Box::pin(attempt(services));
-                    let failure = match wait(&mut sent, limit, &mut overdue).await {
+                    let mut sent = Box::pin(attempt(services.clone()));
+                    let answer = async {
+                        tokio::select! {
+                            biased;
+                            answer = &mut sent => Some(answer),
+                            () = self.outlast(kind, &services, limit) => None,
+                        }
+                    };
+                    let failure = match wait(answer, deadline, &mut overdue).await {
                         Waited::Overtaken(answer) => return Ok(answer),
-                        Waited::Done(Ok(answer)) => {
+                        Waited::Done(Some(Ok(answer))) => {
                             self.pace.record(began.elapsed());
                             return Ok(answer);
                         }
-                        Waited::Done(Err(failure)) => failure,
-                        Waited::InVain => {
+                        Waited::Done(Some(Err(failure))) => failure,
+                        Waited::Done(None) | Waited::InVain => {
                             overdue.push(sent);
-                            silence
+                            Failure::Silent(began.elapsed())
                         }
                     };
                     may_have_run |= !matches!(failure, Failure::Final(_) | Failure::Distrusted(_));
                     failure
                 }
             };
-            if matches!(failure, Failure::Silent(_)) && limit == deadline && retries.cause.is_some() {
+            let is_last_try = limit == deadline || Instant::now() >= deadline;
+            if matches!(failure, Failure::Silent(_)) && is_last_try && retries.cause.is_some() {
                 // The last scrap of one call's time is no trial of a replica, and no reason for all to leave it.
                 return Err(GaveUp { error: retries.cause(), may_have_run });
             }
@@ -310,6 +354,8 @@ impl Pace {
 pub(crate) struct Retries {
     failures: u32,
     overloads: u32,
+    /// When the present replica first refused.
+    overloaded_since: Option<Instant>,
     distrusts_in_a_row: usize,
     silences: u32,
     cause: Option<Error>,
@@ -340,13 +386,16 @@ impl Retries {
             Failure::Overloaded(_) => {
                 route.place.lock().stats.overloads += 1;
                 self.overloads += 1;
-                if self.overloads.is_multiple_of(OVERLOADS_BEFORE_MOVING) || !link.is_open() {
+                let since = self.overloaded_since.get_or_insert_with(Instant::now);
+                if since.elapsed() >= MAX_OVERLOADED || !link.is_open() {
+                    self.overloaded_since = None;
                     route.leave(link);
                 }
                 self.overloads
             }
             _ => {
                 route.leave(link);
+                self.overloaded_since = None;
                 self.failures += 1;
                 self.silences += u32::from(matches!(failure, Failure::Silent(_)));
                 // Each replica gets its turn at once, and each full round earns a longer pause.
@@ -355,8 +404,14 @@ impl Retries {
             }
         };
 
-        let told = !matches!(failure, Failure::Silent(_) | Failure::Unreachable(_));
-        let error = failure.into_error(&link.address);
+        let trouble = link.trouble().filter(|_| matches!(failure, Failure::Silent(_) | Failure::Unable(_)));
+        let told = trouble.is_some() || !matches!(failure, Failure::Silent(_) | Failure::Unreachable(_));
+        let error = match (failure.into_error(&link.address), trouble) {
+            (Error::Unavailable(what), Some(why)) => {
+                Error::Unavailable(format!("{what}; its status says: {why}"))
+            }
+            (error, _) => error,
+        };
         if self.distrusts_in_a_row >= replicas {
             return Err(error);
         }

@@ -10,6 +10,7 @@ import random
 import threading
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -29,7 +30,12 @@ MAX_PATIENCE = 6.0
 PATIENCE_PER_ITEM = 50e-6
 # Each entry that is looked up may be a read from disk, and leaving a slow replica throws that work away.
 ITEMS_PER_ENTRY = 10
-OVERLOADS_BEFORE_MOVING = 4
+# A bank's share and its rate limits are the same at every replica. But one replica may have a poor link or be
+# short of memory, so it is left once it has done nothing but refuse for this long.
+MAX_OVERLOADED = 3.0
+# A write may wait 750 ms at its replica and as long again at the primary, before it runs or is refused. A copy
+# sent meanwhile would only join the same queues.
+MAX_QUEUED = 1.75
 # Every replica would say the same, and nothing ran.
 FINAL: dict[StatusCode, type[Error]] = {
     StatusCode.INVALID_ARGUMENT: Invalid,
@@ -48,6 +54,10 @@ class Tls:
     key: str | os.PathLike[str]
 
 
+class Silent(Exception):
+    """A write has had no answer, and the replica does not show that it is only queued."""
+
+
 class Link:
     """One stay at one replica. Its connection closes when no link and no call has it."""
 
@@ -56,6 +66,8 @@ class Link:
     ) -> None:
         self.address = address
         self.greeted = False
+        # Why the replica refuses writes, if its last status said that it does.
+        self.trouble = ""
         # In gRPC's shared pool, a new channel would inherit an old one's long wait before dialling again.
         options = [("grpc.use_local_subchannel_pool", 1)]
         if kept is not None:
@@ -68,10 +80,43 @@ class Link:
     def greet(self, timeout: float) -> None:
         """Nothing is written to a replica that has not answered, so that "nothing ran" can be known."""
         if not self.greeted:
-            self.call(
-                "/mendlog.v1.ReplicaService/GetStatus", api.GetStatusRequest(), api.GetStatusResponse, timeout
-            )
+            self.role(timeout)
             self.greeted = True
+
+    def role(self, timeout: float) -> int:
+        """Asks for the replica's status, and keeps its trouble."""
+        status = self.call(
+            "/mendlog.v1.ReplicaService/GetStatus", api.GetStatusRequest(), api.GetStatusResponse, timeout
+        )
+        self.trouble = status.trouble
+        return status.role
+
+    def is_serving(self, timeout: float) -> bool:
+        """Whether it leads or follows, and knows of no reason to refuse writes."""
+        try:
+            return self.role(timeout) in (api.ROLE_PRIMARY, api.ROLE_BACKUP) and not self.trouble
+        except grpc.RpcError:
+            return False
+
+    def write(
+        self, method: str, request: Message, answer: type[Answer], patience: float, due: float
+    ) -> Answer:
+        """Like `call`, but it waits beyond its patience for as long as the write may be queued."""
+        send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(method)
+        now = time.monotonic()
+        sent = send.future(request.SerializeToString(), timeout=min(max(patience, MAX_QUEUED), due - now))
+        leave_at = now + patience
+        try:
+            while True:
+                with suppress(grpc.FutureTimeoutError):
+                    return answer.FromString(sent.result(max(0, leave_at - patience / 2 - time.monotonic())))
+                if not self.is_serving(min(leave_at, due) - time.monotonic()):
+                    return answer.FromString(sent.result(max(0, leave_at - time.monotonic())))
+                leave_at += patience / 2
+        except (grpc.FutureTimeoutError, grpc.FutureCancelledError) as error:
+            raise Silent from error
+        finally:
+            sent.cancel()
 
     def call(self, method: str, request: Message, answer: type[Answer], timeout: float) -> Answer:
         send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(method)
@@ -124,6 +169,9 @@ class Attempts:
     def restart(self) -> None:
         self.due = time.monotonic() + self.route.deadline
         self.failures = self.silences = self.overloads = self.distrusts_in_a_row = 0
+        self.overloaded_since: float | None = None
+        # A replica's own reason, which says more than a silence or a refused connection does.
+        self.reason = ""
 
     def patience(self) -> float:
         patience = max(self.least_patience, 4 * self.route.pace) * 1.5 ** min(self.silences, 16)
@@ -135,11 +183,16 @@ class Attempts:
             try:
                 link.greet(self.patience())
                 sent, began = True, time.monotonic()
-                answered = link.call(LEDGER + method, request, answer, self.patience())
+                if answer is api.WriteResponse:
+                    answered = link.write(LEDGER + method, request, answer, self.patience(), self.due)
+                else:
+                    answered = link.call(LEDGER + method, request, answer, self.patience())
                 self.route.pace += (time.monotonic() - began - self.route.pace) / 8
                 return answered
             except grpc.RpcError as error:
                 code, details = error.code(), error.details()
+            except Silent:
+                code, details = StatusCode.DEADLINE_EXCEEDED, "it did not answer"
             except ValueError as closed:
                 raise Unavailable("the client is closed") from closed
             self.may_have_run |= sent and code not in FINAL and code != StatusCode.UNAUTHENTICATED
@@ -153,13 +206,18 @@ class Attempts:
         self.distrusts_in_a_row = self.distrusts_in_a_row + 1 if code == StatusCode.UNAUTHENTICATED else 0
         if code == StatusCode.RESOURCE_EXHAUSTED:
             self.overloads += 1
-            pauses, move = self.overloads, self.overloads % OVERLOADS_BEFORE_MOVING == 0
+            self.overloaded_since = self.overloaded_since or time.monotonic()
+            pauses, move = self.overloads, time.monotonic() - self.overloaded_since >= MAX_OVERLOADED
+            self.reason = f"{link.address}: {details}"
         else:
+            if link.trouble:
+                self.reason = f"{link.address}: {details}; its status says: {link.trouble}"
             self.failures += 1
             self.silences += code == StatusCode.DEADLINE_EXCEEDED
             # Each replica gets its turn at once, and each full round earns a longer pause.
             pauses, move = 0 if self.failures % replicas else self.failures // replicas, True
         if move:
+            self.overloaded_since = None
             slow = code in (StatusCode.DEADLINE_EXCEEDED, StatusCode.RESOURCE_EXHAUSTED)
             self.route.leave(link, keep=slow and link.greeted)
 
@@ -169,4 +227,5 @@ class Attempts:
             pause = min(0.005 * 2 ** min(pauses, 8), 0.25) * random.uniform(0.5, 1)
             time.sleep(max(0, min(pause, self.due - time.monotonic())))
         if time.monotonic() >= self.due:
-            raise Unavailable(f"no answer from the cluster: {link.address}: {details}")
+            reason = self.reason or f"{link.address}: {details}"
+            raise Unavailable(f"no answer from the cluster: {reason}")

@@ -66,7 +66,13 @@ impl Fake {
         let (shared, mut addresses, mut replicas) = (Arc::<Shared>::default(), Vec::new(), Vec::new());
         for (index, script) in scripts.iter().enumerate() {
             let script = Mutex::new(script.iter().copied().collect());
-            let state = State { index, shared: shared.clone(), script, frozen: Mutex::new(false) };
+            let state = State {
+                index,
+                shared: shared.clone(),
+                script,
+                frozen: Mutex::new(false),
+                status: Mutex::default(),
+            };
             let replica = Arc::new(Replica(Arc::new(state)));
             replicas.push(Replica::clone(&replica));
             let router = LedgerServiceExt::register(replica.clone(), Router::new());
@@ -81,6 +87,12 @@ impl Fake {
     /// What it was asked while frozen stays unanswered.
     pub fn set_frozen(&self, replica: usize, frozen: bool) {
         *self.replicas[replica].0.frozen.lock() = frozen;
+    }
+
+    /// What its status says from now on.
+    pub fn set_status(&self, replica: usize, role: Role, trouble: &str) {
+        *self.replicas[replica].0.status.lock() =
+            GetStatusResponse { role: role.into(), trouble: trouble.into(), ..Default::default() };
     }
 
     /// A client that starts at replica 0.
@@ -123,6 +135,7 @@ struct State {
     shared: Arc<Shared>,
     script: Mutex<VecDeque<Cue>>,
     frozen: Mutex<bool>,
+    status: Mutex<GetStatusResponse>,
 }
 
 impl Replica {
@@ -290,9 +303,18 @@ impl LedgerService for Replica {
     }
 }
 
+#[allow(refining_impl_trait)]
 impl ReplicaService for Replica {
+    async fn get_status(
+        &self,
+        _: RequestContext,
+        _: ServiceRequest<'_, GetStatusRequest>,
+    ) -> ServiceResult<GetStatusResponse> {
+        self.unless_frozen().await;
+        Response::ok(self.0.status.lock().clone())
+    }
+
     empty_answer! {
-        get_status(GetStatusRequest) -> GetStatusResponse;
         get_state_hash(GetStateHashRequest) -> GetStateHashResponse;
         scrub(ScrubRequest) -> ScrubResponse;
     }

@@ -2,6 +2,7 @@
 
 mod fake;
 mod outage;
+mod overload;
 
 use std::time::Duration;
 

@@ -1,0 +1,75 @@
+"""The client waits where it is while it is queued or over a limit, and passes on a replica's reason."""
+
+import time
+import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from signal import SIGKILL
+
+import grpc
+from cluster import Cluster
+
+import mendlog
+from mendlog import Client
+from mendlog.v1 import ledger_pb2 as api
+
+
+class OverloadTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.heard: list[int] = []
+
+    def replica(self, index: int, before_answer: Callable[[grpc.ServicerContext], None]) -> str:
+        """The address of a stand-in for a healthy backup, since a real one cannot be overloaded on cue."""
+
+        def status(_: bytes, __: grpc.ServicerContext) -> bytes:
+            return api.GetStatusResponse(role=api.ROLE_BACKUP).SerializeToString()
+
+        def write(_: bytes, context: grpc.ServicerContext) -> bytes:
+            self.heard.append(index)
+            before_answer(context)
+            return api.WriteResponse(first_position=1, outcomes=[api.OUTCOME_ACCEPTED]).SerializeToString()
+
+        def handler(
+            service: str, method: str, serve: Callable[[bytes, grpc.ServicerContext], bytes]
+        ) -> grpc.GenericRpcHandler:
+            methods = {method: grpc.unary_unary_rpc_method_handler(serve)}
+            return grpc.method_handlers_generic_handler(f"mendlog.v1.{service}", methods)
+
+        handlers = [handler("ReplicaService", "GetStatus", status), handler("LedgerService", "CreateTransfers", write)]
+        server = grpc.server(ThreadPoolExecutor(4), handlers)
+        port = server.add_insecure_port("127.0.0.1:0")
+        server.start()
+        self.addCleanup(server.stop, None)
+        return f"127.0.0.1:{port}"
+
+    def pay(self, before_first_answers: Callable[[grpc.ServicerContext], None]) -> None:
+        addresses = [self.replica(0, before_first_answers), self.replica(1, lambda _: None)]
+        with Client(addresses, in_order=True, patience=0.8) as client:
+            client.pay(mendlog.transfer(1, 2, 5))
+
+    def test_a_write_that_is_queued_at_a_healthy_replica_is_not_sent_again(self) -> None:
+        self.pay(lambda _: time.sleep(1.2))
+        self.assertEqual(self.heard, [0])
+
+    def test_a_replica_that_looks_healthy_but_does_not_answer_is_left_in_the_end(self) -> None:
+        self.pay(lambda _: time.sleep(3))
+        self.assertEqual(self.heard, [0, 1])
+
+    def test_quick_refusals_by_a_rate_limit_do_not_move_a_client(self) -> None:
+        def refuse_six_times(context: grpc.ServicerContext) -> None:
+            if len(self.heard) <= 6:
+                context.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, "over its limit")
+
+        self.pay(refuse_six_times)
+        self.assertEqual(self.heard, [0] * 7)
+
+    def test_without_a_quorum_the_error_has_a_replicas_reason(self) -> None:
+        with Cluster() as cluster, Client(cluster.addresses, deadline=2) as client:
+            cluster.primary()
+            cluster.signal(SIGKILL, 0, 1, 2)
+            for _ in range(30):
+                with self.assertRaises((mendlog.Unavailable, mendlog.OutcomeUnknown)) as raised:
+                    client.pay(mendlog.transfer(1, 2, 5))
+                if "are in touch" in str(raised.exception):
+                    return
+            self.fail(raised.exception)
