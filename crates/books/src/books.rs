@@ -43,6 +43,9 @@ pub(crate) struct Shared {
 pub struct Glance {
     pub accounts: u64,
     pub open_holds: u64,
+    /// The memory of the two tables.
+    pub account_bytes: u64,
+    pub hold_bytes: u64,
     /// The earliest of any open hold.
     pub next_deadline: Option<Timestamp>,
 }
@@ -50,7 +53,13 @@ pub struct Glance {
 impl Glance {
     pub(crate) fn at(ledger: &Ledger) -> Self {
         let (accounts, open_holds) = (ledger.account_count() as u64, ledger.hold_count() as u64);
-        Self { accounts, open_holds, next_deadline: ledger.next_deadline() }
+        Self {
+            accounts,
+            open_holds,
+            account_bytes: ledger.account_bytes() as u64,
+            hold_bytes: ledger.hold_bytes() as u64,
+            next_deadline: ledger.next_deadline(),
+        }
     }
 }
 
@@ -121,6 +130,11 @@ impl Books {
     /// Quick.
     pub fn glance(&self) -> Glance {
         *self.0.glance.lock()
+    }
+
+    /// The memory that the runs of the ID index hold. Quick.
+    pub fn index_bytes(&self) -> u64 {
+        self.catalog().runs.iter().map(|run| run.memory() as u64).sum()
     }
 
     /// Expiries for up to `MAX_EXPIRIES` overdue holds, shared fairly among banks. Seal them at `now` or later.

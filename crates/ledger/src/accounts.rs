@@ -61,6 +61,11 @@ impl Accounts {
         Self { records: Slab::new(Pages::Huge), index: Index::new(Pages::Huge), hasher: Hasher::new(seed) }
     }
 
+    /// The memory of the records and their index.
+    pub fn bytes(&self) -> usize {
+        self.records.bytes() + self.index.bytes()
+    }
+
     #[inline(always)]
     pub fn find(&self, id: AccountId) -> Option<Slot> {
         self.index.find(self.hasher.tag([id.0]), |slot| self.records[slot].account.id == id)

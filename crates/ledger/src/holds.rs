@@ -41,6 +41,11 @@ impl Holds {
         }
     }
 
+    /// The memory of the records and their index.
+    pub fn bytes(&self) -> usize {
+        self.records.bytes() + self.index.bytes()
+    }
+
     pub fn len(&self) -> usize {
         self.queues.len()
     }

@@ -172,6 +172,16 @@ impl Ledger {
         self.holds.queues().counts_by_bank()
     }
 
+    /// The memory of the accounts' records and their index.
+    pub fn account_bytes(&self) -> usize {
+        self.accounts.bytes()
+    }
+
+    /// The memory of the holds' records and their index, without the queues for expiry.
+    pub fn hold_bytes(&self) -> usize {
+        self.holds.bytes()
+    }
+
     /// The limits that are in force.
     pub fn limits(&self) -> &Arc<Limits> {
         &self.limits

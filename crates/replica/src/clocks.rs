@@ -15,8 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_vsr::BootId;
 
-use crate::Now;
 use crate::context::Context;
+use crate::{ClockBounds, Now, PeerClockStatus};
 
 /// Bounds further apart than this are in doubt. So the log's time is never further ahead than this.
 const WIDEST: Duration = Duration::from_secs(2);
@@ -69,6 +69,8 @@ struct PeerClock {
     at_least: [Option<Now>; 8],
     /// What it said on getting a ping, and when we sent that.
     at_most: [Option<Now>; 8],
+    /// For metrics only.
+    status: Option<PeerClockStatus>,
 }
 
 impl Clocks {
@@ -103,7 +105,23 @@ impl Clocks {
             && Instant(sent) >= self.steady_since
         {
             keep(&mut peer.at_most, Instant(sent), wall);
+            // As in NTP: the time for which the peer held our ping is not part of the round trip.
+            let round_trip = (cx.now - Instant(sent)).saturating_sub(chime.wall - wall);
+            let offset = seconds_ahead(chime.wall, self.own.wall) + round_trip.as_secs_f64() / 2.0;
+            peer.status = Some(PeerClockStatus { replica: from, round_trip, offset });
         }
+    }
+
+    /// The last round trip to each peer, and its clock's offset.
+    pub fn peer_statuses(&self) -> Vec<PeerClockStatus> {
+        self.peers.iter().filter_map(|peer| peer.status).collect()
+    }
+
+    /// The bounds of [`Self::time`], relative to our own clock.
+    pub fn bounds(&self, cx: &Context, in_touch: ReplicaSet, logged: Timestamp) -> Option<ClockBounds> {
+        let time = self.time(cx, in_touch, logged)?;
+        let ahead = |bound| seconds_ahead(bound, self.own.wall);
+        Some(ClockBounds { earliest: ahead(time.earliest), latest: time.latest.map(ahead) })
     }
 
     /// There is none to be had until the clocks of a majority that is in touch are known.
@@ -131,6 +149,11 @@ impl PeerClock {
         let uppers = self.at_most.iter().flatten().filter(is_new).map(|it| run_on(it, u64::saturating_add));
         Some(Time { earliest, latest: uppers.filter(|&latest| in_touch && earliest - latest <= LEAP).min() })
     }
+}
+
+/// Negative if `time` is the earlier.
+fn seconds_ahead(time: Timestamp, reference: Timestamp) -> f64 {
+    (time - reference).as_secs_f64() - (reference - time).as_secs_f64()
 }
 
 /// What can be told from more than `wrong` clocks, of which no more than `wrong` are.

@@ -28,6 +28,7 @@ mod divergence;
 mod founding;
 mod health;
 mod hiccups;
+mod histogram;
 mod job;
 mod log;
 mod mend;
@@ -47,10 +48,15 @@ pub use api::{
 };
 pub use config::{Cluster, Config, Tuning};
 pub use founding::Founding;
+pub use histogram::DurationHistogram;
 pub use job::{Done, Job, Lane, Write};
 pub use mendlog_vsr::{Reason, ReasonCounts};
 pub use message::{Malformed, Message};
 pub use offline::{Finding, Place, Verification, format, inspect, verify};
 pub use record::{OpenError, RecordedLog};
 pub use replica::Replica;
-pub use status::{CatchUp, Counters, FlowStatus, PeerStatus, QueueStatus, Role, Status};
+pub use service::PeakDelay;
+pub use status::{
+    CatchUp, ClockBounds, Counters, FlowStatus, MemoryStatus, PeerClockStatus, PeerStatus, QueueStatus, Role,
+    Status,
+};

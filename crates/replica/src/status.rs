@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Position, ReplicaId, ReplicaSet, View};
 use mendlog_books::HoldCounts;
 
-use crate::{Founding, ReasonCounts, StopReason};
+use crate::{DurationHistogram, Founding, ReasonCounts, StopReason};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Role {
@@ -43,6 +43,11 @@ pub struct Status {
     pub free_bytes: u64,
     pub counters: Counters,
     pub flow: FlowStatus,
+    pub memory: MemoryStatus,
+    /// `None` until the clocks of a majority are known.
+    pub clock: Option<ClockBounds>,
+    /// Every peer that has answered this replica's gossip.
+    pub peer_clocks: Vec<PeerClockStatus>,
     /// Every other replica that has been heard from since this one started.
     pub peers: Vec<PeerStatus>,
     /// The founding that this replica belongs to, once it has joined one.
@@ -74,6 +79,36 @@ pub struct FlowStatus {
     pub scans: QueueStatus,
     /// How much of their full speed catch-up, scrubbing and scans are allowed, from 0 to 1.
     pub background_share: f64,
+}
+
+/// The bytes that the core's largest tables hold. All but the caches are zero while the books are being opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MemoryStatus {
+    pub accounts: u64,
+    /// The table keeps the size that it had when most holds were open.
+    pub holds: u64,
+    /// The filters and fences of the ID index.
+    pub id_index: u64,
+    pub block_caches: u64,
+}
+
+/// What the cluster's clocks together say of the time, in seconds ahead of this replica's own clock.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockBounds {
+    /// Holds expire by this.
+    pub earliest: f64,
+    /// Holds are stamped with this. `None` while the time is in doubt, and holds are refused.
+    pub latest: Option<f64>,
+}
+
+/// What the last exchange of gossip with a peer showed.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerClockStatus {
+    pub replica: ReplicaId,
+    /// On the link that commits use, with the queues at both ends.
+    pub round_trip: Duration,
+    /// How many seconds its clock is ahead of this replica's, to within half the round trip.
+    pub offset: f64,
 }
 
 /// How much is waiting in a queue, and for how long.
@@ -113,6 +148,10 @@ pub struct Counters {
     /// Writes that this door answered from its own books, before the primary could.
     pub early_answers: u64,
     pub checkpoints: u64,
+    /// From asking for blocks to be appended to the log until they are flushed, or the write fails.
+    pub log_appends: DurationHistogram,
+    /// Likewise for a new record. A batch is acknowledged after one of each.
+    pub record_flushes: DurationHistogram,
 }
 
 /// What a peer last said of itself.

@@ -51,7 +51,8 @@ fn allowance(status: &Status) -> u64 {
     BASE_BYTES + (status.accounts + status.open_holds) * RECORD_BYTES + status.applied.0 * ENTRY_BYTES
 }
 
-fn resident_bytes() -> Option<u64> {
+/// How much of this process is in memory.
+pub fn resident_bytes() -> Option<u64> {
     let pages: u64 = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
     Some(pages * rustix::param::page_size() as u64)
 }

@@ -54,6 +54,12 @@ impl Cache {
         self.generation.store(blocks / SHARDS / 2, Relaxed);
     }
 
+    /// How many blocks it holds.
+    pub(crate) fn blocks(&self) -> usize {
+        let shards = self.shards.iter().map(Mutex::lock);
+        shards.map(|shard| shard.young.len() + shard.old.len() + shard.pinned.len()).sum()
+    }
+
     fn shard(&self, hash: Hash) -> &Mutex<Shard> {
         &self.shards[usize::from(hash.0[Hash::SIZE - 1]) % SHARDS]
     }

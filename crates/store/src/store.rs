@@ -75,6 +75,11 @@ impl Store {
         self.0.geometry
     }
 
+    /// The bytes of the blocks that are in its caches.
+    pub fn cached_bytes(&self) -> u64 {
+        ((self.0.cache.blocks() + self.0.fresh_runs.blocks()) * BLOCK_SIZE) as u64
+    }
+
     /// How many bytes it has been asked to write, since it was opened.
     pub fn written_bytes(&self) -> u64 {
         self.0.written.load(Ordering::Relaxed)

@@ -124,6 +124,14 @@ impl Tail {
         follows
     }
 
+    /// Roughly how much memory its entries and their keys hold.
+    pub fn bytes(&self) -> usize {
+        let ends = self.chunks.front().zip(self.through());
+        let entries = ends.map_or(0, |(oldest, through)| through - oldest.after) as usize;
+        // A transfer is usually between two banks.
+        entries * (size_of::<Entry>() + 2 * size_of::<BankKey>())
+    }
+
     /// Forgets all its entries.
     pub fn clear(&mut self) {
         self.chunks = VecDeque::new();

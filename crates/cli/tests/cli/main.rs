@@ -15,6 +15,7 @@ mod import;
 mod limits;
 mod load;
 mod local;
+mod metrics;
 mod mistakes;
 mod operating;
 mod payments;

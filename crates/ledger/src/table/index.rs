@@ -32,6 +32,11 @@ impl Index {
         Self { directory, pages, loads: vec![Load { tags: 0, depth: 0 }] }
     }
 
+    /// The memory of its pages, which is nearly all that it holds.
+    pub fn bytes(&self) -> usize {
+        self.pages.bytes()
+    }
+
     /// The slot inserted with this tag that is `wanted`. Nearly always, the first one offered is.
     #[inline(always)]
     pub fn find(&self, tag: Tag, wanted: impl Fn(Slot) -> bool) -> Option<Slot> {

@@ -39,6 +39,11 @@ impl<T> Slab<T> {
         self.len
     }
 
+    /// The memory of the slots that are in use.
+    pub fn bytes(&self) -> usize {
+        self.len as usize * size_of::<T>()
+    }
+
     #[inline]
     pub fn push(&mut self, value: T) -> Slot {
         let slot = self.len;

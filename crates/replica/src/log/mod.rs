@@ -65,6 +65,7 @@ pub(crate) struct Log {
     writing: bool,
     /// Where the last write that was begun ends.
     writing_end: u64,
+    writing_since: Instant,
     not_before: Instant,
     cuts: u64,
     /// Beyond the head and up to this index, the files may hold damage or the remains of an interrupted write.
@@ -131,6 +132,7 @@ impl Log {
             written: 0,
             writing: false,
             writing_end: 0,
+            writing_since: Instant(0),
             not_before: cx.now,
             cuts: found.terms.cuts,
             debris_end,
@@ -378,6 +380,7 @@ impl Log {
             }
         }
         self.writing = true;
+        self.writing_since = cx.now;
         let first = &self.recent[self.written];
         self.writing_end = first.batch.start() + blocks.len() as u64;
         if first.extends {
@@ -392,6 +395,7 @@ impl Log {
 
     pub fn on_appended(&mut self, cx: &mut Context, result: io::Result<Vec<Hash>>) {
         self.writing = false;
+        cx.counters.log_appends.observe(cx.now - self.writing_since);
         self.failed = result.is_err();
         match result {
             // Some of them may have been cut off meanwhile.

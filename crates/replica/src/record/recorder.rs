@@ -28,6 +28,7 @@ pub(crate) struct Recorder {
     /// Being written, or to be tried again.
     attempt: Option<(State, Change)>,
     busy: bool,
+    writing_since: Instant,
     not_before: Instant,
     hints_at: Instant,
     /// Writes that are owed whatever changes. Two of them renew every copy.
@@ -49,6 +50,7 @@ impl Recorder {
             spare: None,
             attempt: None,
             busy: false,
+            writing_since: now,
             not_before: now,
             hints_at: now,
             renewals: 2,
@@ -115,6 +117,7 @@ impl Recorder {
             return;
         };
         let change = if log.has_debris_beyond(state.head) { Change::Other } else { change };
+        self.writing_since = cx.now;
         self.attempt = Some((state, change));
         self.busy = true;
         let record = Record { state, ..self.durable.clone() };
@@ -144,6 +147,7 @@ impl Recorder {
     }
 
     pub fn on_written(&mut self, cx: &mut Context, writer: Writer, result: io::Result<()>) {
+        cx.counters.record_flushes.observe(cx.now - self.writing_since);
         self.busy = false;
         self.writer = writer;
         if let Err(error) = result {

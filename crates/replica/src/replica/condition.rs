@@ -10,7 +10,7 @@ use mendlog_vsr::{Office, Reason};
 use super::Replica;
 use crate::peers::{Alarms, Gossip};
 use crate::shelf::{Remedies, Remedy};
-use crate::{FlowStatus, Note, Refusal, Role, Status};
+use crate::{FlowStatus, MemoryStatus, Note, Refusal, Role, Status};
 
 impl Replica {
     pub fn status(&self) -> Status {
@@ -38,6 +38,14 @@ impl Replica {
             free_bytes: self.health.free_bytes(),
             counters: self.cx.counters,
             flow: self.flow_status(),
+            memory: MemoryStatus {
+                accounts: ledger.account_bytes,
+                holds: ledger.hold_bytes,
+                id_index: shelf.books().map_or(0, |books| books.index_bytes()),
+                block_caches: self.cx.store.cached_bytes(),
+            },
+            clock: self.clocks.bounds(&self.cx, self.peers.in_touch(&self.cx), self.log.head().time),
+            peer_clocks: self.clocks.peer_statuses(),
             peers: self.peers.statuses(&self.cx),
             founding: self.cx.founding,
             foreign_peers: self.founder.foreign_peers(&self.cx),

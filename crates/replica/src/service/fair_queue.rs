@@ -342,19 +342,21 @@ impl VirtualClock {
 
 /// The longest wait in a queue during the last second or two.
 #[derive(Default)]
-pub(super) struct PeakDelay {
+pub struct PeakDelay {
     /// The longest in the second of this number, and in the one before.
     second: u64,
     longest: [Duration; 2],
 }
 
 impl PeakDelay {
+    /// Counts a wait that has just ended. `now` must never go back.
     pub fn observe(&mut self, now: Instant, waited: Duration) {
         self.longest = self.as_of(now);
         self.second = Self::second_of(now);
         self.longest[0] = self.longest[0].max(waited);
     }
 
+    /// The longest wait that ended in this second or the one before.
     pub fn get(&self, now: Instant) -> Duration {
         let [current, previous] = self.as_of(now);
         current.max(previous)

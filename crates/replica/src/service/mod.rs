@@ -24,6 +24,7 @@ use mendlog_vsr::BootId;
 
 pub(crate) use desk::{Desk, Lead};
 pub(crate) use door::Door;
+pub use fair_queue::PeakDelay;
 pub(crate) use placings::Places;
 pub(crate) use reader::{Errand, Looked, Reader};
 pub(crate) use tail::TailReader;

@@ -74,8 +74,8 @@ impl Driver {
         Self {
             replica,
             clock,
-            pools: Pools::new(&inbox),
             writer,
+            pools: Pools::new(&inbox, &links.monitor().queues),
             inbox,
             links,
             replies,

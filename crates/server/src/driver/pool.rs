@@ -7,12 +7,24 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::thread::{self, Thread};
+use std::time::Instant;
 
 use mendlog_replica::{Job, Lane};
 use parking_lot::Mutex;
 
 use super::{Handle, Input};
+use crate::monitor::{QueueMeter, QueueName, Queues};
 use crate::threads::Urgency;
+
+/// Each lane, and the `queue` label of its waiting jobs.
+const LANES: [(Lane, &str); 6] = [
+    (Lane::Log, "log_jobs"),
+    (Lane::Record, "record_jobs"),
+    (Lane::Apply, "apply_jobs"),
+    (Lane::Resolve, "resolve_jobs"),
+    (Lane::Read, "read_jobs"),
+    (Lane::Background, "background_jobs"),
+];
 
 fn width(lane: Lane) -> usize {
     match lane {
@@ -40,33 +52,37 @@ pub struct Pools {
 struct Pool {
     threads: usize,
     queue: Arc<Mutex<Queue>>,
+    meter: Arc<QueueMeter>,
 }
 
 #[derive(Default)]
 struct Queue {
-    jobs: VecDeque<Job>,
+    jobs: VecDeque<(Job, Instant)>,
     resting: Vec<Thread>,
 }
 
 impl Pools {
-    pub fn new(inbox: &Handle) -> Self {
-        Self { inbox: inbox.clone(), lanes: BTreeMap::new() }
+    pub fn new(inbox: &Handle, queues: &Queues) -> Self {
+        let pool = |name| Pool { meter: queues.meter(QueueName::Local(name)), ..Pool::default() };
+        Self { inbox: inbox.clone(), lanes: LANES.map(|(lane, name)| (lane, pool(name))).into() }
     }
 
     pub fn run(&mut self, job: Job) {
         let lane = job.lane();
         let pool = self.lanes.entry(lane).or_default();
+        pool.meter.enter(1);
         let resting = {
             let mut queue = pool.queue.lock();
-            queue.jobs.push_back(job);
+            queue.jobs.push_back((job, Instant::now()));
             queue.resting.pop()
         };
         if let Some(thread) = resting {
             thread.unpark();
         } else if pool.threads < width(lane) {
             let (queue, inbox) = (pool.queue.clone(), self.inbox.clone());
+            let meter = pool.meter.clone();
             let name = format!("{lane:?}-{}", pool.threads).to_lowercase();
-            match thread::Builder::new().name(name).spawn(move || work(lane, &queue, &inbox)) {
+            match thread::Builder::new().name(name).spawn(move || work(lane, &queue, &meter, &inbox)) {
                 Ok(_) => pool.threads += 1,
                 Err(error) => assert!(pool.threads > 0, "cannot start a thread for {lane:?} jobs: {error}"),
             }
@@ -74,7 +90,7 @@ impl Pools {
     }
 }
 
-fn work(lane: Lane, queue: &Mutex<Queue>, inbox: &Handle) {
+fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
     urgency(lane).declare();
     let me = thread::current();
     let mut done = None;
@@ -93,6 +109,10 @@ fn work(lane: Lane, queue: &Mutex<Queue>, inbox: &Handle) {
         if let Some(done) = done.take() {
             inbox.send(Input::Done(done));
         }
+        let job = job.map(|(job, since)| {
+            meter.leave(1, since.elapsed());
+            job
+        });
         match job {
             Some(job) => done = Some(job.run()),
             None => thread::park(),

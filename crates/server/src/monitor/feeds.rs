@@ -30,6 +30,8 @@ pub enum PageSource {
 pub struct FeedMetrics {
     /// Open calls with `follow`.
     pub followers: Gauge,
+    /// The memory of the shared tail.
+    pub tail_bytes: Gauge,
     lag: Histogram,
     fallbacks: Counter,
     cut_offs: Counters,
@@ -55,6 +57,7 @@ impl Default for FeedMetrics {
         });
         Self {
             followers: Gauge::default(),
+            tail_bytes: Gauge::default(),
             lag: Histogram::new(LAG_BUCKETS),
             fallbacks: Counter::default(),
             cut_offs,

@@ -1,23 +1,58 @@
 //! `/metrics`. All but the counts of calls are read from the replica at the moment of the scrape.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
-use mendlog_replica::{ReasonCounts, Role, Status};
+use mendlog_replica::{DurationHistogram, ReasonCounts, Role, Status};
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 use super::vitals::{lag, role_name};
-use super::{CallerMetrics, Monitor, readiness};
+use super::{CallerMetrics, Monitor, QueueName, readiness};
 use crate::rpc::Usage;
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
+type Labels<const N: usize> = [(&'static str, String); N];
+
+/// A histogram that the core has filled.
+#[derive(Debug)]
+struct CoreHistogram(DurationHistogram);
+
+impl EncodeMetric for CoreHistogram {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        // The library writes `f64::MAX` as `+Inf`.
+        let in_seconds =
+            |(bound, count): (Option<Duration>, u64)| (bound.map_or(f64::MAX, |it| it.as_secs_f64()), count);
+        let buckets: Vec<_> = self.0.buckets().map(in_seconds).collect();
+        encoder.encode_histogram::<NoLabelSet>(self.0.sum().as_secs_f64(), self.0.count(), &buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}
+
 struct Page(Registry);
 
 impl Page {
+    fn gauges<const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        values: impl IntoIterator<Item = (Labels<N>, f64)>,
+    ) {
+        let family = Family::<Labels<N>, Gauge<f64, AtomicU64>>::default();
+        for (labels, value) in values {
+            family.get_or_create(&labels).set(value);
+        }
+        self.0.register(name, help, family);
+    }
+
     fn gauge(&mut self, name: &str, help: &str, value: f64) {
         self.0.register(name, help, ConstGauge::new(value));
     }
@@ -55,6 +90,10 @@ pub fn scrape(monitor: &Monitor, status: &Status) -> String {
     let mut page = Page(Registry::with_prefix_and_labels("mendlog", labels.into_iter()));
     replication(&mut page, monitor, status);
     disk(&mut page, monitor, status);
+    flow_control(&mut page, status);
+    queues(&mut page, monitor, status);
+    clocks(&mut page, status);
+    memory(&mut page, monitor, status);
     connections(&mut page, monitor);
     callers(&mut page, monitor);
     holds_by_bank(&mut page, status);
@@ -114,6 +153,9 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
     let (foreign, diverged) = (status.foreign_peers.len() as u64, status.diverged_peers.len() as u64);
     page.level("foreign_peers", "Peers that are ignored for having a disk of another founding", foreign);
     page.level("diverged_peers", "Peers that are ignored for having committed other entries", diverged);
+    let (appends, flushes) = (CoreHistogram(counters.log_appends), CoreHistogram(counters.record_flushes));
+    page.0.register("log_append_seconds", "Time to write and flush new blocks of the log", appends);
+    page.0.register("record_flush_seconds", "Time to write and flush a new record", flushes);
     page.level("accounts", "Accounts in the ledger", status.accounts);
     page.level("open_holds", "Holds that are neither posted, voided nor expired", status.open_holds);
     page.level("stored_bytes", "Bytes kept on the disk", status.stored_bytes);
@@ -126,6 +168,99 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
     if let Some(left) = monitor.disk_seconds_left(status) {
         page.gauge("disk_left_seconds", "Until the disk is full, at about the last hour's growth", left);
     }
+}
+
+/// The present limit of each controller.
+fn flow_control(page: &mut Page, status: &Status) {
+    let flow = &status.flow;
+    page.level(
+        "admission_limit_transfers",
+        "The most that may be in flight to the primary",
+        flow.admission_limit,
+    );
+    page.level(
+        "window_limit_transfers",
+        "The size of the replication window; 0 on a backup",
+        flow.window_limit,
+    );
+    page.level("window_used_transfers", "Sealed and not yet applied; 0 on a backup", flow.window_used);
+    page.gauge(
+        "background_share_ratio",
+        "How much of their full speed catch-up, scrubbing and scans have",
+        flow.background_share,
+    );
+}
+
+fn queues(page: &mut Page, monitor: &Monitor, status: &Status) {
+    let flow = &status.flow;
+    let mut local = vec![
+        ("admission", flow.admission),
+        ("sequencer", flow.sequencer),
+        ("point_reads", flow.point_reads),
+        ("scans", flow.scans),
+    ];
+    let mut outboxes = Vec::new();
+    let dropped = Family::<Labels<2>, Counter>::default();
+    for (name, meter) in monitor.queues.all() {
+        match name {
+            QueueName::Local(name) => local.push((name, meter.status())),
+            QueueName::Outbox(peer, link) => {
+                let labels = [("peer", peer.0.to_string()), ("link", link.into())];
+                dropped.get_or_create(&labels).inc_by(meter.dropped());
+                outboxes.push((labels, meter.status()));
+            }
+        }
+    }
+
+    let depths = local.iter().map(|&(name, queue)| ([("queue", name.into())], queue.items as f64));
+    page.gauges("queue_depth", "Transfers, items to read, jobs or feeds that are waiting", depths);
+    let delays = local.iter().map(|&(name, queue)| ([("queue", name.into())], queue.delay.as_secs_f64()));
+    page.gauges("queue_delay_seconds", "The longest wait that ended in the last second or two", delays);
+
+    let depths = outboxes.iter().map(|(labels, queue)| (labels.clone(), queue.items as f64));
+    page.gauges("peer_outbox_bytes", "Bytes that are waiting to be sent to a peer", depths);
+    let delays = outboxes.iter().map(|(labels, queue)| (labels.clone(), queue.delay.as_secs_f64()));
+    page.gauges("peer_outbox_delay_seconds", "The longest wait that ended in the last second or two", delays);
+    page.0.register("peer_outbox_dropped_bytes", "Bytes dropped because a peer was down or slow", dropped);
+}
+
+fn clocks(page: &mut Page, status: &Status) {
+    let peers = status.peer_clocks.iter().map(|peer| ([("peer", peer.replica.0.to_string())], peer));
+    let round_trips = peers.clone().map(|(labels, peer)| (labels, peer.round_trip.as_secs_f64()));
+    page.gauges("peer_round_trip_seconds", "The last round trip to a peer, queues included", round_trips);
+    let offsets = peers.map(|(labels, peer)| (labels, peer.offset));
+    page.gauges("peer_clock_offset_seconds", "How far a peer's clock is ahead of this replica's", offsets);
+
+    let bounds =
+        status.clock.into_iter().flat_map(|it| [("earliest", Some(it.earliest)), ("latest", it.latest)]);
+    let known = bounds.filter_map(|(bound, seconds)| Some(([("bound", bound.into())], seconds?)));
+    page.gauges(
+        "clock_bound_seconds",
+        "How far a bound on the cluster's time is ahead of this replica's clock",
+        known,
+    );
+    let in_doubt = status.clock.is_some_and(|bounds| bounds.latest.is_none());
+    page.level(
+        "clock_in_doubt",
+        "1 if the clocks in reach disagree, so that holds cannot be timed",
+        in_doubt,
+    );
+}
+
+fn memory(page: &mut Page, monitor: &Monitor, status: &Status) {
+    if let Some(resident) = crate::heap::resident_bytes() {
+        page.level("resident_bytes", "The memory that this process has resident", resident);
+    }
+    let users = [
+        ("accounts", status.memory.accounts),
+        ("holds", status.memory.holds),
+        ("id_index", status.memory.id_index),
+        ("block_caches", status.memory.block_caches),
+        ("feed_tail", monitor.feeds.tail_bytes.get() as u64),
+        ("callers", monitor.connections.usage().iter().map(|caller| caller.memory as u64).sum()),
+    ];
+    let users = users.map(|(user, bytes)| ([("user", user.into())], bytes as f64));
+    page.gauges("memory_bytes", "The memory of the largest users", users);
 }
 
 fn connections(page: &mut Page, monitor: &Monitor) {
@@ -146,8 +281,6 @@ fn connections(page: &mut Page, monitor: &Monitor) {
 
 /// Each caller's traffic and refusals. These are counts: anyone can read them, so no account or amount belongs here.
 fn callers(page: &mut Page, monitor: &Monitor) {
-    type Labels<const N: usize> = [(&'static str, String); N];
-
     let usage = monitor.connections.usage();
     let mut gauge = |name: &str, help: &str, value: fn(&Usage) -> usize| {
         let family = Family::<Labels<1>, Gauge>::default();

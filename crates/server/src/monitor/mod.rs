@@ -9,6 +9,7 @@ mod calls;
 mod feeds;
 mod http;
 mod metrics;
+mod queues;
 mod vitals;
 
 use std::io::ErrorKind;
@@ -34,6 +35,7 @@ use calls::Calls;
 use feeds::FeedMetrics;
 pub use feeds::PageSource;
 pub use http::serve;
+pub use queues::{QueueMeter, QueueName, Queues};
 use vitals::{Growth, Vitals, lag};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -49,6 +51,7 @@ pub struct Monitor {
     pub calls: Calls,
     pub callers: Callers,
     pub feeds: FeedMetrics,
+    pub queues: Queues,
     config: Config,
     replica: Handle,
     security: Security,
@@ -96,6 +99,7 @@ impl Monitor {
             calls: Calls::default(),
             callers: Callers::default(),
             feeds: FeedMetrics::default(),
+            queues: Queues::default(),
             board: Mutex::new(Board::new(config.cluster.replicas)),
             config,
             replica,

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use super::hello::{self, Mismatch};
 use super::outbox::Outbox;
 use super::{Class, DEAD_AFTER, Mesh, watch_for_death};
+use crate::monitor::QueueMeter;
 use crate::security::{Pass, Wire};
 
 const FIRST_REST: Duration = Duration::from_millis(10);
@@ -35,8 +36,8 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(address: &str) -> Self {
-        Self { address: address.into(), outbox: Outbox::default(), seen: Notify::new() }
+    pub fn new(address: &str, meter: Arc<QueueMeter>) -> Self {
+        Self { address: address.into(), outbox: Outbox::new(meter), seen: Notify::new() }
     }
 }
 

@@ -30,7 +30,7 @@ use tokio::sync::mpsc;
 
 use crate::Security;
 use crate::driver::Handle;
-use crate::monitor::Monitor;
+use crate::monitor::{Monitor, QueueName};
 use dial::Link;
 
 /// How many of the driver's turns may be waiting to be encoded.
@@ -94,10 +94,14 @@ impl Links {
         monitor: Arc<Monitor>,
     ) -> Self {
         let classes = [Class::Live, Class::Bulk];
+        let link = |peer: ReplicaId, class| {
+            let name = QueueName::Outbox(peer, if class == Class::Live { "live" } else { "bulk" });
+            Link::new(&addresses[peer.index()], monitor.queues.meter(name))
+        };
         let links = ReplicaSet::all(config.cluster.replicas)
             .without(config.me)
             .iter()
-            .flat_map(|peer| classes.map(|class| ((peer, class), Link::new(&addresses[peer.index()]))))
+            .flat_map(|peer| classes.map(|class| ((peer, class), link(peer, class))))
             .collect();
         let mesh = Arc::new(Mesh { cluster: config.cluster.id(), me: config.me, security, monitor, links });
         for &(peer, class) in mesh.links.keys() {
@@ -110,6 +114,11 @@ impl Links {
         });
         runtimes.handshakes.clone().spawn(listen::accept(mesh.clone(), listener, runtimes, inbox));
         Self { mesh, turns }
+    }
+
+    /// The monitor that the links report to.
+    pub fn monitor(&self) -> &Monitor {
+        &self.mesh.monitor
     }
 
     /// A way to send this replica's vitals to all the others.

@@ -1,6 +1,7 @@
 //! The frames that are waiting for one connection.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +9,8 @@ use mendlog_replica::Message;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+
+use crate::monitor::QueueMeter;
 
 const MAX_BYTES: usize = 4 * Message::MAX_SIZE;
 
@@ -19,6 +22,7 @@ const MAX_AGE: Duration = Duration::from_secs(1);
 pub struct Outbox {
     queue: Mutex<Queue>,
     filled: Notify,
+    meter: Arc<QueueMeter>,
 }
 
 #[derive(Default)]
@@ -28,30 +32,37 @@ struct Queue {
 }
 
 impl Queue {
-    fn pop(&mut self) -> Option<Bytes> {
-        let (_, frame) = self.frames.pop_front()?;
+    fn pop(&mut self) -> Option<(Instant, Bytes)> {
+        let (since, frame) = self.frames.pop_front()?;
         self.bytes -= frame.len();
-        Some(frame)
+        Some((since, frame))
     }
 }
 
 impl Outbox {
+    pub fn new(meter: Arc<QueueMeter>) -> Self {
+        Self { meter, ..Self::default() }
+    }
+
     pub fn push(&self, frame: Bytes) {
         let (mut queue, now) = (self.queue.lock(), Instant::now());
         queue.bytes += frame.len();
+        self.meter.enter(frame.len());
         queue.frames.push_back((now, frame));
         while queue.bytes > MAX_BYTES || now - queue.frames[0].0 > MAX_AGE {
-            queue.pop();
+            self.meter.discard(queue.pop().map_or(0, |(_, frame)| frame.len()));
         }
         self.filled.notify_one();
     }
 
     pub fn pop(&self) -> Option<Bytes> {
-        self.queue.lock().pop()
+        let (since, frame) = self.queue.lock().pop()?;
+        self.meter.leave(frame.len(), since.elapsed());
+        Some(frame)
     }
 
     pub fn clear(&self) {
-        *self.queue.lock() = Queue::default();
+        self.meter.discard(std::mem::take(&mut *self.queue.lock()).bytes);
     }
 
     /// Ends when something has been pushed since it last did.
@@ -76,5 +87,7 @@ mod tests {
         outbox.push("newest".into());
         assert_eq!(outbox.pop().unwrap(), "newest");
         assert_eq!(outbox.pop(), None);
+        assert_eq!(outbox.meter.status().items, 0);
+        assert_eq!(outbox.meter.dropped() as usize, "oldest".len() + 10 * Message::MAX_SIZE);
     }
 }

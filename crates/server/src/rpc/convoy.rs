@@ -5,6 +5,7 @@
 //! So a bank that is a little ahead of a crowd lets the crowd catch up. This changes only when a page is read.
 
 use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::Position;
@@ -12,6 +13,8 @@ use mendlog_books::feed::WINDOW_POSITIONS;
 use mendlog_ledger::BankId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+
+use crate::monitor::QueueMeter;
 
 /// How many banks make a crowd. Fewer share few blocks, and one bank cannot hold up another however many feeds it opens.
 const CROWD_BANKS: usize = 8;
@@ -31,6 +34,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(10);
 pub struct Convoy {
     /// How many reads there are, by window of the log and by bank.
     reads: Mutex<BTreeMap<(u64, BankId), usize>>,
+    meter: Arc<QueueMeter>,
 }
 
 /// Counts a read as under way, until it is dropped.
@@ -40,10 +44,16 @@ pub struct ConvoyRead<'a> {
 }
 
 impl Convoy {
+    /// Reports the banks that are held back to `meter`.
+    pub fn new(meter: Arc<QueueMeter>) -> Self {
+        Self { meter, ..Self::default() }
+    }
+
     /// Waits until a bank should read the page after `after`.
     pub async fn begin_read(&self, bank: BankId, after: Position) -> ConvoyRead<'_> {
         let window = after.0.saturating_add(1) / WINDOW_POSITIONS;
         let deadline = Instant::now() + MAX_WAIT;
+        let _waiting = self.meter.wait();
         while self.has_crowd_behind(window) && Instant::now() < deadline {
             sleep(POLL_PERIOD).await;
         }

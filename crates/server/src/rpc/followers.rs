@@ -25,7 +25,7 @@ use super::convoy::Convoy;
 use super::dispatch::Dispatcher;
 use super::quota::{MemoryPool, OPERATOR_POOL_BYTES};
 use super::wake_queue::{TICK, WakeQueue};
-use crate::monitor::Monitor;
+use crate::monitor::{Monitor, QueueName};
 
 /// Every follower costs a client thread a write for each page, so one bank may not have any number of them.
 pub const MAX_FOLLOWERS_PER_BANK: usize = 32;
@@ -78,11 +78,13 @@ pub struct Subscription {
 impl Followers {
     /// Starts the task on `runtime`, to which `dispatcher` belongs.
     pub fn start(monitor: Arc<Monitor>, dispatcher: Arc<Dispatcher>, runtime: &runtime::Handle) -> Arc<Self> {
+        let meter = |name| monitor.queues.meter(QueueName::Local(name));
+        let feeds = Feeds { queue: WakeQueue::new(meter("feed_wakes")), ..Feeds::default() };
         let followers = Arc::new(Self {
+            convoy: Convoy::new(meter("feed_catch_up")),
             monitor,
-            convoy: Convoy::default(),
             tail: RwLock::default(),
-            feeds: Mutex::default(),
+            feeds: Mutex::new(feeds),
             subscribed: Notify::new(),
         });
         runtime.spawn(followers.clone().run(dispatcher));
@@ -123,6 +125,7 @@ impl Followers {
                 () = self.read_tail(&dispatcher, &visitor) => {}
             }
             self.tail.write().clear();
+            self.monitor.feeds.tail_bytes.set(0);
         }
     }
 
@@ -142,6 +145,7 @@ impl Followers {
                     Some(RETRY_PAUSE)
                 }
             };
+            self.monitor.feeds.tail_bytes.set(self.tail.read().bytes() as i64);
             self.feeds.lock().wake_due();
             if let Some(pause) = pause {
                 sleep(pause).await;

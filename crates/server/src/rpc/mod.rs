@@ -224,7 +224,7 @@ impl ClientThread {
         self.runtime.spawn(async move {
             tokio::select! {
                 biased;
-                () = pass.withdrawn() => {}
+                () = pass.withdrawn() => session.visitor.quota.metrics().refused("certificate_withdrawn"),
                 () = slot.evicted() => {}
                 () = session.serve(wire) => {}
             }

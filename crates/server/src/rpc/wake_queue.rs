@@ -6,9 +6,12 @@
 
 use std::collections::{HashSet, VecDeque};
 use std::hash::Hash;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
+
+use crate::monitor::QueueMeter;
 
 /// The least time between two reads of the tail, and two rounds of wake-ups. The timer adds up to a millisecond.
 pub const TICK: Duration = Duration::from_millis(3);
@@ -24,11 +27,19 @@ const MAX_DELAY: Duration = Duration::from_millis(20);
 pub struct WakeQueue<Feed> {
     waiting: VecDeque<(Feed, Instant)>,
     members: HashSet<Feed>,
+    meter: Arc<QueueMeter>,
 }
 
 impl<Feed> Default for WakeQueue<Feed> {
     fn default() -> Self {
-        Self { waiting: VecDeque::new(), members: HashSet::new() }
+        Self::new(Arc::default())
+    }
+}
+
+impl<Feed> WakeQueue<Feed> {
+    /// An empty queue that reports to `meter`.
+    pub fn new(meter: Arc<QueueMeter>) -> Self {
+        Self { waiting: VecDeque::new(), members: HashSet::new(), meter }
     }
 }
 
@@ -41,6 +52,7 @@ impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
     pub fn push(&mut self, feed: Feed, now: Instant) {
         if self.members.insert(feed) {
             self.waiting.push_back((feed, now));
+            self.meter.enter(1);
         }
     }
 
@@ -48,6 +60,9 @@ impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
     pub fn take_due(&mut self, now: Instant) -> Vec<Feed> {
         let overdue = self.waiting.partition_point(|&(_, since)| now - since >= MAX_DELAY);
         let count = overdue.max(WAKES_PER_TICK).min(self.waiting.len());
+        if let Some(&(_, since)) = self.waiting.front() {
+            self.meter.leave(count, now - since);
+        }
         let due: Vec<Feed> = self.waiting.drain(..count).map(|(feed, _)| feed).collect();
         for feed in &due {
             self.members.remove(feed);

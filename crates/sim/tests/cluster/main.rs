@@ -8,6 +8,7 @@ mod found;
 mod harness;
 mod hindered;
 mod limits;
+mod measurements;
 mod mistakes;
 mod recovery;
 mod relays;

@@ -1,0 +1,120 @@
+//! The metrics of disks, queues, links and memory move when they should, and a refusal reaches the caller with its reason.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use mendlog_client::{Account, AccountId, Transfer};
+use rustix::process::Signal;
+
+use crate::cluster::{Cluster, Ran, eventually};
+use crate::curl;
+use crate::operating::sample;
+
+fn scrape(cluster: &Cluster, replica: usize) -> String {
+    curl::get(&format!("http://{}/metrics", cluster.http_address(replica))).unwrap().1
+}
+
+/// Waits until each of the metrics, given by name and label, has been seen above its floor.
+async fn until_above(cluster: &Cluster, replica: usize, floors: &[(&str, &str, f64)], work: impl AsyncFn()) {
+    let mut left = floors.to_vec();
+    eventually(async || {
+        work().await;
+        let page = scrape(cluster, replica);
+        left.retain(|&(metric, label, floor)| {
+            !page.contains(&format!("\nmendlog_{metric}{{")) || sample(&page, metric, label) <= floor
+        });
+        if left.is_empty() { Ok(()) } else { Err(format!("{left:?}")) }
+    })
+    .await;
+}
+
+fn accounts(count: u64) -> Vec<Account> {
+    (1..=count).map(|id| Account::new(AccountId(id), 1, "GBP").with_overdraft_limit(1 << 40)).collect()
+}
+
+#[tokio::test]
+async fn work_shows_in_the_metrics_of_the_disk_the_queues_and_memory() {
+    let mut cluster = Cluster::of(3).await;
+    let primary = cluster.settle().await;
+    let client = cluster.client_of(primary);
+    let idle = scrape(&cluster, primary);
+    assert_eq!(sample(&idle, "queue_delay_seconds", "admission"), 0.0);
+    assert_eq!(sample(&idle, "memory_bytes", "feed_tail"), 0.0);
+    assert_eq!(sample(&idle, "clock_in_doubt", ""), 0.0);
+
+    client.create_accounts(accounts(5000)).await.unwrap();
+    let mut feed = client.read_log(0).follow();
+    let feed = tokio::spawn(async move { while feed.next().await.is_ok() {} });
+    let was = |metric, label| (metric, label, sample(&idle, metric, label));
+    let floors = [
+        was("log_append_seconds_count", ""),
+        was("log_append_seconds_sum", ""),
+        was("log_append_seconds_bucket", "+Inf"),
+        was("record_flush_seconds_sum", ""),
+        was("admission_limit_transfers", ""),
+        was("memory_bytes", "accounts"),
+        was("memory_bytes", "holds"),
+        was("memory_bytes", "block_caches"),
+        was("memory_bytes", "feed_tail"),
+        was("resident_bytes", ""),
+        ("window_limit_transfers", "", 0.0),
+        ("background_share_ratio", "", 0.0),
+        ("queue_delay_seconds", "admission", 0.0),
+        ("queue_delay_seconds", "sequencer", 0.0),
+        ("queue_delay_seconds", "apply_jobs", 0.0),
+        ("queue_delay_seconds", "feed_wakes", 0.0),
+        ("peer_outbox_delay_seconds", "live", 0.0),
+        ("peer_round_trip_seconds", "", 0.0),
+    ];
+    until_above(&cluster, primary, &floors, async || {
+        let hold = Transfer::hold(AccountId(1), AccountId(2), 1, Duration::from_secs(600));
+        client.pay(hold).await.unwrap();
+        let batch = || (0..10_000).map(|_| Transfer::new(AccountId(1), AccountId(2), 1)).collect();
+        assert!(join_all((0..4).map(|_| client.submit(batch()))).await.iter().all(Result::is_ok));
+    })
+    .await;
+
+    feed.abort();
+    eventually(async || {
+        let page = scrape(&cluster, primary);
+        let mut depths = page.lines().filter(|line| line.starts_with("mendlog_queue_depth{"));
+        assert_eq!(depths.clone().count(), 12);
+        depths.find(|line| !line.ends_with(" 0.0")).map_or(Ok(()), |line| Err(line.to_owned()))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_frozen_peer_shows_in_its_own_outbox() {
+    let mut cluster = Cluster::of(3).await;
+    let primary = cluster.settle().await;
+    let frozen = (primary + 1) % 3;
+    let label = format!(r#"peer="{frozen}",link="live""#);
+    let before = sample(&scrape(&cluster, primary), "peer_outbox_dropped_bytes_total", &label);
+    let client = cluster.client_of(primary);
+    client.create_accounts(accounts(2)).await.unwrap();
+
+    cluster.signal(frozen, Signal::STOP);
+    let floors = [("peer_outbox_bytes", &*label, 0.0), ("peer_outbox_dropped_bytes_total", &*label, before)];
+    until_above(&cluster, primary, &floors, async || {
+        let batch = (0..5000).map(|_| Transfer::new(AccountId(1), AccountId(2), 1)).collect();
+        client.submit(batch).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn without_a_quorum_pay_gives_the_replicas_reason() {
+    let mut cluster = Cluster::of(3).await;
+    let reason = "only replicas {0} are in touch";
+    cluster.kill([1, 2]);
+    eventually(async || {
+        let trouble = cluster.replica(0).status().await.unwrap().trouble;
+        if trouble.contains(reason) { Ok(()) } else { Err(trouble) }
+    })
+    .await;
+
+    let paid = Ran::of(cluster.command().args("pay 1 2 5 --deadline 3s".split(' ')));
+
+    assert!(paid.code != Some(0) && paid.stderr.contains(reason), "{paid:#?}");
+}

@@ -1,0 +1,56 @@
+//! A histogram of durations with fixed buckets. The core fills it, and the server exports it as a metric.
+
+use std::time::Duration;
+
+/// The buckets' upper bounds, in microseconds: from a flush to a protected cache, up to a disk that has stalled.
+const BOUNDS: [u64; 13] =
+    [100, 250, 500, 1_000, 2_000, 5_000, 10_000, 20_000, 50_000, 100_000, 250_000, 1_000_000, 5_000_000];
+
+/// Counts of how long something took.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DurationHistogram {
+    /// The last is for durations beyond every bound.
+    counts: [u64; BOUNDS.len() + 1],
+    sum: Duration,
+}
+
+impl DurationHistogram {
+    pub(crate) fn observe(&mut self, duration: Duration) {
+        self.counts[BOUNDS.partition_point(|&bound| Duration::from_micros(bound) < duration)] += 1;
+        self.sum += duration;
+    }
+
+    /// Each bucket's inclusive upper bound, which is `None` for the last, and its own count.
+    pub fn buckets(&self) -> impl Iterator<Item = (Option<Duration>, u64)> {
+        let bounds = BOUNDS.into_iter().map(|bound| Some(Duration::from_micros(bound)));
+        bounds.chain([None]).zip(self.counts)
+    }
+
+    /// How many durations it has counted.
+    pub fn count(&self) -> u64 {
+        self.counts.iter().sum()
+    }
+
+    /// The total of those durations.
+    pub fn sum(&self) -> Duration {
+        self.sum
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_duration_counts_in_the_first_bucket_that_holds_it() {
+        let millis = Duration::from_millis;
+        let mut histogram = DurationHistogram::default();
+        for duration in [millis(2), millis(3), millis(5), millis(60_000)] {
+            histogram.observe(duration);
+        }
+
+        let used: Vec<_> = histogram.buckets().filter(|&(_, count)| count > 0).collect();
+        assert_eq!(used, [(Some(millis(2)), 1), (Some(millis(5)), 2), (None, 1)]);
+        assert_eq!((histogram.count(), histogram.sum()), (4, millis(60_010)));
+    }
+}
