@@ -201,6 +201,41 @@ tests:
           - {labels: '{alertname="MendlogPrimaryUnsteady"}', value: 1}
           - {labels: '{alertname="MendlogSlowWrites"}', value: 1}
 
+  - name: Two slow disks, beside one with a rare slow flush
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_log_append_seconds_bucket{cluster="h",replica="0",le="0.05"}', values: 0+50x30}
+      - {series: 'mendlog_log_append_seconds_bucket{cluster="h",replica="0",le="0.1"}', values: 0+100x30}
+      - {series: 'mendlog_log_append_seconds_bucket{cluster="h",replica="0",le="+Inf"}', values: 0+100x30}
+      - {series: 'mendlog_record_flush_seconds_bucket{cluster="h",replica="1",le="0.05"}', values: 0+50x30}
+      - {series: 'mendlog_record_flush_seconds_bucket{cluster="h",replica="1",le="0.1"}', values: 0+100x30}
+      - {series: 'mendlog_record_flush_seconds_bucket{cluster="h",replica="1",le="+Inf"}', values: 0+100x30}
+      - {series: 'mendlog_log_append_seconds_bucket{cluster="h",replica="2",le="0.05"}', values: 0+98x30}
+      - {series: 'mendlog_log_append_seconds_bucket{cluster="h",replica="2",le="0.1"}', values: 0+100x30}
+      - {series: 'mendlog_log_append_seconds_bucket{cluster="h",replica="2",le="+Inf"}', values: 0+100x30}
+    promql_expr_test:
+      - expr: group by (alertname, replica) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="MendlogDiskSlow",replica="0"}', value: 1}
+          - {labels: '{alertname="MendlogDiskSlow",replica="1"}', value: 1}
+
+  - name: A fast clock, and a replica that cannot tell the time
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_clock_bound_seconds{cluster="h",replica="0",bound="earliest"}', values: -30x30}
+      - {series: 'mendlog_clock_bound_seconds{cluster="h",replica="1",bound="earliest"}', values: -0.01x30}
+      - {series: 'mendlog_clock_in_doubt{cluster="h",replica="1"}', values: 0x30}
+      - {series: 'mendlog_clock_in_doubt{cluster="h",replica="2"}', values: 1x30}
+    promql_expr_test:
+      - expr: group by (alertname, replica) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="MendlogClockWrong",replica="0"}', value: 1}
+          - {labels: '{alertname="MendlogClockWrong",replica="2"}', value: 1}
+
   - name: A bank at its limit
     interval: 1m
     input_series:

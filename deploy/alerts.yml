@@ -121,6 +121,24 @@ groups:
           summary: "More than one write in a hundred to {{ $labels.cluster }} takes over 100 ms."
           runbook: docs/operations.md#slow-writes
 
+      - alert: MendlogDiskSlow
+        expr: >
+          histogram_quantile(0.9, sum by (cluster, replica, le) (rate(mendlog_log_append_seconds_bucket[5m]))) > 0.05
+          or histogram_quantile(0.9, sum by (cluster, replica, le) (rate(mendlog_record_flush_seconds_bucket[5m]))) > 0.05
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "More than one flush in ten on replica {{ $labels.replica }} takes over 50 ms."
+          runbook: docs/operations.md#slow-writes
+
+      - alert: MendlogClockWrong
+        expr: abs(mendlog_clock_bound_seconds{bound="earliest"}) > 1 or ignoring (bound) mendlog_clock_in_doubt == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of replica {{ $labels.replica }} disagrees with its peers'."
+          runbook: docs/operations.md#a-wrong-clock
+
       - alert: MendlogOverloaded
         expr: sum by (cluster) (rate(mendlog_failed_calls_total{reason=~"overloaded_.*"}[5m])) > 1
         for: 5m

@@ -42,7 +42,7 @@ async fn work_shows_in_the_metrics_of_the_disk_the_queues_and_memory() {
     assert_eq!(sample(&idle, "memory_bytes", "feed_tail"), 0.0);
     assert_eq!(sample(&idle, "clock_in_doubt", ""), 0.0);
 
-    client.create_accounts(accounts(5000)).await.unwrap();
+    client.create_accounts(accounts(5000)).await.unwrap().all_accepted().unwrap();
     let mut feed = client.read_log(0).follow();
     let feed = tokio::spawn(async move { while feed.next().await.is_ok() {} });
     let was = |metric, label| (metric, label, sample(&idle, metric, label));
@@ -92,13 +92,13 @@ async fn a_frozen_peer_shows_in_its_own_outbox() {
     let label = format!(r#"peer="{frozen}",link="live""#);
     let before = sample(&scrape(&cluster, primary), "peer_outbox_dropped_bytes_total", &label);
     let client = cluster.client_of(primary);
-    client.create_accounts(accounts(2)).await.unwrap();
+    client.create_accounts(accounts(2)).await.unwrap().all_accepted().unwrap();
 
     cluster.signal(frozen, Signal::STOP);
     let floors = [("peer_outbox_bytes", &*label, 0.0), ("peer_outbox_dropped_bytes_total", &*label, before)];
     until_above(&cluster, primary, &floors, async || {
         let batch = (0..5000).map(|_| Transfer::new(AccountId(1), AccountId(2), 1)).collect();
-        client.submit(batch).await.unwrap();
+        client.submit(batch).await.unwrap().all_accepted().unwrap();
     })
     .await;
 }
