@@ -32,10 +32,15 @@ class OverloadTest(unittest.TestCase):
         def handler(
             service: str, method: str, serve: Callable[[bytes, grpc.ServicerContext], bytes]
         ) -> grpc.GenericRpcHandler:
-            methods = {method: grpc.unary_unary_rpc_method_handler(serve)}
+            methods: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
+                method: grpc.unary_unary_rpc_method_handler(serve)
+            }
             return grpc.method_handlers_generic_handler(f"mendlog.v1.{service}", methods)
 
-        handlers = [handler("ReplicaService", "GetStatus", status), handler("LedgerService", "CreateTransfers", write)]
+        handlers = [
+            handler("ReplicaService", "GetStatus", status),
+            handler("LedgerService", "CreateTransfers", write),
+        ]
         server = grpc.server(ThreadPoolExecutor(4), handlers)
         port = server.add_insecure_port("127.0.0.1:0")
         server.start()

@@ -114,7 +114,7 @@ async fn without_a_quorum_pay_gives_the_replicas_reason() {
     })
     .await;
 
-    let paid = Ran::of(cluster.command().args("pay 1 2 5 --deadline 3s".split(' ')));
+    let paid = Ran::of(cluster.command().args("pay --from 1 --to 2 --amount 5 --deadline 3s".split(' ')));
 
     assert!(paid.code != Some(0) && paid.stderr.contains(reason), "{paid:#?}");
 }

@@ -25,9 +25,9 @@ struct CoreHistogram(DurationHistogram);
 
 impl EncodeMetric for CoreHistogram {
     fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
-        // The library writes `f64::MAX` as `+Inf`.
-        let in_seconds =
-            |(bound, count): (Option<Duration>, u64)| (bound.map_or(f64::MAX, |it| it.as_secs_f64()), count);
+        let in_seconds = |(bound, count): (Option<Duration>, u64)| {
+            (bound.map_or(f64::INFINITY, |it| it.as_secs_f64()), count)
+        };
         let buckets: Vec<_> = self.0.buckets().map(in_seconds).collect();
         encoder.encode_histogram::<NoLabelSet>(self.0.sum().as_secs_f64(), self.0.count(), &buckets, None)
     }

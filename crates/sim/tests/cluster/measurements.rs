@@ -10,7 +10,7 @@ use crate::cast::*;
 #[test]
 fn round_trips_and_clock_offsets_are_told_apart() {
     let mut cluster = six();
-    cluster.delay([A], [F], millis(10)).jump_clock([F], 30).run_for(seconds(3));
+    cluster.delay([A], [F], millis(10)).delay([F], [A], millis(10)).jump_clock([F], 30).run_for(seconds(3));
 
     let peers = cluster.status(A).peer_clocks;
     let (near, far) = (peers[0], peers[4]);
