@@ -77,7 +77,8 @@ impl Store {
 
     /// The bytes of the blocks that are in its caches.
     pub fn cached_bytes(&self) -> u64 {
-        ((self.0.cache.blocks() + self.0.fresh_runs.blocks()) * BLOCK_SIZE) as u64
+        let caches = [&self.0.log, &self.0.leaves, &self.0.directories, &self.0.fresh_runs];
+        caches.iter().map(|cache| (cache.blocks() * BLOCK_SIZE) as u64).sum()
     }
 
     /// How many bytes it has been asked to write, since it was opened.
