@@ -203,6 +203,7 @@ fn a_queue_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload()
     cluster.damage(cluster.all(), paid.position).scrub(door);
 
     let ticket = cluster.submit(door, transfer(1, 2, 1));
+    assert_eq!(cluster.run_for(millis(10)).status(door).flow.admission.items, 1, "it should be queued");
     assert_eq!(cluster.response(ticket), Err(Refusal::DataLoss));
 
     // The primary's queue fills too, if several doors' writes reach it between two polls.

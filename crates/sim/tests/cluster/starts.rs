@@ -158,6 +158,29 @@ fn power_cuts_that_ruin_every_write_in_flight_on_every_disk_cost_nothing() {
     assert!(ruined > 100, "only {ruined} writes were ruined");
 }
 
+/// Random runs allow this only on as many disks as may be empty. On more, the cluster may stop, but must lose nothing.
+#[test]
+fn a_ruined_record_beside_a_damaged_log_on_most_disks_loses_nothing() {
+    let mut ruined_records = 0;
+    for seed in 0..48 {
+        let mut cluster = Cluster::led_by(A, Setup { seed, ..Setup::of(6) });
+        // Only A to D hold the payment. Three of them will find it damaged.
+        cluster.lose(Messages::of("prepare").to([E, F])).lose(Messages::of("pulled"));
+        cluster.tamper(ALL, |drive| drive.medium.ruins_writes = true);
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.crash_after(ALL, seed as u32 % 6).submit(A, transfer(1, 2, 7));
+        cluster.run_for(millis(50)).crash(ALL).damage([A, B, C], x.position);
+        let is_ruined = |&replica: &u8| !cluster.world.drive(ReplicaId(replica)).medium.record_is_whole();
+        ruined_records += [A, B, C].into_iter().filter(is_ruined).count();
+
+        cluster.may_be_empty(ALL).heal().start([A, B, C, E, F]).assert_refuses_writes();
+        if cluster.start([D]).run_for(seconds(5)).leader().is_some() {
+            cluster.assert_holds(x);
+        }
+    }
+    assert!(ruined_records >= 10, "only {ruined_records} records were ruined");
+}
+
 #[test]
 fn the_log_is_not_written_while_the_record_is_in_flight() {
     let mut cluster = six();

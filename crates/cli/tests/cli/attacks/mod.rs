@@ -27,6 +27,9 @@ use wire::Attacker;
 /// Bank 1 is honest, and the attackers follow it. Bank N owns account N.
 const HONEST: &str = "certs/bank-1";
 
+/// The quota lets a bank hold 96 MiB at most. The rest is for the allocator, and for decoding.
+const MOST_GROWTH_MIB: u64 = 200;
+
 /// A started cluster with TLS, and certificates and accounts for banks 1 to `banks`.
 async fn cluster_of(replicas: usize, banks: u32) -> Cluster {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
@@ -109,8 +112,6 @@ fn peak_memory(pid: u32) -> u64 {
 
 /// One bank attacks one replica, which must name it, stay small, and serve a bank that connects meanwhile.
 async fn assert_withstands(attack: &Attack) {
-    // The quota lets a bank hold 96 MiB at most. The rest is for the allocator, and for decoding.
-    const MOST_GROWTH_MIB: u64 = 200;
     let cluster = cluster_of(1, 2).await;
     let (http, before) = (cluster.http_address(0), peak_memory(cluster.pid(0)));
     let _attack = Running::start(attack, &cluster, 0, 2..=2);
@@ -137,6 +138,41 @@ async fn assert_withstands(attack: &Attack) {
         eventually(async || (lines() > 0).then_some(()).ok_or("no log line names the bank".into())).await;
         assert!(lines() < 50, "the attacker fills the log");
     }
+}
+
+/// Keeps an attack up until the metrics show that it `has_run_its_course`, and the replica must stay small throughout.
+/// [`assert_withstands`] ends at the first evidence, which for a slow attack comes before it could hold much memory.
+async fn assert_stays_small(attack: &Attack, has_run_its_course: impl Fn(&str) -> bool) {
+    let cluster = cluster_of(1, 2).await;
+    let before = peak_memory(cluster.pid(0));
+    let _attack = Running::start(attack, &cluster, 0, 2..=2);
+
+    eventually(async || {
+        let page = get(&cluster.http_address(0), "/metrics").await?;
+        let growth = peak_memory(cluster.pid(0)) - before;
+        assert!(growth < MOST_GROWTH_MIB, "the replica grew by {growth} MiB");
+        let seen = ["refusals_total", "bank_received_bytes_total"].map(|metric| samples(&page, metric, "2"));
+        has_run_its_course(&page).then_some(()).ok_or(format!("{seen:?}"))
+    })
+    .await;
+}
+
+fn is_out_of_memory(page: &str) -> bool {
+    samples(page, "refusals_total", "2").keys().any(|reason| reason.starts_with("memory_"))
+}
+
+#[tokio::test]
+async fn headers_that_are_let_through_slowly_still_fill_the_banks_quota() {
+    assert_stays_small(&catalog::header_references_within_the_limit::ATTACK, is_out_of_memory).await;
+}
+
+#[tokio::test]
+async fn buffers_are_not_pinned_by_more_bytes_than_the_replica_may_grow() {
+    let has_sent_enough = |page: &str| {
+        let received: f64 = samples(page, "bank_received_bytes_total", "2").values().sum();
+        is_out_of_memory(page) || received as u64 >> 20 > MOST_GROWTH_MIB * 3 / 2
+    };
+    assert_stays_small(&catalog::buffer_pinning::ATTACK, has_sent_enough).await;
 }
 
 #[tokio::test]
