@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Few, Head, Position};
-use mendlog_ledger::{Caller, Ledger, Noted, Operation, Outcome, Posting};
+use mendlog_ledger::{Caller, Clients, Ledger, Noted, Operation, Outcome, Posting};
 use mendlog_store::Damage;
+use parking_lot::RwLockWriteGuard;
 
-use crate::books::Glance;
+use crate::books::{Glance, State};
 use crate::catalog::Catalog;
 use crate::draft::Draft;
 use crate::feed::Recipients;
@@ -60,16 +61,47 @@ impl Books {
     /// The batch must have no [unknown entry](Resolved::unknown_entry).
     pub fn apply(&self, batch: &Resolved) -> Result<Vec<Verdict>, Damage> {
         assert_eq!(batch.unknown_entry(), None, "an entry of an unknown kind cannot be applied");
-        let (catalog, mut findings) =
+        let (catalog, findings) =
             self.with_catalog(|catalog| Ok((catalog.clone(), self.refresh(catalog, batch)?)))?;
-        let (open, decoded, head) = (catalog.open(), &batch.decoded, batch.batch().head());
+        Ok(self.execute(catalog.open(), &batch.decoded, findings, None))
+    }
+
+    /// [`apply`](Self::apply), if that takes a short time which depends only on the size of the batch. Otherwise it
+    /// changes nothing: if it would have to read the disk, wait for a query or a snapshot, end a chapter, or grow the
+    /// table of accounts, whose huge pages can take milliseconds to fault in.
+    pub fn try_apply(&self, batch: &Resolved) -> Option<Vec<Verdict>> {
+        let catalog = self.catalog();
+        let is_quick = batch.unknown_entry().is_none()
+            && self.is_current(&catalog, &batch.findings)
+            && !self.ends_chapter(catalog.open(), batch.batch().head())
+            && batch.decoded.operations.iter().all(|operation| operation.as_transfer().is_some());
+        if !is_quick {
+            return None;
+        }
+        // Only `apply` writes to the table of clients, so this does not wait for it.
+        let findings = self.refresh(&catalog, batch).ok()?;
+        let locks = (self.0.state.try_write()?, self.0.clients.try_write()?);
+        Some(self.execute(catalog.open(), &batch.decoded, findings, Some(locks)))
+    }
+
+    /// The part that cannot fail. Without `locks`, it waits for each one and holds it as briefly as it can.
+    fn execute(
+        &self,
+        open: &Draft,
+        decoded: &Decoded,
+        mut findings: Findings,
+        locks: Option<(RwLockWriteGuard<State>, RwLockWriteGuard<Clients>)>,
+    ) -> Vec<Verdict> {
+        let head = decoded.batch.head();
         assert!(decoded.batch.follows(open.end()), "{:?} does not follow {:?}", decoded.batch, open.end());
         open.claim(&findings.claims, |lost| findings.taken[decoded.offset(lost)] = true);
 
         // Readers learn the position under this lock, so all that they may look for is in place by then.
-        let mut state = self.0.state.write();
+        let (state, clients) = locks.unzip();
+        let mut state = state.unwrap_or_else(|| self.0.state.write());
         let mut results = self.run(&mut state.ledger, decoded, &findings);
-        self.note_requests(decoded, &findings, &mut results.keys);
+        let clients = clients.unwrap_or_else(|| self.0.clients.write());
+        Self::note_requests(clients, decoded, &findings, &mut results.keys);
         open.claim(&results.keys, |_| {});
         open.append(&decoded.batch, &results.records, &results.recipients);
         self.0.watches.tell(&decoded.operations);
@@ -81,11 +113,21 @@ impl Books {
 
         *self.0.glance.lock() = glance;
         self.0.agenda.lock().rosters_full = rosters;
-        let limit = u64::from(self.0.store.geometry().chapter_blocks);
-        if head.blocks - open.start.blocks >= limit.min(FIRST_CHAPTER_BLOCKS << open.number.min(32)) {
+        if self.ends_chapter(open, head) {
             self.end_chapter(open.number + 1, head, rosters);
         }
-        Ok(results.verdicts)
+        results.verdicts
+    }
+
+    /// Whether the open chapter is full once it reaches `head`.
+    fn ends_chapter(&self, open: &Draft, head: Head) -> bool {
+        let limit = u64::from(self.0.store.geometry().chapter_blocks);
+        head.blocks - open.start.blocks >= limit.min(FIRST_CHAPTER_BLOCKS << open.number.min(32))
+    }
+
+    /// Whether these findings cover every chapter that is on disk, so that the rest of the search is in memory.
+    fn is_current(&self, catalog: &Catalog, findings: &Findings) -> bool {
+        findings.books.as_ptr() == Arc::as_ptr(&self.0) && findings.chapters >= catalog.written()
     }
 
     /// Brings a batch's findings up to date, but for the transfer IDs in the open chapter.
@@ -94,17 +136,18 @@ impl Books {
         catalog: &Catalog,
         Resolved { decoded, findings }: &Resolved,
     ) -> Result<Findings, Damage> {
-        let usable =
-            findings.books.as_ptr() == Arc::as_ptr(&self.0) && findings.chapters >= catalog.written();
+        let usable = self.is_current(catalog, findings);
         let mut findings = if usable { findings.clone() } else { self.search(catalog, decoded)? };
         let unsearched = &catalog.drafts[(findings.chapters - catalog.written()) as usize..];
         let look_up = |drafts: &[Arc<Draft>], keys: &[Key]| {
             let mut found = vec![None; keys.len()];
             drafts.iter().for_each(|draft| draft.look_up(keys, &mut found));
-            Ok(found)
+            Ok::<_, Damage>(found)
         };
         let known = findings.repeated.clone();
-        self.mark_repeats(&decoded.groups, &mut findings.repeated, |keys| look_up(unsearched, keys))?;
+        Self::mark_repeats(self.0.clients.read(), &decoded.groups, &mut findings.repeated, |keys| {
+            look_up(unsearched, keys)
+        })?;
         if findings.repeated != known {
             findings.claims.retain(|&(_, position)| {
                 !findings.repeated[decoded.groups.partition_point(|group| group.first <= position) - 1]
@@ -151,8 +194,12 @@ impl Books {
     }
 
     /// Sees to it that each request that ran will be known to have, and can be found again.
-    fn note_requests(&self, decoded: &Decoded, findings: &Findings, keys: &mut Vec<(Key, Position)>) {
-        let mut clients = self.0.clients.write();
+    fn note_requests(
+        mut clients: RwLockWriteGuard<Clients>,
+        decoded: &Decoded,
+        findings: &Findings,
+        keys: &mut Vec<(Key, Position)>,
+    ) {
         for (group, _) in decoded.groups.iter().zip(&findings.repeated).filter(|(_, repeated)| !**repeated) {
             let Some(id) = group.request else { continue };
             let owns_first_id = matches!(decoded.operations[group.operations.start], Operation::Transfer(_))

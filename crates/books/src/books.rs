@@ -3,6 +3,7 @@
 //! One thread applies, many read, and the replica's loop must wait for none of them. So there are three
 //! main locks, taken in this order and never held across I/O: the *state*, which `apply` holds for a batch; the
 //! *clients*, which the loop only ever tries; and the *agenda*, which nobody holds for more than a moment.
+//! The loop itself resolves and applies small batches, but only if it gets the first two without waiting.
 
 use std::sync::Arc;
 

@@ -42,4 +42,11 @@ impl Catalog {
         self.finished().iter().for_each(|draft| draft.look_up(keys, &mut found));
         Ok(found)
     }
+
+    /// [`look_up_finished`](Self::look_up_finished), unless it would have to read the disk.
+    pub fn look_up_finished_cached(&self, store: &Store, keys: &[Key]) -> Option<Vec<Option<Position>>> {
+        let mut found = index::look_up_cached(store, &self.runs, keys)?;
+        self.finished().iter().for_each(|draft| draft.look_up(keys, &mut found));
+        Some(found)
+    }
 }

@@ -8,8 +8,9 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use mendlog_base::Position;
-use mendlog_ledger::{Caller, Operation, RequestId, Seen, Transfer, TransferId};
+use mendlog_ledger::{Caller, Clients, Operation, RequestId, Seen, Transfer, TransferId};
 use mendlog_store::{Batch, Damage};
+use parking_lot::RwLockReadGuard;
 
 use crate::Books;
 use crate::books::Shared;
@@ -75,12 +76,32 @@ impl Books {
         Ok(Resolved { decoded, findings })
     }
 
+    /// [`resolve`](Self::resolve), unless it would have to read the disk or wait for `apply`.
+    pub fn try_resolve(&self, batch: Batch) -> Option<Resolved> {
+        let decoded = Decoded::new(batch);
+        let catalog = self.catalog();
+        let look_up = |keys: &[Key]| catalog.look_up_finished_cached(&self.0.store, keys).ok_or(());
+        let findings = self.search_with(&catalog, &decoded, self.0.clients.try_read()?, look_up).ok()?;
+        Some(Resolved { decoded, findings })
+    }
+
     /// Searches every finished chapter in the catalog.
     pub(crate) fn search(&self, catalog: &Catalog, decoded: &Decoded) -> Result<Findings, Damage> {
         let look_up = |keys: &[Key]| catalog.look_up_finished(&self.0.store, keys);
-        let (groups, mut repeated) = (&decoded.groups, decoded.repeats());
+        self.search_with(catalog, decoded, self.0.clients.read(), look_up)
+    }
+
+    fn search_with<E>(
+        &self,
+        catalog: &Catalog,
+        decoded: &Decoded,
+        clients: RwLockReadGuard<Clients>,
+        look_up: impl Fn(&[Key]) -> Result<Vec<Option<Position>>, E>,
+    ) -> Result<Findings, E> {
+        let (groups, mut repeated) = (&decoded.groups, vec![false; decoded.groups.len()]);
         // `apply` asks again. Asking now is only for what is on disk, and for what follows.
-        self.mark_repeats(groups, &mut repeated, look_up)?;
+        Self::mark_repeats(clients, groups, &mut repeated, &look_up)?;
+        decoded.mark_inner_repeats(&mut repeated);
 
         // Each transfer of a late retry would cost a read, were it not left out here.
         let mut claims = Vec::with_capacity(decoded.operations.len());
@@ -98,13 +119,13 @@ impl Books {
     }
 
     /// Marks the groups whose names are used. `look_up` is asked about those that memory is unsure of.
-    pub(crate) fn mark_repeats(
-        &self,
+    pub(crate) fn mark_repeats<E>(
+        clients: RwLockReadGuard<Clients>,
         groups: &[Group],
         repeated: &mut [bool],
-        look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, Damage>,
-    ) -> Result<(), Damage> {
-        let (clients, mut unsure) = (self.0.clients.read(), Vec::new());
+        look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, E>,
+    ) -> Result<(), E> {
+        let mut unsure = Vec::new();
         for (group, repeated) in groups.iter().zip(repeated).filter(|(_, repeated)| !**repeated) {
             match group.request.map(|id| (id, clients.check(id))) {
                 Some((_, Seen::Used)) => *repeated = true,
@@ -123,11 +144,11 @@ impl Books {
 
 impl Findings {
     /// Drops the claims to IDs for which `look_up` finds an owner.
-    pub fn strike_owned(
+    pub fn strike_owned<E>(
         &mut self,
         decoded: &Decoded,
-        look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, Damage>,
-    ) -> Result<(), Damage> {
+        look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, E>,
+    ) -> Result<(), E> {
         let mut owners = look_up(&self.claims.iter().map(|&(key, _)| key).collect::<Vec<_>>())?.into_iter();
         self.claims.retain(|&(_, position)| {
             let owned = owners.next().flatten().is_some();
@@ -182,14 +203,12 @@ impl Decoded {
         Self { batch, groups, operations, unknown_entry }
     }
 
-    /// For each group, whether an earlier one in this batch has its name.
-    fn repeats(&self) -> Vec<bool> {
+    /// Marks each group whose name an earlier one in this batch has.
+    fn mark_inner_repeats(&self, repeated: &mut [bool]) {
         let named = self.groups.iter().enumerate().filter_map(|(nth, group)| Some((group.request?, nth)));
         let mut names: Vec<_> = named.collect();
         names.sort_unstable_by_key(|&(id, nth)| (id.number, id, nth));
-        let mut repeats = vec![false; self.groups.len()];
-        names.array_windows().for_each(|[(before, _), (id, nth)]| repeats[*nth] = id == before);
-        repeats
+        names.array_windows().for_each(|[(before, _), (id, nth)]| repeated[*nth] |= id == before);
     }
 
     pub fn entries(&self) -> usize {

@@ -40,6 +40,7 @@ pub struct Job {
     lane: Lane,
     name: &'static str,
     work: Box<dyn FnOnce() -> Finished + Send>,
+    inline: Option<Box<dyn FnOnce() -> Option<Finished> + Send>>,
 }
 
 impl Job {
@@ -48,7 +49,24 @@ impl Job {
         name: &'static str,
         work: impl FnOnce() -> Finished + Send + 'static,
     ) -> Self {
-        Self { lane, name, work: Box::new(work) }
+        Self { lane, name, work: Box::new(work), inline: None }
+    }
+
+    /// Adds another way to do the same work, which is brief and gives up rather than block.
+    pub(crate) fn with_inline(self, attempt: impl FnOnce() -> Option<Finished> + Send + 'static) -> Self {
+        Self { inline: Some(Box::new(attempt)), ..self }
+    }
+
+    /// Whether [`try_inline`](Self::try_inline) may succeed.
+    pub fn may_run_inline(&self) -> bool {
+        self.inline.is_some()
+    }
+
+    /// Runs the job if that takes well under a millisecond, with no call to the disk and no wait for a lock that
+    /// is held for long. So the replica's own thread may call it, and save waking another. Otherwise it gives
+    /// the job back, to be [run](Self::run).
+    pub fn try_inline(mut self) -> Result<Done, Self> {
+        self.inline.take().and_then(|attempt| attempt()).map(Done).ok_or(self)
     }
 
     pub fn lane(&self) -> Lane {

@@ -100,6 +100,8 @@ pub enum Mark {
     ForeignDiskStopped,
     SecondFoundingRefused,
     CheckpointMade,
+    JobRunInline,
+    InlineJobHandedOut,
     CheckpointAdopted,
     AdoptedLackingRosters,
     HistoryFetched,

@@ -113,6 +113,19 @@ impl Volume {
         BlockRef { address: Address::Volume(self.name, self.blocks() - 1), hash: self.root }
     }
 
+    /// One block, if it and the part of the tree above it are all in the cache. It never calls the disk.
+    pub fn cached_block(&self, store: &Store, index: u64) -> Option<Block> {
+        let level = self.levels().find(|level| level.contains(&index))?;
+        let hash = if level.end - level.start == 1 {
+            self.root
+        } else {
+            let offset = index - level.start;
+            let parent = self.cached_block(store, level.end + offset / FAN_OUT)?;
+            Hash(*parent.body().as_chunks().0.get((offset % FAN_OUT) as usize)?)
+        };
+        store.cached(BlockRef { address: Address::Volume(self.name, index), hash })
+    }
+
     /// Reads a row of leaves, past the cache. Indexes past the last leaf are left out.
     pub fn read_leaves(&self, store: &Store, indexes: Range<u64>) -> Result<Vec<Block>, Damage> {
         store.read_all(&self.names(store, indexes.start..indexes.end.min(u64::from(self.leaves)))?)

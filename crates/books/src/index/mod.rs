@@ -22,4 +22,4 @@ mod tests;
 pub use key::{AnyBankKey, Key};
 pub use memtable::Memtable;
 pub use run::Run;
-pub use search::{look_up, look_up_any_bank};
+pub use search::{look_up, look_up_any_bank, look_up_cached};

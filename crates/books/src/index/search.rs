@@ -38,6 +38,24 @@ pub fn look_up(store: &Store, runs: &[Run], keys: &[Key]) -> Result<Vec<Option<P
     Ok(found)
 }
 
+/// [`look_up`], unless it would have to read the disk or would meet damage.
+pub fn look_up_cached(store: &Store, runs: &[Run], keys: &[Key]) -> Option<Vec<Option<Position>>> {
+    let mut found = vec![None; keys.len()];
+    let mut candidates = Vec::new();
+    for run in runs {
+        run.summary.filter.sift(keys, |nth| candidates.push(nth));
+        for nth in candidates.drain(..) {
+            for leaf in run.leaves_for(keys[nth]) {
+                if found[nth].is_none() {
+                    let leaf = run.volume.cached_block(store, leaf as u64)?;
+                    found[nth] = run.find_in_leaf(&leaf, keys[nth]).ok()?;
+                }
+            }
+        }
+    }
+    Some(found)
+}
+
 /// The positions of all the keys that any of `wanted` stands for, in no order.
 pub fn look_up_any_bank(store: &Store, runs: &[Run], wanted: &[AnyBankKey]) -> Result<Vec<Position>, Damage> {
     let keys: Vec<Key> = wanted.iter().map(|wanted| wanted.last).collect();
@@ -92,15 +110,19 @@ impl Run {
             if key > pairs.get(pairs.len - 1)?.key() {
                 return Ok(Look::Later);
             }
-            let position = bisect(0..pairs.len, |nth| {
-                let pair = pairs.get(nth)?;
-                Ok(match key.cmp(&pair.key()) {
-                    Ordering::Less => Look::Earlier,
-                    Ordering::Equal => Look::NoFurther(Some(pair.position())),
-                    Ordering::Greater => Look::Later,
-                })
-            });
-            position.map(Look::NoFurther)
+            self.find_in_leaf(&leaf, key).map(Look::NoFurther)
+        })
+    }
+
+    fn find_in_leaf(&self, leaf: &Block, key: Key) -> Result<Option<Position>, Damage> {
+        let pairs = self.summary.shape.pairs(leaf)?;
+        bisect(0..pairs.len, |nth| {
+            let pair = pairs.get(nth)?;
+            Ok(match key.cmp(&pair.key()) {
+                Ordering::Less => Look::Earlier,
+                Ordering::Equal => Look::NoFurther(Some(pair.position())),
+                Ordering::Greater => Look::Later,
+            })
         })
     }
 }

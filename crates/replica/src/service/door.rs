@@ -173,6 +173,10 @@ impl Door {
             self.forward_at = cx.now + cx.tuning.linger / 3;
             send(cx, view, outgoing);
         }
+        // More calls are likely by then. With a poll already due, the server need not wake this thread for each.
+        if cx.quorums.owner(view) != cx.me && cx.now < self.forward_at {
+            cx.wake_by(Some(self.forward_at));
+        }
     }
 
     /// `applied` is `None` while this replica may not answer from its own state.

@@ -11,11 +11,11 @@ use mendlog_books::{Books, Resolved, Verdict};
 use mendlog_store::{Batch, BlockRef, Damage, MAX_BATCH_BLOCKS};
 
 use super::Shelf;
-use crate::Lane;
 use crate::context::Context;
 use crate::job::{BooksFinished, Edition, Finished};
 use crate::log::Log;
 use crate::mend::Mender;
+use crate::{Effect, Job, Lane};
 
 const RESOLVERS: usize = 8;
 /// A job takes batches up to this many blocks, unless its first has more. A job's results come all at once,
@@ -25,6 +25,9 @@ const RESOLVE_BLOCKS: usize = 32;
 /// many batches. Only one that is larger than `APPLY_JOIN_BLOCKS`, as a full request's is, must begin a job.
 const APPLY_BLOCKS: usize = 384;
 const APPLY_JOIN_BLOCKS: usize = 100;
+/// A job of up to this many blocks (about 400 transfers) may run on the replica's own thread. A larger one would
+/// keep acknowledgments waiting for longer than it takes to wake another thread.
+const INLINE_BLOCKS: usize = 8;
 /// How far resolving runs ahead. Resolved batches take several times their size in memory.
 const AHEAD_BLOCKS: u64 = 1024;
 /// With the chores this many chapters behind, applying waits for them.
@@ -222,19 +225,18 @@ impl Pipeline {
                 return;
             }
             self.resolving += 1;
-            let (books, edition) = (self.books.clone(), self.edition);
-            cx.run(Lane::Resolve, "resolve", move |_| {
-                let mut damage = None;
-                let resolve = |batch: Batch| {
-                    (
-                        batch.start(),
-                        batch.head().hash,
-                        books.resolve(batch).map_err(|found| damage = Some(found)).ok(),
-                    )
-                };
-                let results = batches.into_iter().map(resolve).collect();
-                finished(edition, Step::Resolved(results), damage)
-            });
+            let mut job = resolve_job(self.books.clone(), self.edition, batches.clone());
+            if blocks <= INLINE_BLOCKS {
+                let (books, edition) = (self.books.clone(), self.edition);
+                job = job.with_inline(move || {
+                    let resolve = |batch: Batch| {
+                        Some((batch.start(), batch.head().hash, Some(books.try_resolve(batch)?)))
+                    };
+                    let results = batches.into_iter().map(resolve).collect::<Option<_>>()?;
+                    Some(finished(edition, Step::Resolved(results), None))
+                });
+            }
+            cx.effects.push(Effect::Run(job));
         }
     }
 
@@ -258,17 +260,48 @@ impl Pipeline {
             return;
         }
         self.applying = true;
-        let (books, edition) = (self.books.clone(), self.edition);
-        cx.run(Lane::Apply, "apply", move |_| {
-            let mut applied = Vec::new();
-            let result = batches.iter().try_for_each(|resolved| {
-                let verdicts = books.apply(resolved)?;
-                applied.push((resolved.batch().head(), if wants_verdicts { verdicts } else { Vec::new() }));
-                Ok(())
+        let mut job = apply_job(self.books.clone(), self.edition, batches.clone(), wants_verdicts);
+        if blocks <= INLINE_BLOCKS {
+            let (books, edition) = (self.books.clone(), self.edition);
+            job = job.with_inline(move || {
+                let apply = |resolved| Some(applied(resolved, books.try_apply(resolved)?, wants_verdicts));
+                let done: Vec<_> = batches.iter().map(Arc::as_ref).map_while(apply).collect();
+                // Once a batch has been applied, the job must not be run as well. The rest go in the next job.
+                (!done.is_empty()).then(|| finished(edition, Step::Applied(done), None))
             });
-            finished(edition, Step::Applied(applied), result.err())
-        });
+        }
+        cx.effects.push(Effect::Run(job));
     }
+}
+
+fn resolve_job(books: Books, edition: Edition, batches: Vec<Batch>) -> Job {
+    Job::new(Lane::Resolve, "resolve", move || {
+        let mut damage = None;
+        let resolve = |batch: Batch| {
+            (
+                batch.start(),
+                batch.head().hash,
+                books.resolve(batch).map_err(|found| damage = Some(found)).ok(),
+            )
+        };
+        let results = batches.into_iter().map(resolve).collect();
+        finished(edition, Step::Resolved(results), damage)
+    })
+}
+
+fn apply_job(books: Books, edition: Edition, batches: Vec<Arc<Resolved>>, wants_verdicts: bool) -> Job {
+    Job::new(Lane::Apply, "apply", move || {
+        let mut done = Vec::new();
+        let result = batches.iter().try_for_each(|resolved| {
+            done.push(applied(resolved, books.apply(resolved)?, wants_verdicts));
+            Ok(())
+        });
+        finished(edition, Step::Applied(done), result.err())
+    })
+}
+
+fn applied(resolved: &Resolved, verdicts: Vec<Verdict>, wants_verdicts: bool) -> Applied {
+    (resolved.batch().head(), if wants_verdicts { verdicts } else { Vec::new() })
 }
 
 fn finished(edition: Edition, step: Step, damage: Option<Damage>) -> Finished {

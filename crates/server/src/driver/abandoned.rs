@@ -3,12 +3,13 @@
 //! A client that gives up on a slow read usually sends it again. If the first were still run, a backlog would
 //! be made of reads that nobody wants, and every new one would wait behind it and be given up on too.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use mendlog_base::Instant;
 use mendlog_replica::{Call, Replica, Ticket};
 
+use super::waiters::Waiters;
 use crate::rpc::Waiter;
 
 /// How often open reads are looked at. It is a small part of any client's timeout.
@@ -30,19 +31,16 @@ impl OpenReads {
     }
 
     /// Tells the replica of the reads that have been abandoned, if a check is due.
-    pub fn cancel_abandoned(
-        &mut self,
-        now: Instant,
-        waiters: &HashMap<Ticket, Waiter>,
-        replica: &mut Replica,
-    ) {
+    pub fn cancel_abandoned(&mut self, now: Instant, waiters: &Waiters<Waiter>, replica: &mut Replica) {
         if now < self.next_check {
             return;
         }
         self.next_check = now + CHECK_PERIOD;
-        self.tickets.retain(|ticket| waiters.contains_key(ticket));
-        let abandoned: BTreeSet<Ticket> =
-            self.tickets.extract_if(.., |ticket| waiters[ticket].is_abandoned()).collect();
+        self.tickets.retain(|&ticket| waiters.get(ticket).is_some());
+        let abandoned: BTreeSet<Ticket> = self
+            .tickets
+            .extract_if(.., |ticket| waiters.get(*ticket).is_some_and(Waiter::is_abandoned))
+            .collect();
         if !abandoned.is_empty() {
             replica.cancel_reads(&abandoned);
         }

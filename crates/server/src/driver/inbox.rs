@@ -14,7 +14,6 @@ use crate::rpc::Waiter;
 
 #[allow(clippy::large_enum_variant, reason = "the large ones are the common ones")]
 pub(crate) enum Input {
-    Calls(Vec<(Call, Waiter)>),
     Message { from: ReplicaId, message: Message, room: OwnedSemaphorePermit },
     Done(Done),
     Disconnected(ReplicaId),
@@ -28,8 +27,33 @@ pub struct Handle(Arc<Inbox>);
 
 #[derive(Default)]
 struct Inbox {
-    inputs: Mutex<Vec<Input>>,
+    queue: Mutex<Queue>,
     arrived: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    inputs: Vec<Input>,
+    calls: Vec<(Call, Waiter)>,
+    sleep: Sleep,
+}
+
+/// What the driver must be woken for.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Sleep {
+    /// Nothing, since it will look here before it sleeps.
+    #[default]
+    Awake,
+    /// Anything but calls.
+    Short,
+    /// Anything.
+    Long,
+}
+
+impl Queue {
+    fn is_ready(&self, defers_calls: bool) -> bool {
+        !self.inputs.is_empty() || !defers_calls && !self.calls.is_empty()
+    }
 }
 
 impl Handle {
@@ -50,19 +74,48 @@ impl Handle {
     }
 
     pub(crate) fn send(&self, input: Input) {
-        self.0.inputs.lock().push(input);
-        self.0.arrived.notify_one();
+        self.add(|queue| queue.inputs.push(input));
     }
 
-    /// Ends once there is something to collect.
-    pub(super) async fn arrival(&self) {
-        while self.0.inputs.lock().is_empty() {
+    /// Moves calls out of a buffer, which can then be used again.
+    pub(crate) fn send_calls(&self, calls: &mut Vec<(Call, Waiter)>) {
+        self.add(|queue| queue.calls.append(calls));
+    }
+
+    fn add(&self, add: impl FnOnce(&mut Queue)) {
+        let mut queue = self.0.queue.lock();
+        add(&mut queue);
+        if queue.sleep != Sleep::Awake && queue.is_ready(queue.sleep == Sleep::Short) {
+            queue.sleep = Sleep::Awake;
+            drop(queue);
+            self.0.arrived.notify_one();
+        }
+    }
+
+    /// Whether there is something to collect. Calls do not count if the driver `defers_calls`.
+    pub(super) fn is_ready(&self, defers_calls: bool) -> bool {
+        self.0.queue.lock().is_ready(defers_calls)
+    }
+
+    /// Ends once it [is ready](Self::is_ready).
+    pub(super) async fn arrival(&self, defers_calls: bool) {
+        loop {
+            {
+                let mut queue = self.0.queue.lock();
+                if queue.is_ready(defers_calls) {
+                    return;
+                }
+                queue.sleep = if defers_calls { Sleep::Short } else { Sleep::Long };
+            }
             self.0.arrived.notified().await;
         }
     }
 
-    /// Swaps the inputs for an empty list.
-    pub(super) fn collect(&self, empty: &mut Vec<Input>) {
-        std::mem::swap(&mut *self.0.inputs.lock(), empty);
+    /// Swaps the inputs and the calls for empty lists.
+    pub(super) fn collect(&self, inputs: &mut Vec<Input>, calls: &mut Vec<(Call, Waiter)>) {
+        let mut queue = self.0.queue.lock();
+        queue.sleep = Sleep::Awake;
+        std::mem::swap(&mut queue.inputs, inputs);
+        std::mem::swap(&mut queue.calls, calls);
     }
 }

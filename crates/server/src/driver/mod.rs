@@ -3,19 +3,21 @@
 //! It takes all the inputs that have gathered, polls once, hands the effects to those that will
 //! carry them out, and sleeps until there is more or the replica's deadline comes. It never waits for a
 //! disk or a socket. The busier the machine, the more each turn finds waiting, so batches grow by themselves.
+//! While it has time to spare, it also runs the jobs that are small and need not block.
 
 mod abandoned;
 mod alarm;
 mod inbox;
+mod load;
 mod notes;
 mod pool;
+mod waiters;
 
-use std::collections::HashMap;
 use std::io;
 use std::time::{Duration, SystemTime};
 
 use mendlog_base::{Instant, ReplicaSet, Timestamp};
-use mendlog_replica::{Effect, Now, Replica, Ticket};
+use mendlog_replica::{Call, Effect, Job, Now, Replica};
 use tokio::runtime;
 use tokio::sync::oneshot;
 
@@ -26,8 +28,14 @@ use abandoned::OpenReads;
 use alarm::Alarm;
 pub use inbox::Handle;
 pub(crate) use inbox::Input;
+use load::Load;
 use notes::Notes;
 use pool::Pools;
+use waiters::Waiters;
+
+/// A call does not wake the driver if it will wake this soon anyway. A frontend that has just forwarded writes
+/// would only hold the next ones until then.
+const MAX_CALL_DELAY: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy)]
 pub struct Clock(std::time::Instant);
@@ -56,8 +64,10 @@ pub struct Driver {
     pools: Pools,
     writer: Writer,
     notes: Notes,
-    next_ticket: u64,
-    waiters: HashMap<Ticket, Waiter>,
+    load: Load,
+    /// Small jobs from the last poll, which may run on this thread.
+    inline_jobs: Vec<Job>,
+    waiters: Waiters<Waiter>,
     open_reads: OpenReads,
     retiring: Option<oneshot::Sender<()>>,
 }
@@ -80,8 +90,9 @@ impl Driver {
             links,
             replies,
             notes: Notes::default(),
-            next_ticket: 0,
-            waiters: HashMap::new(),
+            load: Load::default(),
+            inline_jobs: Vec::new(),
+            waiters: Waiters::default(),
             open_reads: OpenReads::default(),
             retiring: None,
         }
@@ -94,37 +105,51 @@ impl Driver {
     }
 
     async fn run(mut self, mut alarm: Alarm) {
-        let (mut inputs, mut effects) = (Vec::new(), Vec::new());
+        let (mut inputs, mut calls, mut effects) = (Vec::new(), Vec::new(), Vec::new());
         loop {
             let now = self.clock.now();
             inputs.drain(..).for_each(|input| self.take(now, input));
+            calls.drain(..).for_each(|(call, waiter)| self.call(now, call, waiter));
             self.open_reads.cancel_abandoned(now.instant, &self.waiters, &mut self.replica);
             let deadline = self.replica.poll(now, &mut effects);
-            self.carry_out(&mut effects);
+            self.carry_out(now, &mut effects);
             if let Some(retired) = self.retiring.take_if(|_| self.replica.has_retired()) {
                 retired.send(()).ok();
             }
-            // However much is waiting, the links get their turn to send and receive.
-            tokio::task::yield_now().await;
-            tokio::select! {
-                biased;
-                () = self.inbox.arrival() => {}
-                () = alarm.ring_by(self.clock.when(deadline)) => {}
+            let wait = deadline.max(now.instant) - now.instant;
+            let defers_calls = wait <= MAX_CALL_DELAY;
+            if wait.is_zero() || !self.inline_jobs.is_empty() || self.inbox.is_ready(defers_calls) {
+                // However much is waiting, the links get their turn to send and receive.
+                tokio::task::yield_now().await;
+                self.run_inline_jobs();
+            } else {
+                tokio::select! {
+                    biased;
+                    () = self.inbox.arrival(defers_calls) => {}
+                    () = alarm.ring_by(self.clock.when(deadline)) => {}
+                }
             }
-            self.inbox.collect(&mut inputs);
+            self.inbox.collect(&mut inputs, &mut calls);
         }
+    }
+
+    fn run_inline_jobs(&mut self) {
+        for job in self.inline_jobs.drain(..) {
+            match job.try_inline() {
+                Ok(done) => self.replica.finish(self.clock.now(), done),
+                Err(job) => self.pools.run(job),
+            }
+        }
+    }
+
+    fn call(&mut self, now: Now, call: Call, waiter: Waiter) {
+        let ticket = self.waiters.insert(waiter);
+        self.open_reads.track(ticket, &call);
+        self.replica.call(now, ticket, call);
     }
 
     fn take(&mut self, now: Now, input: Input) {
         match input {
-            Input::Calls(calls) => {
-                for (call, waiter) in calls {
-                    self.next_ticket += 1;
-                    self.waiters.insert(Ticket(self.next_ticket), waiter);
-                    self.open_reads.track(Ticket(self.next_ticket), &call);
-                    self.replica.call(now, Ticket(self.next_ticket), call);
-                }
-            }
             Input::Message { from, message, room: _room } => self.replica.receive(now, from, message),
             Input::Done(done) => self.replica.finish(now, done),
             Input::Disconnected(peer) => self.replica.disconnected(now, peer),
@@ -136,14 +161,17 @@ impl Driver {
         }
     }
 
-    fn carry_out(&mut self, effects: &mut Vec<Effect>) {
+    fn carry_out(&mut self, now: Now, effects: &mut Vec<Effect>) {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Send(peer, message) => self.links.push(ReplicaSet::NONE.with(peer), message),
                 Effect::Broadcast(peers, message) => self.links.push(peers, message),
                 Effect::Reply(ticket, reply) => {
-                    let waiter = self.waiters.remove(&ticket).expect("a call gets exactly one reply");
+                    let waiter = self.waiters.remove(ticket).expect("a call gets exactly one reply");
                     self.replies.push(waiter, reply);
+                }
+                Effect::Run(job) if job.may_run_inline() && self.load.has_spare_time(now.instant) => {
+                    self.inline_jobs.push(job);
                 }
                 Effect::Run(job) => self.pools.run(job),
                 Effect::Write(write) => self.writer.submit(write),

@@ -4,7 +4,7 @@
 //! So calls gather until the thread has run out of ready connections, and a turn's replies come back as one
 //! list. Every call passes here once each way, which makes it the place to charge and to time them.
 
-use std::mem::take;
+use std::mem::swap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::sync::{Notify, mpsc, oneshot};
 
+use super::coalesce::Coalescer;
 use super::quota::Charge;
 use super::{House, Visitor};
-use crate::driver::Input;
 use crate::monitor::CallKind;
 
 /// Roughly what a call holds besides its items, here and in the replica.
@@ -62,7 +62,7 @@ type Turn = Vec<(Waiter, Result<Reply, Refusal>)>;
 
 /// The driver's end of the dispatchers. For each thread, it gathers a turn's replies and hands them over at once.
 #[derive(Default)]
-pub struct Replies(Vec<(Turn, mpsc::UnboundedSender<Turn>)>);
+pub struct Replies(Vec<(Turn, Arc<Dispatcher>)>);
 
 impl Replies {
     pub fn push(&mut self, waiter: Waiter, reply: Result<Reply, Refusal>) {
@@ -70,27 +70,46 @@ impl Replies {
     }
 
     pub fn flush(&mut self) {
-        for (turn, thread) in self.0.iter_mut().filter(|(turn, _)| !turn.is_empty()) {
-            thread.send(take(turn)).ok();
+        for (turn, dispatcher) in self.0.iter_mut().filter(|(turn, _)| !turn.is_empty()) {
+            dispatcher.replies.lock().append(turn);
+            dispatcher.replied.notify_one();
+            dispatcher.coalescer.interrupt();
         }
     }
 }
 
+/// The buffers on both sides are used again in each turn. Allocating them on one thread and freeing them on
+/// another is the allocator's slowest case.
 pub struct Dispatcher {
     thread: usize,
     house: Arc<House>,
+    coalescer: Arc<Coalescer>,
     calls: Mutex<Vec<(Call, Waiter)>>,
     called: Notify,
+    replies: Mutex<Turn>,
+    replied: Notify,
 }
 
 impl Dispatcher {
-    pub fn open(house: &Arc<House>, runtime: &runtime::Handle, replies: &mut Replies) -> Arc<Self> {
-        let (thread, house) = (replies.0.len(), house.clone());
-        let dispatcher = Arc::new(Self { thread, house, calls: Mutex::default(), called: Notify::new() });
-        let (sender, turns) = mpsc::unbounded_channel();
-        replies.0.push((Turn::new(), sender));
+    /// `coalescer` is that of the runtime's thread.
+    pub(super) fn open(
+        house: &Arc<House>,
+        runtime: &runtime::Handle,
+        coalescer: Arc<Coalescer>,
+        replies: &mut Replies,
+    ) -> Arc<Self> {
+        let dispatcher = Arc::new(Self {
+            thread: replies.0.len(),
+            house: house.clone(),
+            coalescer,
+            calls: Mutex::default(),
+            called: Notify::new(),
+            replies: Mutex::default(),
+            replied: Notify::new(),
+        });
+        replies.0.push((Turn::new(), dispatcher.clone()));
         runtime.spawn(dispatcher.clone().send_calls());
-        runtime.spawn(dispatcher.clone().deliver_replies(turns));
+        runtime.spawn(dispatcher.clone().deliver_replies());
         dispatcher
     }
 
@@ -122,17 +141,21 @@ impl Dispatcher {
     async fn send_calls(self: Arc<Self>) {
         loop {
             self.called.notified().await;
-            let calls = take(&mut *self.calls.lock());
+            let mut calls = self.calls.lock();
             if !calls.is_empty() {
-                self.house.replica.send(Input::Calls(calls));
+                self.coalescer.count_calls(calls.len());
+                self.house.replica.send_calls(&mut calls);
             }
         }
     }
 
-    async fn deliver_replies(self: Arc<Self>, mut turns: mpsc::UnboundedReceiver<Turn>) {
-        while let Some(turn) = turns.recv().await {
+    async fn deliver_replies(self: Arc<Self>) {
+        let mut turn = Turn::new();
+        loop {
+            self.replied.notified().await;
+            swap(&mut *self.replies.lock(), &mut turn);
             let now = Instant::now();
-            for (Waiter { to, kind, since, charge, .. }, reply) in turn {
+            for (Waiter { to, kind, since, charge, .. }, reply) in turn.drain(..) {
                 self.house.monitor.calls.answered(kind, now - since, &reply);
                 match &reply {
                     Ok(reply) => charge.metrics().answered(reply),

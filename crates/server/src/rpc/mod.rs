@@ -8,6 +8,7 @@
 //! quota ([`quota`]). `docs/design/caller-limits.md` explains both.
 
 mod back_room;
+mod coalesce;
 mod connections;
 mod controls;
 mod convoy;
@@ -52,6 +53,7 @@ use crate::monitor::Monitor;
 use crate::status_cache::StatusCache;
 use crate::threads::{self, Urgency};
 use back_room::BackRoom;
+use coalesce::Coalescer;
 use connections::BankLimits;
 pub use connections::{Connections, Usage};
 use dispatch::Dispatcher;
@@ -151,11 +153,16 @@ pub fn start(
 ) -> io::Result<Replies> {
     let mut replies = Replies::default();
     let feeds_runtime = threads::spawn_runtime("feeds".into(), Urgency::Live)?;
-    let feeds_dispatcher = Dispatcher::open(&house, &feeds_runtime, &mut replies);
+    let feeds_dispatcher = Dispatcher::open(&house, &feeds_runtime, Arc::default(), &mut replies);
     let followers = Followers::start(house.monitor.clone(), feeds_dispatcher, &feeds_runtime);
     let open = |number| {
-        let runtime = threads::spawn_runtime(format!("clients-{number}"), Urgency::Commit)?;
-        let dispatcher = Dispatcher::open(&house, &runtime, &mut replies);
+        let coalescer = Arc::<Coalescer>::default();
+        let runtime = threads::spawn_runtime_with(format!("clients-{number}"), Urgency::Commit, |builder| {
+            let (on_park, on_unpark) = (coalescer.clone(), coalescer.clone());
+            builder.on_thread_park(move || on_park.end_turn());
+            builder.on_thread_unpark(move || on_unpark.begin_turn());
+        })?;
+        let dispatcher = Dispatcher::open(&house, &runtime, coalescer, &mut replies);
         let status = StatusCache::start(house.replica.clone(), &runtime);
         let (service, back_room) =
             (service(&house, dispatcher.clone(), status, followers.clone()), BackRoom::open(number)?);

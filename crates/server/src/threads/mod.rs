@@ -17,7 +17,18 @@ pub use urgency::Urgency;
 
 /// Starts a thread that runs whatever is spawned on it, for as long as the process lives.
 pub fn spawn_runtime(name: String, urgency: Urgency) -> io::Result<Handle> {
-    let runtime = Builder::new_current_thread().enable_all().build()?;
+    spawn_runtime_with(name, urgency, |_| {})
+}
+
+/// [`spawn_runtime`], with more settings.
+pub fn spawn_runtime_with(
+    name: String,
+    urgency: Urgency,
+    configure: impl FnOnce(&mut Builder),
+) -> io::Result<Handle> {
+    let mut builder = Builder::new_current_thread();
+    configure(builder.enable_all());
+    let runtime = builder.build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name(name).spawn(move || {
         urgency.declare();

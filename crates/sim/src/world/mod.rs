@@ -310,7 +310,7 @@ impl World {
                 ensure!(call.is_some(), Promise::Prompt, "replica {me} answered call {} twice", ticket.0);
                 self.reply(ticket, response);
             }
-            Effect::Run(job) => self.hand_out(me, job),
+            Effect::Run(job) => self.start_job(me, job),
             Effect::Write(write) => {
                 let (disk, separately) = (self.machine(me).disk.clone(), self.setup.separate_flushes);
                 let job = write.into_job(move |data| {
@@ -387,6 +387,32 @@ impl World {
             _ => {}
         }
         self.notes.push((me, note));
+    }
+
+    /// Like the server, runs a job at once if it can be, except now and then, as when the server's loop is busy.
+    fn start_job(&mut self, me: ReplicaId, job: Job) {
+        let (name, lane) = (job.name(), job.lane());
+        let machine = &mut self.machines[me.index()];
+        if !job.may_run_inline() || machine.stalled_lanes.contains(&lane) || self.dice.one_in(3) {
+            return self.hand_out(me, job);
+        }
+        machine.disk.drive().take_work();
+        let result = job.try_inline();
+        let (calls, _) = machine.disk.drive().take_work();
+        ensure!(calls == 0, Promise::Prompt, "replica {me} called the disk on its own thread, to {name}");
+        match result {
+            Ok(done) => {
+                let boot = machine.boots;
+                machine.process.as_mut().expect("it has just been polled").busy.push(lane);
+                self.tally.reach(Mark::JobRunInline);
+                self.detail(format_args!("r{me} runs {name} inline"));
+                self.schedule(micros(10), me, Event::Input(Input::Done { boot, lane, done: Box::new(done) }));
+            }
+            Err(job) => {
+                self.tally.reach(Mark::InlineJobHandedOut);
+                self.hand_out(me, job);
+            }
+        }
     }
 
     fn hand_out(&mut self, me: ReplicaId, job: Job) {
