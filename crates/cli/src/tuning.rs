@@ -44,8 +44,8 @@ pub struct TuningFlags {
     /// Threads that serve clients. Raise it if those named clients-N are nearly always busy [default: 1 or 2]
     #[arg(long, value_name = "N", env = "MENDLOG_CLIENT_THREADS")]
     pub client_threads: Option<NonZero<u8>>,
-    /// On a large machine, let the busiest threads run on any core, and not keep to a few
-    #[arg(long, env = "MENDLOG_ROAM", value_parser = clap::builder::BoolishValueParser::new())]
+    /// Has no effect. It is accepted so that an existing configuration still starts
+    #[arg(long, hide = true, env = "MENDLOG_ROAM", value_parser = clap::builder::BoolishValueParser::new())]
     pub roam: bool,
 }
 

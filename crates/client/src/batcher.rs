@@ -145,16 +145,6 @@ impl Batcher {
         self.flying.first_key_value().map(|(_, flight)| flight.request.len())
     }
 
-    /// Whether all that is ready to leave comes to fewer than so many transfers, none of them sent before.
-    pub fn has_fewer_than(&self, items: usize) -> bool {
-        let mut left = items;
-        let fits = |payment: &Payment| {
-            left = left.saturating_sub(payment.transfers.len());
-            left > 0
-        };
-        self.grounded.is_empty() && self.waiting.iter().all(fits)
-    }
-
     /// Whether `request` is on a stream that has yet to answer anything, and so may never.
     pub fn is_stranded(&self, request: &Request) -> bool {
         !self.proven && self.flying.contains_key(&request.number)

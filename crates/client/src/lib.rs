@@ -29,14 +29,14 @@
 //!
 //! From the socket up: a `link` is one stay at one replica; the `route` is the link in use and the
 //! rules for leaving it; the `batcher` decides what goes in which request; the `pipeline` carries those
-//! requests over a stream, through its `outbox` and at its `cadence`; a [`Feed`] follows the log.
+//! requests over a stream, through its `outbox`; a [`Feed`] follows the log.
 //! [`Replica`] stands apart, and asks one replica about itself.
 
 #![warn(missing_docs)]
 
 mod account;
+mod answer_timer;
 mod batcher;
-mod cadence;
 mod client;
 mod control;
 mod entry;

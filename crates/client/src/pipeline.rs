@@ -11,8 +11,8 @@ use futures::future::{Fuse, FusedFuture, FutureExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
+use crate::answer_timer::AnswerTimer;
 use crate::batcher::{Batcher, Flight, Order};
-use crate::cadence::Cadence;
 use crate::link::{Failure, Link};
 use crate::outbox;
 use crate::request::Numbering;
@@ -102,25 +102,22 @@ impl Pipeline {
         let services = opened.map_err(|_| Failure::Silent(patience))??;
         let (outbox, mut answers) = outbox::open(&services).await?;
 
-        let (mut silent_since, mut cadence) = (Instant::now(), Cadence::default());
+        let (mut silent_since, mut timer) = (Instant::now(), AnswerTimer::default());
         let mut vigil = pin!(Fuse::terminated());
         loop {
-            let (now, mut held_until) = (Instant::now(), None);
+            let now = Instant::now();
             if self.batcher.oldest_flying().is_none() {
                 silent_since = now;
             }
             if self.route.returns() == returns {
-                held_until = cadence.holds(&self.batcher, now);
-                if held_until.is_none() {
-                    outbox.send(std::iter::from_fn(|| cadence.take_off(&mut self.batcher, now)));
-                }
+                outbox.send(std::iter::from_fn(|| timer.take_off(&mut self.batcher, now)));
             } else if self.batcher.oldest_flying().is_none() {
                 // All that was sent here is answered, so nothing is sent twice.
                 return Ok(());
             }
             let oldest = self.batcher.oldest_flying().filter(|_| vigil.is_terminated());
             let half_patience = oldest.map(|items| self.patience(items) / 2);
-            self.set_alarm(half_patience.map(|half| silent_since + half).into_iter().chain(held_until).min());
+            self.set_alarm(half_patience.map(|half| silent_since + half));
 
             tokio::select! {
                 biased;
@@ -128,7 +125,7 @@ impl Pipeline {
                     let ended = || Failure::Unreachable("it ended the stream".to_owned());
                     let (answer, now) = (answer?.ok_or_else(ended)?, Instant::now());
                     self.batcher.answer(answer.view())?;
-                    cadence.on_answer(answer.view().request_number, now);
+                    timer.on_answer(answer.view().request_number, now);
                     self.pace.record(now - std::mem::replace(&mut silent_since, now));
                     self.retries = Retries::default();
                     vigil.set(Fuse::terminated());

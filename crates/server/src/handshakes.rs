@@ -57,8 +57,6 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let bind = |address: SocketAddr| {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
-        // Only speed depends on it.
-        SockRef::from(&socket).set_tcp_mss(LARGEST_SEGMENT).ok();
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
@@ -67,6 +65,13 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
         result = result.or_else(|_| bind(address));
     }
     result
+}
+
+/// Asks those who connect for segments of at most [`LARGEST_SEGMENT`]. Clients need it, because after a fail-over
+/// they open a connection with a backlog to send. Peers' connections last, and small segments only slow them down.
+pub fn limit_segment_size(listener: &TcpListener) {
+    // Only speed depends on it.
+    SockRef::from(listener).set_tcp_mss(LARGEST_SEGMENT).ok();
 }
 
 thread_local! {
@@ -371,6 +376,7 @@ mod tests {
     #[tokio::test]
     async fn a_caller_is_told_to_send_segments_that_fit_a_small_window() {
         let listener = listen("127.0.0.1:0").await.unwrap();
+        limit_segment_size(&listener);
         let caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
 
         assert!(SockRef::from(&caller).tcp_mss().unwrap() <= LARGEST_SEGMENT);

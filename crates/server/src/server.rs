@@ -16,7 +16,7 @@ use crate::disk::Writer;
 use crate::driver::{Clock, Driver, Handle, Input};
 use crate::monitor::Monitor;
 use crate::peers::{Links, Runtimes};
-use crate::threads::{Urgency, home, spawn_janitor, spawn_runtime, spawn_warmers, usual_client_threads};
+use crate::threads::{Urgency, spawn_janitor, spawn_runtime, spawn_warmers, usual_client_threads};
 use crate::{DirectoryError, FileDisk, IoInUse, IoMode, Security, handshakes, monitor, rpc};
 
 /// How long a replica that is told to stop waits for another to take over.
@@ -27,9 +27,6 @@ const LAST_WORDS: Duration = Duration::from_millis(20);
 
 /// How often to look whether the replica has stopped itself. It does nothing in the meantime, so there is no hurry.
 const STOP_CHECK: Duration = Duration::from_millis(500);
-
-/// Nearly all of them are clients' connections.
-const EXPECTED_FILES: u64 = 16_000;
 
 pub struct Options {
     pub config: Config,
@@ -45,8 +42,6 @@ pub struct Options {
     pub io: IoMode,
     /// How many threads serve clients, if not as many as suit this machine.
     pub client_threads: Option<NonZero<u8>>,
-    /// Leaves it to the scheduler alone where threads run.
-    pub roam: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -72,7 +67,7 @@ pub struct Server {
 
 impl Server {
     pub async fn start(options: Options) -> Result<Self, StartError> {
-        let Options { config, data, peers, peer_listen, listen, http, security, io, client_threads, roam } =
+        let Options { config, data, peers, peer_listen, listen, http, security, io, client_threads } =
             options;
         assert_eq!(peers.len(), usize::from(config.cluster.replicas));
         let open_files = raise_open_file_limit();
@@ -83,6 +78,7 @@ impl Server {
         };
         let peer_listener = bind(&runtimes.handshakes, "peers", peer_listen).await?;
         let client_listener = bind(&runtimes.handshakes, "clients", listen).await?;
+        handshakes::limit_segment_size(&client_listener);
         let address = client_listener.local_addr()?;
         let watcher = spawn_runtime("monitor".into(), Urgency::Background)?;
         let http_listener = match http {
@@ -117,9 +113,6 @@ impl Server {
         watcher.spawn(monitor.clone().keep_watch(links.herald()));
         if let Some(listener) = http_listener {
             watcher.spawn(monitor::serve(monitor, listener));
-        }
-        if !roam {
-            home::spawn_usher(&config, client_threads)?;
         }
         spawn_warmers()?;
         spawn_janitor(disk, config.tuning.reserve_bytes)?;
@@ -180,9 +173,5 @@ async fn bind(
 fn raise_open_file_limit() -> u64 {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    // Each time the kernel doubles a process's table of files, all its threads that open one stall for
-    // milliseconds. That would be just when another replica's banks arrive, so have it done now.
-    rustix::io::fcntl_dupfd_cloexec(io::stderr(), limit.saturating_sub(1).min(EXPECTED_FILES) as i32).ok();
-    limit
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

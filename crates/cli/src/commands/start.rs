@@ -69,6 +69,9 @@ struct SecurityFlags {
 pub async fn run(args: Args) -> Result {
     let _log = args.logging.start();
     let options = args.options()?;
+    if args.tuning.roam {
+        tracing::warn!("--roam has no effect, because threads are no longer kept to a few cores; remove it");
+    }
     let cluster = options.config.cluster.clone();
     let stop = signals::stop()?;
 
@@ -108,7 +111,6 @@ impl Args {
             http: self.http.clone(),
             io: self.tuning.io(),
             client_threads: self.tuning.client_threads,
-            roam: self.tuning.roam,
             security: self.security.open(&self.member)?,
         })
     }

@@ -1,9 +1,8 @@
-//! Starting the threads that live as long as the process. [`urgency`] says how soon they run, and [`home`] where.
+//! Starting the threads that live as long as the process. [`urgency`] says how soon they run.
 //!
 //! A socket thread runs a runtime of its own rather than sharing one that steals work. The tasks of one
 //! connection then wake each other without leaving the thread, and a batch from the driver costs one wake-up.
 
-pub mod home;
 mod urgency;
 
 use std::sync::Arc;

@@ -6,15 +6,13 @@
 
 use rustix::process::{getpid, getpriority_process};
 
-use super::home;
-
 const SHORT_TURN_NANOS: u64 = 300_000;
 /// How much less nice than the process's other threads.
 const PRECEDENCE: i32 = 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
-    /// Every payment waits for it, and there are only one or two of its kind. These keep to a [`home`].
+    /// Every payment waits for it, and there are only one or two of its kind.
     Commit,
     /// Some calls wait for it.
     Live,
@@ -24,7 +22,6 @@ pub enum Urgency {
 impl Urgency {
     /// For the calling thread.
     pub fn declare(self) {
-        home::register(self == Self::Commit);
         // The main thread's, since a new thread begins with that of the one that made it.
         let Ok(usual) = getpriority_process(Some(getpid())) else { return };
         if self == Self::Background {

@@ -1,0 +1,82 @@
+//! Times a stream's answers, so that a payment is not sent when its deadline would pass before the answer came.
+//!
+//! Such a payment fails as not sent, which its caller can safely retry. Sent, its outcome would be unknown.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::batcher::Batcher;
+use crate::request::Request;
+
+/// A payment is worth sending if it has time for so many answers like the last, since the next may be slower.
+const MARGIN: u32 = 2;
+
+#[derive(Default)]
+pub(crate) struct AnswerTimer {
+    answers_take: Duration,
+    /// One request at a time is timed: its number, and when it left.
+    timed: Option<(u64, Instant)>,
+}
+
+impl AnswerTimer {
+    /// The next request of a write that is made `now`.
+    pub fn take_off(&mut self, batcher: &mut Batcher, now: Instant) -> Option<Arc<Request>> {
+        batcher.turn_back(self.answers_take * MARGIN, now);
+        let request = batcher.take_off()?;
+        self.timed.get_or_insert((request.number, now));
+        Some(request)
+    }
+
+    pub fn on_answer(&mut self, number: u64, now: Instant) {
+        if let Some((_, left_at)) = self.timed.take_if(|(timed, _)| *timed == number) {
+            self.answers_take = now - left_at;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use tokio::sync::oneshot;
+
+    use super::*;
+    use crate::batcher::tests::answer;
+    use crate::batcher::{Caller, Order, Payment};
+    use crate::request::Numbering;
+    use crate::{AccountId, Error, Options, Transfer};
+
+    /// Twice as many payments fall due as a window of 10 can carry, when answers take 100 ms. Each has a second.
+    #[tokio::test(start_paused = true)]
+    async fn behind_a_backlog_that_is_a_deadline_long_whatever_is_sent_is_answered() {
+        let options = Options { merge: false, max_in_flight: 10, ..Options::default() };
+        let mut batcher = Batcher::new(Arc::new(Numbering::new()), &options);
+        let (mut timer, mut flying, mut callers) = (AnswerTimer::default(), VecDeque::new(), Vec::new());
+        for tick in 0..1300 {
+            let now = Instant::now();
+            batcher.expire(now, &Error::Unavailable("too late".to_owned()));
+            while let Some((_, number)) = flying.pop_front_if(|(due, _)| *due <= tick) {
+                answer(&mut batcher, number);
+                timer.on_answer(number, now);
+            }
+            if tick < 1000 {
+                let (reply, told) = oneshot::channel();
+                let transfers = vec![Transfer::new(AccountId(1), AccountId(2), 3)];
+                batcher.push(Order::Pay(Payment {
+                    transfers,
+                    caller: Caller::new(Duration::from_secs(1), reply),
+                }));
+                callers.push(told);
+            }
+            let sent = std::iter::from_fn(|| timer.take_off(&mut batcher, now));
+            flying.extend(sent.map(|request| (tick + 20, request.number)));
+            tokio::time::advance(Duration::from_millis(5)).await;
+        }
+
+        let told: Vec<_> = callers.iter_mut().map(|told| told.try_recv().unwrap()).collect();
+        assert_eq!(told.iter().filter(|told| matches!(told, Err(Error::Unknown(_)))).count(), 0);
+        assert!(told.iter().filter(|told| told.is_ok()).count() >= 500);
+    }
+}
