@@ -117,7 +117,7 @@ impl Index {
         self.costs.claim.time(|| {
             for (nth, &key) in keys.iter().enumerate() {
                 if let Some(&coming) = keys.get(nth + PREFETCH_DISTANCE) {
-                    self.memtable.prefetch(coming);
+                    self.memtable.prefetch(std::iter::once(coming));
                 }
                 self.keys += 1;
                 assert!(self.memtable.claim(key, Position(self.keys)));

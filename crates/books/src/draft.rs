@@ -22,8 +22,8 @@ use crate::work::{self, BoxedWork, STEP_BLOCKS};
 const KEYS_PER_TURN: usize = 1024;
 /// Likewise, how many entries are searched for one bank's.
 const ENTRIES_PER_TURN: usize = 8192;
-/// How far ahead of a probe its memory is asked for.
-const PREFETCH_DISTANCE: usize = 16;
+/// How many keys have their memory asked for at once.
+const PREFETCH_KEYS: usize = 48;
 
 pub(crate) struct Draft {
     pub number: u32,
@@ -66,13 +66,12 @@ impl Draft {
     pub fn claim(&self, claims: &[(Key, Position)], mut lost: impl FnMut(Position)) {
         let mut keys = self.keys.write();
         let keys = Arc::get_mut(&mut keys).expect("only the open chapter takes keys");
-        claims.iter().take(PREFETCH_DISTANCE).for_each(|&(key, _)| keys.prefetch(key));
-        for (nth, &(key, position)) in claims.iter().enumerate() {
-            if let Some(&(ahead, _)) = claims.get(nth + PREFETCH_DISTANCE) {
-                keys.prefetch(ahead);
-            }
-            if !keys.claim(key, position) {
-                lost(position);
+        for claims in claims.chunks(PREFETCH_KEYS) {
+            keys.prefetch(claims.iter().map(|&(key, _)| key));
+            for &(key, position) in claims {
+                if !keys.claim(key, position) {
+                    lost(position);
+                }
             }
         }
     }
@@ -81,11 +80,11 @@ impl Draft {
     pub fn look_up(&self, wanted: &[Key], found: &mut [Option<Position>]) {
         for (wanted, found) in wanted.chunks(KEYS_PER_TURN).zip(found.chunks_mut(KEYS_PER_TURN)) {
             let keys = self.keys.read();
-            for (nth, (&key, found)) in wanted.iter().zip(found).enumerate() {
-                if let Some(&ahead) = wanted.get(nth + PREFETCH_DISTANCE) {
-                    keys.prefetch(ahead);
+            for (wanted, found) in wanted.chunks(PREFETCH_KEYS).zip(found.chunks_mut(PREFETCH_KEYS)) {
+                keys.prefetch(wanted.iter().copied());
+                for (&key, found) in wanted.iter().zip(found) {
+                    *found = found.or_else(|| keys.get(key));
                 }
-                *found = found.or_else(|| keys.get(key));
             }
         }
     }

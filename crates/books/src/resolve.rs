@@ -125,15 +125,18 @@ impl Books {
         repeated: &mut [bool],
         look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, E>,
     ) -> Result<(), E> {
+        let mut ids = Vec::with_capacity(groups.len());
+        ids.extend(groups.iter().filter_map(|group| group.request));
+        let mut seen = clients.check_all(&ids).into_iter();
+        drop(clients);
         let mut unsure = Vec::new();
-        for (group, repeated) in groups.iter().zip(repeated).filter(|(_, repeated)| !**repeated) {
-            match group.request.map(|id| (id, clients.check(id))) {
+        for (group, repeated) in groups.iter().zip(repeated) {
+            match group.request.and_then(|id| Some((id, seen.next()?))).filter(|_| !*repeated) {
                 Some((_, Seen::Used)) => *repeated = true,
                 Some((id, Seen::AskIndex)) => unsure.push((id, repeated)),
                 Some((_, Seen::New)) | None => {}
             }
         }
-        drop(clients);
         if !unsure.is_empty() {
             let found = look_up(&unsure.iter().map(|&(id, _)| Key::request(id)).collect::<Vec<_>>())?;
             unsure.into_iter().zip(found).for_each(|((_, repeated), found)| *repeated = found.is_some());

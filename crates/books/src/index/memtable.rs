@@ -5,7 +5,7 @@
 //! hashing: the top bits of a key's hash choose a page, and a full page splits alone, in microseconds.
 
 use mendlog_base::Position;
-use mendlog_base::memory::prefetch;
+use mendlog_base::memory::Burst;
 
 use super::key::{AnyBankKey, Key, Pair, stir};
 
@@ -41,12 +41,15 @@ impl Memtable {
         self.len == 0
     }
 
-    /// Makes a `claim` or `get` of this key quicker, if it comes a few keys later.
+    /// Makes a `claim` or `get` of these keys quicker, if it follows soon.
     #[inline]
-    pub fn prefetch(&self, key: Key) {
-        let hash = self.hash(key);
-        let page = &self.pages[self.page_for(hash)];
-        prefetch(&page.buckets[page.home(hash)]);
+    pub fn prefetch(&self, keys: impl Iterator<Item = Key>) {
+        Burst::of(|burst| {
+            for hash in keys.map(|key| self.hash(key)) {
+                let page = &self.pages[self.page_for(hash)];
+                burst.add(&page.buckets[page.home(hash)]);
+            }
+        });
     }
 
     #[inline]

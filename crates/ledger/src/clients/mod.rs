@@ -13,10 +13,13 @@ use std::sync::Arc;
 
 use self::numbers::Numbers;
 pub use self::snapshot::{ClientsRestore, ClientsScan};
-use crate::table::{Hasher, Index, Pages, Slot, Tag};
+use crate::table::{Burst, Hasher, Index, Pages, Slot, Tag};
 use crate::{Caller, ClientId, RequestId};
 
 const GROUP: usize = 128;
+
+/// How many look-ups overlap their cache misses in [`Clients::check_all`].
+const WINDOW: usize = 32;
 
 /// What spills is part of the state, so every replica of a cluster must have the same limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +60,12 @@ struct Client {
     numbers: Numbers,
 }
 
+impl Client {
+    fn is(&self, caller: Caller, id: ClientId) -> bool {
+        (self.caller, self.id) == (caller, id)
+    }
+}
+
 pub struct Clients {
     limits: ClientLimits,
     /// In the order of their first requests.
@@ -78,8 +87,45 @@ impl Clients {
     }
 
     pub fn check(&self, id: RequestId) -> Seen {
-        match self.find(id.caller, id.client) {
-            Some(place) => self.client(place).numbers.check(id.number),
+        self.check_at(self.find(id.caller, id.client), id.number)
+    }
+
+    /// [`check`](Self::check) for each of many. A look-up is three dependent cache misses, in the index, the client
+    /// and its ranges. Here each of those steps is taken for a window of requests at once.
+    pub fn check_all(&self, ids: &[RequestId]) -> Vec<Seen> {
+        let mut seen = Vec::with_capacity(ids.len());
+        for ids in ids.chunks(WINDOW) {
+            let mut tags = [0; WINDOW];
+            Burst::of(|burst| {
+                for (id, tag) in ids.iter().zip(&mut tags) {
+                    *tag = self.tag(id.caller, id.client);
+                    self.index.prefetch(*tag, burst);
+                }
+            });
+            // The first client with each tag, which is nearly always the right one.
+            let mut places = [None; WINDOW];
+            Burst::of(|burst| {
+                for (&tag, place) in tags[..ids.len()].iter().zip(&mut places) {
+                    *place = self.index.find(tag, |_| true).map(|slot| slot as usize);
+                    if let Some(client) = place.map(|place| self.client(place)) {
+                        burst.add(&client.id);
+                        burst.add(&client.numbers.ranges);
+                    }
+                }
+            });
+            let clients = places.iter().flatten().map(|&place| self.client(place));
+            Burst::of(|burst| clients.for_each(|client| burst.add(&client.numbers.ranges[0])));
+            seen.extend(ids.iter().zip(places).map(|(&id, place)| match place {
+                Some(place) if !self.client(place).is(id.caller, id.client) => self.check(id),
+                place => self.check_at(place, id.number),
+            }));
+        }
+        seen
+    }
+
+    fn check_at(&self, place: Option<usize>, number: u64) -> Seen {
+        match place {
+            Some(place) => self.client(place).numbers.check(number),
             None if self.overflowed => Seen::AskIndex,
             None => Seen::New,
         }
@@ -119,10 +165,7 @@ impl Clients {
     }
 
     fn find(&self, caller: Caller, id: ClientId) -> Option<usize> {
-        let found = self.index.find(self.tag(caller, id), |slot| {
-            let client = self.client(slot as usize);
-            (client.caller, client.id) == (caller, id)
-        });
+        let found = self.index.find(self.tag(caller, id), |slot| self.client(slot as usize).is(caller, id));
         found.map(|slot| slot as usize)
     }
 
@@ -132,5 +175,28 @@ impl Clients {
 
     fn tag(&self, caller: Caller, id: ClientId) -> Tag {
         self.hasher.tag([caller.number(), id.0 as u64, (id.0 >> 64) as u64])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// With this many clients, some share a tag.
+    #[test]
+    fn checking_many_at_once_tells_apart_clients_that_share_a_tag() {
+        let id = |client, number| RequestId { caller: Caller::Operator, client: ClientId(client), number };
+        let name = |client: u64| {
+            u128::from_le_bytes(*blake3::hash(&client.to_le_bytes()).as_bytes().first_chunk().unwrap())
+        };
+        let ids: Vec<_> = (1..=300_000).map(|number| id(name(number), number)).collect();
+        let mut clients = Clients::new(1, ClientLimits::default());
+        let (known, strangers) = ids.split_at(200_000);
+        known.iter().for_each(|&id| _ = clients.insert(id));
+        let first_with_tag = |id: &RequestId| clients.index.find(clients.tag(id.caller, id.client), |_| true);
+        assert!(known.iter().zip(0..).any(|(id, slot)| first_with_tag(id) != Some(slot)));
+
+        assert!(clients.check_all(known).iter().all(|&seen| seen == Seen::Used));
+        assert!(clients.check_all(strangers).iter().all(|&seen| seen == Seen::New));
     }
 }
