@@ -252,3 +252,46 @@ impl Results {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use mendlog_base::{Timestamp, View};
+    use mendlog_ledger::{
+        AccountId, ClientId, Reference, Request, RequestId, Transfer, TransferId, TransferKind,
+    };
+    use mendlog_store::{Geometry, LedgerId, MemoryDisk, Store};
+
+    use super::*;
+    use crate::seal;
+
+    #[test]
+    fn attempts_give_up_while_a_lock_is_held_and_leave_the_transfer_id_unused() {
+        let store = Store::new(Arc::new(MemoryDisk::default()), LedgerId(7), Geometry::default(), 0);
+        let books = Books::open(&store, None, 1).finish().unwrap();
+        let transfer = Transfer {
+            id: TransferId(1),
+            kind: TransferKind::Immediate,
+            debit: AccountId(1),
+            credit: AccountId(2),
+            amount: 3,
+            linked: false,
+            reference: Reference::EMPTY,
+        };
+        let id = RequestId { caller: Caller::Operator, client: ClientId(1), number: 1 };
+        let request = Request::new(id, &[Operation::Transfer(transfer)]).unwrap();
+        let batch = seal(store.ledger(), Head::GENESIS, View(1), Timestamp(1), &[request], &[]);
+
+        let applying = books.0.clients.write();
+        assert!(books.try_resolve(batch.clone()).is_none());
+        drop(applying);
+        let resolved = books.try_resolve(batch).unwrap();
+
+        books.with_ledger(|_| assert_eq!(books.try_apply(&resolved), None));
+        let resolving = books.0.clients.read();
+        assert_eq!(books.try_apply(&resolved), None);
+        drop(resolving);
+
+        let [Verdict::Ran(receipt)] = &books.try_apply(&resolved).unwrap()[..] else { panic!("it is new") };
+        assert_ne!(receipt.outcomes[0], Outcome::DuplicateId);
+    }
+}

@@ -5,6 +5,7 @@ mod answers;
 mod checkpoints;
 mod faults;
 mod feeds;
+mod inline;
 mod model;
 mod rig;
 mod rosters;
