@@ -8,7 +8,7 @@
 mod abandoned;
 mod alarm;
 mod inbox;
-mod load;
+mod inline;
 mod notes;
 mod pool;
 mod waiters;
@@ -17,7 +17,7 @@ use std::io;
 use std::time::{Duration, SystemTime};
 
 use mendlog_base::{Instant, ReplicaSet, Timestamp};
-use mendlog_replica::{Call, Effect, Job, Now, Replica};
+use mendlog_replica::{Call, Effect, Now, Replica};
 use tokio::runtime;
 use tokio::sync::oneshot;
 
@@ -28,7 +28,7 @@ use abandoned::OpenReads;
 use alarm::Alarm;
 pub use inbox::Handle;
 pub(crate) use inbox::Input;
-use load::Load;
+use inline::InlineJobs;
 use notes::Notes;
 use pool::Pools;
 use waiters::Waiters;
@@ -64,9 +64,7 @@ pub struct Driver {
     pools: Pools,
     writer: Writer,
     notes: Notes,
-    load: Load,
-    /// Small jobs from the last poll, which may run on this thread.
-    inline_jobs: Vec<Job>,
+    inline_jobs: InlineJobs,
     waiters: Waiters<Waiter>,
     open_reads: OpenReads,
     retiring: Option<oneshot::Sender<()>>,
@@ -90,8 +88,7 @@ impl Driver {
             links,
             replies,
             notes: Notes::default(),
-            load: Load::default(),
-            inline_jobs: Vec::new(),
+            inline_jobs: InlineJobs::default(),
             waiters: Waiters::default(),
             open_reads: OpenReads::default(),
             retiring: None,
@@ -134,8 +131,8 @@ impl Driver {
     }
 
     fn run_inline_jobs(&mut self) {
-        for job in self.inline_jobs.drain(..) {
-            match job.try_inline() {
+        for result in self.inline_jobs.run() {
+            match result {
                 Ok(done) => self.replica.finish(self.clock.now(), done),
                 Err(job) => self.pools.run(job),
             }
@@ -170,10 +167,11 @@ impl Driver {
                     let waiter = self.waiters.remove(ticket).expect("a call gets exactly one reply");
                     self.replies.push(waiter, reply);
                 }
-                Effect::Run(job) if job.may_run_inline() && self.load.has_spare_time(now.instant) => {
-                    self.inline_jobs.push(job);
+                Effect::Run(job) => {
+                    if let Some(job) = self.inline_jobs.offer(now.instant, job) {
+                        self.pools.run(job);
+                    }
                 }
-                Effect::Run(job) => self.pools.run(job),
                 Effect::Write(write) => self.writer.submit(write),
                 Effect::Note(note) => self.notes.log(&note),
             }

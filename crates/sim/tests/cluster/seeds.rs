@@ -36,6 +36,8 @@ fn clusters_of_six_keep_every_promise_through_every_kind_of_fault() {
         Mark::BooksRecomputed,
         Mark::RosterBlockMended,
         Mark::AdoptedLackingRosters,
+        Mark::JobRunInline,
+        Mark::InlineJobHandedOut,
         Mark::FeedReadTail,
         Mark::FeedFellBack,
         Mark::ExpiryTimed,
