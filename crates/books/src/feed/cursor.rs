@@ -3,6 +3,8 @@
 //! Every page, from the tail or from history, is "all of this feed's entries after my position, through some
 //! position". So a cursor can change between the two at any page, with no gap and no repeat.
 
+use std::time::Duration;
+
 use mendlog_base::Position;
 use mendlog_ledger::Caller;
 
@@ -12,7 +14,7 @@ use crate::{Answer, Found, Query};
 /// The most entries in a page. An entry is under 500 bytes even as JSON, so a page is well under gRPC's 4 MiB.
 const MAX_PAGE: usize = 4096;
 
-/// The fewest entries that are asked for, but for a bank's first page. A query is charged for a full page of memory while it waits, and
+/// The fewest entries that are asked for, but for a bank's first page and on a slow disk. A query is charged for a full page of memory while it waits, and
 /// hundreds of followers may connect at once, so pages start at this size and grow only if they are filled.
 const MIN_PAGE: usize = 256;
 
@@ -36,6 +38,8 @@ pub struct Cursor {
     /// How far the log went beyond the last page. `None` before the first.
     behind: Option<u64>,
     page_size: usize,
+    /// How many entries the last page was allowed.
+    last_page_size: usize,
 }
 
 impl Cursor {
@@ -43,7 +47,16 @@ impl Cursor {
     pub fn new(feed: Caller, after: Position, limit: Option<usize>, follow: bool) -> Self {
         let remaining = limit.unwrap_or(usize::MAX);
         let page_size = if feed == Caller::Operator { MIN_PAGE } else { FIRST_BANK_PAGE };
-        Self { feed, after, remaining, follow, opened_at: None, behind: None, page_size }
+        Self {
+            feed,
+            after,
+            remaining,
+            follow,
+            opened_at: None,
+            behind: None,
+            page_size,
+            last_page_size: page_size,
+        }
     }
 
     /// Whose feed it reads. Queries must be made as this caller.
@@ -93,9 +106,16 @@ impl Cursor {
         Some(self.advance(Page { entries, through }, answer.position))
     }
 
+    /// Says how long the last query took, so that the next asks for no more than can be read in half of its
+    /// `deadline`. Otherwise pages would grow until one failed, and a slow disk would spend most of its time on those.
+    pub fn fit_to_deadline(&mut self, took: Duration, deadline: Duration) {
+        let fits = self.last_page_size as u128 * (deadline / 2).as_nanos() / took.as_nanos().max(1);
+        self.page_size = fits.clamp(1, self.page_size as u128) as usize;
+    }
+
     /// Asks for the smallest page next, for a consumer that is short of memory.
     pub fn shrink_pages(&mut self) {
-        self.page_size = MIN_PAGE;
+        self.page_size = self.page_size.min(MIN_PAGE);
     }
 
     fn advance(&mut self, mut page: Page, log_end: Position) -> Page {
@@ -103,6 +123,7 @@ impl Cursor {
             page.entries.retain(|entry| entry.position <= end);
             page.through = page.through.min(end).max(self.after);
         }
+        self.last_page_size = self.page_size;
         self.page_size = (page.entries.len() * 4).clamp(MIN_PAGE, MAX_PAGE);
         self.remaining -= page.entries.len();
         self.after = page.through;

@@ -113,6 +113,11 @@ impl Dispatcher {
         dispatcher
     }
 
+    /// How long the replica lets a call wait before it refuses it.
+    pub(super) fn call_deadline(&self) -> Duration {
+        self.house.config.tuning.patience
+    }
+
     pub(super) async fn call(&self, visitor: &Visitor, call: Call) -> Result<Reply, Refusal> {
         let (sender, answered) = oneshot::channel();
         self.submit(self.accept(visitor, call)?, ReplyTo::Call(sender));

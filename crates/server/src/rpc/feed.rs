@@ -142,8 +142,10 @@ impl Feed {
             }
             _ => None,
         };
+        let began = Instant::now();
         let reply = self.dispatcher.call(&self.visitor, Call::Read(cursor.feed(), cursor.query())).await?;
         let page = if let Reply::Read(answer) = reply { cursor.on_answer(answer) } else { None };
+        cursor.fit_to_deadline(began.elapsed(), self.dispatcher.call_deadline());
         Ok(page.expect("a query for a page of the log is answered with one"))
     }
 }

@@ -53,6 +53,8 @@ struct Follower {
     cursor: Cursor,
     through: Position,
     was_in_tail: bool,
+    /// When it last asked for a page of history.
+    asked_at: Duration,
     next: Next,
 }
 
@@ -124,6 +126,7 @@ impl Follower {
             if std::mem::take(&mut self.was_in_tail) {
                 world.tally.reach(Mark::FeedFellBack);
             }
+            self.asked_at = world.now();
             self.next =
                 Next::Response(world.call(self.replica, Call::Read(self.spec.feed, self.cursor.query())));
         }
@@ -132,6 +135,7 @@ impl Follower {
             None => {}
             Some(Ok(Reply::Read(answer))) => {
                 let page = self.cursor.on_answer(answer).expect("it asked for a page");
+                self.cursor.fit_to_deadline(world.now() - self.asked_at, world.setup.tuning.patience);
                 self.receive(world, page, dice);
             }
             Some(_) => {
@@ -169,6 +173,7 @@ impl Cluster {
             cursor: Cursor::new(spec.feed, Position(0), spec.limit, true),
             through: Position(0),
             was_in_tail: false,
+            asked_at: Duration::ZERO,
             next: Next::Time(self.world.now()),
         });
         self
