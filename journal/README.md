@@ -47,7 +47,8 @@ machine that was shared with other work, so compare them within a table only.
 |---|---|
 | [baseline.md](baseline.md) | The first version that did the main job, and its figures |
 | [peak-latency.md](peak-latency.md) | Where the time goes at the peak, and how long to wait for a batch |
-| [home-cores.md](home-cores.md) | Keeping a commit's threads on a few cores, and getting them out again |
+| [home-cores.md](home-cores.md) | Keeping a commit's threads on a few cores, which has since been removed |
+| [wake-ups.md](wake-ups.md) | What a transfer costs in processor time, and which tuning for one machine was removed or kept |
 | [page-cache.md](page-cache.md) | Why statements and duplicate IDs are read through the kernel's cache |
 | [sharing-a-disk.md](sharing-a-disk.md) | Discards, chores and reads, on a device that does one thing at a time |
 | [files.md](files.md) | Appending to real files, and what a flush promises |

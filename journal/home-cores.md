@@ -1,5 +1,7 @@
 # Where a commit's threads run
 
+Home cores have since been [removed](wake-ups.md#tuning-for-one-machine).
+
 **The problem.** At the peak an undisturbed second had a p99 of 7 to 10 ms, so any disturbance at all took ten seconds past the target. The profile
 was flat, and I had taken that to mean that nothing was left to find. But a look-up in the table of 900 clients, which fits any cache, was 7% of applying. So the caches were
 cold: each thread is woken thousands of times a second, and on 32 cores it lands somewhere new nearly every time.

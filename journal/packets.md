@@ -22,6 +22,8 @@ bank's lost packet is sent again only after 200 ms, by when the bank has moved, 
 
 ## Fewer packets
 
+This gap has since been [removed](wake-ups.md#tuning-for-one-machine), and so has the limit on segments between replicas.
+
 While answers are due, a stream now keeps a gap between its writes (`client/src/cadence.rs`). With *t* the time that an answer takes:
 
 | Gap | Thousand packets a second | p99 at 150,000, ms | At 220,000: p99, and drops |

@@ -51,4 +51,4 @@ next to nothing: a busy client thread already finds several sockets ready, and a
 - **mimalloc** was tried on full batches and not kept. The runs were too noisy to rank, it held 12 to 15% more memory
   at lower rates, and `malloc` and `free` were only about 4% of the client threads' profile.
 - **The table of open files** is grown once at the start, since the kernel stalls every thread that opens a file while
-  it doubles that table. This is a precaution: it was my guess at a tail that turned out to be `rpc.md`'s.
+  it doubles that table. This is a precaution: it was my guess at a tail that turned out to be `rpc.md`'s. It has since been removed.
