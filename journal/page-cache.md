@@ -50,5 +50,5 @@ waited 62 times before and once after.
   13%, the holds' table 15%, and the B-trees of the expiry queues 14%. Only the second look-up of each hold was removed, and I
   did not measure that alone.
 - With no spare memory, a busy file's clusters are evicted before they are used, and each miss costs the device about twice
-  what it did.
+  what it did. With the files evicted several times a second, 3,000 statements a second made 14,000 requests and read 880 MB a second.
 - The simulated disk has no page cache, so random seeds take only the fallback. The store's tests give it wrong pages.
