@@ -11,7 +11,7 @@ use mendlog_vsr::{BootId, Standing};
 
 use crate::clocks::Chime;
 use crate::context::Context;
-use crate::hiccups::{Hiccups, nth_longest};
+use crate::failure_detector::WantedTimeouts;
 use crate::message::Body;
 use crate::{PeerStatus, Role, Tuning};
 
@@ -40,8 +40,8 @@ pub(crate) struct Gossip {
     pub chime: Chime,
     /// From a primary, the longest that a batch has lately taken to be answered.
     pub latency_micros: u64,
-    /// How much longer than the timeout it would wait for a silent peer.
-    pub slack_micros: u64,
+    /// How long it would wait for a silent peer.
+    pub timeouts: WantedTimeouts,
 }
 
 /// The news that is sent at once when it changes.
@@ -61,7 +61,6 @@ pub(crate) struct Alarms {
 #[derive(Default)]
 pub(crate) struct Peers {
     peers: [Peer; ReplicaId::LIMIT as usize],
-    hiccups: Hiccups,
     told: Alarms,
     tell_at: Instant,
     /// The chapters in the checkpoints that we last offered. A peer may have begun to fetch any of them.
@@ -98,22 +97,8 @@ impl Peers {
             self.tell_at = cx.now; // It has missed our gossip, and may need our clock before it can lead.
         }
         let peer = &mut self.peers[from.index()];
-        if let Some(last) = peer.heard_at.replace(cx.now).filter(|_| peer.connected) {
-            self.hiccups.note(cx, from, cx.now - last);
-        }
+        peer.heard_at = Some(cx.now);
         peer.connected = true;
-    }
-
-    pub fn wanted_slack(&self, cx: &Context) -> Duration {
-        self.hiccups.wanted_slack(cx)
-    }
-
-    /// The least slack with which a majority would be content.
-    pub fn agreed_slack(&self, cx: &Context) -> Duration {
-        let present = self.peers.iter().filter(|peer| cx.now - peer.gossiped_at < cx.tuning.outage());
-        let wishes = present.filter_map(|peer| Some(Duration::from_micros(peer.gossip?.slack_micros)));
-        let slack = nth_longest(cx.quorums.witnesses(), wishes.chain([self.wanted_slack(cx)]));
-        slack.min(cx.tuning.most_slack())
     }
 
     pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: Gossip) {
@@ -133,7 +118,6 @@ impl Peers {
     pub fn tell(&mut self, cx: &mut Context, gossip: Gossip) {
         self.told = gossip.alarms;
         self.tell_at = cx.now + cx.tuning.gossip_period();
-        self.hiccups.forget_old(cx);
         self.offered.rotate_right(1);
         self.offered[0] = gossip.checkpoints[0].map(|checkpoint| checkpoint.manifest.name.end);
         cx.broadcast(cx.peers(), Body::Gossip(Box::new(gossip)));

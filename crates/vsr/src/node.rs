@@ -74,6 +74,7 @@ impl Node {
             seen,
             setbacks: 0,
             slack: Duration::ZERO,
+            suspicion_timeout: None,
             effects,
         };
         let watch = Watch::lapsed(&seat);
@@ -241,7 +242,7 @@ impl Node {
                 if let Role::Backup(backup) = &mut self.role
                     && backup.view == view
                 {
-                    self.watch.hear_leader(&self.seat);
+                    self.watch.hear_primary(&self.seat);
                     backup.on_lead(&mut self.seat, head, commit, round);
                 }
             }
@@ -279,7 +280,7 @@ impl Node {
             return false;
         }
         backup.goal = backup.goal.max(head);
-        self.watch.hear_leader(&self.seat);
+        self.watch.hear_primary(&self.seat);
         self.hear_commit(view, commit);
         true
     }
@@ -342,6 +343,12 @@ impl Node {
 
     pub fn set_slack(&mut self, slack: Duration) {
         self.seat.slack = slack;
+    }
+
+    /// Sets a silence, shorter than the timeout, after which a backup takes part in a pre-vote and a primary that
+    /// hears no majority resigns. A backup still follows its primary until the timeout, or until it promises.
+    pub fn set_suspicion_timeout(&mut self, timeout: Option<Duration>) {
+        self.seat.suspicion_timeout = timeout;
     }
 
     /// Resigns, and never stands again.

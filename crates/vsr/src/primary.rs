@@ -222,7 +222,9 @@ impl Primary {
     }
 
     fn judge(&self, seat: &Seat) -> Result<(), Reason> {
-        if self.in_touch(seat).count() + 1 < seat.quorums.majority() {
+        let is_suspected =
+            |peer: &Peer| seat.suspicion_timeout.is_some_and(|it| seat.now - peer.heard_at >= it);
+        if self.in_touch(seat).filter(|(_, peer)| !is_suspected(peer)).count() + 1 < seat.quorums.majority() {
             Err(Reason::QuorumLost)
         } else if self.in_touch(seat).filter(|(_, peer)| peer.counts).count() + 1 < seat.quorums.witnesses() {
             Err(Reason::TooFewConfirmed)

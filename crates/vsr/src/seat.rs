@@ -76,6 +76,8 @@ pub(crate) struct Seat {
     pub setbacks: u32,
     /// Added to the wait for a silent peer, while silences keep turning out to mean nothing.
     pub slack: Duration,
+    /// If set, the working view is given up after this much silence, which is less than the timeout.
+    pub suspicion_timeout: Option<Duration>,
     pub effects: Vec<Effect>,
 }
 

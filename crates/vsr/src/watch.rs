@@ -15,6 +15,8 @@ const RELUCTANCE: u32 = 6;
 pub(crate) struct Watch {
     /// When the primary or candidate that we are waiting on will have been silent too long.
     lapses_at: Instant,
+    /// When we last heard from the primary of a started view, if that is whom we are waiting on.
+    primary_heard_at: Option<Instant>,
     /// We support others meanwhile, but do not stand.
     stands_back_until: Instant,
     canvass: Repeater,
@@ -26,6 +28,7 @@ impl Watch {
     pub fn lapsed(seat: &Seat) -> Self {
         Self {
             lapses_at: seat.now,
+            primary_heard_at: None,
             stands_back_until: seat.now,
             canvass: Repeater::default(),
             support: Default::default(),
@@ -34,6 +37,12 @@ impl Watch {
 
     pub fn hear_leader(&mut self, seat: &Seat) {
         *self = Self { lapses_at: seat.now + seat.timing.timeout + seat.slack, ..Self::lapsed(seat) };
+    }
+
+    /// Like [`hear_leader`](Self::hear_leader), for a primary. Unlike a candidate, it may be suspected early.
+    pub fn hear_primary(&mut self, seat: &Seat) {
+        self.hear_leader(seat);
+        self.primary_heard_at = Some(seat.now);
     }
 
     pub fn lose_leader(&mut self, seat: &Seat) {
@@ -50,8 +59,10 @@ impl Watch {
     }
 
     /// A little sooner than we would stand ourselves, as the last heartbeat reached some before others.
+    /// The margin for an early suspicion is smaller, or the gap between two heartbeats would be enough.
     pub fn would_support(&self, seat: &Seat) -> bool {
-        seat.now + seat.timing.heartbeat >= self.lapses_at
+        let heartbeat = seat.timing.heartbeat;
+        seat.now + heartbeat >= self.lapses_at || seat.now + heartbeat / 4 >= self.suspects_at(seat)
     }
 
     pub fn on_support(&mut self, seat: &mut Seat, from: ReplicaId, sent: Instant, view: View, commit: Head) {
@@ -88,13 +99,21 @@ impl Watch {
         self.turn_at(seat, local).max(self.canvass.next())
     }
 
+    /// When we begin to want another primary.
+    fn suspects_at(&self, seat: &Seat) -> Instant {
+        match (self.primary_heard_at, seat.suspicion_timeout) {
+            (Some(heard_at), Some(timeout)) => self.lapses_at.min(heard_at + timeout),
+            _ => self.lapses_at,
+        }
+    }
+
     fn turn_at(&self, seat: &Seat, local: &Local) -> Instant {
         let turn = seat.quorums.turn(seat.quorums.owner(seat.oath.view), seat.me);
         // Until its own disk has caught up it could make no promise to itself, and that disk may have hung.
         let is_unready = !local.quiet || local.durable.oath.view != seat.oath.view;
         let reluctance =
             if (local.reluctant || is_unready) && !seat.peers().is_empty() { RELUCTANCE } else { 0 };
-        let from = self.lapses_at.max(self.stands_back_until);
+        let from = self.suspects_at(seat).max(self.stands_back_until);
         from + seat.timing.heartbeat * u32::from(turn) + seat.timing.timeout * reluctance
     }
 }

@@ -165,7 +165,7 @@ impl Replica {
             missing_blocks: self.missing_blocks(),
             chime: self.clocks.chime(&self.cx),
             latency_micros: own_latency.unwrap_or_default().as_micros() as u64,
-            slack_micros: self.peers.wanted_slack(&self.cx).as_micros() as u64,
+            timeouts: self.detector.update(&self.cx, self.node.round_trip()),
         };
         self.peers.tell(&mut self.cx, gossip);
         let told =
@@ -211,7 +211,7 @@ impl Replica {
     }
 
     fn adjust_slack(&mut self) {
-        let slack = self.peers.agreed_slack(&self.cx);
+        let slack = self.detector.slack(&self.cx);
         match (self.node.slack().is_zero(), slack.is_zero()) {
             (true, false) => self.cx.note(Note::Unsteady),
             (false, true) => self.cx.note(Note::Steady),

@@ -50,6 +50,7 @@ impl Replica {
         self.tick(now);
         if self.cx.peers().contains(from) && self.accepts(from, &message) {
             self.peers.hear(&self.cx, from);
+            self.detector.hear(&self.cx, from);
             self.deliver(from, message.body);
         }
     }
@@ -123,6 +124,7 @@ impl Replica {
         self.tick(now);
         if self.cx.peers().contains(peer) {
             self.peers.disconnected(peer);
+            self.detector.disconnected(peer);
             self.node.disconnected(peer);
         }
     }
@@ -161,6 +163,7 @@ impl Replica {
             }
             Body::Gossip(gossip) => {
                 self.clocks.on_chime(cx, from, gossip.chime);
+                self.detector.on_gossip(cx, from, gossip.timeouts);
                 self.peers.on_gossip(cx, from, *gossip);
             }
             Body::Forward { door, requests } => self.on_forward(from, door, requests),

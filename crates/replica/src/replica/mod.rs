@@ -23,6 +23,7 @@ use crate::budget::Budget;
 use crate::clocks::Clocks;
 use crate::context::Context;
 use crate::divergence::{Agreement, Divergence, OwnLog};
+use crate::failure_detector::FailureDetector;
 use crate::founding::Founder;
 use crate::health::Health;
 use crate::log::{Audience, Donor, Fetch, Follower, Log, Misses, Router};
@@ -65,6 +66,7 @@ pub struct Replica {
     reader: Reader,
     tail_reader: TailReader,
     peers: Peers,
+    detector: FailureDetector,
     health: Health,
     alarms: Alarms,
     /// Why no write may be ordered, if none may.
@@ -181,6 +183,7 @@ impl Replica {
             reader: Reader::default(),
             tail_reader: TailReader::default(),
             peers: Peers::default(),
+            detector: FailureDetector::default(),
             health: Health::default(),
             alarms: Alarms::default(),
             halt: None,
@@ -227,9 +230,12 @@ impl Replica {
     }
 
     fn tick(&mut self, now: Now) {
+        let due = self.cx.wake.max(self.cx.now);
         self.cx.now = self.cx.now.max(now.instant);
         self.clocks.tick(Now { instant: self.cx.now, ..now });
         self.node.tick(self.cx.now);
+        self.detector.tick(&self.cx, due, self.node.working_view());
+        self.node.set_suspicion_timeout(self.detector.suspicion_timeout(&self.cx));
     }
 
     fn poll_mending(&mut self) {

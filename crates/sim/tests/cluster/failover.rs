@@ -1,7 +1,9 @@
 //! How long a fault stops writes, with the timeouts that the server ships with, and what is reported about it.
 
-use mendlog_replica::{Lane, Reason, ReasonCounts};
-use mendlog_sim::{Messages, millis, seconds, transfer};
+use std::time::Duration;
+
+use mendlog_replica::{Lane, Note, Reason, ReasonCounts};
+use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
 
 use crate::cast::*;
 
@@ -22,4 +24,103 @@ fn resignations_and_abandoned_candidacies_are_counted_by_reason() {
     cluster.heal().nominate(C).run_until_leading(C).settle();
     cluster.stall([A, B, D], Lane::Record).submit(C, transfer(1, 2, 1));
     assert_eq!(labels(cluster.run_for(seconds(1)).status(C).counters.resignations), ["no_progress"]);
+}
+
+/// Six replicas in three sites, with this round trip between any two sites, in a view that has settled.
+fn settled(round_trip: Duration) -> Cluster {
+    let mut cluster = six();
+    for site in [[A, B], [C, D], [E, F]] {
+        let others = cluster.all_but(site);
+        cluster.delay(site, others, round_trip / 2);
+    }
+    cluster.run_for(seconds(2));
+    cluster
+}
+
+/// How long a payment takes that is sent through this replica now.
+fn time_to_pay(cluster: &mut Cluster, replica: u8) -> Duration {
+    let (began, ticket) = (cluster.world.now(), cluster.submit(replica, transfer(1, 2, 1)));
+    cluster.run_until("it is answered", |cluster| cluster.is_answered(ticket));
+    assert!(cluster.response(ticket).is_ok());
+    cluster.world.now() - began
+}
+
+/// How many views have started, in all boots.
+fn views_started(cluster: &Cluster) -> usize {
+    cluster.world.notes.iter().filter(|(_, note)| matches!(note, Note::Leading { .. })).count()
+}
+
+#[test]
+fn writes_resume_within_100_ms_however_the_primary_fails() {
+    let faults: [(&str, fn(&mut Cluster) -> &mut Cluster); 5] = [
+        ("power cut", |cluster| cluster.crash([A])),
+        ("frozen", |cluster| cluster.pause([A])),
+        ("cut off", |cluster| cluster.partition([A])),
+        ("deaf", |cluster| cluster.cut([B, C, D, E, F], [A])),
+        ("site lost", |cluster| cluster.crash([A, B])),
+    ];
+    for (name, fault) in faults {
+        let mut cluster = settled(Duration::ZERO);
+        time_to_pay(&mut cluster, F);
+        let pause = time_to_pay(fault(&mut cluster), F);
+        assert!(pause < millis(100), "{name}: {pause:?}");
+    }
+}
+
+#[test]
+fn a_silence_that_is_shorter_than_a_view_change_would_be_is_waited_out() {
+    for round_trip in [30, 50] {
+        let mut cluster = settled(millis(round_trip));
+        cluster.pause([A]).run_for(millis(80)).resume([A]).run_for(seconds(5));
+        assert_eq!(views_started(&cluster), 1, "at {round_trip} ms");
+    }
+}
+
+/// Freezes the primary, or all its backups, for 70 ms, every second and a half.
+fn stall_briefly(cluster: &mut Cluster, whom: fn(&Cluster, u8) -> Vec<u8>, rounds: u32) {
+    for _ in 0..rounds {
+        let primary = cluster.primary();
+        let stalled = whom(cluster, primary);
+        cluster.pause(stalled.clone()).run_for(millis(70)).resume(stalled).run_for(millis(1500));
+    }
+}
+
+#[test]
+fn false_alarms_lengthen_the_wait_until_they_are_forgotten() {
+    let mut cluster = settled(Duration::ZERO);
+    stall_briefly(&mut cluster, |_, primary| vec![primary], 10);
+    assert_eq!(views_started(&cluster), 3);
+
+    let primary = cluster.run_for(seconds(35)).primary();
+    assert!(time_to_pay(cluster.pause([primary]), F) < millis(100));
+}
+
+#[test]
+fn primaries_stop_resigning_over_short_stalls_of_their_backups() {
+    let mut cluster = settled(Duration::ZERO);
+    stall_briefly(&mut cluster, |cluster, primary| cluster.all_but([primary]), 10);
+    assert!(views_started(&cluster) <= 3, "{} views", views_started(&cluster));
+}
+
+#[test]
+fn replicas_that_were_all_frozen_together_suspect_nobody() {
+    let mut cluster = settled(Duration::ZERO);
+    stall_briefly(&mut cluster, |cluster, _| cluster.all(), 3);
+    assert_eq!(views_started(&cluster), 1);
+    assert!(time_to_pay(cluster.pause([A]), F) < millis(100));
+}
+
+#[test]
+fn a_new_primary_gets_the_whole_timeout() {
+    let mut cluster = settled(Duration::ZERO);
+    time_to_pay(cluster.crash([A]), F);
+    cluster.run_for(millis(200)).pause([B]).run_for(millis(70)).resume([B]).run_for(seconds(1));
+    assert_eq!(cluster.primary(), B);
+}
+
+#[test]
+fn a_deaf_backup_gets_no_support_between_two_heartbeats() {
+    let mut cluster = settled(Duration::ZERO);
+    cluster.cut([A], [B]).run_for(seconds(5));
+    assert_eq!(views_started(&cluster), 1);
 }
