@@ -56,6 +56,8 @@ pub(crate) struct Alarms {
     pub fetching: Option<u32>,
     /// It would make a poor primary.
     pub reluctant: bool,
+    /// It is loading its books after a start, and will not stand for a view until it has.
+    pub loading: bool,
 }
 
 #[derive(Default)]

@@ -42,10 +42,12 @@ pub struct Local {
     pub commit: Head,
     /// For the view of the last [`Effect::Copy`](crate::Effect::Copy) carried out.
     pub matched: Option<Matched>,
-    /// It holds a whole checkpoint, and has checked its log from there on.
+    /// It holds a whole checkpoint, and has checked as much of its log as a replica must before it counts.
     pub checked: bool,
     /// It would make a poor primary just now, so others should stand first.
     pub reluctant: bool,
+    /// It has just started, and is making progress in loading its state. It votes, but does not stand.
+    pub loading: bool,
     /// Writes are stopped for a reason that no new view would cure.
     pub halted: bool,
 }

@@ -108,6 +108,8 @@ pub enum Message {
         head: Head,
         commit: Head,
         round: u64,
+        /// The primary has not heard from a majority within the suspicion timeout, so the backups may replace it.
+        isolated: bool,
     },
     /// `received` is how many blocks of the view's log the backup has, durable or not.
     Follow {

@@ -235,14 +235,14 @@ impl Node {
     fn receive_in_view(&mut self, from: ReplicaId, message: Message, local: &Local) {
         let (quorums, seat) = (self.seat.quorums, &mut self.seat);
         match (message, &mut self.role) {
-            (Message::Lead { view, start, counted, head, commit, round }, _)
+            (Message::Lead { view, start, counted, head, commit, round, isolated }, _)
                 if quorums.owner(view) == from =>
             {
                 self.follow(view, start, &counted);
                 if let Role::Backup(backup) = &mut self.role
                     && backup.view == view
                 {
-                    self.watch.hear_primary(&self.seat);
+                    self.watch.hear_heartbeat(&self.seat, isolated);
                     backup.on_lead(&mut self.seat, head, commit, round);
                 }
             }
@@ -345,8 +345,8 @@ impl Node {
         self.seat.slack = slack;
     }
 
-    /// Sets a silence, shorter than the timeout, after which a backup takes part in a pre-vote and a primary that
-    /// hears no majority resigns. A backup still follows its primary until the timeout, or until it promises.
+    /// Sets a silence, shorter than the timeout, after which a backup takes part in a pre-vote, and a primary that
+    /// hears no majority asks its backups to. A backup still follows its primary until the timeout, or until it promises.
     pub fn set_suspicion_timeout(&mut self, timeout: Option<Duration>) {
         self.seat.suspicion_timeout = timeout;
     }

@@ -31,6 +31,8 @@ pub(crate) struct Primary {
     /// Every heartbeat begins a round.
     round: u64,
     round_began: Instant,
+    /// What the last heartbeat said of [`is_isolated`](Self::is_isolated).
+    isolated: bool,
     reads: VecDeque<WaitingRead>,
     /// When we last had no cause for complaint.
     progressed_at: Instant,
@@ -76,6 +78,7 @@ impl Primary {
             shared: Head::GENESIS,
             round: 0,
             round_began: seat.now,
+            isolated: false,
             reads: VecDeque::new(),
             progressed_at: seat.now,
             established: false,
@@ -137,13 +140,18 @@ impl Primary {
         }
         // Before the heartbeat, which could overtake a resignation and make the backups wait on us again.
         self.judge(seat)?;
-        if self.round == 0 || seat.now >= self.deadline(seat) {
+        let isolated = self.is_isolated(seat);
+        if self.round == 0 || seat.now >= self.deadline(seat) || isolated != self.isolated {
+            self.isolated = isolated;
             self.round += 1;
             self.round_began = seat.now;
             self.distance.on_round(seat, self.round);
             let Self { view, start, commit, round, .. } = *self;
             let counted = self.counted.clone();
-            seat.broadcast(seat.peers(), Message::Lead { view, start, counted, head, commit, round });
+            seat.broadcast(
+                seat.peers(),
+                Message::Lead { view, start, counted, head, commit, round, isolated },
+            );
         }
         self.share_ack(seat);
         self.grant_reads(seat, local);
@@ -222,9 +230,7 @@ impl Primary {
     }
 
     fn judge(&self, seat: &Seat) -> Result<(), Reason> {
-        let is_suspected =
-            |peer: &Peer| seat.suspicion_timeout.is_some_and(|it| seat.now - peer.heard_at >= it);
-        if self.in_touch(seat).filter(|(_, peer)| !is_suspected(peer)).count() + 1 < seat.quorums.majority() {
+        if self.in_touch(seat).count() + 1 < seat.quorums.majority() {
             Err(Reason::QuorumLost)
         } else if self.in_touch(seat).filter(|(_, peer)| peer.counts).count() + 1 < seat.quorums.witnesses() {
             Err(Reason::TooFewConfirmed)
@@ -233,6 +239,16 @@ impl Primary {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether a majority has been silent for the suspicion timeout. That is too little to resign on: if every link
+    /// has just become slow, a view change would cost more than the wait. The backups' pre-vote decides, as it
+    /// finishes before the next heartbeat only if their own links are quick.
+    fn is_isolated(&self, seat: &Seat) -> bool {
+        seat.suspicion_timeout.is_some_and(|timeout| {
+            let heard = self.in_touch(seat).filter(|(_, peer)| seat.now - peer.heard_at < timeout);
+            heard.count() + 1 < seat.quorums.majority()
+        })
     }
 
     fn in_touch(&self, seat: &Seat) -> impl Iterator<Item = (ReplicaId, Peer)> {

@@ -17,6 +17,10 @@ pub(crate) struct Watch {
     lapses_at: Instant,
     /// When we last heard from the primary of a started view, if that is whom we are waiting on.
     primary_heard_at: Option<Instant>,
+    /// Since when the primary's heartbeats have said that it hears no majority.
+    isolated_since: Option<Instant>,
+    /// When this replica was last seen to be loading its state. Its turn is counted from no earlier.
+    loading_at: Instant,
     /// We support others meanwhile, but do not stand.
     stands_back_until: Instant,
     canvass: Repeater,
@@ -29,6 +33,8 @@ impl Watch {
         Self {
             lapses_at: seat.now,
             primary_heard_at: None,
+            isolated_since: None,
+            loading_at: Instant(0),
             stands_back_until: seat.now,
             canvass: Repeater::default(),
             support: Default::default(),
@@ -41,8 +47,18 @@ impl Watch {
 
     /// Like [`hear_leader`](Self::hear_leader), for a primary. Unlike a candidate, it may be suspected early.
     pub fn hear_primary(&mut self, seat: &Seat) {
-        self.hear_leader(seat);
+        // A pre-vote against an isolated primary goes on, although that primary is still heard.
+        if self.isolated_since.is_none() {
+            *self = Self::lapsed(seat);
+        }
+        self.lapses_at = seat.now + seat.timing.timeout + seat.slack;
         self.primary_heard_at = Some(seat.now);
+    }
+
+    /// Takes a heartbeat, which also says whether the primary is `isolated`.
+    pub fn hear_heartbeat(&mut self, seat: &Seat, isolated: bool) {
+        self.isolated_since = isolated.then(|| self.isolated_since.unwrap_or(seat.now));
+        self.hear_primary(seat);
     }
 
     pub fn lose_leader(&mut self, seat: &Seat) {
@@ -76,6 +92,9 @@ impl Watch {
 
     /// Canvasses when it is our turn, and says when a majority is behind us.
     pub fn should_stand(&mut self, seat: &mut Seat, local: &Local) -> bool {
+        if local.loading {
+            self.loading_at = seat.now;
+        }
         if seat.now < self.turn_at(seat, local) {
             return false;
         }
@@ -101,20 +120,22 @@ impl Watch {
 
     /// When we begin to want another primary.
     fn suspects_at(&self, seat: &Seat) -> Instant {
-        match (self.primary_heard_at, seat.suspicion_timeout) {
-            (Some(heard_at), Some(timeout)) => self.lapses_at.min(heard_at + timeout),
-            _ => self.lapses_at,
-        }
+        let silent_at = self.primary_heard_at.zip(seat.suspicion_timeout).map(|(at, timeout)| at + timeout);
+        silent_at.into_iter().chain(self.isolated_since).fold(self.lapses_at, Instant::min)
     }
 
     fn turn_at(&self, seat: &Seat, local: &Local) -> Instant {
+        // It could answer nothing yet, and would have to make way for whichever replica finishes first.
+        if local.loading && !seat.peers().is_empty() {
+            return Instant(u64::MAX);
+        }
         let turn = seat.quorums.turn(seat.quorums.owner(seat.oath.view), seat.me);
         // Until its own disk has caught up it could make no promise to itself, and that disk may have hung.
         let is_unready = !local.quiet || local.durable.oath.view != seat.oath.view;
         let reluctance =
             if (local.reluctant || is_unready) && !seat.peers().is_empty() { RELUCTANCE } else { 0 };
-        let from = self.suspects_at(seat).max(self.stands_back_until);
-        from + seat.timing.heartbeat * u32::from(turn) + seat.timing.timeout * reluctance
+        let from = self.suspects_at(seat).max(self.stands_back_until) + seat.timing.timeout * reluctance;
+        from.max(self.loading_at) + seat.timing.heartbeat * u32::from(turn)
     }
 }
 

@@ -1,5 +1,8 @@
 //! Checking the committed log after a start, back to the checkpoint. It learns the hashes that replay
 //! will need, and has each damaged block mended as it comes to it.
+//!
+//! It goes newest first, a window of blocks at a time. The first window is the *end* of the log, which is all that
+//! a restarted replica must check before it counts again.
 
 use mendlog_base::{Hash, Head};
 use mendlog_store::BlockRef;
@@ -14,13 +17,14 @@ use crate::shelf::Shelf;
 
 /// The end of the log is checked even when a checkpoint covers it.
 const LEAST_BLOCKS: u64 = 256;
-const STEP_BLOCKS: u64 = 4096;
 
 pub(crate) struct Check {
     next: BlockRef,
     floor: u64,
     /// Blocks still to check, `next` among them.
     left: u64,
+    /// Blocks that have been found intact.
+    checked: u64,
     running: bool,
     appetite: Appetite,
 }
@@ -34,11 +38,16 @@ impl Check {
             commit.blocks.saturating_sub(LEAST_BLOCKS)
         });
         let (next, left) = (last_block(commit), commit.blocks - floor);
-        Self { next, floor, left, running: false, appetite: Appetite::default() }
+        Self { next, floor, left, checked: 0, running: false, appetite: Appetite::default() }
     }
 
     pub fn is_done(&self) -> bool {
         self.left == 0
+    }
+
+    /// Whether the last window of blocks is known to be intact.
+    pub fn has_checked_end(&self, cx: &Context) -> bool {
+        self.checked >= cx.tuning.window_blocks
     }
 
     /// Finished, or gone as far as it can until a lost block is found.
@@ -51,7 +60,7 @@ impl Check {
             return;
         }
         self.running = true;
-        let (next, count) = (self.next, self.left.min(STEP_BLOCKS));
+        let (next, count) = (self.next, self.left.min(cx.tuning.window_blocks));
         cx.run(Lane::Background, "check log", move |store| {
             Finished::Books(
                 edition,
@@ -72,6 +81,7 @@ impl Check {
         self.running = false;
         self.next = walked.next;
         self.left -= walked.found.len() as u64;
+        self.checked += walked.found.len() as u64;
         if let Some(damage) = walked.damage() {
             let ancestors = self.appetite.ancestors(damage.block.address.index(), self.floor);
             let cause = shelf.cause(damage.block.address, true).unwrap_or(Cause::Damage);

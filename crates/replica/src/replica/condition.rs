@@ -92,7 +92,12 @@ impl Replica {
                 && !self.health.must_not_grow(cx),
             fetching: (!self.keeper.shelf.has_whole_checkpoint()).then(|| self.keeper.shelf.chapters()),
             reluctant: self.reason_not_to_lead().is_some(),
+            loading: self.keeper.is_loading(cx),
         };
+        if !self.awaited_loaders().is_empty() {
+            // No view is overdue yet.
+            self.working_since = cx.now;
+        }
         self.halt = self.reason_to_halt();
         let is_cramped = full || self.halt == Some(Refusal::DisksFull);
         self.cramped_since = is_cramped.then(|| self.cramped_since.unwrap_or(cx.now));

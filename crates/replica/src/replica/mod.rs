@@ -331,8 +331,9 @@ impl Replica {
                 && (recorded.head, recorded.terms.cuts) == (self.log.head(), self.log.cuts()),
             commit: self.log.commit(),
             matched: self.log.matched().filter(|_| booted && self.log.is_anchored()),
-            checked: self.keeper.shelf.is_checked(),
+            checked: self.keeper.may_count(&self.cx, self.node.oath().empty),
             reluctant: self.defers() || self.fetch_hung,
+            loading: self.alarms.loading,
             halted: self.halt.is_some(),
         }
     }

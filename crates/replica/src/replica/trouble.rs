@@ -22,9 +22,13 @@ impl Replica {
         if let Some(unreadable) = &self.unreadable {
             return Some(unreadable.trouble());
         }
+        let loaders = self.awaited_loaders();
         let why = match self.why_halted() {
             Some(why) => why,
             None if self.health.must_not_grow(&self.cx) => return Some(OWN_DISK_FULL.into()),
+            None if !loaders.is_empty() && self.cx.now - self.cx.started > self.cx.tuning.grace => {
+                format!("replicas {loaders:?} are loading the ledger; the first to finish will lead")
+            }
             None if self.founder.has_only_a_log() => format!("{}; {RECORD_LOST}", self.why_no_view()?),
             None => format!("{}; {LAST_RESORT}", self.why_no_view()?),
         };
@@ -84,6 +88,14 @@ impl Replica {
                  empty, and hold between them all that may have been acknowledged; {advice}"
             )
         })
+    }
+
+    /// If there is no view, but enough replicas for one: those that will stand once they have loaded their books.
+    pub(super) fn awaited_loaders(&self) -> ReplicaSet {
+        if self.working.is_some() || !self.peers.has_majority(&self.cx) {
+            return ReplicaSet::NONE;
+        }
+        self.alarmed(|alarms| alarms.loading)
     }
 
     fn alarmed(&self, alarm: fn(&Alarms) -> bool) -> ReplicaSet {

@@ -35,6 +35,8 @@ pub(crate) struct Keeper {
     tidy: Tidy,
     /// While recomputing, the blocks that must be applied again.
     replay_through: Option<u64>,
+    /// The blocks that were committed at the start, unless the books have been put away since.
+    load_through: Option<u64>,
     /// When a job last came back, or the books were put away.
     worked_at: Instant,
     /// Calls for the state hash that the scan under way, if any, began too early for.
@@ -72,6 +74,7 @@ impl Keeper {
             filler: Filler::default(),
             tidy: Tidy::default(),
             replay_through: None,
+            load_through: Some(log.commit().blocks),
             worked_at: Instant(0),
             hash_calls: Vec::new(),
             hashing_for: Vec::new(),
@@ -90,6 +93,21 @@ impl Keeper {
     /// See [`Pipeline::unknown_entry`].
     pub fn unknown_entry(&self, commit: Head) -> Option<Position> {
         if let Stage::Open(open) = &self.stage { open.pipeline.unknown_entry(commit) } else { None }
+    }
+
+    /// Whether the books are still being opened and replayed after a start, and that is getting somewhere.
+    pub fn is_loading(&self, cx: &Context) -> bool {
+        let is_behind = |blocks| self.applied().is_none_or(|applied| applied.blocks < blocks);
+        self.load_through.is_some_and(is_behind) && !self.is_stuck(cx)
+    }
+
+    /// Whether enough has been checked for this replica to count. One that is rebuilding, because its disk
+    /// `was_empty` or it has a gap, must have the whole log after its checkpoint. Any other had that already, and
+    /// need only check the end: bad blocks before that are damage like any other, and change nothing that it
+    /// acknowledges or reports.
+    pub fn may_count(&self, cx: &Context, was_empty: bool) -> bool {
+        let is_rebuilding = was_empty || self.shelf.gap.is_some();
+        self.shelf.is_checked() || !is_rebuilding && self.check.has_checked_end(cx)
     }
 
     pub fn is_recomputing(&self) -> bool {
@@ -277,6 +295,7 @@ impl Keeper {
     pub fn start_over(&mut self, cx: &mut Context, remedy: Remedy, log: &mut Log, mender: &mut Mender) {
         cx.note(remedy.note());
         self.worked_at = cx.now;
+        self.load_through = None;
         self.replay_through = matches!(remedy, Remedy::Recompute(_)).then_some(log.commit().blocks);
         let shelf = remedy.applied_to(&self.shelf);
         let put_away = (

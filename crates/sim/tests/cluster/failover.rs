@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mendlog_replica::{Lane, Note, Reason, ReasonCounts};
-use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Messages, Setup, micros, millis, seconds, transfer};
 
 use crate::cast::*;
 
@@ -76,6 +76,15 @@ fn a_silence_that_is_shorter_than_a_view_change_would_be_is_waited_out() {
     }
 }
 
+#[test]
+fn links_that_all_become_slow_at_once_cause_no_view_change() {
+    for phase in 0..5 {
+        let mut cluster = settled(Duration::ZERO);
+        cluster.run_for(millis(5 * phase)).delay(ALL, ALL, millis(40)).run_for(seconds(1));
+        assert_eq!(views_started(&cluster), 1);
+    }
+}
+
 /// Freezes the primary, or all its backups, for 70 ms, every second and a half.
 fn stall_briefly(cluster: &mut Cluster, whom: fn(&Cluster, u8) -> Vec<u8>, rounds: u32) {
     for _ in 0..rounds {
@@ -123,4 +132,62 @@ fn a_deaf_backup_gets_no_support_between_two_heartbeats() {
     let mut cluster = settled(Duration::ZERO);
     cluster.cut([A], [B]).run_for(seconds(5));
     assert_eq!(views_started(&cluster), 1);
+}
+
+/// A cluster whose log since the last checkpoint takes over a second to check, and as long again to replay.
+fn with_long_log() -> Cluster {
+    let mut setup = Setup::of(6);
+    setup.tuning.window_blocks = 128;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.pass_blocks(2800).run_for(seconds(1));
+    cluster.world.setup.block_time = micros(800);
+    cluster
+}
+
+#[test]
+fn a_restarted_replica_counts_once_it_has_checked_the_end_of_its_log() {
+    let mut cluster = with_long_log();
+    cluster.stop([E, F]).pass_blocks(10).start([E, F]).run_for(millis(300));
+    let pause = time_to_pay(cluster.crash([A]), C);
+    assert!(pause < millis(200), "{pause:?}");
+    cluster.start([A]).assert_converges().assert_promises_kept();
+}
+
+#[test]
+fn damage_that_a_restarted_replica_finds_after_it_counts_is_mended() {
+    let mut cluster = six();
+    cluster.world.setup.tuning.window_blocks = 4;
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster.pass_blocks(100).run_for(millis(200)).stop([F]).damage([F], paid.position);
+    cluster.lose(Messages::of("give")).start([F]).run_until_confirmed(F).run_for(millis(100));
+    assert_eq!(cluster.status(F).damaged_blocks, 1);
+    cluster.heal().assert_mends().assert_holds(paid);
+}
+
+#[test]
+fn a_cold_start_with_a_long_replay_takes_one_view() {
+    let mut cluster = with_long_log();
+    let before = views_started(&cluster);
+    // B's turn comes first, and its replay ends last.
+    cluster.slow_disk([B], 2).reboot(ALL).run_for(seconds(2));
+    assert!(cluster.status(C).trouble.contains("loading"), "{}", cluster.describe());
+
+    cluster.commit(transfer(1, 2, 1));
+    cluster.run_for(seconds(5)).assert_converges();
+    assert_eq!(views_started(&cluster), before + 1);
+    assert!(!cluster.noted(|note| matches!(note, Note::Resigned { .. })));
+}
+
+#[test]
+fn a_cold_start_across_distant_sites_takes_one_view() {
+    for stagger in [0, 10, 30, 60] {
+        let mut cluster = settled(millis(50));
+        cluster.crash(ALL);
+        for replica in [D, A, F, C, B, E] {
+            cluster.start([replica]).run_for(millis(stagger));
+        }
+        let pause = time_to_pay(&mut cluster, F);
+        assert!(pause < millis(500), "{pause:?}");
+        assert_eq!(views_started(cluster.run_for(seconds(2))), 2);
+    }
 }

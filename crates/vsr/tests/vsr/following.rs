@@ -54,6 +54,7 @@ fn a_backup_heeds_only_its_own_view_and_moves_on_only_to_a_later_one() {
         head: head(9),
         commit: head(9),
         round: 1,
+        isolated: false,
     };
     rig.hear(0, stale);
 

@@ -56,6 +56,7 @@ impl Rig {
             matched: None,
             checked: true,
             reluctant: false,
+            loading: false,
             halted: false,
         };
         let node = Node::new(ReplicaId(1), Quorums::of(6), timing, ME, oath, now);
@@ -176,5 +177,13 @@ impl Rig {
 }
 
 fn lead(view: View) -> Message {
-    Message::Lead { view, start: head(5), counted: vec![ME], head: head(5), commit: head(5), round: 1 }
+    Message::Lead {
+        view,
+        start: head(5),
+        counted: vec![ME],
+        head: head(5),
+        commit: head(5),
+        round: 1,
+        isolated: false,
+    }
 }
