@@ -148,6 +148,14 @@ impl Mender {
         self.wants.get(block).is_some_and(|want| !want.cause.is_for_peer())
     }
 
+    /// Whether a read of this block would still fail. Once a verified copy is in the cache it would not, so a
+    /// payment need not wait for the repair to be written and flushed.
+    pub fn blocks_reads_of(&self, cx: &Context, block: &BlockRef) -> bool {
+        let is_cached =
+            |want: &Want| matches!(want.stage, Stage::Writing) && cx.store.cached(*block).is_some();
+        self.wants(block) && !self.wants.get(block).is_some_and(is_cached)
+    }
+
     /// Whether what a step says of a block is old news.
     fn has_mended_since(&self, block: BlockRef, step: StepId) -> bool {
         self.just_mended.iter().any(|&(mended, last)| mended == block && step <= last)
@@ -316,11 +324,11 @@ impl Mender {
             |block: &Block| self.wants.get(&block.name()).is_some_and(|it| it.cause == Cause::Damage);
         let is_repair = blocks.iter().any(is_damage);
         let after_failure = self.has_failed_write;
+        if urgent {
+            // Into the cache, so that whoever is waiting can go on even if this sector never holds anything again.
+            blocks.iter().for_each(|block| cx.store.unpin(block));
+        }
         cx.run(if urgent { Lane::Read } else { Lane::Background }, "mend", move |store| {
-            if urgent {
-                // Into the cache, so that whoever is waiting can go on even if this sector never holds anything again.
-                blocks.iter().for_each(|block| store.unpin(block));
-            }
             let written = if is_repair { store.repair(&blocks, after_failure) } else { store.write(&blocks) };
             Finished::Mended(blocks.iter().map(Block::name).collect(), written)
         });

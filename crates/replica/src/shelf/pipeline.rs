@@ -123,7 +123,7 @@ impl Pipeline {
     }
 
     pub fn poll(&mut self, cx: &mut Context, log: &Log, mender: &Mender, need: Need) {
-        self.blocked.take_if(|block| !mender.wants(block));
+        self.blocked.take_if(|block| !mender.blocks_reads_of(cx, block));
         self.apply(cx, log.commit(), matches!(need, Need::Answers));
         if self.blocked.is_none() {
             self.feed(cx, log, need);

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use mendlog_replica::{Lane, Note, Reason, ReasonCounts};
-use mendlog_sim::{Cluster, Messages, Setup, micros, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Harm, Messages, Setup, micros, millis, seconds, transfer};
+use mendlog_store::{FileName, VolumeKind};
 
 use crate::cast::*;
 
@@ -139,7 +140,7 @@ fn with_long_log() -> Cluster {
     let mut setup = Setup::of(6);
     setup.tuning.window_blocks = 128;
     let mut cluster = Cluster::led_by(A, setup);
-    cluster.pass_blocks(2800).run_for(seconds(1));
+    cluster.pass_blocks(3900).run_for(seconds(1));
     cluster.world.setup.block_time = micros(800);
     cluster
 }
@@ -190,4 +191,25 @@ fn a_cold_start_across_distant_sites_takes_one_view() {
         assert!(pause < millis(500), "{pause:?}");
         assert_eq!(views_started(cluster.run_for(seconds(2))), 2);
     }
+}
+
+#[test]
+fn a_payment_that_meets_a_damaged_index_does_not_wait_for_the_repair_to_be_written() {
+    let mut setup = Setup::of(6).tiny();
+    setup.tuning.cache_blocks = 1024;
+    let mut cluster = Cluster::led_by(A, setup);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    // A restart empties the caches.
+    cluster.pass_blocks(9).assert_converges().settle().nominate(A).reboot(ALL).assert_converges().settle();
+    for file in cluster.files(A) {
+        if matches!(file, FileName::Volume(name) if name.kind == VolumeKind::Run) {
+            cluster.tamper([A], |drive| drive.medium.lose_file(file));
+        }
+    }
+
+    // Its ID must be looked up in the index. Repairs are written in the lane of reads.
+    let duplicate = cluster.stall([A], Lane::Read).submit(A, paid.transfer);
+    assert!(cluster.run_for(millis(10)).is_answered(duplicate));
+    assert!(cluster.status(A).damaged_blocks > 0);
+    cluster.unstall([A], Lane::Read).heal().assert_mends();
 }
