@@ -17,7 +17,7 @@ Waits did grow with each failed view change, but **one commit set them back**, a
 | A longer timeout for good | Not tried. The timeout is most of a fail-over, which has 300 ms in all |
 | Count recent views, and wait longer after several | Not built. A rolling restart, or a run of real faults, would slow the next fail-over. And once it worked there would be no views to count, so it would relapse |
 | Learn from a resignation that proves needless | Not built. Only that primary learns, so all six must fail in turn |
-| **Learn from the silences themselves** (`hiccups.rs`) | Every replica hears every other ten times a second, whoever leads, and goes on hearing the stalls after they have stopped costing views |
+| **Learn from the silences themselves** (now in `failure_detector.rs`) | Every replica hears every other ten times a second, whoever leads, and goes on hearing the stalls after they have stopped costing views |
 
 A silence counts if it ended by itself, on the same connection, within 2 s. A replica wants to wait twice the silence that three peers have each shown four times in the last 33 s. It says so in its gossip,
 and all allow what three of them want, up to eight timeouts. A door with no primary refuses its calls at once if it hears almost nobody. That was what refused the closing read, after 107 ms, so it allows the same slack.

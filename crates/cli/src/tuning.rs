@@ -11,7 +11,7 @@ use mendlog_store::BLOCK_SIZE;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Tuning")]
 pub struct TuningFlags {
-    /// The silence after which a primary is replaced. Keep it well above the longest round trip
+    /// The longest silence before a primary is replaced. Keep it well above the longest round trip
     #[arg(long, value_name = "TIME", env = "MENDLOG_TIMEOUT", value_parser = some_time)]
     #[arg(default_value = spell(Tuning::default().timeout))]
     timeout: Duration,

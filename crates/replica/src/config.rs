@@ -34,7 +34,8 @@ pub struct Config {
 pub struct Tuning {
     /// How often a primary speaks when it has nothing to say.
     pub heartbeat: Duration,
-    /// The silence after which a primary is given up on. Other waits are multiples of it.
+    /// The silence after which a primary is given up on, unless the failure detector has reason to wait less or
+    /// more. Other waits are multiples of it.
     pub timeout: Duration,
     /// How long a cold start waits for more replicas to bear witness.
     pub grace: Duration,

@@ -24,7 +24,7 @@ pub(crate) struct Context {
     /// The earliest time that any part has said it is waiting for, in this poll.
     pub wake: Instant,
     pub counters: Counters,
-    /// Numbers the steps of all sweeps.
+    /// Numbers the steps of all sweeps, and the jobs of look-ups.
     pub steps: u64,
     pub effects: Vec<Effect>,
     /// What this replica has sent to itself, as a primary's own door does.

@@ -157,7 +157,7 @@ impl Mender {
     }
 
     /// Whether what a step says of a block is old news.
-    fn has_mended_since(&self, block: BlockRef, step: StepId) -> bool {
+    pub fn has_mended_since(&self, block: BlockRef, step: StepId) -> bool {
         self.just_mended.iter().any(|&(mended, last)| mended == block && step <= last)
     }
 

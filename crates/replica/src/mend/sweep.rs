@@ -78,6 +78,14 @@ pub(crate) type Swept = Result<Vec<Damage>, Damage>;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct StepId(pub(super) u64);
 
+impl StepId {
+    /// Numbers a job that is about to read the disk, so that what it finds can be put in order with repairs.
+    pub fn next(cx: &mut Context) -> Self {
+        cx.steps += 1;
+        Self(cx.steps)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Sweep {
     todo: VecDeque<(Piece, Range<u64>)>,
@@ -176,8 +184,7 @@ impl Sweep {
                 return;
             }
             indexes.start = stride.end;
-            cx.steps += 1;
-            let (id, piece) = (StepId(cx.steps), piece.clone());
+            let (id, piece) = (StepId::next(cx), piece.clone());
             self.steps.push(Step {
                 piece: piece.clone(),
                 indexes: stride.clone(),

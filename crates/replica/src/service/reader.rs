@@ -14,7 +14,7 @@ use super::fair_queue::{FairQueue, Size, Tenant};
 use super::{Answers, CallId, Door, Origin};
 use crate::context::Context;
 use crate::job::{Edition, Finished};
-use crate::mend::Mender;
+use crate::mend::{Mender, StepId};
 use crate::shelf::Shelf;
 use crate::{Lane, Overload, QueueStatus, Refusal, Reply, Unavailability};
 
@@ -43,6 +43,7 @@ enum Kind {
 pub(crate) struct Looked {
     kind: Kind,
     size: Size,
+    began: StepId,
     results: Vec<(Waiting, Result<Finding, Damage>)>,
 }
 
@@ -210,13 +211,14 @@ impl Reader {
                 }
                 *queue.jobs(size) += 1;
                 let books = books.clone();
+                let began = StepId::next(cx);
                 cx.run(Lane::Read, "look up", move |_| {
                     let run = |waiting: Waiting| {
                         let result = waiting.errand.run(&books);
                         (waiting, result)
                     };
                     let results = errands.into_iter().map(run).collect();
-                    Finished::Looked(edition, Looked { kind, size, results })
+                    Finished::Looked(edition, Looked { kind, size, began, results })
                 });
             }
             cx.wake_by(queue.waiting.shed_at(cx.tuning.max_queue_delay));
@@ -244,7 +246,10 @@ impl Reader {
                 ),
                 (Ok(finding), _) => waiting.errand.conclude(cx, Ok(finding), door, &mut answers),
                 (Err(damage), Some(shelf)) => {
-                    shelf.report(cx, mender, damage);
+                    // A slow job may have read the block before its repair.
+                    if !mender.has_mended_since(damage.block, looked.began) {
+                        shelf.report(cx, mender, damage);
+                    }
                     self.blocked.push((damage.block, waiting));
                 }
             }

@@ -53,7 +53,8 @@ fn views_started(cluster: &Cluster) -> usize {
 
 #[test]
 fn writes_resume_within_100_ms_however_the_primary_fails() {
-    let faults: [(&str, fn(&mut Cluster) -> &mut Cluster); 5] = [
+    type Fault = fn(&mut Cluster) -> &mut Cluster;
+    let faults: [(&str, Fault); 5] = [
         ("power cut", |cluster| cluster.crash([A])),
         ("frozen", |cluster| cluster.pause([A])),
         ("cut off", |cluster| cluster.partition([A])),
