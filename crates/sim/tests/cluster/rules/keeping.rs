@@ -140,6 +140,15 @@ fn history_a_replica_does_not_count_before_it_has_a_whole_checkpoint() {
 }
 
 #[test]
+fn history_a_rebuild_that_restarts_does_not_count_on_the_end_of_its_log_alone() {
+    let mut cluster = six_tiny();
+    cluster.pass_blocks(30).assert_converges().lose(Messages::of("give"));
+    cluster.begin_rebuild(F).settle().pass_blocks(8).run_for(millis(100));
+
+    cluster.reboot([F]).assert_stay_suspect([F], seconds(2)).heal().assert_mends();
+}
+
+#[test]
 fn history_a_replica_does_not_count_before_it_has_checked_its_log() {
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
