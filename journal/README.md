@@ -41,6 +41,7 @@ machine that was shared with other work, so compare them within a table only.
 | [bank-limits.md](bank-limits.md) | One bank's holds, which could exhaust memory and delay everyone's expiries |
 | [large-reads.md](large-reads.md) | A flood of large look-ups, and the statement that waited behind it |
 | [stalls.md](stalls.md) | A starved cluster that kept changing its primary |
+| [failover.md](failover.md) | Noticing a failed primary sooner, counting a restarted replica sooner, and a cold start in one view |
 | [backlog.md](backlog.md) | Why the largest bank never caught up after a storm of faults |
 
 | The server and the clients | |

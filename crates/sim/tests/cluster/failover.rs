@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mendlog_replica::{Lane, Note, Reason, ReasonCounts};
-use mendlog_sim::{Cluster, Harm, Messages, Setup, micros, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Messages, Setup, micros, millis, seconds, transfer};
 use mendlog_store::{FileName, VolumeKind};
 
 use crate::cast::*;

@@ -1,0 +1,68 @@
+# Shortening the pause that a fault causes
+
+All real-process figures here are from one 32-core machine that others were using, at a load average of 35 to 85. Virtual times
+are from `sim/tests/cluster/failover.rs`, with the shipped timeouts.
+
+## Noticing a failed primary
+
+**The problem.** A view change takes about 6 ms, and a fail-over took 135 ms in the simulator and about 180 ms with real
+processes. The rest was the timeout. A killed primary with 20 million accounts was no quicker to replace than a frozen one (a p99 of 124 and
+139 ms in that second), probably because its sockets close only once the kernel has freed its memory.
+
+| Option | |
+|---|---|
+| Lower the timeout | Not tried. Some twenty other waits are multiples of it, and 50 ms is too little for sites 50 ms apart |
+| Faster heartbeats, or a phi-accrual detector | Not built. Under load the gaps are about 2 ms, but traffic can stop at any moment, so a wait below the heartbeat needs more heartbeats from an idle cluster |
+| **A second, shorter wait that only starts a pre-vote** | Two heartbeats, or four round trips, lengthened by false alarms. See [the design](../docs/design/failure-detection.md) |
+
+Four round trips is what a view change costs. Waiting as long as the remedy costs is never worse than twice the best choice.
+
+**What failed.** At first a primary that heard no majority for the short wait simply resigned. An existing story, in which every
+link goes from 0 to 80 ms at once, then failed: the round trip on record was still the old one, and the needless view change cost
+four of the new ones. The backups had not made that mistake, because a pre-vote takes a round trip, and by then the heartbeat
+had come. So the primary now only reports its isolation, and the pre-vote decides.
+
+**Result.** In the simulator, writes resume within 100 ms after a power cut, a freeze, a partition, deafness, or the loss of the
+primary's site. With real processes, a shortened `failover` (20,000 transfers a second, data in memory) had a longest pause of
+58 ms, and no view change but the four that its faults called for.
+
+**The price.** A primary that stalls for 50 to 130 ms is now replaced, twice, before the wait has grown.
+
+## A restarted replica that did not count
+
+**The problem.** With 20 million accounts, two replicas had been back for 3 s when the primary died, and writes stopped for 2.5 s.
+
+A replica was confirmed only once it had read its whole log back to the checkpoint, and a large ledger makes checkpoints
+seldom. I could not reproduce the 2.5 s, but with about 4 million transfers in the log, confirmation took 0.3 to 0.5 s from
+memory, 0.75 to 1.1 s from the disk, and 2.1 to 2.4 s when all six read the one disk together.
+
+That check protects no rule of the protocol. Heads are reported and acknowledged from the record, and a replica that has been up
+for a month has equally unread blocks. The contract asks a start to check *the end* of the log. So a replica now counts after the
+last 16 MiB, and checks the rest meanwhile. One that is rebuilding still needs all of it, since those blocks are not known ever to
+have been there. In the story, the pause went from 1.2 s to under 200 ms.
+
+## A cold start that took several views
+
+There were two causes, and one run of that ledger on the disk showed both. View 3 began 0.8 s after the start, and its primary
+resigned because nobody had finished the check above, so nothing committed. View 4's primary made way 9 s later for a backup that had
+finished its replay first.
+
+| Option | |
+|---|---|
+| Excuse a primary while it loads | Not built. One view, but writes wait for that replica, which may be the slowest |
+| **Do not stand while loading** | One view, led by the first replica that could answer anything |
+
+The price is that a replica which is behind starts to catch up only once there is a view. The first answer after an outage
+still waits for a replay of the log since the last checkpoint, which this does not shorten.
+
+Views that fail for 2 s after a restart with sites 50 ms apart did not appear, before or after the change: one view began, 0.6 to
+0.7 s after the first start. One candidate often yields to the next, since turns are 25 ms apart.
+
+## What damage costs a payment
+
+In `rot`, payments meet damage only when a duplicate ID is looked up in a damaged block of the index. All later batches then
+waited, until the good copy had been fetched, written and flushed. They now go on as soon as it has arrived, from the cache.
+What is left is one round trip and a peer's read.
+
+The machine was too busy to measure `rot`'s ratio. Note that the audit itself flushes each of the 600 sectors that it damages, on
+the disk that the replicas share, and a run without damage has none of those flushes.
