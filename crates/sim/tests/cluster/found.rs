@@ -199,6 +199,8 @@ fn a_queue_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload()
     let mut cluster = Cluster::with(setup);
     let (paid, primary) = (cluster.commit(transfer(1, 2, 100)), cluster.primary());
     let door = cluster.assert_converges().all_but([primary])[0];
+    // Recent answers raise a replica's admission limit. Once they are forgotten, one write fills it.
+    cluster.run_for(seconds(1));
     cluster.lose(Messages::of("forward")).submit(door, transfer(1, 2, 1));
     cluster.damage(cluster.all(), paid.position).scrub(door);
 
