@@ -52,6 +52,7 @@ machine that was shared with other work, so compare them within a table only.
 | [wake-ups.md](wake-ups.md) | What a transfer costs in processor time, and which tuning for one machine was removed or kept |
 | [page-cache.md](page-cache.md) | Why statements and duplicate IDs are read through the kernel's cache |
 | [sharing-a-disk.md](sharing-a-disk.md) | Discards, chores and reads, on a device that does one thing at a time |
+| [write-path.md](write-path.md) | Writing through io_uring, and when to seal a batch |
 | [files.md](files.md) | Appending to real files, and what a flush promises |
 | [power-cut-tests.md](power-cut-tests.md) | Testing that the real disk layer flushes, when killing a process loses nothing |
 | [threads.md](threads.md) | Which work shares a thread, when waking one costs more than the work |

@@ -30,6 +30,9 @@ flush, and be counted as flushed.
 
 The seven tests together took 2.8 s on a busy machine. The real code passed them all at the first run. Six planted bugs fail them.
 
+Writes on an io_uring were added later. The supervisor stops `io_uring_enter`, maps the caller's queue, and treats each entry as a `pwritev2`.
+Such a write counts from its submission, so only a failing one can show that its completion was not awaited.
+
 ## What went wrong
 
 - The bug with no `fdatasync` at all was first aimed at the test with real replicas. That caught it, but for a poor reason: the power cut after `format` left

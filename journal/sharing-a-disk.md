@@ -40,7 +40,7 @@ from the file system's own trees. Allocating each segment whole beforehand did n
 ## Chores in small pieces
 
 A step of a chore wrote its megabyte as fast as it could, on all six at once. It is now spread over half the time that its
-budget allows (`server/src/disk/gait.rs`). Pieces of 32, 64 and 128 KiB could not be told apart by p99, but those of 64 took 22% of the
+budget allows ([since deleted](write-path.md#pacing-inside-a-job-was-deleted)). Pieces of 32, 64 and 128 KiB could not be told apart by p99, but those of 64 took 22% of the
 device during a snapshot, so it is 128. With the reuse above, the slowest appends fell from 3 ms at p99 to about 2.
 
 A snapshot of 40 million accounts is most of all the new bytes: 270 MB/s from six replicas. In one run that took the device's reads from

@@ -15,7 +15,7 @@ pub struct TuningFlags {
     #[arg(long, value_name = "TIME", env = "MENDLOG_TIMEOUT", value_parser = some_time)]
     #[arg(default_value = spell(Tuning::default().timeout))]
     timeout: Duration,
-    /// The least time between two small batches. A longer one wastes less disk on padding
+    /// Small batches are spaced to waste at most 4 KiB on padding in this time. With 0, only the disk spaces them
     #[arg(long, value_name = "TIME", env = "MENDLOG_LINGER", value_parser = humantime::parse_duration)]
     #[arg(default_value = spell(Tuning::default().linger))]
     linger: Duration,

@@ -44,7 +44,8 @@ pub struct Tuning {
     pub far_after_timeouts: u32,
     /// How long a call may wait before it is refused.
     pub patience: Duration,
-    /// The least time between two batches, unless the first is large. Longer waits waste less on padding.
+    /// A batch is sealed when the disk is free, but batches average at most one block of padding in this time.
+    /// At 60,000 transfers a second, the default comes to 46 bytes for each.
     pub linger: Duration,
     /// A batch of at least this many blocks is sent to one backup, which passes it on to the others.
     pub relay_blocks: u64,

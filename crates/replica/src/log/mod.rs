@@ -22,6 +22,7 @@ mod walk;
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use mendlog_base::{Hash, Head, Instant, View};
 use mendlog_store::{Batch, BlockRef, Damage};
@@ -47,6 +48,8 @@ pub(crate) const WRITE_BLOCKS: usize = 256;
 /// A batch of this many blocks does not join a write that has fewer, so that payments are not kept waiting
 /// for a file that was sealed after them.
 const LARGE_BATCH_BLOCKS: usize = 48;
+/// The time that a write takes is averaged over about this many, so that one slow write changes it little.
+const WRITE_TIME_SMOOTHING: u32 = 16;
 
 pub(crate) struct Log {
     head: Head,
@@ -66,6 +69,8 @@ pub(crate) struct Log {
     /// Where the last write that was begun ends.
     writing_end: u64,
     writing_since: Instant,
+    /// A moving average, once there has been a write.
+    write_time: Option<Duration>,
     not_before: Instant,
     cuts: u64,
     /// Beyond the head and up to this index, the files may hold damage or the remains of an interrupted write.
@@ -132,7 +137,8 @@ impl Log {
             written: 0,
             writing: false,
             writing_end: 0,
-            writing_since: Instant(0),
+            writing_since: cx.now,
+            write_time: None,
             not_before: cx.now,
             cuts: found.terms.cuts,
             debris_end,
@@ -205,6 +211,11 @@ impl Log {
     /// Whether a write is under way.
     pub fn is_writing(&self) -> bool {
         self.writing
+    }
+
+    /// About how long its recent writes took.
+    pub fn usual_write_time(&self) -> Duration {
+        self.write_time.unwrap_or_default()
     }
 
     /// Whether a start that had to find this head from the log alone could meet bad or stray blocks beyond it.
@@ -395,7 +406,10 @@ impl Log {
 
     pub fn on_appended(&mut self, cx: &mut Context, result: io::Result<Vec<Hash>>) {
         self.writing = false;
-        cx.counters.log_appends.observe(cx.now - self.writing_since);
+        let took = cx.now - self.writing_since;
+        cx.counters.log_appends.observe(took);
+        let usual = self.write_time.unwrap_or(took);
+        self.write_time = Some((usual * (WRITE_TIME_SMOOTHING - 1) + took) / WRITE_TIME_SMOOTHING);
         self.failed = result.is_err();
         match result {
             // Some of them may have been cut off meanwhile.

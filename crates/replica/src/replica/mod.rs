@@ -31,7 +31,7 @@ use crate::mend::{Cause, Mender, Scrubber};
 use crate::message::Body;
 use crate::peers::{Alarms, Gossip, Peers};
 use crate::record::{Hints, Record, Recorder, Recovered, State, Terms, recover};
-use crate::service::{Desk, Door, Lead, Reader, TailReader};
+use crate::service::{Desk, DiskActivity, Door, Lead, Reader, TailReader};
 use crate::shelf::{Keeper, Need, Remedies, Remedy};
 use crate::{
     Call, Config, Counters, Effect, Note, Now, OpenError, Refusal, StopReason, Ticket, Unavailability,
@@ -477,7 +477,7 @@ impl Replica {
                     head: self.log.head(),
                     applied,
                     time,
-                    is_log_busy: !self.log.is_idle(),
+                    disk: DiskActivity::of(&self.log, &self.recorder),
                 },
             )
         {

@@ -12,6 +12,7 @@ use mendlog_ledger::{Operation, Request, Transfer, TransferKind};
 use mendlog_store::Batch;
 use mendlog_vsr::BootId;
 
+use super::batch_timer::{BatchTimer, DiskActivity};
 use super::echoes::Echoes;
 use super::fair_queue::{FairQueue, Tenant};
 use super::rate_limits::RateLimits;
@@ -41,7 +42,7 @@ pub(crate) struct Desk {
     is_saturated: bool,
     echoes: Echoes,
     rate_limits: RateLimits,
-    sealed_at: Instant,
+    timer: BatchTimer,
     expiries: Expiries,
     /// Expiries are sought only in books that have applied this many blocks. Others, such as books that are
     /// being recomputed, may not know that a hold has closed.
@@ -60,8 +61,7 @@ pub(crate) struct Lead<'a> {
     pub head: Head,
     pub applied: Head,
     pub time: Time,
-    /// Whether earlier batches have yet to be flushed to this replica's log.
-    pub is_log_busy: bool,
+    pub disk: DiskActivity,
 }
 
 type Taken = (Vec<Origin>, Vec<Request>);
@@ -100,7 +100,7 @@ impl Desk {
             is_saturated: false,
             echoes: Echoes::default(),
             rate_limits: RateLimits::default(),
-            sealed_at: Instant(0),
+            timer: BatchTimer::default(),
             expiries: Expiries::NotBefore(Instant(0)),
             seek_from: 0,
             time: Timestamp(0),
@@ -213,7 +213,6 @@ impl Desk {
         if !self.is_batch_due(cx, lead) {
             return None;
         }
-        self.sealed_at = cx.now;
         let taken = self.take_batch(cx);
         let (origins, requests) =
             if lead.time.latest.is_none() { self.without_holds(cx, taken) } else { taken };
@@ -231,6 +230,7 @@ impl Desk {
             self.expiries = Expiries::NotBefore(if more { cx.now } else { cx.now + EXPIRY_GAP });
             self.seek_from = batch.head().blocks;
         }
+        self.timer.on_sealed(cx.now, &batch);
         self.flights.push_back(Flight { head: batch.head(), sealed_at: cx.now, origins, requests });
         cx.counters.batches += 1;
         Some(batch)
@@ -328,10 +328,7 @@ impl Desk {
         if !has_requests && !matches!(self.expiries, Expiries::Found(_)) {
             return false;
         }
-        // A batch that is sealed while the log is being written would only wait for it. Each batch ends in
-        // padding, so many small ones would use up a disk that is already the bottleneck.
-        let linger = if lead.is_log_busy { cx.tuning.busy_linger() } else { cx.tuning.linger };
-        is_full || cx.due(self.sealed_at + linger)
+        is_full || cx.due(self.timer.due_at(&cx.tuning, lead.disk))
     }
 
     /// Whether everything that waits can go in one batch, as it usually can.

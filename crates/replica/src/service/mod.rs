@@ -7,6 +7,7 @@
 //! Flow control is in `admission`, `fair_queue` and `window`. See `docs/design/flow-control.md`.
 
 mod admission;
+mod batch_timer;
 mod desk;
 mod door;
 mod echoes;
@@ -22,6 +23,7 @@ use mendlog_base::ReplicaId;
 use mendlog_books::Receipt;
 use mendlog_vsr::BootId;
 
+pub(crate) use batch_timer::DiskActivity;
 pub(crate) use desk::{Desk, Lead};
 pub(crate) use door::Door;
 pub use fair_queue::PeakDelay;

@@ -14,6 +14,7 @@ mod recovery;
 mod relays;
 mod reviewed;
 mod rules;
+mod sealing;
 mod seeds;
 mod sites;
 mod stalls;
