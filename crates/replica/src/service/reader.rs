@@ -278,8 +278,8 @@ impl Queue {
         }
     }
 
-    /// The reads for another job, if one may start. A large read can run for seconds, so as in the
-    /// replication window, small ones count only their own jobs against the limit.
+    /// The reads for another job, if one may start. A large read can run for seconds, so small ones
+    /// count only their own jobs against the limit.
     fn next_job(&mut self, now: Instant, limit: usize, job_items: usize) -> Option<(Size, Vec<Waiting>)> {
         let size = Size::of(self.waiting.peek()?.errand.items());
         let running = self.small_jobs + if size == Size::Large { self.large_jobs } else { 0 };

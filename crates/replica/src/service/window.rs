@@ -23,11 +23,11 @@ use mendlog_ledger::Request;
 use super::fair_queue::{Size, Tenant};
 use crate::Tuning;
 
-/// A relayed batch commits in one and a half round trips. Two leave room for the rate to grow.
-const ROUND_TRIPS: u32 = 2;
-/// The time allowed for writing and applying: in all, and for one bank's large requests.
-const PROCESSING: Duration = Duration::from_millis(50);
-const PROCESSING_FOR_ONE_BANK: Duration = Duration::from_millis(10);
+/// The span of the whole window. A relayed batch commits in one and a half round trips, and twice that leaves
+/// room to catch up after a stall.
+const WHOLE: Span = Span { round_trips: 3, processing: Duration::from_millis(30) };
+/// The span for one bank's large requests, which is just enough for its rate to grow.
+const ONE_BANK: Span = Span { round_trips: 2, processing: Duration::from_millis(10) };
 /// The rate is measured over at least this long. Batches are applied in bursts, so a shorter time would
 /// overestimate it, and the larger window would then make the bursts larger still.
 const RATE_PERIOD: Duration = Duration::from_millis(100);
@@ -51,35 +51,44 @@ pub(super) struct ReplicationWindow {
     round_trip: Extreme<Duration>,
 }
 
+/// How long transfers may take from being sealed to being applied, without the window limiting the rate.
+struct Span {
+    round_trips: u32,
+    /// The allowance for writing and applying.
+    processing: Duration,
+}
+
 /// The window's size at one moment, in transfers.
 #[derive(Clone, Copy)]
 pub(super) struct Limits {
     pub all: usize,
     /// For one bank's large requests.
     pub one_bank: usize,
+    /// Small requests may always have this much in flight, even if large ones have filled the window.
+    pub small_reserve: usize,
 }
 
 impl ReplicationWindow {
     pub fn limits(&self, tuning: &Tuning) -> Limits {
         let rate = self.rate.get(u64::max).unwrap_or(0);
         let round_trip = self.round_trip.get(Duration::min).unwrap_or_default();
-        let limit = |processing: Duration| {
+        let limit = |Span { round_trips, processing }| {
             // Batches share their links with heartbeats, which must get through within the timeout.
-            let span = (round_trip * ROUND_TRIPS + processing).min(tuning.timeout * 3 / 4);
+            let span = (round_trip * round_trips + processing).min(tuning.timeout * 3 / 4);
             tuning.min_window_transfers.max((rate as f64 * span.as_secs_f64()) as usize)
         };
-        Limits { all: limit(PROCESSING), one_bank: limit(PROCESSING_FOR_ONE_BANK) }
+        let small_reserve = tuning.min_window_transfers.div_ceil(2);
+        Limits { all: limit(WHOLE), one_bank: limit(ONE_BANK), small_reserve }
     }
 
     pub fn in_flight(&self) -> usize {
         self.in_flight
     }
 
-    /// Whether a request may be sealed now. A small request is judged against the small ones only, so it
-    /// does not wait for a large one to finish.
+    /// Whether a request may be sealed now.
     pub fn has_room(&self, limits: Limits, request: &Request) -> bool {
         match Size::of(request.count()) {
-            Size::Small => self.small < limits.all,
+            Size::Small => self.in_flight < limits.all || self.small < limits.small_reserve,
             Size::Large => {
                 let own = self.large.get(&Tenant::of(request)).copied().unwrap_or(0);
                 self.in_flight < limits.all && own < limits.one_bank

@@ -159,8 +159,7 @@ impl<'a> Run<'a> {
         assert!(shares.iter().all(|share| (share / mean - 1.0).abs() < 0.15), "unequal shares: {shares:.0?}");
         assert_eq!(self.traffic.refusals(&(began..span.end), |bank| bank > 3), 0);
         let p99 = self.traffic.p99(&span, |bank| bank > 3);
-        // With several banks flooding, the whole replication window is ahead of a payment.
-        let limit = self.commit_time() * 2 + millis(50) + self.time_for(30_000);
+        let limit = self.commit_time() * 2 + self.time_for(30_000);
         assert!(p99 <= limit, "the modest banks' p99 is {p99:.1?}, and should be at most {limit:.1?}");
         format!("kept {kept:.2}; shares {shares:.0?}; modest banks' p99 {p99:.1?} of {limit:.1?}")
     }
