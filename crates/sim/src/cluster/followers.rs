@@ -18,6 +18,9 @@ use crate::{Dice, Mark, World, millis};
 
 /// How long to leave a replica alone after it has refused a call.
 const RETRY_PAUSE: Duration = millis(200);
+/// A follower that limits its own calls is still making good progress if it fills this many in the time that any
+/// other follower has to catch up altogether.
+const LEAST_FULL_CALLS: usize = 100;
 
 /// How a simulated consumer behaves.
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +55,8 @@ struct Follower {
     replica: ReplicaId,
     cursor: Cursor,
     through: Position,
+    /// The entries that it has got since its progress was last judged.
+    received: usize,
     was_in_tail: bool,
     /// When it last asked for a page of history.
     asked_at: Duration,
@@ -147,6 +152,7 @@ impl Follower {
 
     fn receive(&mut self, world: &mut World, page: Page, dice: &mut Dice) {
         self.through = page.through;
+        self.received += page.entries.len();
         world.history.receive_page(self.number, page);
         let pause = if self.cursor.is_caught_up() { dice.about(self.spec.pause) } else { millis(1) };
         self.next = Next::Time(world.now() + pause);
@@ -172,6 +178,7 @@ impl Cluster {
             replica: ReplicaId(spec.replica),
             cursor: Cursor::new(spec.feed, Position(0), spec.limit, true),
             through: Position(0),
+            received: 0,
             was_in_tail: false,
             asked_at: Duration::ZERO,
             next: Next::Time(self.world.now()),
@@ -188,13 +195,25 @@ impl Cluster {
 
     /// Waits until every follower has read all that any client has seen, and then stops them. What they got is
     /// checked with the rest of the history.
+    ///
+    /// Each call is a linearizable read, so a follower that asks for a few entries at a time is bound by round
+    /// trips, whatever the replicas do. Only such a follower gets more time, and only while its calls are filled.
     #[track_caller]
     pub fn assert_followers_catch_up(&mut self) -> &mut Self {
         let end = self.world.history.seen();
         let have =
             |cluster: &Self| cluster.followers.followers.iter().all(|follower| follower.through >= end);
-        let caught_up = self.wait(Self::RECOVERY * 2, millis(100), have);
-        ensure!(caught_up, Promise::Live, "a follower never reached position {end}\n{}", self.describe());
+        loop {
+            self.followers.followers.iter_mut().for_each(|follower| follower.received = 0);
+            if self.wait(Self::RECOVERY * 2, millis(100), have) {
+                break;
+            }
+            let is_progressing = |follower: &Follower| {
+                follower.spec.limit.is_some_and(|limit| follower.received >= limit * LEAST_FULL_CALLS)
+            };
+            let may_go_on = self.followers.followers.iter().all(|it| it.through >= end || is_progressing(it));
+            ensure!(may_go_on, Promise::Live, "a follower never reached position {end}\n{}", self.describe());
+        }
         self.followers.followers.clear();
         self
     }
