@@ -38,15 +38,34 @@ Running everything on the driver was not an option, since that thread is the pri
 - Calls and replies cross in buffers that are used again, and a ticket is an index into a table rather than a key to hash.
 - The driver yields to its links only if it is not about to sleep, which saves a system call in each turn.
 
-One replica with a sixth of the peak's load (25,000 requests a second on 150 connections), before and after, side by side:
+One replica with a sixth of the peak's load (25,000 requests a second on 150 connections), each pair side by side. Here the
+generator had a raised priority and was on time at the median. Cells give the share of a core, and wake-ups a second.
 
-| Wake-ups a second | Client threads | Driver | Apply and resolve | All threads |
-|---|---|---|---|---|
-| Before | 6,372 | 4,331 | 998 | 13,639 |
-| After | 3,778 | 2,855 | 29 | 8,618 |
+| Pair | Client threads | Driver | Apply and resolve | All threads | p50, ms |
+|---|---|---|---|---|---|
+| Before | 65%; 8,553 | 25%; 7,321 | 5.5%; 1,423 | 102%; 19,778 | 2.8 |
+| After all of the above | 59%; 5,524 | 19%; 4,174 | 0.4%; 43 | 87%; 12,055 | 2.6 |
+| No gap | 54%; 7,004 | 18%; 3,926 | | 80%; 13,145 | 4.0 |
+| A gap of 250 µs | 49%; 5,372 | 17%; 3,500 | | 75%; 11,064 | 3.8 |
+| Two client threads, twice | 48%, 54% | 16%, 18% | | 72%, 82% | 4.2, 3.7 |
+| One | 37%, 46% | 13%, 16% | | 58%, 69% | 6.7, 7.5 |
 
-Processor time in that pair was the same, 96% of a core. Six replicas at 25,000 a second in all, side by side, took
-114 µs and 3.3 context switches for a transfer before, and 98 µs and 2.3 after; the second also had the log's writes on io_uring.
+A gap of 500 µs was no cheaper than one of 250 in three pairs. An earlier try at such a gap [showed nothing](threads.md), and
+neither did the first runs here, in which the generator was late.
+
+**One client thread is cheaper still, by 15 to 20%, but two remain the default.** Waits were longer with one in every run, though
+on a busy machine, and at the peak it would have little to spare when a site is lost. `--client-threads 1` is there for whoever prefers the saving.
+
+**With TLS** six replicas at 60,000 a second from 300 banks used 7% and 11% more processor than without, in two pairs side by side.
+
+## What is left
+
+Six replicas under a shortened `peak` took 46 µs for a transfer, and 39 with one client thread, against the reference server's 28 and 54
+before these changes. But the generator was late by a different amount in each of those runs, so **they do not show that the target is met.**
+
+Client threads are still over half of the total. About half of their time is in the kernel, for one read and one write for each request. The
+rest is spread thinly over HTTP/2, the runtime and our code, with no function above 1%. Not tried: answering small reads on the driver's
+thread (about 2% of the total), and fewer rounds of heartbeats for reads.
 
 ## Tuning for one machine
 
