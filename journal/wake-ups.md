@@ -60,8 +60,8 @@ on a busy machine, and at the peak it would have little to spare when a site is 
 
 ## What is left
 
-Six replicas under a shortened `peak` took 46 µs for a transfer, and 39 with one client thread, against the reference server's 28 and 54
-before these changes. But the generator was late by a different amount in each of those runs, so **they do not show that the target is met.**
+Six replicas under a shortened `peak` took 46 µs for a transfer, or 39 with one client thread. Before these changes and io_uring they took 54,
+and the reference server took 28. But the generator was late by a different amount in each of those runs, so **they do not show that the target is met.**
 
 Client threads are still over half of the total. About half of their time is in the kernel, for one read and one write for each request. The
 rest is spread thinly over HTTP/2, the runtime and our code, with no function above 1%. Not tried: answering small reads on the driver's

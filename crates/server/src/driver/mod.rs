@@ -23,7 +23,7 @@ use tokio::sync::oneshot;
 
 use crate::disk::Writer;
 use crate::peers::Links;
-use crate::rpc::{Replies, Waiter};
+use crate::rpc::{BUFFERED_CALLS, Replies, Waiter};
 use abandoned::OpenReads;
 use alarm::Alarm;
 pub use inbox::Handle;
@@ -107,6 +107,7 @@ impl Driver {
             let now = self.clock.now();
             inputs.drain(..).for_each(|input| self.take(now, input));
             calls.drain(..).for_each(|(call, waiter)| self.call(now, call, waiter));
+            calls.shrink_to(BUFFERED_CALLS);
             self.open_reads.cancel_abandoned(now.instant, &self.waiters, &mut self.replica);
             let deadline = self.replica.poll(now, &mut effects);
             self.carry_out(now, &mut effects);

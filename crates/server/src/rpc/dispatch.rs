@@ -23,6 +23,9 @@ use crate::monitor::CallKind;
 /// Roughly what a call holds besides its items, here and in the replica.
 const OVERHEAD: usize = 512;
 
+/// The buffers that carry calls and replies between threads keep room for this many. What a burst adds is given back.
+pub const BUFFERED_CALLS: usize = 4096;
+
 /// A call that has been charged for, and whose clock has started.
 pub struct Accepted {
     call: Call,
@@ -72,6 +75,7 @@ impl Replies {
     pub fn flush(&mut self) {
         for (turn, dispatcher) in self.0.iter_mut().filter(|(turn, _)| !turn.is_empty()) {
             dispatcher.replies.lock().append(turn);
+            turn.shrink_to(BUFFERED_CALLS);
             dispatcher.replied.notify_one();
             dispatcher.coalescer.interrupt();
         }
@@ -150,6 +154,7 @@ impl Dispatcher {
             if !calls.is_empty() {
                 self.coalescer.count_calls(calls.len());
                 self.house.replica.send_calls(&mut calls);
+                calls.shrink_to(BUFFERED_CALLS);
             }
         }
     }
@@ -157,6 +162,7 @@ impl Dispatcher {
     async fn deliver_replies(self: Arc<Self>) {
         let mut turn = Turn::new();
         loop {
+            turn.shrink_to(BUFFERED_CALLS);
             self.replied.notified().await;
             swap(&mut *self.replies.lock(), &mut turn);
             let now = Instant::now();

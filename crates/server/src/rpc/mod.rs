@@ -57,7 +57,7 @@ use coalesce::Coalescer;
 use connections::BankLimits;
 pub use connections::{Connections, Usage};
 use dispatch::Dispatcher;
-pub use dispatch::{Replies, Waiter};
+pub use dispatch::{BUFFERED_CALLS, Replies, Waiter};
 use followers::Followers;
 use quota::MemoryQuota;
 use session::Session;
