@@ -66,7 +66,10 @@ impl Queue {
             let upper = chunk.split_off(if is_append { CHUNK_HOLDS - 1 } else { CHUNK_HOLDS / 2 });
             let lower = std::mem::replace(chunk, upper);
             let (bound, _) = lower[lower.len() - 1];
-            self.boundary = self.boundary.max(bound);
+            if bound > self.boundary {
+                self.boundary = bound;
+                self.last.reserve_exact(CHUNK_HOLDS - self.last.len());
+            }
             self.earlier.insert(bound, lower);
         }
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use mendlog_books::{Books, Chore, ChoreKind, Manifest};
 use mendlog_store::BLOCK_SIZE;
 
+use super::pipeline::MOST_BACKLOG;
 use super::stepper::Stepper;
 use super::{Shelf, Stepped};
 use crate::budget::Budget;
@@ -64,8 +65,11 @@ impl Chores {
                 ChoreKind::Merge => (&mut budget.merges, step_bytes / merges),
                 ChoreKind::Checkpoint => (&mut budget.snapshots, step_bytes),
             };
-            let cost = cost >> (2 * books.backlog()).min(8);
-            if stepper.is_ready(cx, mender) && allowance.spend(cx, cost) {
+            let backlog = books.backlog();
+            let cost = cost >> (2 * backlog).min(8);
+            // The pace is there to protect payments. Once they are waiting for a chapter, it only delays them.
+            let blocks_apply = *kind == ChoreKind::Chapter && backlog >= MOST_BACKLOG;
+            if stepper.is_ready(cx, mender) && (blocks_apply || allowance.spend(cx, cost)) {
                 let name = match kind {
                     ChoreKind::Chapter => "write chapter",
                     ChoreKind::Merge => "merge",

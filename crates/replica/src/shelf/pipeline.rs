@@ -31,7 +31,7 @@ const INLINE_BLOCKS: usize = 8;
 /// How far resolving runs ahead. Resolved batches take several times their size in memory.
 const AHEAD_BLOCKS: u64 = 1024;
 /// With the chores this many chapters behind, applying waits for them.
-const MOST_BACKLOG: usize = 2;
+pub(super) const MOST_BACKLOG: usize = 2;
 
 pub(super) struct Pipeline {
     books: Books,

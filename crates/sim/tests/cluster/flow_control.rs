@@ -3,7 +3,7 @@
 use mendlog_ledger::{BankId, Caller, ClientId, Operation, Request, RequestId};
 use mendlog_replica::{Call, Overload, Refusal, Ticket, Unavailability};
 use mendlog_sim::flow::{Requirement, Scenario};
-use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Messages, Setup, micros, millis, seconds, transfer};
 
 use crate::cast::*;
 
@@ -104,4 +104,26 @@ fn a_lost_forward_is_sent_again_in_time_however_long_the_timeout_is() {
     cluster.reboot([F]).run_until_confirmed(F);
     let ticket = send(cluster.lose(Messages::of("forward")), F, 1, 1);
     assert!(cluster.run_for(millis(10)).lift("forward").response(ticket).is_ok());
+}
+
+/// A new ledger's first chapters are small, and a quiet ledger writes them slowly. A flood then fills several before
+/// the pace has caught up, and applying stops until one of them has been written.
+#[test]
+fn a_sudden_flood_on_a_quiet_ledger_does_not_stop_payments_for_the_pace_of_chores() {
+    let setup = Setup { disk_latency: micros(50), block_time: micros(10), encoded: 0.0, ..Setup::of(3) };
+    let mut cluster = Cluster::led_by(A, setup);
+    let pay = |cluster: &mut Cluster| {
+        let began = cluster.world.now();
+        let payment = send(cluster, A, 2, 1);
+        cluster.response(payment).unwrap();
+        cluster.world.now() - began
+    };
+    for _ in 0..30 {
+        pay(cluster.run_for(millis(10)));
+    }
+    let waits = [(); 24].map(|()| {
+        send(&mut cluster, A, 1, 10_000);
+        pay(cluster.run_for(millis(2)))
+    });
+    assert!(waits.iter().all(|&wait| wait < millis(15)), "{waits:.1?}");
 }
