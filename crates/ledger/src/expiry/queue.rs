@@ -17,7 +17,7 @@ pub(super) type Key = (Timestamp, Position);
 type Chunk = VecDeque<(Key, Slot)>;
 
 /// The most holds in a chunk. Opening or closing one moves up to half as many.
-const CHUNK_HOLDS: usize = 64;
+const CHUNK_HOLDS: usize = 32;
 /// The last chunk keeps room for this many, so that a queue which is often empty does not allocate each time.
 const SPARE_HOLDS: usize = 8;
 
@@ -97,7 +97,8 @@ impl Queue {
 #[inline]
 fn remove_from(chunk: &mut Chunk, key: Key, spare: usize) {
     if chunk.pop_front_if(|(first, _)| *first == key).is_none() {
-        let index = chunk.binary_search_by_key(&key, |&(key, _)| key).expect("an open hold is in its queue");
+        // An old chunk is not in the cache. A binary search would wait for its misses one after another.
+        let index = chunk.iter().rposition(|&(other, _)| other == key).expect("an open hold is in its queue");
         chunk.remove(index);
     }
     let wanted = chunk.len().max(spare);
