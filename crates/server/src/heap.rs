@@ -10,10 +10,10 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use futures::executor::block_on;
-use mendlog_replica::Status;
 
 use crate::Handle;
 use crate::rpc::Connections;
+use crate::threads::Urgency;
 
 /// The allowance: so much, and more for each account or open hold, and for each entry.
 const BASE_BYTES: u64 = 512 << 20;
@@ -31,11 +31,17 @@ const TIGHT_PERIOD: Duration = Duration::from_millis(5);
 /// every thread by making the replica trim.
 pub fn spawn_trimmer(replica: Handle, connections: Arc<Connections>) -> io::Result<()> {
     let watch = move || {
+        // Threads that payments wait for cannot allocate while this one holds their heap's lock.
+        Urgency::Live.declare();
+        let mut allowance = Allowance::default();
         let mut trimmed_to = 0;
         while let Some(resident) = resident_bytes() {
             let exceeds =
                 |allowed| resident + MARGIN_BYTES > allowed + connections.recent_bank_memory() as u64;
-            let tight = exceeds(BASE_BYTES) && exceeds(allowance(&block_on(replica.status())));
+            let tight = exceeds(BASE_BYTES) && {
+                let status = block_on(replica.status());
+                exceeds(allowance.update(status.accounts, status.open_holds, status.applied.0))
+            };
             trimmed_to = resident.min(trimmed_to);
             if tight && resident > trimmed_to + SLACK_BYTES {
                 trim();
@@ -47,8 +53,20 @@ pub fn spawn_trimmer(replica: Handle, connections: Arc<Connections>) -> io::Resu
     thread::Builder::new().name("trimmer".into()).spawn(watch).map(drop)
 }
 
-fn allowance(status: &Status) -> u64 {
-    BASE_BYTES + (status.accounts + status.open_holds) * RECORD_BYTES + status.applied.0 * ENTRY_BYTES
+/// The memory that a replica may use before it is trimmed.
+#[derive(Default)]
+struct Allowance {
+    /// The table of holds reuses the slots of closed ones, but never frees them. If the allowance fell as holds
+    /// expired, the replica would be trimmed again and again for memory that trimming cannot give back.
+    most_open_holds: u64,
+}
+
+impl Allowance {
+    /// Takes the ledger's present size, and gives the allowance in bytes.
+    fn update(&mut self, accounts: u64, open_holds: u64, entries: u64) -> u64 {
+        self.most_open_holds = self.most_open_holds.max(open_holds);
+        BASE_BYTES + (accounts + self.most_open_holds) * RECORD_BYTES + entries * ENTRY_BYTES
+    }
 }
 
 /// How much of this process is in memory.
@@ -62,5 +80,19 @@ fn trim() {
     // SAFETY: It touches only memory that is free, under the allocator's own locks.
     unsafe {
         libc::malloc_trim(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_allowance_does_not_fall_when_holds_expire() {
+        let mut allowance = Allowance::default();
+        let without_holds = allowance.update(10, 0, 100);
+        let with_holds = allowance.update(10, 2_000_000, 100);
+        assert_eq!(with_holds - without_holds, 2_000_000 * RECORD_BYTES);
+        assert_eq!(allowance.update(10, 0, 100), with_holds);
     }
 }
