@@ -39,6 +39,7 @@ machine that was shared with other work, so compare them within a table only.
 | [catch-up-budget.md](catch-up-budget.md) | How fast a late replica may fetch |
 | [overload.md](overload.md) | Too much work, greedy neighbours and slow replicas |
 | [bank-limits.md](bank-limits.md) | One bank's holds, which could exhaust memory and delay everyone's expiries |
+| [hold-floods.md](hold-floods.md) | Why floods of holds delayed honest banks, and cheaper expiry queues |
 | [large-reads.md](large-reads.md) | A flood of large look-ups, and the statement that waited behind it |
 | [stalls.md](stalls.md) | A starved cluster that kept changing its primary |
 | [failover.md](failover.md) | Noticing a failed primary sooner, counting a restarted replica sooner, and a cold start in one view |

@@ -80,3 +80,4 @@ there are two figures, they are from two runs. No honest call failed in any.
 
 The floods of holds missed the aim of 50 ms. In the second run, single payments had a p99 of up to 193 ms while requests of
 10,000 were arriving, 19 to 22 ms after those had stopped, and 30 to 69 ms while the holds expired.
+[hold-floods.md](hold-floods.md) has the causes.
