@@ -41,6 +41,10 @@ for a month has equally unread blocks. The contract asks a start to check *the e
 last 16 MiB, and checks the rest meanwhile. One that is rebuilding still needs all of it, since those blocks are not known ever to
 have been there. In the story, the pause went from 1.2 s to under 200 ms.
 
+**This is only half of the wait.** After the change, replicas that had been down for 5 s at the peak still took 1.0 to 1.1 s to be
+confirmed on the shared disk. They must also copy and flush all that they missed, which rule 11 does require, and that is pulled
+2 MiB at a time. A long absence may therefore be what caused the 2.5 s. I did not make that copy faster.
+
 ## A cold start that took several views
 
 There were two causes, and one run of that ledger on the disk showed both. View 3 began 0.8 s after the start, and its primary
@@ -51,6 +55,9 @@ finished its replay first.
 |---|---|
 | Excuse a primary while it loads | Not built. One view, but writes wait for that replica, which may be the slowest |
 | **Do not stand while loading** | One view, led by the first replica that could answer anything |
+
+The same run afterwards took one view, which began after 11 s, when the first replay ended. The pause was the same as before
+(13.3 s against 13.7, of which 2 s were the outage).
 
 The price is that a replica which is behind starts to catch up only once there is a view. The first answer after an outage
 still waits for a replay of the log since the last checkpoint, which this does not shorten.
