@@ -9,7 +9,7 @@ use mendlog_vsr::{Office, Reason};
 
 use super::Replica;
 use crate::peers::{Alarms, Gossip};
-use crate::shelf::{Remedies, Remedy};
+use crate::shelf::{Remedies, Remedy, Situation};
 use crate::{FlowStatus, MemoryStatus, Note, Refusal, Role, Status};
 
 impl Replica {
@@ -193,10 +193,10 @@ impl Replica {
 
         let (primary, has_working_books) =
             (cx.quorums.owner(self.node.oath().view), self.has_working_books());
-        let remedy = Remedies::for_divergence(cx, &self.peers, shelf).or_else(|| {
-            self.remedies.for_loss(cx, &self.peers, &self.keeper, &self.mender, primary, has_working_books)
-        });
         let held = self.log.commit().min(self.log.flushed());
+        let situation = Situation { primary, has_working_books, held };
+        let remedy = Remedies::for_divergence(cx, &self.peers, shelf)
+            .or_else(|| self.remedies.for_loss(cx, &self.peers, &self.keeper, &self.mender, situation));
         // Books that still answer most reads are not put away when there is no room to make new ones.
         let has_room = !self.alarms.full || !has_working_books;
         let can_be_done = |remedy: &Remedy| {

@@ -210,6 +210,7 @@ impl Desk {
         self.time = self.time.max(lead.time.latest.unwrap_or(lead.time.earliest)).max(lead.head.time);
         self.weigh_doubt(cx, lead.time);
         self.seek_expiries(cx, lead);
+        self.forget_skipped(cx, lead.applied);
         if !self.is_batch_due(cx, lead) {
             return None;
         }
@@ -270,6 +271,16 @@ impl Desk {
             }
         }
         answers.send(cx);
+    }
+
+    /// Frees the room of batches that will never be reported as applied, because the state was replaced by a
+    /// peer's later checkpoint. If they filled the window, no further batch would be sealed to reveal that.
+    fn forget_skipped(&mut self, cx: &mut Context, applied: Head) {
+        while let Some(flight) = self.flights.pop_front_if(|flight| flight.head.blocks <= applied.blocks) {
+            self.window.on_applied(cx.now, &flight.requests);
+            self.is_saturated = false;
+            self.dismiss(cx, flight.origins.into_iter().zip(flight.requests), None);
+        }
     }
 
     pub fn on_expiries(&mut self, cx: &Context, found: Vec<Transfer>) {

@@ -19,7 +19,7 @@ use mendlog_store::{Address, Damage, Store, Volume, VolumeKind, VolumeName};
 
 pub(crate) use keeper::Keeper;
 pub(crate) use pipeline::{Applied, Need, Progress};
-pub(crate) use remedy::{Remedies, Remedy};
+pub(crate) use remedy::{Remedies, Remedy, Situation};
 pub(crate) use stepper::Stepped;
 
 use crate::context::Context;

@@ -85,6 +85,14 @@ pub(crate) struct Remedies {
     rewrote: Option<(VolumeName, Instant)>,
 }
 
+/// What the choice of a remedy for a lost block depends on, apart from the block.
+pub(crate) struct Situation {
+    pub primary: ReplicaId,
+    pub has_working_books: bool,
+    /// How much of the log is both committed and flushed here. No checkpoint beyond it can be taken yet.
+    pub held: Head,
+}
+
 impl Remedies {
     /// For a backup. A peer that has seen a later view may have committed what is not in this one's log.
     /// `is_ours` says whether a peer's log continues our own log.
@@ -141,8 +149,7 @@ impl Remedies {
         peers: &Peers,
         keeper: &Keeper,
         mender: &Mender,
-        primary: ReplicaId,
-        has_working_books: bool,
+        Situation { primary, has_working_books, held }: Situation,
     ) -> Option<Remedy> {
         let shelf = &keeper.shelf;
         if peers.gossip(cx).any(|(_, gossip)| gossip.alarms.recomputing) {
@@ -161,8 +168,11 @@ impl Remedies {
             self.adopted_for.is_some_and(|(lost, chapters)| lost == block && chapters < shelf.chapters());
         // A peer that gives nothing could go on offering newer checkpoints for ever.
         let donors = peers.gossip(cx).filter(|&(peer, _)| !mender.mute(cx).contains(peer));
-        let newest = donors.filter_map(|(_, gossip)| gossip.checkpoints[0]).max_by_key(|it| it.head.blocks);
-        let newer = newest.filter(|&newest| chapters_in(Some(newest)) > shelf.chapters());
+        let offers = donors.filter_map(|(_, gossip)| gossip.checkpoints[0]);
+        // Prefer one that can be taken now. The commit point may not move again until this replica counts.
+        let newer = offers
+            .filter(|&offer| chapters_in(Some(offer)) > shelf.chapters())
+            .max_by_key(|offer| (offer.head.blocks <= held.blocks, offer.head.blocks));
         let is_permanent = matches!(name.kind, VolumeKind::Chapter | VolumeKind::Roster);
         if let Some(newer) = newer.filter(|_| !is_permanent && !tried) {
             self.adopted_for = Some((block, shelf.chapters()));
