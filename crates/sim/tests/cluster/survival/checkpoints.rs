@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use mendlog_base::Position;
 use mendlog_base::ReplicaId;
+use mendlog_ledger::Operation;
 use mendlog_replica::{Call, Lane, Note};
 use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, transfer};
 use mendlog_store::record::{self, Change};
@@ -97,6 +98,50 @@ fn case_11_a_checkpoint_that_is_replaced_while_it_is_being_fetched_is_given_up_f
     outrun(cluster.lose(Messages::of("give")).begin_rebuild(F).pause([F]), wanted);
 
     cluster.heal().resume([F]).assert_mends().assert_holds(x);
+}
+
+#[test]
+fn a_replica_takes_a_checkpoint_that_it_has_the_log_for_when_the_newest_is_beyond_its_commit_point() {
+    let mut setup = Setup::of(6).tiny();
+    setup.tuning.window_blocks = 4096;
+    let mut cluster = Cluster::led_by(A, setup);
+    let file = newest(cluster.pass_blocks(9).assert_converges().settle(), F, VolumeKind::Snapshot);
+    outrun(cluster.crash([F]).damage_block([F], (file, 0), Harm::Zero), file);
+    cluster.lose(Messages::of("give").to([F])).lose(Messages::of("gossip").to([F]));
+    cluster.start([F]).run_for(millis(300));
+
+    // B and F hear no more of the log, so only B offers a checkpoint that F's log reaches.
+    for kind in ["lead", "prepare", "pulled"] {
+        cluster.lose(Messages::of(kind).to([B, F]));
+    }
+    let reachable = cluster.pass_blocks(10).settle().status(B).checkpoint;
+    assert!(cluster.status(A).checkpoint > cluster.status(F).commit);
+
+    cluster.lift("give").lift("gossip").run_for(millis(600));
+    assert!(cluster.notes(F).any(|note| *note == Note::Adopting(reachable)));
+    cluster.heal().assert_mends();
+}
+
+#[test]
+fn a_primary_whose_full_window_is_skipped_by_a_peers_checkpoint_seals_again() {
+    let mut setup = Setup::of(6).tiny();
+    setup.tuning.window_blocks = 4096;
+    setup.tuning.min_window_transfers = 2;
+    let mut cluster = Cluster::led_by(A, setup);
+    let file = newest(cluster.pass_blocks(9).assert_converges().settle(), A, VolumeKind::Snapshot);
+    let view = cluster.status(A).view;
+    // With no backup that is willing to lead, the primary stays while it reloads its state.
+    [B, C, D, E, F].into_iter().for_each(|backup| cluster.world.retire(ReplicaId(backup)));
+
+    // One request fills the window. The backups apply it and make a checkpoint, but the primary does not.
+    let request = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); 256]);
+    cluster.stall([A], Lane::Apply).call(A, Call::Write(request));
+    cluster.run_for(millis(50)).damage_block(ALL, (file, 0), Harm::Zero).call(A, Call::Scrub);
+    cluster.run_until_noted(A, "takes a checkpoint", |note| matches!(note, Note::Adopting(_)));
+
+    let ticket = cluster.unstall([A], Lane::Apply).submit(B, transfer(1, 2, 1));
+    assert!(cluster.response(ticket).is_ok());
+    assert_eq!(cluster.status(A).view, view);
 }
 
 /// The others go on without F, until none of them has this file.
