@@ -77,3 +77,7 @@ since their hardware is slower than any real machine; they allow three full requ
 
 A follower that asks for 40 entries in each call failed the random runs' closing deadline in 3 seeds of 64,000. All three were advancing steadily, at one
 linearizable read for each call, through 38,000 to 132,000 entries. The test was wrong. Such a follower now gets more time while its calls keep being filled.
+
+**A deadlock of my own making.** In 300,000 seeds, one primary stopped sealing for good. It had replaced its state with a peer's checkpoint, which skipped the
+batches that filled its window, and their room was only freed when a later batch was applied. The window now frees whatever lies behind the applied position.
+The same run found an older one: a replica that had lost a derived block waited for the newest checkpoint, which its log could not reach until it counted.

@@ -140,7 +140,8 @@ attacks! {
         attacker.http2(30, 200, NoWindow, |id| call(id, GET_ACCOUNTS, JSON, request.as_bytes())).await
     }
 
-    bank stalled_connections ["memory_overdraft", "memory_reclaimed"] |attacker| {
+    /// Whether the quota refuses its calls or its answers overdraw the quota first depends on timing.
+    bank stalled_connections ["memory_overdraft", "memory_reclaimed", "memory_quota"] |attacker| {
         let requests = reflection_request().repeat(100);
         attacker.http2(60, 256, Stalled, |id| [head(id, REFLECTION, GRPC, &[]), data(id, &requests)].concat()).await
     }
