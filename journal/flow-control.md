@@ -76,7 +76,8 @@ a mix with single transfers takes more bytes than full requests do, so rates are
 since their hardware is slower than any real machine; they allow three full requests' time.
 
 A follower that asks for 40 entries in each call failed the random runs' closing deadline in 3 seeds of 64,000. All three were advancing steadily, at one
-linearizable read for each call, through 38,000 to 132,000 entries. The test was wrong. Such a follower now gets more time while its calls keep being filled.
+linearizable read for each call, through 38,000 to 132,000 entries. The test was wrong. My first replacement waited for as long as such a follower made any fair progress, which the independent check found too lax.
+It now has a fixed deadline, longer by the round trips and reads that its calls need on that hardware.
 
 **A deadlock of my own making.** In 300,000 seeds, one primary stopped sealing for good. It had replaced its state with a peer's checkpoint, which skipped the
 batches that filled its window, and their room was only freed when a later batch was applied. The window now frees whatever lies behind the applied position.

@@ -14,13 +14,10 @@ use mendlog_replica::{Call, Reply, Ticket};
 
 use super::Cluster;
 use crate::check::{Promise, ensure};
-use crate::{Dice, Mark, World, millis};
+use crate::{Dice, Mark, Setup, World, millis};
 
 /// How long to leave a replica alone after it has refused a call.
 const RETRY_PAUSE: Duration = millis(200);
-/// A follower that limits its own calls is still making good progress if it fills this many in the time that any
-/// other follower has to catch up altogether.
-const LEAST_FULL_CALLS: usize = 100;
 
 /// How a simulated consumer behaves.
 #[derive(Clone, Copy, Debug)]
@@ -55,8 +52,6 @@ struct Follower {
     replica: ReplicaId,
     cursor: Cursor,
     through: Position,
-    /// The entries that it has got since its progress was last judged.
-    received: usize,
     was_in_tail: bool,
     /// When it last asked for a page of history.
     asked_at: Duration,
@@ -152,7 +147,6 @@ impl Follower {
 
     fn receive(&mut self, world: &mut World, page: Page, dice: &mut Dice) {
         self.through = page.through;
-        self.received += page.entries.len();
         world.history.receive_page(self.number, page);
         let pause = if self.cursor.is_caught_up() { dice.about(self.spec.pause) } else { millis(1) };
         self.next = Next::Time(world.now() + pause);
@@ -160,6 +154,16 @@ impl Follower {
         if self.cursor.is_finished() || dice.one_in(20) {
             self.reconnect(world, dice);
         }
+    }
+
+    /// The extra time that it needs to reach `end`, if it asks for only a few entries in each call. A call is up
+    /// to two linearizable reads of two round trips each, and a few reads of the disk for each entry.
+    fn time_for_calls(&self, setup: &Setup, end: Position) -> Duration {
+        let Some(limit) = self.spec.limit else { return Duration::ZERO };
+        let calls = end.0.saturating_sub(self.through.0).div_ceil(limit as u64);
+        let each =
+            (setup.longest_latency() + setup.tuning.linger) * 8 + setup.disk_latency * 2 * limit as u32;
+        each * calls as u32
     }
 
     fn reconnect(&mut self, world: &World, dice: &mut Dice) {
@@ -178,7 +182,6 @@ impl Cluster {
             replica: ReplicaId(spec.replica),
             cursor: Cursor::new(spec.feed, Position(0), spec.limit, true),
             through: Position(0),
-            received: 0,
             was_in_tail: false,
             asked_at: Duration::ZERO,
             next: Next::Time(self.world.now()),
@@ -195,24 +198,18 @@ impl Cluster {
 
     /// Waits until every follower has read all that any client has seen, and then stops them. What they got is
     /// checked with the rest of the history.
-    ///
-    /// Each call is a linearizable read, so a follower that asks for a few entries at a time is bound by round
-    /// trips, whatever the replicas do. Only such a follower gets more time, and only while its calls are filled.
     #[track_caller]
     pub fn assert_followers_catch_up(&mut self) -> &mut Self {
         let end = self.world.history.seen();
-        let have =
-            |cluster: &Self| cluster.followers.followers.iter().all(|follower| follower.through >= end);
-        loop {
-            self.followers.followers.iter_mut().for_each(|follower| follower.received = 0);
-            if self.wait(Self::RECOVERY * 2, millis(100), have) {
-                break;
-            }
-            let is_progressing = |follower: &Follower| {
-                follower.spec.limit.is_some_and(|limit| follower.received >= limit * LEAST_FULL_CALLS)
-            };
-            let may_go_on = self.followers.followers.iter().all(|it| it.through >= end || is_progressing(it));
-            ensure!(may_go_on, Promise::Live, "a follower never reached position {end}\n{}", self.describe());
+        let began = self.world.now();
+        let deadline =
+            |follower: &Follower| Self::RECOVERY * 2 + follower.time_for_calls(&self.world.setup, end);
+        let mut deadlines: Vec<_> = self.followers.followers.iter().map(deadline).zip(0..).collect();
+        deadlines.sort_unstable();
+        for (deadline, nth) in deadlines {
+            let has = |cluster: &Self| cluster.followers.followers[nth].through >= end;
+            let caught_up = self.wait((began + deadline).saturating_sub(self.world.now()), millis(100), has);
+            ensure!(caught_up, Promise::Live, "a follower never reached position {end}\n{}", self.describe());
         }
         self.followers.followers.clear();
         self
