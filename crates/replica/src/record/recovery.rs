@@ -142,6 +142,10 @@ fn without_another_foundings_record(disk: &dyn Disk, reading: &Reading) -> io::R
         return Ok(None);
     }
     let rest = record::read_without(disk, owner.directory);
+    // Slots that could not be read at first may be the owner's, and the second reading has now discarded them.
+    if let Some(cause) = first_error(reading).filter(|_| rest.unreadable.len() < reading.unreadable.len()) {
+        return Err(io::Error::other(format!("it is not clear whose directory this is, as {cause}")));
+    }
     let has_rival = rest.owned_slots > 1 && ledger(&rest).is_some_and(|it| logged.contains(&it));
     Ok((has_rival || reading.owned_slots == 1).then_some(rest))
 }
