@@ -186,6 +186,20 @@ fn a_stray_sector_from_an_earlier_founding_is_not_believed_when_the_record_is_de
     cluster.start([E]).assert_mends().assert_holds(x);
 }
 
+#[test]
+fn a_record_is_not_taken_for_a_stray_because_most_of_its_slots_failed_to_read_at_first() {
+    let mut cluster = six();
+    let earlier = cluster.rehearsal(30).remove(usize::from(E)).medium;
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.settle().crash([E]);
+    cluster
+        .tamper([E], |drive| drive.medium.roll_back(&earlier, |file| matches!(file, FileName::Segment(_))));
+
+    // Each slot is read twice, so only the last of the six is seen.
+    cluster.outage([E], Some(Outage::Reads { files: Files::Record, failures: 10, spared: u64::MAX }));
+    cluster.start([E]).assert_mends().assert_holds(x);
+}
+
 /// Each file of one or two replicas comes from any of several times, or is missing. Any but the record may be a
 /// peer's, or from an earlier founding. Some of the others restart too.
 fn mix_files_at_random(seed: u64) {
