@@ -155,11 +155,12 @@ impl Medium {
     pub(crate) fn flush(&mut self, name: FileName) {
         let Some(file) = self.files.get_mut(&name) else { return };
         let written = std::mem::take(&mut file.earlier);
-        file.in_flight.clear();
+        let in_flight = std::mem::take(&mut file.in_flight);
         if matches!(name, FileName::Segment(_)) {
             self.settled.extend(written.keys().map(|index| file.slots[index].intended.clone()));
         }
-        if let (FileName::Record, Some(index)) = (name, written.keys().next()) {
+        // Not a slot whose write a failed flush has abandoned, which may hold an older record again.
+        if let (FileName::Record, Some(index)) = (name, in_flight.first()) {
             self.flushed_record = Some(file.slots[index].intended.clone());
         }
         file.durable_length = file.length;

@@ -195,8 +195,12 @@ fn a_record_is_not_taken_for_a_stray_because_most_of_its_slots_failed_to_read_at
     cluster
         .tamper([E], |drive| drive.medium.roll_back(&earlier, |file| matches!(file, FileName::Segment(_))));
 
-    // Each slot is read twice, so only the last of the six is seen.
-    cluster.outage([E], Some(Outage::Reads { files: Files::Record, failures: 10, spared: u64::MAX }));
+    let peer = cluster.snapshot(D).medium;
+    cluster.damage_block([E], SLOTS[4], Harm::Zero);
+    cluster.tamper([E], |drive| copy_sectors(&peer, &mut drive.medium, SLOTS[4], 1));
+
+    // Each slot is read twice, so at first only the spares are seen: a peer's sector, and one slot of E's own.
+    cluster.outage([E], Some(Outage::Reads { files: Files::Record, failures: 8, spared: u64::MAX }));
     cluster.start([E]).assert_mends().assert_holds(x);
 }
 
