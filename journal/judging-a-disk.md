@@ -74,3 +74,9 @@ the right ones and a higher sequence number. A random ID for each directory cove
   and the replica is empty with no other fault.
 - Checking whether a repair was needed by the store's usual verified read made a long repair on slow disks miss its
   time, since that reads each bad block twice. One plain read and a comparison are enough.
+
+## A record that looked like a stray
+
+One seed in 300,000 would not start on its own disk. Reads of four slots failed, so the record had a single slot in sight, and the first blocks
+of its log were another founding's. The start took the record for a stray and read the slots again without it. Those reads succeeded, so nothing
+showed that it had discarded its own intact copies. A start now waits and tries again if the second reading can read more than the first.

@@ -167,12 +167,10 @@ async fn headers_that_are_let_through_slowly_still_fill_the_banks_quota() {
 }
 
 #[tokio::test]
-async fn stalled_connections_end_in_a_disconnection_or_in_lasting_refusals() {
+async fn stalled_connections_end_in_a_disconnection() {
     let is_settled = |page: &str| {
         let refusals = samples(page, "refusals_total", "2");
-        let is_disconnected =
-            ["memory_overdraft", "memory_reclaimed"].iter().any(|it| refusals.contains_key(*it));
-        is_disconnected || refusals.get("memory_quota").is_some_and(|&count| count >= 5_000.0)
+        ["memory_overdraft", "memory_reclaimed"].iter().any(|reason| refusals.contains_key(*reason))
     };
     assert_stays_small(&catalog::stalled_connections::ATTACK, is_settled).await;
 }
