@@ -278,3 +278,9 @@ Three fixes were considered:
 - **Let a peer that never had the block search for it by hash,** and send the result to the replica that lost it. This reuses the repair rounds, splicing included, and writes nothing on the peer's disk. It was chosen.
 
 The test is `peers_that_never_had_a_lost_entry_fetch_it_for_a_primary_that_cannot_reach_its_last_copy`.
+
+## A false alarm from the durability checker
+
+One seed in 300,000 reported a commit that only three flushed records covered. The fourth replica had flushed such a record before it was
+confirmed. A later flush failed and dropped a write, and the simulated disk then reported that slot's old contents as the last flushed record.
+The disk now reports only slots that were written since the last flush or failure. That change has no regression test of its own.
