@@ -17,7 +17,7 @@ build:
 # The quickest first.
 test: fmt patches proto alerts clippy rust python console
 
-# PAR's evaluation in full, and proof that the tests can fail. docs/evaluation.md tells of both.
+# PAR's evaluation in full, and proof that the tests can fail. docs/design/testing.md tells of both.
 evaluation:
 	cargo run --release --locked --package mendlog-sim --example evaluation
 

@@ -1,7 +1,7 @@
 # The journal
 
 A file for each decision: the problem, the options that were tried, their numbers, and the wrong guesses. Each tells
-how things stood when it was written; [docs/](../docs/architecture.md) tells how they are. Most figures are from a
+how things stood when it was written; [docs/](../docs/design/architecture.md) tells how they are. Most figures are from a
 machine that was shared with other work, so compare them within a table only.
 
 | Replication, and testing it | |

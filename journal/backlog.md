@@ -1,6 +1,6 @@
 # A backlog that outlived its storm
 
-**The problem.** Under [random faults on separate machines](../docs/promises.md), three runs of `bench` (900 clients, 120,000 single transfers a second, a deadline of 40 s)
+**The problem.** Under [random faults on separate machines](../docs/guarantees.md), three runs of `bench` (900 clients, 120,000 single transfers a second, a deadline of 40 s)
 shed 1%, 5% and 11%. Two had 1.1 million transfers fail between them, and waited up to 161 s. Yet no pause was as long as 7 s, and in the check before nothing had been shed.
 
 ## What the timelines showed

@@ -21,7 +21,7 @@ follows, so a slow door is no slower than before.
 | Only the primary counts (until 1911550) | 26.1 | 36.4 | 34.3 | 2.65 |
 | **Backups count too** | 16.4 | 22.5 | 31.2 | 2.99 |
 
-Three whole runs of the last code had a worst p99 of 30, 46 and 36 ms, each for the sake of two bad seconds ([performance.md](../docs/performance.md#the-other-targets)).
+Three whole runs of the last code had a worst p99 of 30, 46 and 36 ms, each for the sake of two bad seconds ([performance.md](../results/2027-01-01-one-machine.md#the-other-targets)).
 
 Later runs gave 34, 48 and 26, and their ordinary seconds are 17 to 23. What bounds the figure is the one second in which the audit, whose process also makes the delays, collects its garbage.
 
@@ -31,7 +31,7 @@ The danger is to reads, since a client may now know of an entry before the prima
 primary had sent. That would stop reads whenever a batch is stranded, as on full disks. So a backup counts no further than the primary has acked
 *to it*, and a read waits only for that. It was still not enough: a second reader found that full disks across sites could strand even that
 ([review.md](review.md)). None of this has been through the model that the plain rules were checked on. It rests on the argument in
-[protocol.md](../docs/protocol.md), on that reading, and on the simulator, which checks every commit that any replica believes in.
+[protocol.md](../docs/design/protocol.md), on that reading, and on the simulator, which checks every commit that any replica believes in.
 
 ## The fail-over
 

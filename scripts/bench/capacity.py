@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What a replica costs in memory, disk and time, at size. docs/capacity.md has the figures."""
+"""What a replica costs in memory, disk and time, at size. docs/sizing.md has the figures."""
 
 import mmap
 import os

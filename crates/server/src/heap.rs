@@ -3,7 +3,7 @@
 //! glibc keeps a heap for each thread, and each stays as large as it has ever been. Jobs move among some
 //! forty threads, so that came to a fifth of a busy replica's memory. But trimming locks each heap in turn, for some
 //! 50 ms in all, and what is trimmed must be faulted in again. So a replica that has room is left alone, and one
-//! that is near what `docs/capacity.md` allows it is trimmed often.
+//! that is near what `docs/sizing.md` allows it is trimmed often.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Runs every case of PAR's evaluation, and prints the table in `docs/evaluation.md`.
+//! Runs every case of PAR's evaluation, and prints the table in `docs/design/testing.md`.
 
 use std::process::ExitCode;
 

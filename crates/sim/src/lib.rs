@@ -7,7 +7,7 @@
 //! - [`simulate`] draws a story from a seed, with clients, a mix of faults and sizes of its own;
 //! - [`flow`] offers heavy loads to drawn hardware, and judges the rates and waits.
 //!
-//! `docs/simulator.md` says what is injected, what is checked, and what is beyond its reach.
+//! `docs/design/simulator.md` says what is injected, what is checked, and what is beyond its reach.
 
 mod check;
 mod cluster;

@@ -6,7 +6,7 @@
 //! it, so a read gives either the right bytes or a [`Damage`] that says exactly what to fetch. What
 //! one replica knows about itself is in its [`record`].
 //!
-//! All calls block. The replica makes them from jobs, or asks for a [`DurableWrite`]. `docs/format.md` has
+//! All calls block. The replica makes them from jobs, or asks for a [`DurableWrite`]. `docs/design/format.md` has
 //! the bytes.
 
 mod address;

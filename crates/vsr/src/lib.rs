@@ -4,7 +4,7 @@
 //! be answered. It knows neither money nor files: a log is only a [`Head`](mendlog_base::Head) to it.
 //! Its owner moves the blocks, tells it how things stand in a [`Local`], and carries out its [`Effect`]s.
 //!
-//! The rules are numbered as in `docs/protocol.md`, and each is in one place:
+//! The rules are numbered as in `docs/design/protocol.md`, and each is in one place:
 //!
 //! | Rule | | Where |
 //! |---|---|---|

@@ -5,7 +5,7 @@
 //! as a [`Run`]. A run keeps under two bytes a key in memory: a filter that turns away nearly every key
 //! that it lacks, and fences that name the one leaf where any other would be. Runs are merged on a
 //! [`schedule`] that depends only on the number of chapters, so that there are few to ask and every
-//! replica has the same ones. `docs/format.md` has the bytes, and `journal/id-index.md` the reasons.
+//! replica has the same ones. `docs/design/format.md` has the bytes, and `journal/id-index.md` the reasons.
 
 mod build;
 mod filter;

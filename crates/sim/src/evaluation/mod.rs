@@ -2,7 +2,7 @@
 //!
 //! Each case stops a cluster, damages its disks, starts it again and offers it a payment. It is right if
 //! the cluster recovers whenever every committed entry has a copy left, and refuses otherwise. The
-//! checkers watch throughout, and a case that goes wrong panics. `docs/evaluation.md` has the results.
+//! checkers watch throughout, and a case that goes wrong panics. `docs/design/testing.md` has the results.
 
 mod cases;
 

@@ -21,7 +21,7 @@ mod stalls;
 mod starts;
 mod survival;
 
-/// The six replicas, as `docs/protocol.md` names them.
+/// The six replicas, as `docs/design/protocol.md` names them.
 mod cast {
     use mendlog_sim::{Cluster, Setup};
 

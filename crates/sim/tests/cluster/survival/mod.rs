@@ -1,4 +1,4 @@
-//! What a cluster must survive beyond the rules' own stories, numbered as in `docs/protocol.md`.
+//! What a cluster must survive beyond the rules' own stories, numbered as in `docs/design/protocol.md`.
 
 mod checkpoints;
 mod clients;
