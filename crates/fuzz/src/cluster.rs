@@ -118,7 +118,12 @@ impl World {
     }
 
     fn start(&mut self, me: ReplicaId) {
-        let config = Config { cluster: self.setup.cluster(), me, tuning: self.setup.tuning.clone() };
+        let config = Config {
+            cluster: self.setup.cluster(),
+            me,
+            tuning: self.setup.tuning.clone(),
+            archive: Default::default(),
+        };
         let (now, machine) = (self.clock(), &mut self.machines[me.index()]);
         self.counter += 1;
         machine.jobs.clear();

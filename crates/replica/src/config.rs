@@ -1,8 +1,10 @@
 //! Who a replica is, and the waits and bounds that it works within.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_archive::Bucket;
 use mendlog_base::ReplicaId;
 use mendlog_store::{ClusterId, Geometry};
 
@@ -27,6 +29,27 @@ pub struct Config {
     pub cluster: Cluster,
     pub me: ReplicaId,
     pub tuning: Tuning,
+    pub archive: ArchiveConfig,
+}
+
+/// Where the ledger is archived. By default it is not, and no history is ever deleted.
+#[derive(Clone, Debug)]
+pub struct ArchiveConfig {
+    /// At most [`MAX_BUCKETS`](Self::MAX_BUCKETS). All replicas should be given the same ones, in any order.
+    pub buckets: Vec<Arc<dyn Bucket>>,
+    /// How long archived history also stays on this replica's disk, unless room is short.
+    pub keep: Duration,
+}
+
+impl ArchiveConfig {
+    /// Two independent buckets let each be repaired from the other.
+    pub const MAX_BUCKETS: usize = 2;
+}
+
+impl Default for ArchiveConfig {
+    fn default() -> Self {
+        Self { buckets: Vec::new(), keep: Duration::MAX }
+    }
 }
 
 /// No promise depends on these, except on `steadiness` being true, and replicas need not agree on them.

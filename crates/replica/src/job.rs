@@ -34,6 +34,8 @@ pub enum Lane {
     Read,
     /// Chores, scrubbing and catch-up. Up to 12 or so at a time.
     Background,
+    /// Calls to the archive's buckets. Up to 20 at a time. They may hang for as long as a bucket's timeout.
+    Archive,
 }
 
 pub struct Job {

@@ -20,6 +20,7 @@
 //! a failed job needs no path of its own: the need is still there at the next poll.
 
 mod api;
+mod archive;
 mod budget;
 mod clocks;
 mod config;
@@ -46,7 +47,8 @@ mod throttle;
 pub use api::{
     Call, Effect, Note, Now, Overload, Refusal, Reply, ScrubReport, StopReason, Ticket, Unavailability,
 };
-pub use config::{Cluster, Config, Tuning};
+pub use archive::{ArchiveStatus, BucketCounters, BucketHealth, BucketStatus};
+pub use config::{ArchiveConfig, Cluster, Config, Tuning};
 pub use founding::Founding;
 pub use histogram::DurationHistogram;
 pub use job::{Done, Job, Lane, Write};

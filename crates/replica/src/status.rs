@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Position, ReplicaId, ReplicaSet, View};
 use mendlog_books::HoldCounts;
 
-use crate::{DurationHistogram, Founding, ReasonCounts, StopReason};
+use crate::{ArchiveStatus, DurationHistogram, Founding, ReasonCounts, StopReason};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Role {
@@ -44,6 +44,8 @@ pub struct Status {
     pub counters: Counters,
     pub flow: FlowStatus,
     pub memory: MemoryStatus,
+    /// `None` if no archive is configured.
+    pub archive: Option<ArchiveStatus>,
     /// `None` until the clocks of a majority are known.
     pub clock: Option<ClockBounds>,
     /// Every peer that has answered this replica's gossip.

@@ -19,6 +19,10 @@ pub struct Setup {
     pub replicas: u8,
     pub geometry: Geometry,
     pub tuning: Tuning,
+    /// How many buckets the archive has: 0, 1 or 2.
+    pub buckets: u8,
+    /// How long replicas keep archived history on their own disks.
+    pub keep: Duration,
     /// The mean time that a message takes, one way.
     pub network_latency: Duration,
     /// What a message takes on top of that to reach the next site, or zero if there is only one site.
@@ -44,6 +48,8 @@ impl Setup {
             replicas,
             geometry: Geometry::default(),
             tuning: Tuning { cache_blocks: 0, ..Tuning::default() },
+            buckets: 0,
+            keep: Duration::MAX,
             network_latency: micros(200),
             site_latency: Duration::ZERO,
             disk_latency: micros(200),
@@ -108,6 +114,8 @@ impl Setup {
             replicas,
             geometry,
             tuning,
+            buckets: 0,
+            keep: Duration::MAX,
             network_latency: dice.span(micros(30), millis(6)),
             site_latency: Duration::ZERO,
             disk_latency: dice.span(micros(30), millis(2)),

@@ -198,6 +198,9 @@ pub enum Flaw {
     Foreign,
     #[error("an older block is in its place")]
     Stale,
+    /// Only a [read-through](crate::Store::read_through) store reports this. It is an outage, and not a loss.
+    #[error("it is not on this disk, and the archive cannot be reached")]
+    Unreachable,
 }
 
 /// A block that was needed and is not intact here. Mend it, and try again.

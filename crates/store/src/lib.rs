@@ -35,5 +35,5 @@ pub use geometry::{ClusterId, Geometry, LedgerId};
 pub use lineage::Lineage;
 pub use memory::MemoryDisk;
 pub use splice::{find_entry, splice};
-pub use store::Store;
+pub use store::{BlockSource, Store};
 pub use volume::{Volume, VolumeWriter};

@@ -19,12 +19,21 @@ const PARALLEL_READS: usize = 8;
 /// Volumes' leaves get one part in so many of the cache, and their directories as much. The log gets the rest.
 const CACHE_PARTS: usize = 6;
 
+/// Somewhere other than the local disk that blocks can be read from, such as the archive.
+pub trait BlockSource: Send + Sync {
+    /// Returns, for each name, the block with exactly that address and hash. [`Flaw::Unreachable`] means that the
+    /// source did not answer, and any other flaw that it has no intact copy.
+    fn fetch(&self, names: &[BlockRef]) -> Vec<Result<Block, Flaw>>;
+}
+
 /// A handle on one replica's blocks. Clones share the disk and the cache.
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 
 struct Shared {
     disk: Arc<dyn Disk>,
+    /// Asked for the blocks that the disk does not have intact.
+    fallback: Option<Arc<dyn BlockSource>>,
     ledger: LedgerId,
     geometry: Geometry,
     /// Each kind of block has its own cache. The log streams through in seconds, and leaves faster still under a
@@ -40,9 +49,27 @@ struct Shared {
 
 impl Store {
     pub fn new(disk: Arc<dyn Disk>, ledger: LedgerId, geometry: Geometry, cache_blocks: usize) -> Self {
+        Self::with_fallback(disk, None, ledger, geometry, cache_blocks)
+    }
+
+    /// A store on the same disk, with caches of its own, that asks `source` for any named block that the disk does
+    /// not have intact. It does not write such blocks back. Its reads may wait for the network, so nothing that a
+    /// payment waits for may use it.
+    pub fn read_through(&self, source: Arc<dyn BlockSource>, cache_blocks: usize) -> Self {
+        Self::with_fallback(self.0.disk.clone(), Some(source), self.0.ledger, self.0.geometry, cache_blocks)
+    }
+
+    fn with_fallback(
+        disk: Arc<dyn Disk>,
+        fallback: Option<Arc<dyn BlockSource>>,
+        ledger: LedgerId,
+        geometry: Geometry,
+        cache_blocks: usize,
+    ) -> Self {
         let part = cache_blocks / CACHE_PARTS;
         Self(Arc::new(Shared {
             disk,
+            fallback,
             ledger,
             geometry,
             log: Cache::new(cache_blocks - 2 * part),
@@ -186,7 +213,13 @@ impl Store {
                 right.map_err(|flaw| Damage { block: name, flaw })
             }));
         }
-        results
+        match &self.0.fallback {
+            Some(source) => fill_gaps(names, results.into_iter().map(Result::ok).collect(), |missing| {
+                let fetched = source.fetch(missing).into_iter().zip(missing);
+                fetched.map(|(found, &block)| found.map_err(|flaw| Damage { block, flaw })).collect()
+            }),
+            None => results,
+        }
     }
 
     /// [`check`](Self::check), for blocks that a killed process may have written and never flushed.

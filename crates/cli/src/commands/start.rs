@@ -103,7 +103,7 @@ impl Args {
                 .exit(Exit::Usage));
         }
         Ok(Options {
-            config: Config { cluster, me, tuning: self.tuning.tuning() },
+            config: Config { cluster, me, tuning: self.tuning.tuning(), archive: Default::default() },
             data: self.member.data.clone(),
             peers: self.peers.clone(),
             peer_listen,

@@ -44,6 +44,7 @@ impl Replica {
                 id_index: shelf.books().map_or(0, |books| books.index_bytes()),
                 block_caches: self.cx.store.cached_bytes(),
             },
+            archive: None,
             clock: self.clocks.bounds(&self.cx, self.peers.in_touch(&self.cx), self.log.head().time),
             peer_clocks: self.clocks.peer_statuses(),
             peers: self.peers.statuses(&self.cx),

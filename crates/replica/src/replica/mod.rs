@@ -100,7 +100,7 @@ impl Replica {
 
     /// Makes a replica that starts from what was found on its disk.
     fn boot(config: Config, disk: Arc<dyn Disk>, found: Recovered, seed: u64, now: Now) -> Self {
-        let Config { cluster, me, tuning } = config;
+        let Config { cluster, me, tuning, archive: _ } = config;
         let Recovered { has_record, state, reading, debris_end, logged, .. } = found;
         let membership = state.terms.membership;
         let store = Store::new(disk, membership.ledger(), cluster.geometry, tuning.cache_blocks);

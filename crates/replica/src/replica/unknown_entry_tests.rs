@@ -49,7 +49,8 @@ fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
     let (new_mark, new_operation, new_control, new_limit) = ([3, 0], [2, 7], [2, 6, 1], [2, 6, 0, 99, 0, 0]);
     for unknown in [&new_mark[..], &new_operation, &new_control, &new_limit] {
         let cluster = Cluster { name: "test".into(), replicas: 1, geometry: Geometry::default() };
-        let config = Config { cluster, me: ReplicaId(0), tuning: Tuning::default() };
+        let config =
+            Config { cluster, me: ReplicaId(0), tuning: Tuning::default(), archive: Default::default() };
         let disk = Arc::new(MemoryDisk::default());
         crate::format(&*disk, &config.cluster, config.me, 1).unwrap();
         let mut replica = open(&disk, &config, 1);

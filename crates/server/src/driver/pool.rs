@@ -17,13 +17,14 @@ use crate::monitor::{QueueMeter, QueueName, Queues};
 use crate::threads::Urgency;
 
 /// Each lane, and the `queue` label of its waiting jobs.
-const LANES: [(Lane, &str); 6] = [
+const LANES: [(Lane, &str); 7] = [
     (Lane::Log, "log_jobs"),
     (Lane::Record, "record_jobs"),
     (Lane::Apply, "apply_jobs"),
     (Lane::Resolve, "resolve_jobs"),
     (Lane::Read, "read_jobs"),
     (Lane::Background, "background_jobs"),
+    (Lane::Archive, "archive_jobs"),
 ];
 
 fn width(lane: Lane) -> usize {
@@ -32,6 +33,7 @@ fn width(lane: Lane) -> usize {
         Lane::Resolve => 8,
         Lane::Read => 30,
         Lane::Background => 12,
+        Lane::Archive => 20,
     }
 }
 
@@ -39,7 +41,7 @@ fn urgency(lane: Lane) -> Urgency {
     match lane {
         Lane::Log | Lane::Record | Lane::Apply => Urgency::Commit,
         Lane::Resolve | Lane::Read => Urgency::Live,
-        Lane::Background => Urgency::Background,
+        Lane::Background | Lane::Archive => Urgency::Background,
     }
 }
 

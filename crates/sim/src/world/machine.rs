@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet, Timestamp};
-use mendlog_replica::{Config, Job, Lane, Now, Refusal, Replica, Status, Ticket, Unavailability};
+use mendlog_replica::{
+    ArchiveConfig, Config, Job, Lane, Now, Refusal, Replica, Status, Ticket, Unavailability,
+};
 use parking_lot::MutexGuard;
 
 use super::disk::{Drive, SimulatedDisk};
@@ -189,7 +191,9 @@ impl World {
             return;
         }
         self.tell(format_args!("r{me} starts"));
-        let config = Config { cluster: self.setup.cluster(), me, tuning: self.setup.tuning.clone() };
+        let buckets = self.buckets.iter().map(|bucket| bucket.link(me)).collect();
+        let archive = ArchiveConfig { buckets, keep: self.setup.keep };
+        let config = Config { cluster: self.setup.cluster(), me, tuning: self.setup.tuning.clone(), archive };
         let (seed, origin) = (self.dice.any(), Instant(self.dice.scale(0..=1 << 50)));
         let machine = &mut self.machines[me.index()];
         let now = Now { instant: origin, wall: machine.clock.wall(self.now) };

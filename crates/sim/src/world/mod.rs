@@ -5,6 +5,7 @@
 //! all at once at a drawn moment, and its result arrives after as long as its calls to the disk would
 //! have taken. The world has no will of its own: a script or the random runs decide what goes wrong.
 
+mod bucket;
 mod disk;
 mod machine;
 mod medium;
@@ -15,8 +16,10 @@ mod story;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::fmt::Arguments;
+use std::sync::Arc;
 use std::time::Duration;
 
+pub use bucket::{BucketLie, Service, SimulatedBucket};
 pub use disk::{Drive, Files, Lie, SimulatedDisk};
 pub use machine::{Clock, Condition, Ending, Image, Machine};
 pub use medium::{Medium, SECTOR_SIZE, Spot, is_record};
@@ -74,6 +77,8 @@ pub struct World {
     pub setup: Setup,
     pub machines: Vec<Machine>,
     pub network: Network,
+    /// The archive's buckets. A replica is configured with those that are here when it starts.
+    pub buckets: Vec<Arc<SimulatedBucket>>,
     pub dice: Dice,
     pub tally: Tally,
     pub truth: Truth,
@@ -111,6 +116,9 @@ impl World {
         Self {
             machines,
             network: Network::default(),
+            buckets: (0..setup.buckets)
+                .map(|number| Arc::new(SimulatedBucket::new(number, setup.seed)))
+                .collect(),
             dice,
             tally: Tally::default(),
             truth: Truth::new(&setup),
@@ -433,7 +441,9 @@ impl World {
         if name == "recover" {
             machine.limit_ruin();
         }
+        take_bucket_time(&self.buckets);
         let done = Box::new(job.run());
+        let bucket_time = take_bucket_time(&self.buckets);
 
         let mut drive = machine.disk.drive();
         let (calls, blocks) = drive.take_work();
@@ -449,7 +459,7 @@ impl World {
             self.inject(Fault::CrashMidWrite, format_args!("r{me}, in {name}"));
             return self.end(me, doom);
         }
-        let delay = stall + self.dice.about(work + micros(10));
+        let delay = stall + bucket_time + self.dice.about(work + micros(10));
         self.schedule(delay, me, Event::Input(Input::Done { boot, lane, done }));
     }
 
@@ -463,4 +473,9 @@ impl World {
         drop(drive);
         struck.into_iter().for_each(|(fault, file)| self.inject(fault, format_args!("r{me}, {file}")));
     }
+}
+
+/// The time that calls to the buckets have taken since this was last called.
+fn take_bucket_time(buckets: &[Arc<SimulatedBucket>]) -> Duration {
+    buckets.iter().map(|bucket| std::mem::take(&mut bucket.service().time_spent)).sum()
 }

@@ -379,7 +379,12 @@ fn with_a_peers_directory() -> Cluster {
 fn a_peers_directory_is_refused_even_with_some_sectors_of_our_own_in_it() {
     let cluster = with_a_peers_directory();
     let (setup, before) = (&cluster.world.setup, contents(&cluster, F));
-    let config = Config { cluster: setup.cluster(), me: ReplicaId(F), tuning: setup.tuning.clone() };
+    let config = Config {
+        cluster: setup.cluster(),
+        me: ReplicaId(F),
+        tuning: setup.tuning.clone(),
+        archive: Default::default(),
+    };
 
     let opened =
         Replica::open(config, cluster.world.machines[usize::from(F)].disk.clone(), 1, Now::default());

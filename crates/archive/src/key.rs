@@ -1,0 +1,162 @@
+//! The keys of the archive's objects.
+//!
+//! ```text
+//! identity                                     whose bucket this is
+//! incarnations/L-I                             where incarnation I of ledger L came from
+//! incarnations/L-I-superseded                  a restore has replaced it
+//! L-I/log/GROUP/PART/FIRST-END-HASH            log blocks FIRST..END
+//! L-I/tables/KIND/GROUP/NAME/FIRST-END-HASH    blocks FIRST..END of a table
+//! L-I/epochs/COUNT-ROOT                        the seal of a base checkpoint
+//! L-I/epochs/COUNT-ROOT-read-by-R              replica R has read that epoch back
+//! ```
+//!
+//! The directory of a block follows from its address, so one listing finds the objects that may hold it. Numbers are
+//! padded so that keys sort in numeric order. Groups keep each directory small when the bucket is a file system.
+
+use std::ops::Range;
+
+use mendlog_base::{Hash, ReplicaId};
+use mendlog_store::{Address, Block, FileName, Geometry, LedgerId};
+
+pub(crate) const IDENTITY: &str = "identity";
+pub(crate) const INCARNATIONS: &str = "incarnations/";
+const SUPERSEDED: &str = "-superseded";
+const READ_BY: &str = "-read-by-";
+
+/// The most blocks in an object: 4 MiB. That is large enough for requests to cost little beside their bytes, and
+/// small enough for a few to be in flight without much memory.
+const MAX_PART_BLOCKS: u32 = 1024;
+/// Subdirectories in one group.
+const GROUP_SIZE: u64 = 1000;
+
+/// The size of a part, in blocks. No object crosses a multiple of it.
+pub fn part_blocks(geometry: Geometry) -> u64 {
+    geometry.segment_blocks.min(MAX_PART_BLOCKS).into()
+}
+
+/// The common beginning of one incarnation's keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Prefix {
+    pub ledger: LedgerId,
+    pub incarnation: u64,
+}
+
+impl Prefix {
+    fn name(self) -> String {
+        format!("{}-{:016x}", self.ledger, self.incarnation)
+    }
+
+    pub fn origin(self) -> String {
+        format!("{INCARNATIONS}{}", self.name())
+    }
+
+    pub fn superseded(self) -> String {
+        self.origin() + SUPERSEDED
+    }
+
+    /// Parses a key under [`INCARNATIONS`]. The flag says whether it is a `superseded` marker.
+    pub fn parse(key: &str) -> Option<(Self, bool)> {
+        let name = key.strip_prefix(INCARNATIONS)?;
+        let unmarked = name.strip_suffix(SUPERSEDED);
+        let (ledger, incarnation) = unmarked.unwrap_or(name).split_once('-')?;
+        let ledger = LedgerId(u64::from_str_radix(ledger, 16).ok()?);
+        let incarnation = u64::from_str_radix(incarnation, 16).ok()?;
+        Some((Self { ledger, incarnation }, unmarked.is_some()))
+    }
+
+    pub fn log(self) -> String {
+        format!("{}/log/", self.name())
+    }
+
+    /// The directory of the objects that may hold a block.
+    pub fn directory(self, geometry: Geometry, address: Address) -> String {
+        match address {
+            Address::Log(index) => {
+                let part = index / part_blocks(geometry);
+                format!("{}{:010}/{:03}/", self.log(), part / GROUP_SIZE, part % GROUP_SIZE)
+            }
+            Address::Volume(name, _) => {
+                let file = FileName::Volume(name).to_string();
+                let kind = file.split('-').next().unwrap_or_default();
+                let group = u64::from(name.end) / GROUP_SIZE;
+                format!("{}/tables/{kind}/{group:07}/{file}/", self.name())
+            }
+        }
+    }
+
+    pub fn epochs(self) -> String {
+        format!("{}/epochs/", self.name())
+    }
+
+    /// A key that sorts before the seals with `count` or more segments, and after all others.
+    pub fn epochs_from(self, count: u32) -> String {
+        format!("{}{count:010}", self.epochs())
+    }
+
+    /// The key of a seal, or of a replica's statement that it has read that epoch back.
+    pub fn epoch(self, name: EpochKey) -> String {
+        let seal = format!("{}-{}", self.epochs_from(name.count), name.root);
+        match name.reader {
+            Some(reader) => format!("{seal}{READ_BY}{}", reader.0),
+            None => seal,
+        }
+    }
+}
+
+/// What the key of an object under `epochs/` says.
+#[derive(Clone, Copy)]
+pub(crate) struct EpochKey {
+    /// How many segments the checkpoint covers.
+    pub count: u32,
+    /// The root hash of its manifest.
+    pub root: Hash,
+    /// `None` for the seal itself.
+    pub reader: Option<ReplicaId>,
+}
+
+impl EpochKey {
+    pub fn parse(key: &str) -> Option<Self> {
+        let name = key.rsplit('/').next()?;
+        let (seal, reader) = match name.split_once(READ_BY) {
+            Some((seal, reader)) => (seal, Some(reader.parse().ok().filter(|&it| it < ReplicaId::LIMIT)?)),
+            None => (name, None),
+        };
+        let (count, root) = seal.split_once('-')?;
+        Some(Self { count: count.parse().ok()?, root: parse_hash(root)?, reader: reader.map(ReplicaId) })
+    }
+}
+
+/// A data object, as its key describes it: consecutive blocks of the log or of one table, end to end.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Object {
+    /// Its whole key.
+    pub key: String,
+    /// The indexes of its blocks. There is at least one.
+    pub blocks: Range<u64>,
+    /// The hash of its last block. Each block holds the hash of the one before, so this vouches for all of them.
+    pub root: Hash,
+}
+
+impl Object {
+    /// The object that holds these consecutive blocks.
+    pub(crate) fn of(directory: &str, blocks: &[Block]) -> Self {
+        let first = blocks[0].address().index();
+        let end = first + blocks.len() as u64;
+        let root = blocks[blocks.len() - 1].hash();
+        Self { key: format!("{directory}{first:013}-{end:013}-{root}"), blocks: first..end, root }
+    }
+
+    /// `None` for a key that mendlog would not have written.
+    pub(crate) fn parse(key: String) -> Option<Self> {
+        let mut fields = key.rsplit('/').next()?.split('-');
+        let first: u64 = fields.next()?.parse().ok()?;
+        let end: u64 = fields.next()?.parse().ok()?;
+        let root = parse_hash(fields.next()?)?;
+        let is_sane = fields.next().is_none() && first < end && end - first <= MAX_PART_BLOCKS.into();
+        is_sane.then_some(Self { key, blocks: first..end, root })
+    }
+}
+
+fn parse_hash(text: &str) -> Option<Hash> {
+    Some(Hash(u128::from_str_radix(text, 16).ok()?.to_be_bytes()))
+}

@@ -1,0 +1,204 @@
+//! The archive's small objects, which say whose bucket it is, how incarnations descend from one another, and which
+//! checkpoints a restore can start from.
+//!
+//! Each is a hash of the rest, the word `mendlog`, the format version, and a value in Borsh.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use mendlog_base::{Hash, Head};
+use mendlog_store::{FORMAT_VERSION, Geometry, LedgerId, Volume};
+
+use crate::bucket::list_all;
+use crate::key::{self, Prefix};
+use crate::{Bucket, BucketError, Outage, OutageCause, PutMode};
+
+const MAGIC: &[u8] = b"mendlog";
+
+/// A random number that a bucket gets with its identity. Replicas use it to agree on which bucket they mean, whatever
+/// URLs they have for it. A bucket that is emptied gets a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct BucketId(pub u64);
+
+/// Says which ledger a bucket belongs to. It is the first object written, and nothing is written to a bucket
+/// whose identity names another ledger.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Identity {
+    /// The ledger, in all its incarnations.
+    pub ledger: LedgerId,
+    /// This bucket.
+    pub bucket: BucketId,
+    /// The name of the cluster that first wrote here.
+    pub cluster: String,
+    /// The number of replicas that it had.
+    pub replicas: u8,
+    /// The ledger's geometry, which a restore must keep.
+    pub geometry: Geometry,
+}
+
+impl Identity {
+    /// Reads a bucket's identity. An unused bucket gives [`MetadataError::Absent`].
+    pub fn read(bucket: &dyn Bucket) -> Result<Self, MetadataError> {
+        let identity: Self = read(bucket, key::IDENTITY)?;
+        if identity.geometry.is_sane() { Ok(identity) } else { Err(MetadataError::Damaged) }
+    }
+
+    /// Returns the bucket's identity, first making it `self` if the bucket is unused or its identity is damaged.
+    /// Fails with [`OutageCause::Foreign`], having written nothing, if the bucket shows any sign of another ledger.
+    pub fn claim(&self, bucket: &dyn Bucket) -> Result<Self, Outage> {
+        let found = match Self::read(bucket) {
+            Err(error @ (MetadataError::Absent | MetadataError::Damaged)) => {
+                self.replace(bucket, &error)?;
+                Self::read(bucket)?
+            }
+            other => other?,
+        };
+        if found.ledger != self.ledger {
+            let detail = format!("it holds ledger {} of cluster {:?}", found.ledger, found.cluster);
+            return Err(Outage::new(OutageCause::Foreign, detail));
+        }
+        Ok(found)
+    }
+
+    /// Writes this identity in place of one that is absent or damaged. The other keys then say whose bucket it is.
+    fn replace(&self, bucket: &dyn Bucket, error: &MetadataError) -> Result<(), Outage> {
+        let known = incarnations(bucket)?;
+        if let Some(other) = known.iter().find(|it| it.ledger != self.ledger) {
+            return Err(Outage::new(OutageCause::Foreign, format!("it holds ledger {}", other.ledger)));
+        }
+        let mode = match error {
+            MetadataError::Absent => PutMode::Create,
+            _ if known.is_empty() => return Err(error.clone().into()),
+            _ => PutMode::Overwrite,
+        };
+        match bucket.put(key::IDENTITY, encode(self), mode) {
+            Err(BucketError::Unavailable(outage)) => Err(outage),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Where an incarnation's history comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Origin {
+    /// `None` if the whole history is under the incarnation's own prefix.
+    pub parent: Option<Fork>,
+}
+
+/// The point at which a restore left an earlier incarnation's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fork {
+    /// The earlier incarnation.
+    pub incarnation: u64,
+    /// The two logs are the same up to here.
+    pub head: Head,
+}
+
+/// Says that a base checkpoint and all the history before it have been uploaded to this bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    /// The end of the log that the checkpoint covers.
+    pub head: Head,
+    /// The checkpoint's manifest, which vouches for everything else.
+    pub manifest: Volume,
+}
+
+/// An incarnation that has written to a bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Incarnation {
+    /// Its ledger.
+    pub ledger: LedgerId,
+    /// Its number.
+    pub incarnation: u64,
+    /// Whether a restore has replaced it, so that its cluster must stop.
+    pub is_superseded: bool,
+}
+
+/// The incarnations that a bucket lists, oldest first.
+pub fn incarnations(bucket: &dyn Bucket) -> Result<Vec<Incarnation>, Outage> {
+    let mut found: Vec<Incarnation> = Vec::new();
+    let keys = list_all(bucket, key::INCARNATIONS, "")?;
+    for (Prefix { ledger, incarnation }, is_superseded) in keys.iter().filter_map(|key| Prefix::parse(key)) {
+        match found.last_mut() {
+            Some(last) if (last.ledger, last.incarnation) == (ledger, incarnation) => {
+                last.is_superseded |= is_superseded
+            }
+            _ => found.push(Incarnation { ledger, incarnation, is_superseded }),
+        }
+    }
+    Ok(found)
+}
+
+/// Why a small object could not be read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MetadataError {
+    /// The bucket has no such object.
+    #[error("an object is missing")]
+    Absent,
+    /// Its bytes do not match their hash.
+    #[error("an object is damaged")]
+    Damaged,
+    /// It is intact, and of another format version.
+    #[error("it was written in format version {0}, and this is version {FORMAT_VERSION}")]
+    Version(u8),
+    /// The bucket gave no answer.
+    #[error(transparent)]
+    Unavailable(#[from] Outage),
+}
+
+impl From<MetadataError> for Outage {
+    fn from(error: MetadataError) -> Self {
+        match error {
+            MetadataError::Unavailable(outage) => outage,
+            MetadataError::Version(_) => Self::new(OutageCause::Foreign, error.to_string()),
+            _ => Self::new(OutageCause::Unreliable, error.to_string()),
+        }
+    }
+}
+
+/// Reads a small object. It asks twice before it reports one as absent or damaged, in case the read was at fault.
+pub(crate) fn read<T: BorshDeserialize>(bucket: &dyn Bucket, key: &str) -> Result<T, MetadataError> {
+    let attempt = || match bucket.get(key, None) {
+        Ok(bytes) => decode(&bytes),
+        Err(BucketError::NotFound) => Err(MetadataError::Absent),
+        Err(other) => Err(other.into_outage().into()),
+    };
+    match attempt() {
+        Err(MetadataError::Absent | MetadataError::Damaged) => attempt(),
+        other => other,
+    }
+}
+
+/// Writes a small object unless an intact one is there, and returns the value that the bucket then holds.
+pub(crate) fn write<T>(bucket: &dyn Bucket, key: &str, value: &T) -> Result<T, Outage>
+where
+    T: BorshSerialize + BorshDeserialize,
+{
+    if let Err(BucketError::Unavailable(outage)) = bucket.put(key, encode(value), PutMode::Create) {
+        return Err(outage);
+    }
+    match read(bucket, key) {
+        Err(MetadataError::Damaged) => {
+            bucket.put(key, encode(value), PutMode::Overwrite).map_err(BucketError::into_outage)?;
+            Ok(read(bucket, key)?)
+        }
+        other => Ok(other?),
+    }
+}
+
+fn encode(value: &impl BorshSerialize) -> Bytes {
+    let mut body = [MAGIC, &[FORMAT_VERSION]].concat();
+    value.serialize(&mut body).expect("a Vec takes any write");
+    [&Hash::of(&body).0[..], &body].concat().into()
+}
+
+fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, MetadataError> {
+    let (hash, body) = bytes.split_first_chunk().ok_or(MetadataError::Damaged)?;
+    if Hash(*hash) != Hash::of(body) {
+        return Err(MetadataError::Damaged);
+    }
+    match body.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
+        Some((&FORMAT_VERSION, value)) => T::try_from_slice(value).map_err(|_| MetadataError::Damaged),
+        Some((&version, _)) => Err(MetadataError::Version(version)),
+        None => Err(MetadataError::Damaged),
+    }
+}

@@ -1,0 +1,62 @@
+//! Reading blocks from whichever bucket has them.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use mendlog_store::{Block, BlockRef, BlockSource, Flaw};
+
+use crate::{Archive, Miss};
+
+/// Reads from several buckets as if they were one. As a [`BlockSource`], it lets a `Store` read archived history.
+pub struct Reader {
+    archives: Vec<Archive>,
+    /// The bucket to ask first. It changes after an outage, so that one hung bucket does not delay every read.
+    preferred: AtomicUsize,
+}
+
+impl Reader {
+    /// A reader of these buckets.
+    pub fn new(archives: Vec<Archive>) -> Self {
+        Self { archives, preferred: AtomicUsize::new(0) }
+    }
+
+    /// Its buckets, in the order in which they were given.
+    pub fn archives(&self) -> &[Archive] {
+        &self.archives
+    }
+
+    /// Makes later reads ask this bucket first.
+    pub fn prefer(&self, nth: usize) {
+        self.preferred.store(nth, Ordering::Relaxed);
+    }
+
+    /// Reads blocks by address and hash. A block is [`Miss::Missing`] only if every bucket said so.
+    pub fn read(&self, names: &[BlockRef]) -> Vec<Result<Block, Miss>> {
+        let mut results = vec![Err(Miss::Missing); names.len()];
+        let first = self.preferred.load(Ordering::Relaxed);
+        for nth in (first..first + self.archives.len()).map(|nth| nth % self.archives.len()) {
+            let open: Vec<usize> = (0..names.len()).filter(|&slot| results[slot].is_err()).collect();
+            let wanted: Vec<BlockRef> = open.iter().map(|&slot| names[slot]).collect();
+            for (slot, result) in open.into_iter().zip(self.archives[nth].read(&wanted)) {
+                match result {
+                    Ok(block) => results[slot] = Ok(block),
+                    Err(Miss::Missing) => {}
+                    Err(outage) => {
+                        self.prefer(nth + 1);
+                        results[slot] = Err(outage);
+                    }
+                }
+            }
+        }
+        results
+    }
+}
+
+impl BlockSource for Reader {
+    fn fetch(&self, names: &[BlockRef]) -> Vec<Result<Block, Flaw>> {
+        let flaw = |miss| match miss {
+            Miss::Missing => Flaw::Absent,
+            Miss::Unavailable(_) => Flaw::Unreachable,
+        };
+        self.read(names).into_iter().map(|result| result.map_err(flaw)).collect()
+    }
+}

@@ -1,0 +1,192 @@
+//! The archive's buckets: objects in memory, behind a service that is slow, fails and lies.
+//!
+//! All replicas share a [`SimulatedBucket`], and each reaches it over a [`BucketLink`] of its own, which can be cut
+//! separately. Calls take effect at once. The time that they would have taken is added up, and delays the job's result.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mendlog_archive::{Bucket, BucketError, MemoryBucket, Outage, OutageCause, PutMode};
+use mendlog_base::{ReplicaId, ReplicaSet};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::{Dice, millis, seconds};
+
+/// A way in which one call to a bucket can mislead its caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BucketLie {
+    /// A put is acknowledged, and nothing is stored.
+    LostPut,
+    /// A put stores other bytes than it was given.
+    GarbledPut,
+    /// A put succeeds, and its caller gets an error.
+    UnacknowledgedPut,
+    /// A get returns other bytes than are stored.
+    GarbledGet,
+    /// A get says that an object does not exist.
+    FalseNotFound,
+    /// A listing leaves out some keys.
+    StaleList,
+}
+
+/// A bucket that all replicas share.
+pub struct SimulatedBucket {
+    /// What it really holds. A test may read or change this directly.
+    pub objects: Arc<MemoryBucket>,
+    name: String,
+    service: Mutex<Service>,
+}
+
+/// How a bucket behaves at present.
+pub struct Service {
+    /// The time that each call takes.
+    pub latency: Duration,
+    /// What each mebibyte adds to that.
+    pub time_per_mebibyte: Duration,
+    /// The replicas whose calls hang until they time out.
+    pub hangs_for: ReplicaSet,
+    /// How long a call hangs.
+    pub timeout: Duration,
+    /// If set, calls fail at once for this reason. [`OutageCause::Full`] fails only puts.
+    pub outage: Option<OutageCause>,
+    /// Each kind of lie that it tells, with the chance that it strikes a call that it applies to.
+    pub lies: Vec<(BucketLie, f64)>,
+    /// Every put that reached it: who made it, the key, and the size.
+    pub puts: Vec<(ReplicaId, String, usize)>,
+    /// How many bytes each replica has read.
+    pub bytes_read: [u64; ReplicaId::LIMIT as usize],
+    /// The lies that it has told so far.
+    pub told: Vec<BucketLie>,
+    pub(super) time_spent: Duration,
+    dice: Dice,
+}
+
+/// One replica's connection to a bucket.
+pub struct BucketLink {
+    bucket: Arc<SimulatedBucket>,
+    replica: ReplicaId,
+}
+
+impl SimulatedBucket {
+    /// An empty bucket that is quick and honest.
+    pub fn new(number: u8, seed: u64) -> Self {
+        let service = Service {
+            latency: millis(10),
+            time_per_mebibyte: millis(10),
+            hangs_for: ReplicaSet::NONE,
+            timeout: seconds(10),
+            outage: None,
+            lies: Vec::new(),
+            puts: Vec::new(),
+            bytes_read: Default::default(),
+            told: Vec::new(),
+            time_spent: Duration::ZERO,
+            dice: Dice::new(seed ^ u64::from(number + 1) << 56),
+        };
+        Self { objects: Arc::default(), name: format!("sim://{number}"), service: Mutex::new(service) }
+    }
+
+    /// Its behavior, to read or change.
+    pub fn service(&self) -> MutexGuard<'_, Service> {
+        self.service.lock()
+    }
+
+    /// The handle that a replica is given.
+    pub fn link(self: &Arc<Self>, replica: ReplicaId) -> Arc<dyn Bucket> {
+        Arc::new(BucketLink { bucket: self.clone(), replica })
+    }
+
+    /// Ends all hangs, outages and lies. Damage that has been done stays.
+    pub fn heal(&self) {
+        let mut service = self.service();
+        service.hangs_for = ReplicaSet::NONE;
+        service.outage = None;
+        service.lies.clear();
+    }
+}
+
+impl Service {
+    fn lies(&mut self, kind: BucketLie) -> bool {
+        let chance = self.lies.iter().find(|lie| lie.0 == kind).map_or(0.0, |lie| lie.1);
+        let strikes = self.dice.chance(chance);
+        self.told.extend(strikes.then_some(kind));
+        strikes
+    }
+
+    fn transfer(&mut self, bytes: usize) {
+        self.time_spent += self.time_per_mebibyte.mul_f64(bytes as f64 / f64::from(1 << 20));
+    }
+
+    fn garble(&mut self, bytes: &[u8]) -> Bytes {
+        let mut bytes = bytes.to_vec();
+        let at = self.dice.below(bytes.len().max(1));
+        match self.dice.below(3) {
+            _ if bytes.is_empty() => {}
+            0 => bytes[at] ^= 1 << self.dice.below(8),
+            1 => bytes.truncate(at),
+            _ => self.dice.fill(&mut bytes[at..]),
+        }
+        bytes.into()
+    }
+}
+
+impl BucketLink {
+    fn begin(&self, is_put: bool) -> Result<MutexGuard<'_, Service>, Outage> {
+        let mut service = self.bucket.service();
+        let (latency, timeout) = (service.latency, service.timeout);
+        if service.hangs_for.contains(self.replica) {
+            service.time_spent += timeout;
+            return Err(Outage::new(OutageCause::Unreachable, "the call timed out"));
+        }
+        service.time_spent += latency;
+        match service.outage.filter(|&cause| is_put || cause != OutageCause::Full) {
+            Some(cause) => Err(Outage::new(cause, "simulated")),
+            None => Ok(service),
+        }
+    }
+}
+
+impl Bucket for BucketLink {
+    fn name(&self) -> &str {
+        &self.bucket.name
+    }
+
+    fn put(&self, key: &str, mut bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {
+        let mut service = self.begin(true)?;
+        service.transfer(bytes.len());
+        service.puts.push((self.replica, key.to_owned(), bytes.len()));
+        if service.lies(BucketLie::LostPut) {
+            return Ok(());
+        }
+        if service.lies(BucketLie::GarbledPut) {
+            bytes = service.garble(&bytes);
+        }
+        self.bucket.objects.put(key, bytes, mode)?;
+        if service.lies(BucketLie::UnacknowledgedPut) {
+            return Err(Outage::new(OutageCause::Unreachable, "the connection was reset").into());
+        }
+        Ok(())
+    }
+
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        let mut service = self.begin(false)?;
+        if service.lies(BucketLie::FalseNotFound) {
+            return Err(BucketError::NotFound);
+        }
+        let bytes = self.bucket.objects.get(key, range)?;
+        service.transfer(bytes.len());
+        service.bytes_read[self.replica.index()] += bytes.len() as u64;
+        Ok(if service.lies(BucketLie::GarbledGet) { service.garble(&bytes) } else { bytes })
+    }
+
+    fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
+        let mut service = self.begin(false)?;
+        let mut keys = self.bucket.objects.list(prefix, after, limit)?;
+        if service.lies(BucketLie::StaleList) {
+            keys.retain(|_| service.dice.one_in(2));
+        }
+        Ok(keys)
+    }
+}
