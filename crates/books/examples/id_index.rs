@@ -133,7 +133,7 @@ impl Index {
         self.runs.push(run);
         self.chapters += 1;
 
-        let due = schedule::runs(self.chapters, self.store.geometry().merge_width);
+        let due = schedule::runs(self.chapters, self.store.geometry());
         for (nth, span) in due.into_iter().enumerate() {
             let parts = self.runs[nth..].iter().take_while(|run| run.chapters().end <= span.end).count();
             if parts > 1 {

@@ -210,18 +210,19 @@ impl Books {
         }
     }
 
-    /// Opens the next chapter, and begins a checkpoint if one is due.
+    /// Opens the next chapter, and begins a checkpoint if one is due. One always is at the end of an epoch.
     fn end_chapter(&self, chapters: u32, head: Head, rosters: u32) {
         let mut state = self.0.state.write();
         let now = Mark::new(head, &state.ledger, &self.0.clients.read());
         self.0.store.keep_fresh_runs(state.ledger.account_count() * FRESH_RUN_BYTES);
-        let due = now.is_due_after(state.last_due);
+        let ends_epoch = chapters.is_multiple_of(self.0.store.geometry().epoch_chapters());
+        let due = ends_epoch || now.is_due_after(state.last_due);
         if due {
             state.last_due = now;
         }
         drop(state);
 
-        let scan = (due && self.0.agenda.lock().admit_checkpoint(head.position))
+        let scan = (due && self.0.agenda.lock().admit_checkpoint(head.position, ends_epoch))
             .then(|| Scan::begin(&self.0, rosters));
         let next = Draft::new(chapters, head, self.0.seed);
         self.0.agenda.lock().open_chapter(next, scan);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Position, Timestamp};
 use mendlog_ledger::{Clients, Ledger, RequestId, Seen, Transfer};
-use mendlog_store::{Damage, Store, Volume};
+use mendlog_store::{Damage, Store};
 use parking_lot::{Mutex, RwLock};
 
 use crate::balances::Watches;
@@ -21,7 +21,7 @@ use crate::limits::Published;
 use crate::reader::LogReader;
 use crate::snapshot::{self, Mark, Scan};
 use crate::work::{self, BoxedWork};
-use crate::{Chapter, MAX_EXPIRIES, Manifest};
+use crate::{MAX_EXPIRIES, Manifest};
 
 /// A handle on the books. Clones share them.
 #[derive(Clone)]
@@ -81,21 +81,13 @@ impl Books {
         let Some(manifest) = manifest else {
             return work::steps(move || {
                 let clients = Clients::new(seed, snapshot::client_limits(&store));
-                Ok(Some(Self::new(
-                    store.clone(),
-                    seed,
-                    Ledger::new(seed),
-                    clients,
-                    Arc::default(),
-                    Vec::new(),
-                    Vec::new(),
-                )))
+                Ok(Some(Self::new(store.clone(), seed, Ledger::new(seed), clients, None, Vec::new())))
             });
         };
         let runs = work::each(manifest.runs.iter().map(|&volume| Run::open(&store, volume)).collect());
         let loading = work::both(runs, snapshot::load(&store, &manifest, seed));
         work::map(loading, move |(runs, (ledger, clients))| {
-            Self::new(store, seed, ledger, clients, manifest.chapters.into(), runs, manifest.rosters)
+            Self::new(store, seed, ledger, clients, Some(manifest), runs)
         })
     }
 
@@ -104,15 +96,22 @@ impl Books {
         seed: u64,
         ledger: Ledger,
         clients: Clients,
-        chapters: Arc<[Chapter]>,
+        manifest: Option<Manifest>,
         runs: Vec<Run>,
-        rosters: Vec<Volume>,
     ) -> Self {
-        let head = chapters.last().map_or(Head::GENESIS, |chapter| chapter.end);
+        let checkpoint = manifest.as_ref().map(|manifest| manifest.checkpoint);
+        let head = checkpoint.map_or(Head::GENESIS, |checkpoint| checkpoint.head);
+        let written = checkpoint.map_or(0, |checkpoint| checkpoint.manifest.name.end);
+        let (epochs, chapters, rosters) =
+            manifest.map(|it| (it.epochs.into(), it.chapters.into(), it.rosters)).unwrap_or_default();
         let last_due = Mark::new(head, &ledger, &clients);
-        let drafts = vec![Arc::new(Draft::new(chapters.len() as u32, head, seed))];
+        let drafts = vec![Arc::new(Draft::new(written, head, seed))];
         Self(Arc::new(Shared {
-            agenda: Mutex::new(Agenda::new(store.geometry(), Catalog { chapters, runs, drafts }, rosters)),
+            agenda: Mutex::new(Agenda::new(
+                store.geometry(),
+                Catalog { epochs, chapters, runs, drafts },
+                rosters,
+            )),
             glance: Mutex::new(Glance::at(&ledger)),
             published: Mutex::new(Published { limits: ledger.limits().clone(), ..Published::default() }),
             state: Arc::new(RwLock::new(State { ledger, position: head.position, last_due })),

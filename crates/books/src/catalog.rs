@@ -3,28 +3,52 @@
 //! A catalog is never changed, only replaced. Whoever holds one can go on reading from it, with no lock
 //! held across I/O, while chapters are written and runs are merged.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_base::Position;
 use mendlog_store::{Damage, Store};
 
-use crate::Chapter;
 use crate::draft::Draft;
 use crate::index::{self, Key, Run};
+use crate::{Chapter, Epoch};
 
 #[derive(Clone)]
 pub(crate) struct Catalog {
-    /// Those that are on disk, from the first.
+    /// The epochs whose base checkpoints have been made, from the first.
+    pub epochs: Arc<[Epoch]>,
+    /// The newest of those that have been written, without a gap. Earlier ones are found through `epochs`.
     pub chapters: Arc<[Chapter]>,
-    /// Between them they index exactly those chapters, oldest first.
+    /// Between them they index all the chapters that have been written, oldest first.
     pub runs: Vec<Run>,
     /// The rest. The last is open.
     pub drafts: Vec<Arc<Draft>>,
 }
 
 impl Catalog {
+    /// How many chapters have been written.
     pub fn written(&self) -> u32 {
-        self.chapters.len() as u32
+        self.drafts[0].number
+    }
+
+    /// Those of [`chapters`](Self::chapters) that have these numbers.
+    pub fn chapters_in(&self, numbers: Range<u32>) -> &[Chapter] {
+        let place = |number| self.chapters.partition_point(|chapter| chapter.number() < number);
+        &self.chapters[place(numbers.start)..place(numbers.end)]
+    }
+
+    /// Gives each epoch its run, once that has been merged.
+    pub fn note_merged_epochs(&mut self) {
+        for run in self.runs.iter().rev() {
+            let number = self.epochs.partition_point(|epoch| epoch.span().start < run.chapters().start);
+            if self
+                .epochs
+                .get(number)
+                .is_some_and(|epoch| epoch.span() == run.chapters() && epoch.run.is_none())
+            {
+                Arc::make_mut(&mut self.epochs)[number].run = Some(run.volume());
+            }
+        }
     }
 
     pub fn open(&self) -> &Draft {

@@ -74,6 +74,11 @@ impl Chapter {
         VolumeName { kind: VolumeKind::Chapter, first: number, end: number + 1 }
     }
 
+    /// Chapters are numbered from 0.
+    pub fn number(&self) -> u32 {
+        self.volume.name.first
+    }
+
     /// Names those of these log blocks that are in this chapter.
     pub fn log_blocks(&self, store: &Store, indexes: Range<u64>) -> Result<Vec<BlockRef>, Damage> {
         let (first, end) = (indexes.start.max(self.start.blocks), indexes.end.min(self.end.blocks));

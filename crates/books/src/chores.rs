@@ -4,7 +4,7 @@
 //! and end in any order. None waits for another. One that needs another's result is not handed out until
 //! that is there, which is why a checkpoint is two: its snapshot at once, and its manifest last of all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use mendlog_base::Position;
@@ -12,17 +12,21 @@ use mendlog_store::{Geometry, Volume, VolumeKind, VolumeName};
 
 use crate::catalog::Catalog;
 use crate::draft::Draft;
+use crate::epoch::ChapterRow;
 use crate::index::Run;
 use crate::index::schedule::{self, Span};
-use crate::manifest::Listing;
+use crate::manifest::{EpochRow, Listing};
 use crate::snapshot::Scan;
 use crate::work::{self, BoxedWork};
-use crate::{Books, Chapter, Manifest, roster};
+use crate::{Books, Chapter, Epoch, Manifest, roster};
 
 /// Each has a sorted copy of its keys meanwhile.
 const CHAPTERS_AT_ONCE: usize = 2;
 /// The filter that a merge of so many chapters builds takes more memory than a chapter does.
 const LARGE_MERGE: usize = 64;
+/// With this many snapshots unwritten, applying waits. Each holds the old balances of the accounts that have changed
+/// since it began, and base checkpoints cannot be skipped.
+const MAX_OPEN_SNAPSHOTS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChoreKind {
@@ -42,7 +46,7 @@ pub struct Chore {
 
 pub(crate) struct Agenda {
     pub catalog: Arc<Catalog>,
-    merge_width: u8,
+    geometry: Geometry,
     /// Runs that have been merged, but that a checkpoint yet to be made may list.
     retired: Vec<Volume>,
     /// Two for each chapter, from the first.
@@ -59,8 +63,8 @@ pub(crate) struct Agenda {
     enrolling: bool,
     /// How many chapters the newest whole checkpoint has.
     checkpointed: u32,
-    /// The one that is being made.
-    checkpoint: Option<Making>,
+    /// Those that are being made, oldest first. All but the first are base checkpoints.
+    checkpoints: VecDeque<Making>,
     /// The next checkpoint is skipped if it falls due before this.
     hurry_to: Position,
 }
@@ -71,19 +75,18 @@ struct Halves {
     run: Option<Run>,
 }
 
+/// A checkpoint that has been begun.
 struct Making {
     chapters: u32,
     rosters: u32,
-    stage: Stage,
-    /// Another has fallen due since this one, and was skipped.
+    /// Until the chore that writes the snapshot has been handed out.
+    scan: Option<Scan>,
+    /// Once that is on disk. The manifest then waits for the chapters, runs and rosters that it lists.
+    snapshot: Option<Volume>,
+    /// Whether the chore that writes the manifest has been handed out.
+    is_listing: bool,
+    /// Another has fallen due since this one.
     late: bool,
-}
-
-enum Stage {
-    Begun(Scan),
-    HandedOut,
-    /// The snapshot is on disk, and the manifest waits for the chapters, runs and rosters that it lists.
-    Scanned(Volume),
 }
 
 impl Books {
@@ -109,10 +112,12 @@ impl Books {
         // Late merges, rosters and checkpoints are worth hurrying, but hold too little memory to stop payments for.
         let late = agenda.merged_through < agenda.catalog.written()
             || agenda.rosters.len() + 1 < agenda.rosters_full as usize
-            || agenda.checkpoint.as_ref().is_some_and(|making| making.late);
+            || agenda.checkpoints.front().is_some_and(|making| making.late);
+        let open_snapshots = agenda.checkpoints.iter().filter(|making| making.snapshot.is_none()).count();
         let waiting = agenda.catalog.finished().len().saturating_sub(1);
         let is_crowded = waiting > 0 && agenda.merging.iter().any(|output| output.len() >= LARGE_MERGE);
-        (waiting + usize::from(is_crowded)).max(usize::from(late))
+        (waiting + usize::from(is_crowded))
+            .max(usize::from(late) + usize::from(open_snapshots >= MAX_OPEN_SNAPSHOTS))
     }
 
     /// Quick. The chapters, and the runs and rosters, that are whole on disk and in use, for the scrubber.
@@ -129,7 +134,7 @@ impl Books {
     pub fn needs(&self, name: VolumeName) -> bool {
         let agenda = self.0.agenda.lock();
         match name.kind {
-            VolumeKind::Chapter | VolumeKind::Roster => true,
+            VolumeKind::Chapter | VolumeKind::Epoch | VolumeKind::Roster => true,
             VolumeKind::Run => agenda.needs_run(name),
             VolumeKind::Snapshot | VolumeKind::Manifest => name.end >= agenda.checkpointed,
         }
@@ -166,7 +171,11 @@ impl Books {
         put(self.0.agenda.lock().halves.entry(number).or_default());
         loop {
             let (chapter, run) = self.0.agenda.lock().take_next_chapter()?;
-            let chapters = self.catalog().chapters.iter().copied().chain([chapter]).collect();
+            let catalog = self.catalog();
+            // Pruned chapters are forgotten, provided that an epoch's table leads to them.
+            let listed = catalog.epochs.last().map_or(0, |epoch| epoch.span().end);
+            let kept = catalog.chapters_in(self.0.store.floor().chapters.min(listed)..u32::MAX);
+            let chapters = kept.iter().copied().chain([chapter]).collect();
             let _old = self.0.agenda.lock().revise_catalog(|catalog| {
                 catalog.chapters = chapters;
                 catalog.runs.push(run);
@@ -205,45 +214,73 @@ impl Books {
         }))
     }
 
+    /// Every snapshot is begun at once. Manifests are written in order, since each names the base checkpoints before it.
     fn checkpoint_chore(&self, agenda: &mut Agenda) -> Option<Chore> {
-        let &Making { chapters, rosters, .. } =
-            agenda.checkpoint.as_ref().filter(|it| !matches!(it.stage, Stage::HandedOut))?;
-        let listed = schedule::runs(chapters, agenda.merge_width);
-        let runs: Option<Vec<Volume>> = listed.iter().map(|span| agenda.run(span)).collect();
-        let rosters = agenda.rosters.get(..rosters as usize);
-        let stage = &mut agenda.checkpoint.as_mut()?.stage;
-        match (std::mem::replace(stage, Stage::HandedOut), runs.zip(rosters)) {
-            (Stage::Begun(scan), _) => Some(self.snapshot_chore(chapters, scan)),
-            (Stage::Scanned(snapshot), Some((runs, rosters))) => {
-                Some(self.manifest_chore(chapters, runs, rosters.to_vec(), snapshot))
-            }
-            (waiting, _) => {
-                *stage = waiting;
-                None
-            }
+        if let Some((chapters, scan)) =
+            agenda.checkpoints.iter_mut().find_map(|it| Some((it.chapters, it.scan.take()?)))
+        {
+            return Some(self.snapshot_chore(chapters, scan));
         }
+        let making = agenda.checkpoints.front().filter(|making| !making.is_listing)?;
+        let (chapters, snapshot) = (making.chapters, making.snapshot?);
+        let listed = schedule::runs(chapters, agenda.geometry);
+        let runs = listed.iter().map(|span| agenda.run(span)).collect::<Option<_>>()?;
+        let rosters = agenda.rosters.get(..making.rosters as usize)?.to_vec();
+        let making = agenda.checkpoints.front_mut()?;
+        making.is_listing = true;
+        let listing = Listing { epochs: Vec::new(), chapters: Vec::new(), runs, rosters, snapshot };
+        Some(self.manifest_chore(chapters, listing))
     }
 
     fn snapshot_chore(&self, chapters: u32, scan: Scan) -> Chore {
-        self.chore(ChoreKind::Checkpoint, scan.write(&self.0.store, chapters), |books, snapshot| {
-            books.0.agenda.lock().checkpoint.as_mut()?.stage = Stage::Scanned(snapshot);
+        self.chore(ChoreKind::Checkpoint, scan.write(&self.0.store, chapters), move |books, snapshot| {
+            books.0.agenda.lock().checkpoints.iter_mut().find(|it| it.chapters == chapters)?.snapshot =
+                Some(snapshot);
             None
         })
     }
 
-    fn manifest_chore(&self, count: u32, runs: Vec<Volume>, rosters: Vec<Volume>, snapshot: Volume) -> Chore {
-        let writing = self.lazily(move |books| {
-            let chapters =
-                books.catalog().chapters[..count as usize].iter().map(|it| (it.end, it.volume)).collect();
-            Listing { chapters, runs, rosters, snapshot }.write(&books.0.store)
-        });
-        self.chore(ChoreKind::Checkpoint, writing, move |books, manifest| {
+    fn manifest_chore(&self, count: u32, listing: Listing) -> Chore {
+        let writing = self.lazily(move |books| books.write_manifest(count, listing));
+        self.chore(ChoreKind::Checkpoint, writing, move |books, mut manifest| {
             let mut agenda = books.0.agenda.lock();
-            agenda.checkpoint = None;
+            agenda.checkpoints.pop_front();
             agenda.checkpointed = count;
+            if manifest.epochs.len() > agenda.catalog.epochs.len() {
+                let epochs = agenda.catalog.epochs.iter().chain(manifest.epochs.last()).copied().collect();
+                agenda.revise_catalog(|catalog| catalog.epochs = epochs);
+            }
             agenda.retired =
                 agenda.retired.iter().copied().filter(|run| agenda.needs_run(run.name)).collect();
+            let catalog = agenda.catalog.clone();
+            drop(agenda);
+            manifest.chapters = catalog.chapters_in(0..count).to_vec();
             Some(manifest)
+        })
+    }
+
+    /// Adds the history to a listing and writes it. For a base checkpoint, the epoch's table is written first.
+    fn write_manifest(&self, count: u32, mut listing: Listing) -> BoxedWork<Manifest> {
+        let (store, catalog) = (self.0.store.clone(), self.catalog());
+        let geometry = store.geometry();
+        // Replicas finish a merge at different times, so only the schedule may decide whether its run is listed.
+        let row = |epoch: &Epoch| EpochRow {
+            end: epoch.end,
+            table: epoch.table,
+            base: Some(epoch.base.manifest),
+            run: epoch.run.filter(|_| schedule::is_listed(&epoch.span(), count, geometry)),
+        };
+        listing.epochs = catalog.epochs.iter().map(row).collect();
+        let number = catalog.epochs.len() as u32;
+        let chapters = catalog.chapters_in(number * geometry.epoch_chapters()..count);
+        if chapters.len() < geometry.epoch_chapters() as usize {
+            listing.chapters = chapters.iter().map(ChapterRow::of).collect();
+            return listing.write(&store, count);
+        }
+        let end = chapters[chapters.len() - 1].end;
+        work::then(Epoch::write_table(&store, number, chapters), move |table| {
+            listing.epochs.push(EpochRow { end, table, base: None, run: None });
+            listing.write(&store, count)
         })
     }
 
@@ -277,29 +314,38 @@ impl Agenda {
             merged_through: catalog.written(),
             halves_begun: 2 * catalog.written(),
             catalog: Arc::new(catalog),
-            merge_width: geometry.merge_width,
+            geometry,
             retired: Vec::new(),
             halves: BTreeMap::new(),
             merging: Vec::new(),
             rosters_full: rosters.len() as u32,
             rosters,
             enrolling: false,
-            checkpoint: None,
+            checkpoints: VecDeque::new(),
             hurry_to: Position(0),
         }
     }
 
-    /// Whether a checkpoint that has fallen due can be begun. If the last is unfinished, this one is skipped.
-    pub fn admit_checkpoint(&mut self, position: Position) -> bool {
+    /// Whether a checkpoint that has fallen due can be begun. If the last is unfinished, this one is skipped,
+    /// unless it is the base checkpoint of an epoch.
+    pub fn admit_checkpoint(&mut self, position: Position, is_base: bool) -> bool {
         let in_a_hurry = position < std::mem::take(&mut self.hurry_to);
-        self.checkpoint.as_mut().map(|making| making.late = true).is_none() && !in_a_hurry
+        self.checkpoints.iter_mut().for_each(|making| making.late = true);
+        is_base || self.checkpoints.is_empty() && !in_a_hurry
     }
 
     /// Finishes the open chapter. The scan is for a checkpoint at its end.
     pub fn open_chapter(&mut self, next: Draft, scan: Option<Scan>) {
-        if let Some(scan) = scan {
-            let (chapters, rosters) = (next.number, self.rosters_full);
-            self.checkpoint = Some(Making { chapters, rosters, stage: Stage::Begun(scan), late: false });
+        if scan.is_some() {
+            self.checkpoints.push_back(Making {
+                chapters: next.number,
+                rosters: self.rosters_full,
+                scan,
+                snapshot: None,
+
+                is_listing: false,
+                late: false,
+            });
         }
         self.revise_catalog(|catalog| catalog.drafts.push(Arc::new(next)));
     }
@@ -317,6 +363,7 @@ impl Agenda {
     fn revise_catalog(&mut self, change: impl FnOnce(&mut Catalog)) -> Arc<Catalog> {
         let mut catalog = Catalog::clone(&self.catalog);
         change(&mut catalog);
+        catalog.note_merged_epochs();
         let old = std::mem::replace(&mut self.catalog, Arc::new(catalog));
         while self.has_runs_for(self.merged_through + 1) {
             self.merged_through += 1;
@@ -329,14 +376,14 @@ impl Agenda {
         // Merges that are overdue are no longer on the schedule for today, so look back as far as they can be.
         let live = |span: &Span| self.catalog.runs.iter().find(|run| run.chapters() == *span).cloned();
         (self.merged_through..=self.catalog.written())
-            .flat_map(|chapters| schedule::merges(chapters, self.merge_width))
+            .flat_map(|chapters| schedule::merges(chapters, self.geometry))
             .filter(|merge| self.merging.iter().all(|other| other.len() != merge.output.len()))
             .find_map(|merge| Some((merge.output, merge.inputs.iter().map(live).collect::<Option<_>>()?)))
     }
 
     /// Whether all the runs that a checkpoint after so many chapters lists have been made.
     fn has_runs_for(&self, chapters: u32) -> bool {
-        schedule::runs(chapters, self.merge_width).iter().all(|span| self.run(span).is_some())
+        schedule::runs(chapters, self.geometry).iter().all(|span| self.run(span).is_some())
     }
 
     fn runs(&self) -> impl Iterator<Item = Volume> {
@@ -348,6 +395,6 @@ impl Agenda {
     }
 
     fn needs_run(&self, name: VolumeName) -> bool {
-        schedule::is_needed(&(name.first..name.end), self.checkpointed, self.merge_width)
+        schedule::is_needed(&(name.first..name.end), self.checkpointed, self.geometry)
     }
 }

@@ -1,5 +1,6 @@
 //! Reading the log as it stood at one position, without minding which chapters are on disk.
 
+use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 
 use mendlog_base::{Position, Timestamp};
@@ -60,6 +61,8 @@ pub(crate) struct LogReader<'a> {
     pub position: Position,
     last_table: LastLeaf,
     last_records: LastLeaf,
+    /// The chapters of the pruned epoch that it read last.
+    last_epoch: RefCell<Vec<Chapter>>,
 }
 
 /// A stretch of more blocks than this is read in one piece, past every cache.
@@ -76,14 +79,21 @@ pub(crate) enum Caching {
 }
 
 enum Source<'a> {
-    Disk(&'a Chapter),
+    Disk(Chapter),
     Memory(&'a Draft),
 }
 
 impl<'a> LogReader<'a> {
     /// A reader for one query.
     pub fn new(store: &'a Store, catalog: &'a Catalog, position: Position) -> Self {
-        Self { store, catalog, position, last_table: LastLeaf::default(), last_records: LastLeaf::default() }
+        Self {
+            store,
+            catalog,
+            position,
+            last_table: LastLeaf::default(),
+            last_records: LastLeaf::default(),
+            last_epoch: RefCell::default(),
+        }
     }
 
     /// Where each key leads, leaving out those that came later.
@@ -104,7 +114,7 @@ impl<'a> LogReader<'a> {
 
     /// What came of one entry, which the caller is likely to read next.
     pub fn record(&self, position: Position) -> Result<OutcomeRecord, Damage> {
-        match self.source(position) {
+        match self.source(position)? {
             Source::Disk(chapter) => chapter.record(self.store, position, &self.last_records),
             Source::Memory(draft) => Ok(draft.records(position..position + 1)[0]),
         }
@@ -112,26 +122,26 @@ impl<'a> LogReader<'a> {
 
     /// What came of some entries, which are all in one chapter.
     pub fn records(&self, positions: Range<Position>) -> Result<Vec<OutcomeRecord>, Damage> {
-        match self.source(positions.start) {
+        match self.source(positions.start)? {
             Source::Disk(chapter) => chapter.records(self.store, positions),
             Source::Memory(draft) => Ok(draft.records(positions)),
         }
     }
 
     /// Up to `count` positions from `first` on, stopping at the end of its chapter.
-    pub fn stretch(&self, first: Position, count: u64) -> Range<Position> {
-        let end = match self.source(first) {
+    pub fn stretch(&self, first: Position, count: u64) -> Result<Range<Position>, Damage> {
+        let end = match self.source(first)? {
             Source::Disk(chapter) => chapter.end,
             Source::Memory(draft) => draft.end(),
         };
-        first..(first + count).min(end.position.min(self.position) + 1)
+        Ok(first..(first + count).min(end.position.min(self.position) + 1))
     }
 
     /// Shows `visit` each entry of a [`stretch`](Self::stretch) that is not empty.
     pub fn visit_stretch(&self, stretch: Range<Position>, visit: impl FnMut(Payload)) -> Result<(), Damage> {
         let (first, last) = (self.locate(stretch.start)?, self.locate(Position(stretch.end.0 - 1))?);
         let indexes = first.address.index()..last.address.index() + 1;
-        let names = match self.source(stretch.start) {
+        let names = match self.source(stretch.start)? {
             Source::Disk(chapter) => chapter.log_blocks(self.store, indexes)?,
             Source::Memory(draft) => draft.log_blocks(indexes),
         };
@@ -147,7 +157,7 @@ impl<'a> LogReader<'a> {
         stretch: Range<Position>,
         visit: impl FnMut(Position, bool) -> ControlFlow<B>,
     ) -> Result<ControlFlow<B>, Damage> {
-        match self.source(stretch.start) {
+        match self.source(stretch.start)? {
             Source::Disk(chapter) => chapter.scan_bank(self.store, bank, stretch, visit),
             Source::Memory(draft) => Ok(draft.scan_bank(bank, stretch, visit)),
         }
@@ -155,10 +165,7 @@ impl<'a> LogReader<'a> {
 
     /// The chapter that holds a position, if it is still in memory.
     pub fn draft(&self, position: Position) -> Option<&Draft> {
-        match self.source(position) {
-            Source::Disk(_) => None,
-            Source::Memory(draft) => Some(draft),
-        }
+        self.catalog.drafts.iter().rfind(|draft| draft.start.position < position).map(|draft| &**draft)
     }
 
     /// The entries at some scattered positions, which must be rising, with the outcomes given for them.
@@ -214,19 +221,27 @@ impl<'a> LogReader<'a> {
     }
 
     fn locate(&self, position: Position) -> Result<BlockRef, Damage> {
-        match self.source(position) {
+        match self.source(position)? {
             Source::Disk(chapter) => chapter.locate_with(self.store, position, &self.last_table),
             Source::Memory(draft) => Ok(draft.locate(position)),
         }
     }
 
-    fn source(&self, position: Position) -> Source<'_> {
-        let Catalog { chapters, drafts, .. } = self.catalog;
-        match drafts.iter().rfind(|draft| draft.start.position < position) {
-            Some(draft) => Source::Memory(draft),
-            None => {
-                Source::Disk(&chapters[chapters.partition_point(|chapter| chapter.end.position < position)])
-            }
+    fn source(&self, position: Position) -> Result<Source<'_>, Damage> {
+        if let Some(draft) = self.draft(position) {
+            return Ok(Source::Memory(draft));
         }
+        let find = |chapters: &[Chapter]| {
+            let chapter =
+                chapters.get(chapters.partition_point(|chapter| chapter.end.position < position))?;
+            (chapter.start.position < position).then_some(*chapter)
+        };
+        let mut old = self.last_epoch.borrow_mut();
+        if let Some(chapter) = find(&self.catalog.chapters).or_else(|| find(&old)) {
+            return Ok(Source::Disk(chapter));
+        }
+        let epochs = &self.catalog.epochs;
+        *old = epochs[epochs.partition_point(|epoch| epoch.end.position < position)].chapters(self.store)?;
+        Ok(Source::Disk(find(&old).expect("an epoch's chapters cover it")))
     }
 }

@@ -48,7 +48,7 @@ fn find(reader: &LogReader, request: &Request) -> Result<Option<Recall>, Damage>
 
 /// `None` if the entry at `first` belongs to a request of another name.
 fn compare(reader: &LogReader, first: Position, request: &Request) -> Result<Option<Recall>, Damage> {
-    let stretch = reader.stretch(first, request.count() as u64);
+    let stretch = reader.stretch(first, request.count() as u64)?;
     let mut expected = Some(Label { request: request.id(), index: 0, count: request.count() as u16 });
     let (mut items, mut named, mut same) = (request.items(), false, true);
     reader.visit_stretch(stretch.clone(), |payload| {

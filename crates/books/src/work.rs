@@ -64,6 +64,22 @@ pub(crate) fn both<A: Send + 'static, B: 'static>(
     })
 }
 
+/// Some work, and then more work that is made from its result.
+pub(crate) fn then<A: 'static, B: 'static>(
+    mut first: BoxedWork<A>,
+    next: impl FnOnce(A) -> BoxedWork<B> + Send + 'static,
+) -> BoxedWork<B> {
+    let mut next = Some(next);
+    let mut second: Option<BoxedWork<B>> = None;
+    steps(move || {
+        if let Some(second) = &mut second {
+            return second.step();
+        }
+        second = first.step()?.map(|output| next.take().expect("work ends once")(output));
+        Ok(None)
+    })
+}
+
 /// Many pieces of work, in order.
 pub(crate) fn each<T: Send + 'static>(mut works: Vec<BoxedWork<T>>) -> BoxedWork<Vec<T>> {
     let mut outputs = Vec::new();
@@ -92,6 +108,14 @@ pub(crate) fn write_volume(
         }
         writer.drain()?;
         Ok(None)
+    })
+}
+
+/// Writes a volume whose leaves are all in memory.
+pub(crate) fn write_leaves(store: &Store, name: VolumeName, leaves: Vec<Vec<u8>>) -> BoxedWork<Volume> {
+    write_volume(store, name, move |writer| {
+        leaves.iter().skip(writer.leaves() as usize).take(STEP_BLOCKS).for_each(|leaf| writer.push(leaf));
+        writer.leaves() as usize == leaves.len()
     })
 }
 

@@ -3,10 +3,11 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+use clap::ValueEnum;
 use mendlog_base::ReplicaId;
 use mendlog_replica::{Cluster, OpenError};
 use mendlog_server::{DirectoryError, FileDisk};
-use mendlog_store::FORMAT_VERSION;
+use mendlog_store::{FORMAT_VERSION, Geometry};
 
 use crate::error::{Error, Exit, Result};
 
@@ -22,6 +23,44 @@ pub struct Member {
     /// This replica's number, from 0
     #[arg(long, value_name = "I", env = "MENDLOG_REPLICA")]
     pub replica: u8,
+    /// The sizes of files and epochs, the same on all replicas. It cannot be changed after `format`
+    #[arg(long, value_name = "SIZE", env = "MENDLOG_GEOMETRY", default_value = "standard")]
+    pub geometry: GeometryName,
+}
+
+/// The choices for `--geometry`.
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+pub enum GeometryName {
+    /// For production
+    #[default]
+    Standard,
+    /// For trials: an epoch lasts a few seconds at 150,000 transfers a second
+    Small,
+    /// For trials: an epoch lasts a few seconds at 5,000 transfers a second
+    Tiny,
+}
+
+impl GeometryName {
+    /// What `MENDLOG_GEOMETRY` says, for commands that have no flag for it. `start` reports a bad value.
+    pub fn from_environment() -> Self {
+        let name = std::env::var("MENDLOG_GEOMETRY").ok();
+        name.and_then(|name| Self::from_str(&name, false).ok()).unwrap_or_default()
+    }
+
+    /// The sizes that it stands for.
+    pub fn sizes(self) -> Geometry {
+        match self {
+            Self::Standard => Geometry::STANDARD,
+            Self::Small => Geometry::SMALL,
+            Self::Tiny => Geometry::TINY,
+        }
+    }
+
+    /// What to pass to `--geometry` for these sizes, if anything gives them.
+    fn flag_for(sizes: Geometry) -> Option<String> {
+        let found = Self::value_variants().iter().find(|name| name.sizes() == sizes)?;
+        Some(found.to_possible_value()?.get_name().into())
+    }
 }
 
 pub fn cluster_name(name: &str) -> Result<String, String> {
@@ -52,7 +91,7 @@ impl Member {
             .help(format!("replicas are numbered from 0 to {}", replicas - 1))
             .exit(Exit::Usage));
         }
-        Ok(Cluster { name: self.cluster.clone(), replicas: replicas as u8, geometry: Default::default() })
+        Ok(Cluster { name: self.cluster.clone(), replicas: replicas as u8, geometry: self.geometry.sizes() })
     }
 
     /// Makes it a founding member.
@@ -85,6 +124,9 @@ impl Member {
                 cluster.replicas, wanted.replicas
             ))
             .help("give --peers an address for each replica, this one included, in order")
+        } else if let Some(name) = GeometryName::flag_for(cluster.geometry) {
+            Error::new(format!("{owner}, which was formatted with another --geometry"))
+                .help(format!("start it with --geometry {name}"))
         } else {
             Error::new(format!("{owner}, but was formatted with other block and file sizes"))
                 .help("run the build of mendlog that formatted it")

@@ -12,7 +12,7 @@ use mendlog_client::{Client, Options, Replica};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tokio::process::{Child, Command};
 
-use crate::data::Member;
+use crate::data::{GeometryName, Member};
 use crate::error::{Context, Error, Result};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -67,8 +67,12 @@ impl LocalCluster {
 
     pub fn format(&self) -> Result {
         (0..self.ports.len()).try_for_each(|replica| {
-            let member =
-                Member { data: self.data(replica), cluster: self.name.into(), replica: replica as u8 };
+            let member = Member {
+                data: self.data(replica),
+                cluster: self.name.into(),
+                replica: replica as u8,
+                geometry: GeometryName::from_environment(),
+            };
             member.format(&member.cluster(self.ports.len(), "--replicas")?)
         })
     }

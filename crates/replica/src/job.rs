@@ -177,7 +177,7 @@ pub(crate) enum Finished {
 
 pub(crate) enum BooksFinished {
     LogChecked(Walked<Hash>),
-    Manifests(Result<Manifests, Damage>),
+    Manifests(Result<Manifests, Vec<Damage>>),
     Opening(Stepped<Books>),
     Pipeline(Progress),
     Chore(u64, Stepped<Option<Manifest>>),

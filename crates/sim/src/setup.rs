@@ -67,6 +67,7 @@ impl Setup {
             segment_blocks: 4,
             chapter_blocks: 2,
             merge_width: 2,
+            epoch_tiers: 3,
             milestone_gap: 2,
             clients: 3,
             client_ranges: 2,
@@ -82,10 +83,12 @@ impl Setup {
             segment_blocks: dice.of(&[1, 4, 4, 7, 32, 16_384]),
             chapter_blocks: dice.of(&[2, 3, 8, 8, 16, 16, 40, 12_288]),
             merge_width: dice.of(&[2, 2, 3, 8]),
+            // Not drawn from the dice, so that seeds which once found a bug keep their other choices.
+            epoch_tiers: [1, 2, 2, 3][(seed / 5 % 4) as usize],
             milestone_gap: dice.of(&[1, 2, 5, 64]),
             clients: dice.of(&[1, 3, 500_000]),
             client_ranges: dice.of(&[1, 2, 1024]),
-            // Not drawn from the dice, so that seeds which once found a bug keep their other choices.
+            // Nor is this.
             roster_accounts: [3, 8, 8, 40, 1 << 18][(seed % 5) as usize],
         };
         let heartbeat = millis(dice.of(&[25, 50, 50, 100]));

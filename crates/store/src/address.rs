@@ -18,11 +18,13 @@ pub enum VolumeKind {
     Manifest = 4,
     /// The terms of a series of accounts, which never change.
     Roster = 5,
+    /// The list of an epoch's chapters.
+    Epoch = 6,
 }
 
 impl VolumeKind {
-    pub(crate) const ALL: [Self; 5] =
-        [Self::Chapter, Self::Run, Self::Snapshot, Self::Manifest, Self::Roster];
+    pub(crate) const ALL: [Self; 6] =
+        [Self::Chapter, Self::Run, Self::Snapshot, Self::Manifest, Self::Roster, Self::Epoch];
 
     fn word(self) -> &'static str {
         match self {
@@ -31,6 +33,7 @@ impl VolumeKind {
             Self::Snapshot => "snapshot",
             Self::Manifest => "manifest",
             Self::Roster => "roster",
+            Self::Epoch => "epoch",
         }
     }
 }

@@ -7,7 +7,7 @@ use mendlog_base::Hash;
 
 use crate::{Address, FORMAT_VERSION, FileName};
 
-/// Real clusters all use the default. Tests shrink it, so that a few entries reach every boundary.
+/// Production clusters use the default. Trials and tests shrink it, so that a few entries reach every boundary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Geometry {
     /// Log blocks in one file.
@@ -16,6 +16,8 @@ pub struct Geometry {
     pub chapter_blocks: u32,
     /// How many index runs of one size are merged into one of the next.
     pub merge_width: u8,
+    /// How many times an index run is merged before it covers a whole epoch. See [`Self::epoch_chapters`].
+    pub epoch_tiers: u8,
     /// Of an account's transfers, one in this many is indexed, so that a statement can start near it.
     pub milestone_gap: u8,
     /// The most clients, and the most ranges of one client's request numbers, that are kept in memory.
@@ -27,24 +29,43 @@ pub struct Geometry {
 
 impl Default for Geometry {
     fn default() -> Self {
-        Self {
-            segment_blocks: 16_384,
-            chapter_blocks: 12_288,
-            merge_width: 8,
-            milestone_gap: 64,
-            clients: 500_000,
-            client_ranges: 1024,
-            roster_accounts: 1 << 18,
-        }
+        Self::STANDARD
     }
 }
 
 impl Geometry {
+    /// For production. An epoch has about 290 million entries, and takes 36 GB.
+    pub const STANDARD: Self = Self {
+        segment_blocks: 16_384,
+        chapter_blocks: 12_288,
+        merge_width: 8,
+        epoch_tiers: 3,
+        milestone_gap: 64,
+        clients: 500_000,
+        client_ranges: 1024,
+        roster_accounts: 1 << 18,
+    };
+    /// An epoch lasts a few seconds at 150,000 transfers a second.
+    pub const SMALL: Self =
+        Self { segment_blocks: 2048, chapter_blocks: 512, merge_width: 4, epoch_tiers: 2, ..Self::STANDARD };
+    /// An epoch lasts a few seconds at 5,000 transfers a second.
+    pub const TINY: Self =
+        Self { segment_blocks: 256, chapter_blocks: 128, merge_width: 2, epoch_tiers: 3, ..Self::STANDARD };
+
+    /// Keeps the list of an epoch's chapters small enough to be read whole.
+    const MAX_EPOCH_CHAPTERS: u32 = 4096;
+
+    /// How many chapters an epoch has. An epoch is the unit of archiving and of local deletion, and no index run is
+    /// longer, which bounds the spare disk and memory that a merge needs.
+    pub fn epoch_chapters(&self) -> u32 {
+        u32::from(self.merge_width).saturating_pow(self.epoch_tiers.into())
+    }
+
     /// Whether it can be worked with. One that was read from a disk may not be.
     pub fn is_sane(&self) -> bool {
         let sizes =
             [self.segment_blocks, self.chapter_blocks, self.milestone_gap.into(), self.roster_accounts];
-        !sizes.contains(&0) && self.merge_width > 1
+        !sizes.contains(&0) && (2..=Self::MAX_EPOCH_CHAPTERS).contains(&self.epoch_chapters())
     }
 
     /// The file that a block belongs in, and its number there.

@@ -16,6 +16,7 @@ mod cache;
 mod disk;
 mod durable_write;
 mod entry;
+mod floor;
 mod geometry;
 mod lineage;
 mod memory;
@@ -31,6 +32,7 @@ pub use block::{BLOCK_SIZE, BODY_SIZE, Block, BlockRef, Damage, FORMAT_VERSION, 
 pub use disk::Disk;
 pub use durable_write::{DurableWrite, Extent};
 pub use entry::{LogBlock, RawEntry, Stamp};
+pub use floor::Floor;
 pub use geometry::{ClusterId, Geometry, LedgerId};
 pub use lineage::Lineage;
 pub use memory::MemoryDisk;

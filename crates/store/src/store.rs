@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use crate::cache::Cache;
 use crate::{
-    Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, DurableWrite, Extent, Flaw, Geometry,
+    Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, DurableWrite, Extent, Flaw, Floor, Geometry,
     LedgerId, VolumeKind, VolumeName,
 };
 
@@ -45,6 +46,7 @@ struct Shared {
     /// The newest runs of the index, as they were written.
     fresh_runs: Cache,
     written: AtomicU64,
+    floor: Mutex<Floor>,
 }
 
 impl Store {
@@ -77,6 +79,7 @@ impl Store {
             directories: Cache::new(part),
             fresh_runs: Cache::new(0),
             written: AtomicU64::new(0),
+            floor: Mutex::default(),
         }))
     }
 
@@ -100,6 +103,16 @@ impl Store {
 
     pub fn geometry(&self) -> Geometry {
         self.0.geometry
+    }
+
+    /// Where this disk's copy of the history begins.
+    pub fn floor(&self) -> Floor {
+        *self.0.floor.lock()
+    }
+
+    /// Moves the [floor](Self::floor). It removes no files.
+    pub fn set_floor(&self, floor: Floor) {
+        *self.0.floor.lock() = floor;
     }
 
     /// The bytes of the blocks that are in its caches.

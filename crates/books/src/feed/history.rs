@@ -29,7 +29,7 @@ pub(crate) fn whole_page(reader: &LogReader, after: Position, limit: usize) -> R
     if after >= reader.position || limit == 0 {
         return Ok(Page { entries: Vec::new(), through: after });
     }
-    let stretch = reader.stretch(after + 1, limit as u64);
+    let stretch = reader.stretch(after + 1, limit as u64)?;
     let mut records = reader.records(stretch.clone())?.into_iter();
     let mut entries = Vec::with_capacity(records.len());
     reader.visit_stretch(stretch, |payload| {
@@ -51,7 +51,7 @@ pub(crate) fn bank_page(
         if through >= reader.position {
             break;
         }
-        let stretch = reader.stretch(through + 1, reader.position - through);
+        let stretch = reader.stretch(through + 1, reader.position - through)?;
         through = Position(stretch.end.0 - 1);
         let scanned = reader.scan_bank(bank, stretch, |position, accepted| {
             let starts_window = found.last().is_some_and(|&(last, _)| window(last) != window(position));

@@ -1,4 +1,4 @@
-//! Which runs there are, as a function of the number of chapters and the merge width alone.
+//! Which runs there are, as a function of the number of chapters and the geometry alone.
 //!
 //! Runs come in tiers. Each chapter makes one of the lowest, and each aligned group of `width` runs of one
 //! tier is merged into one of the next, so a key is written once for each tier. A merge may *start* once
@@ -8,11 +8,11 @@
 
 use std::ops::Range;
 
+use mendlog_store::Geometry;
+
 /// Chapters `first..end`, which name a run.
 pub type Span = Range<u32>;
 
-/// No run is longer, which bounds the spare disk and memory that a merge needs.
-const MAX_CHAPTERS: u64 = 512;
 /// A merge holds its inputs' filters and its own. For a run longer than this that is too much memory to
 /// overlook, so it waits until the run is a small part of the whole.
 const MODEST_CHAPTERS: u64 = 128;
@@ -25,9 +25,9 @@ pub struct Merge {
 }
 
 /// The runs that a checkpoint after so many chapters lists, oldest first. They cover each chapter once.
-pub fn runs(chapters: u32, width: u8) -> Vec<Span> {
+pub fn runs(chapters: u32, geometry: Geometry) -> Vec<Span> {
     let (mut spans, mut first) = (Vec::new(), 0);
-    for size in sizes(width).into_iter().rev() {
+    for size in sizes(geometry).into_iter().rev() {
         while (Group { first, size }).due() <= u64::from(chapters) {
             spans.push(Group { first, size }.span());
             first += size;
@@ -38,9 +38,9 @@ pub fn runs(chapters: u32, width: u8) -> Vec<Span> {
 
 /// The merges that may be under way after so many chapters, smallest first. Each input is one of
 /// [`runs`], or the output of a merge earlier in the list.
-pub fn merges(chapters: u32, width: u8) -> Vec<Merge> {
-    let (listed, mut merges) = (runs(chapters, width), Vec::new());
-    for &[part, size] in sizes(width).array_windows() {
+pub fn merges(chapters: u32, geometry: Geometry) -> Vec<Merge> {
+    let (listed, mut merges) = (runs(chapters, geometry), Vec::new());
+    for &[part, size] in sizes(geometry).array_windows() {
         let unmerged = listed.iter().find(|span| (span.len() as u64) < size);
         let Some(mut first) = unmerged.map(|span| u64::from(span.start)) else { continue };
         while (Group { first, size }).start() <= u64::from(chapters) {
@@ -54,8 +54,8 @@ pub fn merges(chapters: u32, width: u8) -> Vec<Merge> {
 }
 
 /// Whether any checkpoint after this many chapters or more lists the run. Once false, it stays false.
-pub fn is_needed(span: &Span, chapters: u32, width: u8) -> bool {
-    let (first, size, sizes) = (u64::from(span.start), span.len() as u64, sizes(width));
+pub fn is_needed(span: &Span, chapters: u32, geometry: Geometry) -> bool {
+    let (first, size, sizes) = (u64::from(span.start), span.len() as u64, sizes(geometry));
     if !sizes.contains(&size) || first % size != 0 {
         return false;
     }
@@ -64,17 +64,14 @@ pub fn is_needed(span: &Span, chapters: u32, width: u8) -> bool {
 }
 
 /// Whether it is one of [`runs`], without listing them, since the number may be a peer's.
-pub fn is_listed(span: &Span, chapters: u32, width: u8) -> bool {
+pub fn is_listed(span: &Span, chapters: u32, geometry: Geometry) -> bool {
     let group = Group { first: span.start.into(), size: span.len() as u64 };
-    is_needed(span, chapters, width) && group.due() <= u64::from(chapters)
+    is_needed(span, chapters, geometry) && group.due() <= u64::from(chapters)
 }
 
-/// The chapters in a run of each tier, from the lowest.
-fn sizes(width: u8) -> Vec<u64> {
-    let sizes = std::iter::successors(Some(1), |size| Some(size * u64::from(width.max(2))));
-    let mut tiers = Vec::with_capacity(MAX_CHAPTERS.ilog2() as usize + 1);
-    tiers.extend(sizes.take_while(|&size| size <= MAX_CHAPTERS));
-    tiers
+/// The chapters in a run of each tier, from the lowest. A run of the highest covers an epoch.
+fn sizes(geometry: Geometry) -> Vec<u64> {
+    (0..=geometry.epoch_tiers).map(|tier| u64::from(geometry.merge_width).pow(tier.into())).collect()
 }
 
 #[derive(Clone, Copy)]
@@ -103,26 +100,31 @@ impl Group {
 mod tests {
     use super::*;
 
+    /// The geometry with the longest epochs of up to 512 chapters.
+    fn of_width(merge_width: u8) -> Geometry {
+        Geometry { merge_width, epoch_tiers: 512_u32.ilog(merge_width.into()) as u8, ..Geometry::STANDARD }
+    }
+
     #[test]
     fn a_run_is_known_to_be_listed_without_the_list() {
         for (width, chapters) in
             [2, 3, 8].into_iter().flat_map(|it| (0..2600).step_by(7).map(move |n| (it, n)))
         {
             let groups = |size: u64| (0..2700).step_by(size as usize).map(move |first| Group { first, size });
-            let all = sizes(width).into_iter().rev().flat_map(groups).map(Group::span);
-            let listed: Vec<Span> = all.filter(|span| is_listed(span, chapters, width)).collect();
-            assert_eq!(listed, runs(chapters, width));
+            let all = sizes(of_width(width)).into_iter().rev().flat_map(groups).map(Group::span);
+            let listed: Vec<Span> = all.filter(|span| is_listed(span, chapters, of_width(width))).collect();
+            assert_eq!(listed, runs(chapters, of_width(width)));
         }
     }
 
     #[test]
     fn eight_runs_give_way_to_one_four_chapters_after_the_last() {
         let singles = |chapters: Span| chapters.map(|first| first..first + 1).collect::<Vec<_>>();
-        assert_eq!(merges(7, 8), []);
-        assert_eq!(merges(8, 8), [Merge { output: 0..8, inputs: singles(0..8) }]);
-        assert_eq!(runs(11, 8), singles(0..11));
-        assert_eq!(runs(12, 8), [0..8, 8..9, 9..10, 10..11, 11..12]);
-        assert_eq!(merges(12, 8), []);
+        assert_eq!(merges(7, Geometry::STANDARD), []);
+        assert_eq!(merges(8, Geometry::STANDARD), [Merge { output: 0..8, inputs: singles(0..8) }]);
+        assert_eq!(runs(11, Geometry::STANDARD), singles(0..11));
+        assert_eq!(runs(12, Geometry::STANDARD), [0..8, 8..9, 9..10, 10..11, 11..12]);
+        assert_eq!(merges(12, Geometry::STANDARD), []);
     }
 
     #[test]
@@ -131,20 +133,20 @@ mod tests {
             let mut kept: Vec<Span> = Vec::new();
             for chapters in 1..4200 {
                 kept.push(chapters - 1..chapters);
-                let listed = runs(chapters, width);
+                let listed = runs(chapters, of_width(width));
                 assert!(listed.iter().all(|span| kept.contains(span)), "{listed:?} from {kept:?}");
                 assert!(listed.is_sorted_by(|a, b| a.end == b.start));
                 assert_eq!((listed[0].start, listed[listed.len() - 1].end), (0, chapters));
 
                 // A replica that restarts here has only what is listed, and must come to have all that it needs.
                 let mut restarted = listed;
-                for Merge { output, inputs } in merges(chapters, width) {
+                for Merge { output, inputs } in merges(chapters, of_width(width)) {
                     assert!(inputs.iter().all(|input| restarted.contains(input)));
                     assert!(inputs.iter().cloned().flatten().eq(output.clone()));
                     kept.extend((!kept.contains(&output)).then_some(output.clone()));
                     restarted.push(output);
                 }
-                kept.retain(|span| is_needed(span, chapters, width));
+                kept.retain(|span| is_needed(span, chapters, of_width(width)));
                 assert!(kept.len() == restarted.len() && kept.iter().all(|span| restarted.contains(span)));
             }
         }
@@ -153,19 +155,25 @@ mod tests {
     #[test]
     fn a_run_is_needed_until_it_is_last_listed_and_never_again() {
         for span in [0..1, 7..8, 8..16, 56..64, 64..128, 448..512] {
-            let last = (0..4000).rfind(|&chapters| runs(chapters, 8).contains(&span)).unwrap();
-            assert!((0..4000).all(|chapters| is_needed(&span, chapters, 8) == (chapters <= last)));
+            let last =
+                (0..4000).rfind(|&chapters| runs(chapters, Geometry::STANDARD).contains(&span)).unwrap();
+            assert!(
+                (0..4000)
+                    .all(|chapters| is_needed(&span, chapters, Geometry::STANDARD) == (chapters <= last))
+            );
         }
-        assert!(is_needed(&(0..512), u32::MAX, 8));
-        assert!([0..0, 0..3, 4..12, 0..4096].iter().all(|span| !is_needed(span, 0, 8)));
+        assert!(is_needed(&(0..512), u32::MAX, Geometry::STANDARD));
+        assert!([0..0, 0..3, 4..12, 0..4096].iter().all(|span| !is_needed(span, 0, Geometry::STANDARD)));
     }
 
     #[test]
     fn a_full_disk_has_few_runs_and_one_small_part_of_them_is_being_merged() {
         for chapters in 0..20_000 {
-            assert!(runs(chapters, 8).len() <= 72);
-            let long: Vec<_> =
-                merges(chapters, 8).into_iter().filter(|merge| merge.output.len() > 64).collect();
+            assert!(runs(chapters, Geometry::STANDARD).len() <= 72);
+            let long: Vec<_> = merges(chapters, Geometry::STANDARD)
+                .into_iter()
+                .filter(|merge| merge.output.len() > 64)
+                .collect();
             assert!(long.len() <= usize::from(chapters >= 4 * 512));
         }
     }

@@ -61,7 +61,7 @@ fn a_replay_in_a_hurry_skips_one_checkpoint_and_no_more() {
 
 #[test]
 fn a_large_ledger_checkpoints_once_the_log_has_grown_by_its_size_while_payments_go_on() {
-    let mut rig = Rig::new(Geometry { chapter_blocks: 16, roster_accounts: 7000, ..TINY });
+    let mut rig = Rig::new(Geometry { chapter_blocks: 16, epoch_tiers: 9, roster_accounts: 7000, ..TINY });
     for first in (0..60_000).step_by(10_000) {
         rig.commit(&[request(1, first + 1, (first + 1..=first + 10_000).map(account))]);
         rig.finish_chores();
@@ -104,6 +104,7 @@ fn only_the_last_checkpoint_is_kept_and_it_is_whole() {
 
     let volumes =
         chapters.iter().map(|it| it.volume).chain(others).chain([manifest.snapshot, checkpoint.manifest]);
+    let volumes = volumes.chain(manifest.epochs.iter().map(|epoch| epoch.table));
     let mut expected: Vec<_> = volumes.map(|volume| FileName::Volume(volume.name)).collect();
     expected.sort();
     let files = rig.disk.list().unwrap().into_iter();

@@ -3,6 +3,7 @@
 
 mod answers;
 mod checkpoints;
+mod epochs;
 mod faults;
 mod feeds;
 mod inline;

@@ -17,6 +17,7 @@ pub const TINY: Geometry = Geometry {
     segment_blocks: 16,
     chapter_blocks: 2,
     merge_width: 2,
+    epoch_tiers: 3,
     milestone_gap: 2,
     clients: 3,
     client_ranges: 2,

@@ -22,7 +22,7 @@ pub struct Args {
 
 pub fn run(Args { member, replicas }: Args) -> Result {
     member.format(&member.cluster(replicas, "--replicas")?)?;
-    let Member { data, cluster, replica } = member;
+    let Member { data, cluster, replica, .. } = member;
     print(format!(
         "Formatted {} for replica {replica} of {cluster:?}, a cluster of {replicas}.",
         data.display()

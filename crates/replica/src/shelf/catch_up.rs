@@ -113,9 +113,13 @@ impl Filler {
         self.sweep = Some(Sweep::over(now.iter().rev().copied().map(Piece::Volume)).insisting());
     }
 
-    /// How many of the volumes are left for later sweeps. Rosters are many, and too small to keep the donors busy.
+    /// How many of the volumes are left for later sweeps. Rosters and epochs' tables are many,
+    /// and too small to keep the donors busy.
     fn unplanned(&self) -> usize {
-        let is_next_alone = self.volumes.last().is_some_and(|next| next.name.kind != VolumeKind::Roster);
+        let is_next_alone = self
+            .volumes
+            .last()
+            .is_some_and(|next| !matches!(next.name.kind, VolumeKind::Roster | VolumeKind::Epoch));
         if is_next_alone { self.volumes.len() - 1 } else { 0 }
     }
 }

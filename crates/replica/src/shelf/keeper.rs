@@ -225,8 +225,8 @@ impl Keeper {
                 self.stage = Stage::Read;
             }
             (BooksFinished::Manifests(Err(damage)), _) => {
-                shelf.report(cx, mender, damage);
-                self.stage = Stage::Unread(Some(damage.block));
+                damage.iter().for_each(|&damage| shelf.report(cx, mender, damage));
+                self.stage = Stage::Unread(damage.first().map(|damage| damage.block));
             }
             (BooksFinished::Opening(stepped), Stage::Opening(opening)) => {
                 if let Some(books) = opening.on_stepped(cx, stepped, shelf, mender) {

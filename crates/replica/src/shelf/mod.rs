@@ -56,22 +56,37 @@ impl Manifests {
         store: &Store,
         current: Option<Checkpoint>,
         previous: Option<Checkpoint>,
-    ) -> Result<Self, Damage> {
+    ) -> Result<Self, Vec<Damage>> {
         let read =
             |checkpoint: Option<Checkpoint>| checkpoint.map(|it| Manifest::read(store, it)).transpose();
-        Ok(Self { current: read(current)?, previous: read(previous).unwrap_or(None) })
+        let current = read(current).map_err(|first| Self::all_damage(store, current, first))?;
+        Ok(Self { current, previous: read(previous).unwrap_or(None) })
+    }
+
+    /// All the damage that can be seen in the tables of a checkpoint's epochs, after the `first` that was met. A
+    /// replica that has adopted the checkpoint lacks them all, and would otherwise fetch one block at a time.
+    fn all_damage(store: &Store, checkpoint: Option<Checkpoint>, first: Damage) -> Vec<Damage> {
+        let mut found = vec![first];
+        if let Some(Ok(manifest)) = checkpoint.map(|it| Manifest::read_listing(store, it)) {
+            for epoch in manifest.local_epochs(store) {
+                let checked = Piece::Volume(epoch.table).check(store, 0..epoch.table.blocks());
+                found.extend(checked.unwrap_or_else(|damage| vec![damage]));
+            }
+        }
+        found
     }
 }
 
 /// A checkpoint's volumes, chapters aside. Those that peers will drop soonest come first.
 pub(crate) fn volumes_of(manifest: &Manifest) -> impl Iterator<Item = Volume> {
-    let older = manifest.runs.iter().rev().chain(&manifest.rosters).copied();
+    let tables = manifest.epochs.iter().map(|epoch| &epoch.table);
+    let older = manifest.runs.iter().rev().chain(&manifest.rosters).chain(tables).copied();
     [manifest.checkpoint.manifest, manifest.snapshot].into_iter().chain(older)
 }
 
 fn lists(manifest: &Manifest, name: VolumeName) -> bool {
     match name.kind {
-        VolumeKind::Chapter => name.end <= chapters_in(Some(manifest.checkpoint)),
+        VolumeKind::Chapter | VolumeKind::Epoch => name.end <= chapters_in(Some(manifest.checkpoint)),
         _ => volumes_of(manifest).any(|volume| volume.name == name),
     }
 }
@@ -132,6 +147,7 @@ impl Shelf {
     /// Whether a volume is in use.
     pub fn keeps(&self, name: VolumeName) -> bool {
         self.current.is_some_and(|checkpoint| checkpoint.manifest.name == name)
+            || name.kind == VolumeKind::Epoch && name.end <= self.chapters()
             || self.manifest().is_some_and(|manifest| lists(manifest, name))
             || self.books().is_some_and(|books| books.needs(name))
     }

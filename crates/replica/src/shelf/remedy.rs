@@ -173,7 +173,7 @@ impl Remedies {
         let newer = offers
             .filter(|&offer| chapters_in(Some(offer)) > shelf.chapters())
             .max_by_key(|offer| (offer.head.blocks <= held.blocks, offer.head.blocks));
-        let is_permanent = matches!(name.kind, VolumeKind::Chapter | VolumeKind::Roster);
+        let is_permanent = matches!(name.kind, VolumeKind::Chapter | VolumeKind::Epoch | VolumeKind::Roster);
         if let Some(newer) = newer.filter(|_| !is_permanent && !tried) {
             self.adopted_for = Some((block, shelf.chapters()));
             return Some(Remedy::Adopt(newer));

@@ -6,7 +6,7 @@ use std::io;
 
 use mendlog_base::Instant;
 use mendlog_books::index::schedule;
-use mendlog_store::{FileName, VolumeKind, VolumeName};
+use mendlog_store::{FileName, Geometry, VolumeKind, VolumeName};
 
 use super::{Shelf, lists};
 use crate::Lane;
@@ -53,8 +53,8 @@ impl Tidy {
             self.not_before = cx.now + cx.tuning.timeout;
             return;
         };
-        let width = cx.store.geometry().merge_width;
-        let is_fetched = |name| fetching.iter().any(|&chapters| is_part(name, chapters, width));
+        let geometry = cx.store.geometry();
+        let is_fetched = |name| fetching.iter().any(|&chapters| is_part(name, chapters, geometry));
         files.retain(
             |&file| matches!(file, FileName::Volume(name) if is_spent(cx, shelf, name) && !is_fetched(name)),
         );
@@ -78,26 +78,24 @@ fn is_spent(cx: &Context, shelf: &Shelf, name: VolumeName) -> bool {
     let previous = shelf.manifests.as_ref().and_then(|manifests| manifests.previous.as_ref());
     // A checkpoint that has been written, but not yet reported, may list what the books have let go.
     let may_be_listed = match name.kind {
-        VolumeKind::Chapter | VolumeKind::Roster => true,
+        VolumeKind::Chapter | VolumeKind::Epoch | VolumeKind::Roster => true,
         VolumeKind::Run => {
-            schedule::is_needed(&(name.first..name.end), shelf.chapters(), cx.store.geometry().merge_width)
+            schedule::is_needed(&(name.first..name.end), shelf.chapters(), cx.store.geometry())
         }
         VolumeKind::Snapshot | VolumeKind::Manifest => name.end > shelf.chapters(),
     };
     // A manifest that could not be read is not known to be lost, so what it must list is kept.
     let is_previous = match previous {
         Some(manifest) => lists(manifest, name),
-        None => shelf
-            .previous
-            .is_some_and(|it| is_part(name, it.manifest.name.end, cx.store.geometry().merge_width)),
+        None => shelf.previous.is_some_and(|it| is_part(name, it.manifest.name.end, cx.store.geometry())),
     };
     !(may_be_listed || shelf.keeps(name) || is_previous)
 }
 
 /// Whether a run, snapshot or manifest is part of the checkpoint with so many chapters.
-fn is_part(name: VolumeName, chapters: u32, width: u8) -> bool {
+fn is_part(name: VolumeName, chapters: u32, geometry: Geometry) -> bool {
     match name.kind {
-        VolumeKind::Run => schedule::is_listed(&(name.first..name.end), chapters, width),
+        VolumeKind::Run => schedule::is_listed(&(name.first..name.end), chapters, geometry),
         _ => name.end == chapters,
     }
 }
@@ -110,7 +108,9 @@ mod tests {
     #[test]
     fn a_peer_that_claims_to_be_fetching_billions_of_chapters_costs_no_more_than_any_other() {
         let run = VolumeName { kind: VolumeKind::Run, first: 0, end: 512 };
-        let bytes = |chapters| allocation_counter::measure(|| assert!(is_part(run, chapters, 8))).bytes_total;
+        let bytes = |chapters| {
+            allocation_counter::measure(|| assert!(is_part(run, chapters, Geometry::STANDARD))).bytes_total
+        };
 
         assert_eq!(bytes(u32::MAX), bytes(4000));
     }

@@ -191,8 +191,15 @@ fn assign(
     let (Some(name), Some(replicas), Some(replica)) = (name, replicas, replica) else {
         return Err(SurveyFailure::Unassigned.into_error(path));
     };
-    let member = Member { data: path.into(), cluster: name, replica };
-    Ok(Assignment { cluster: member.cluster(replicas, "--replicas")?, replica: member.id(), label })
+    let member = Member {
+        data: path.into(),
+        cluster: name,
+        replica,
+        geometry: data::GeometryName::from_environment(),
+    };
+    let mut cluster = member.cluster(replicas, "--replicas")?;
+    cluster.geometry = known.map_or(cluster.geometry, |known| known.geometry);
+    Ok(Assignment { cluster, replica: member.id(), label })
 }
 
 enum SurveyFailure {
