@@ -2,7 +2,7 @@
 //!
 //! The HTTP/2 library handles pings, resets and the like without telling us, and reads for as long as there is
 //! something to read. So for a bank, [`Metered`] looks at the frames as they pass (see [`frames`](super::frames)),
-//! and slows its reading down. It also charges for what the libraries queue while the bank does not read.
+//! and slows its reading down. It also closes a connection whose peer has stopped reading (see [`stall`](super::stall)).
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -17,15 +17,12 @@ use tokio::time::Sleep;
 use super::Visitor;
 use super::frames::FrameScanner;
 use super::quota::Charge;
+use super::stall::WriteStall;
 use super::turns::TURN;
 use crate::security::Wire;
 
 /// How every HTTP/2 connection begins, and no HTTP/1 request.
 const HTTP2_START: [u8; 4] = *b"PRI ";
-
-/// What can wait in TLS, in HTTP/2 and in the kernel while a bank does not read, besides the bodies of answers:
-/// mostly the headers of a full connection's finished calls.
-const STALLED_BYTES: usize = 512 << 10;
 
 /// A client's connection, with its use accounted for.
 pub struct Metered {
@@ -42,7 +39,8 @@ pub struct Metered {
     /// Until the bank may send control frames again.
     pause: Option<Pin<Box<Sleep>>>,
     header_table: Charge,
-    stalled: Charge,
+    /// For a bank, while its socket accepts no more bytes.
+    stall: Option<WriteStall>,
 }
 
 impl Metered {
@@ -59,7 +57,7 @@ impl Metered {
             reading_since: None,
             pause: None,
             header_table: visitor.quota.overdraw(0),
-            stalled: visitor.quota.overdraw(0),
+            stall: None,
             visitor,
         };
         Ok((metered, is_http2))
@@ -115,15 +113,25 @@ impl Metered {
         Ok(())
     }
 
-    fn on_write(&mut self, poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
-        match poll {
-            Poll::Ready(Ok(bytes)) => {
-                self.visitor.quota.metrics().sent_bytes.fetch_add(bytes as u64, Relaxed);
-            }
-            Poll::Pending if self.visitor.is_bank() => self.stalled.set(STALLED_BYTES),
-            _ => {}
+    fn on_write(&mut self, context: &mut Context, poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        let Poll::Ready(bytes) = poll? else { return self.poll_stall(context).map(Err) };
+        self.visitor.quota.metrics().sent_bytes.fetch_add(bytes as u64, Relaxed);
+        if let Some(stall) = &mut self.stall {
+            stall.on_progress();
         }
-        poll
+        Poll::Ready(Ok(bytes))
+    }
+
+    /// Called when a write or a flush would block. Ready with an error once the connection must be closed.
+    fn poll_stall(&mut self, context: &mut Context) -> Poll<io::Error> {
+        if !self.visitor.is_bank() {
+            return Poll::Pending;
+        }
+        let quota = &self.visitor.quota;
+        let stall = self.stall.get_or_insert_with(|| WriteStall::new(quota.clone()));
+        let reason = ready!(stall.poll_expired(context));
+        quota.metrics().refused(reason);
+        Poll::Ready(io::Error::new(io::ErrorKind::TimedOut, reason))
     }
 }
 
@@ -141,7 +149,7 @@ impl AsyncRead for Metered {
 impl AsyncWrite for Metered {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut self.wire).poll_write(cx, bytes);
-        self.on_write(poll)
+        self.on_write(cx, poll)
     }
 
     fn poll_write_vectored(
@@ -150,7 +158,7 @@ impl AsyncWrite for Metered {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut self.wire).poll_write_vectored(cx, slices);
-        self.on_write(poll)
+        self.on_write(cx, poll)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -159,8 +167,10 @@ impl AsyncWrite for Metered {
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         let poll = Pin::new(&mut self.wire).poll_flush(cx);
-        let is_stalled = poll.is_pending() && self.visitor.is_bank();
-        self.stalled.set(if is_stalled { STALLED_BYTES } else { 0 });
+        if poll.is_pending() {
+            return self.poll_stall(cx).map(Err);
+        }
+        self.stall = None;
         poll
     }
 

@@ -28,6 +28,7 @@ mod pipeline;
 mod quota;
 mod replica;
 mod session;
+mod stall;
 mod turns;
 mod upload;
 mod wake_queue;

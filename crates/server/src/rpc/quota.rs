@@ -52,6 +52,8 @@ pub struct MemoryQuota {
     used: AtomicUsize,
     /// The part of `used` that is requests which have arrived and have not been read.
     unread: AtomicUsize,
+    /// How many charges have been refused.
+    refusals: AtomicUsize,
     metrics: Arc<CallerMetrics>,
 }
 
@@ -70,7 +72,13 @@ impl MemoryPool {
 
     /// A new quota, whose refusals are counted in `metrics`.
     pub fn quota(self: &Arc<Self>, metrics: Arc<CallerMetrics>) -> Arc<MemoryQuota> {
-        Arc::new(MemoryQuota { pool: self.clone(), used: 0.into(), unread: 0.into(), metrics })
+        Arc::new(MemoryQuota {
+            pool: self.clone(),
+            used: 0.into(),
+            unread: 0.into(),
+            refusals: 0.into(),
+            metrics,
+        })
     }
 
     /// The bytes that all its quotas hold.
@@ -131,6 +139,11 @@ impl MemoryQuota {
         used > OVERDRAFT_LIMIT || used > NEVER_RECLAIMED && self.pool.used() > self.pool.size
     }
 
+    /// How many charges have been refused so far.
+    pub fn refusals(&self) -> usize {
+        self.refusals.load(Relaxed)
+    }
+
     /// The bytes that it holds.
     pub fn used(&self) -> usize {
         self.used.load(Relaxed)
@@ -160,6 +173,7 @@ impl Charge {
         // Threads may pass this test together, which overdraws the quota by one charge each at most.
         let used = quota.used() + bytes;
         if used > usable(quota.pool.quota_at(quota.pool.used() + bytes)) {
+            quota.refusals.fetch_add(1, Relaxed);
             quota.metrics.refused(if used > usable(FULL_QUOTA) { "memory_quota" } else { "memory_pool" });
             return false;
         }
