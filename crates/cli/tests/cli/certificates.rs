@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use mendlog_client::{AccountId, Client, Error, Transfer};
 use rustls::pki_types::pem::PemObject;
@@ -222,7 +223,17 @@ async fn idle_connections_with_or_without_a_certificate_crowd_out_neither_banks_
     let mut modest = dial(&cluster, "certs/bank-1", &cluster.address(0));
     assert_served(&mut modest);
 
-    let _greedy: Vec<_> = (0..300).map(|_| dial(&cluster, "certs/bank-2", &cluster.address(0))).collect();
+    // A replica closes an HTTP/1 connection that has been idle for 20 s, and on a busy machine the dialing can take
+    // longer than that. Otherwise the connection stays idle throughout.
+    let mut last_call = Instant::now();
+    let mut _greedy = Vec::new();
+    for _ in 0..300 {
+        _greedy.push(dial(&cluster, "certs/bank-2", &cluster.address(0)));
+        if last_call.elapsed() > Duration::from_secs(8) {
+            assert_served(&mut modest);
+            last_call = Instant::now();
+        }
+    }
     let half_a_handshake = |address| {
         let mut socket = TcpStream::connect(address).unwrap();
         socket.write_all(&[0x16, 3, 1]).map(|()| socket).unwrap()
