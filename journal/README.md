@@ -10,6 +10,7 @@ machine that was shared with other work, so compare them within a table only.
 | [foundings.md](foundings.md) | Telling a disk of a rehearsal, a copy or a mistaken `format` from the cluster's own |
 | [judging-a-disk.md](judging-a-disk.md) | Failed reads, stray sectors, missing files and destroyed writes, as a start sees them |
 | [mixed-disks.md](mixed-disks.md) | A review of those rules against restored files, copied clusters and faults in pairs |
+| [duplicate-processes.md](duplicate-processes.md) | Cloned replicas and copied clusters: what can be survived, and what no protocol can |
 | [one-way-to-mend.md](one-way-to-mend.md) | Repair, catch-up and recomputing as one mechanism |
 | [recover.md](recover.md) | A way out when too few disks can vouch for the log |
 | [who-answers.md](who-answers.md) | Who answers a write, and why a short pause made a long wait |

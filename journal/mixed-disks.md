@@ -50,6 +50,8 @@ These were found by reading, and have no test.
 - A stray log file far beyond the head counts as debris, so each commit takes a third flush until it is removed.
 - `verify`, `inspect` and `recover` do not discount a stray record as a start does, and do not read repair files.
 
+These were taken up later: see [two processes under one number](duplicate-processes.md).
+
 ## Wrong guesses
 
 - The story of the outage passed at first. Each attempt read a whole file of bad blocks, and took so long that the replica

@@ -160,6 +160,9 @@ impl World {
         assert!(garbled == original || Message::decode(cluster, &garbled).is_err(), "a bad checksum passed");
 
         let mut bytes = original[..original.len() - CHECKSUM_SIZE].to_vec();
+        // A message ends with its sender's boot ID, and would be dropped unread if that were another replica's.
+        let boot = self.machines[packet.from.index()].replica.as_ref()?.boot_id().to_le_bytes();
+        *bytes.last_chunk_mut()? = boot;
         edits.apply(&mut bytes);
         let ledger = packet.message.founding().map_or(LedgerId::NONE, |founding| founding.ledger);
         let is_block =

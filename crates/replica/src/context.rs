@@ -59,7 +59,7 @@ impl Context {
             return self.loopback.extend(to.contains(self.me).then_some(body));
         }
         assert!(!to.contains(self.me));
-        let message = Message { body, founding: self.founding };
+        let message = Message { body, founding: self.founding, boot: self.boot };
         self.effects.push(match others.iter().next() {
             Some(only) if others.len() == 1 => Effect::Send(only, message),
             _ => Effect::Broadcast(others, message),

@@ -154,11 +154,6 @@ impl Divergence {
     }
 
     fn on_gossip(&mut self, cx: &mut Context, from: ReplicaId, gossip: &Gossip, own: OwnLog) {
-        // A process that our messages do not reach need not be the peer at all. It may be a copy of it that has been
-        // given this cluster's addresses, and must not get the real one shut out, or this replica stopped.
-        if !gossip.hears.contains(cx.me) && !gossip.diverged.contains(cx.me) {
-            return;
-        }
         // Its commit point has gone back, so it has been given another disk.
         self.peers[from.index()].differs.take_if(|(index, _)| gossip.commit.blocks <= *index);
         let source = Source::Gossip { needs_reply: gossip.diverged.contains(cx.me) };

@@ -13,6 +13,10 @@
 //! Founding takes all replicas, so a single survivor keeps mistakenly formatted ones from starting a second
 //! ledger. The recorded proposal tells a founder that crashed halfway from a disk that was formatted later.
 //!
+//! A copy of the cluster has the same founding, and may be given a real replica's address by mistake. It can then send
+//! to that replica, but receives nothing from it. So announcements also serve as a handshake: a process is *verified*
+//! once it has echoed this replica's boot ID, and all other messages from an unverified process are dropped.
+//!
 //! [`Founder`] only decides. `replica/standby.rs` applies its decisions, and keeps the rest of the replica idle
 //! until it may run.
 
@@ -36,6 +40,10 @@ const PROPOSER: ReplicaId = ReplicaId(0);
 /// One block would not do, as it could be a misdirected one.
 const SAMPLED_FILES: usize = 8;
 const SAMPLED_BLOCKS: u64 = 8;
+
+/// How many verified processes are remembered for each peer. With only one, a delayed announcement from a process
+/// that has since restarted would shut its successor out for a round trip.
+const VERIFIED_BOOTS: usize = 4;
 
 /// The low bits of an incarnation name the plan that made it. The rest count recoveries.
 const PLAN_BITS: u32 = 48;
@@ -125,15 +133,15 @@ pub(crate) enum Claim {
     Member(Founding),
 }
 
-/// Sent to every peer by a replica on standby, and in reply by one that is running.
+/// Sent to every peer by a replica on standby. A running replica sends one in reply, or to verify a process.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Announcement {
     claim: Claim,
-    boot: BootId,
     /// The receiver's boot ID, as the sender last heard it. It shows that the claim was made after the receiver
     /// started, and is not a delayed message from the time when the cluster was really founded.
     echo: Option<BootId>,
-    is_reply: bool,
+    /// Whether the receiver should send its own announcement back.
+    wants_reply: bool,
 }
 
 /// What [`Founder::poll`] has decided.
@@ -153,9 +161,27 @@ struct Peer {
     claim: Option<(Claim, Instant)>,
     /// Whether that claim was made after this replica started.
     is_fresh: bool,
+    /// The process that last announced itself under this peer's number.
     boot: Option<BootId>,
+    /// The processes that have echoed this replica's boot ID, newest first.
+    verified: [Option<BootId>; VERIFIED_BOOTS],
+    /// When an unverified process may next be asked for an echo.
+    next_challenge_at: Instant,
     /// When it was last heard as a member of this replica's founding.
     matched_at: Option<Instant>,
+}
+
+impl Peer {
+    fn is_verified(&self, boot: BootId) -> bool {
+        self.verified.contains(&Some(boot))
+    }
+
+    fn add_verified(&mut self, boot: BootId) {
+        if !self.is_verified(boot) {
+            self.verified.rotate_right(1);
+            self.verified[0] = Some(boot);
+        }
+    }
 }
 
 /// Tracks which founding this replica and each peer belong to.
@@ -229,18 +255,41 @@ impl Founder {
         if let Body::Announce(announcement) = message.body {
             peer.claim = Some((announcement.claim, cx.now));
             peer.is_fresh = announcement.echo == Some(cx.boot);
-            if peer.boot.replace(announcement.boot) != Some(announcement.boot) {
+            if announcement.echo == Some(cx.boot) {
+                peer.add_verified(message.boot);
+            }
+            if peer.boot.replace(message.boot) != Some(message.boot) {
                 self.announce_at = cx.now;
             }
-            if let Some(ours) = cx.founding.filter(|_| self.running && !announcement.is_reply) {
-                self.announce_to(cx, from, Claim::Member(ours));
-            }
+        }
+        if self.running {
+            self.answer(cx, from, message);
         }
         if let (Some(ours), Some(theirs)) = (cx.founding, message.founding)
             && !was_foreign
             && self.is_foreign(cx, from)
         {
             cx.note(Note::ForeignPeer { peer: from, theirs, ours });
+        }
+    }
+
+    /// Whether this process has shown that it receives what this replica sends to `peer`.
+    pub fn is_verified(&self, peer: ReplicaId, boot: BootId) -> bool {
+        self.peers[peer.index()].is_verified(boot)
+    }
+
+    /// Sends an announcement if the sender of a message has asked for one, or has yet to be verified.
+    fn answer(&mut self, cx: &mut Context, from: ReplicaId, message: &Message) {
+        let Some(ours) = cx.founding else { return };
+        let peer = &mut self.peers[from.index()];
+        let is_asked = matches!(message.body, Body::Announce(Announcement { wants_reply: true, .. }));
+        let wants_reply = !peer.is_verified(message.boot) && (is_asked || cx.now >= peer.next_challenge_at);
+        if wants_reply {
+            peer.next_challenge_at = cx.now + cx.tuning.heartbeat;
+        }
+        if is_asked || wants_reply {
+            let echo = Some(message.boot);
+            cx.send(from, Body::Announce(Announcement { claim: Claim::Member(ours), echo, wants_reply }));
         }
     }
 
@@ -418,7 +467,7 @@ impl Founder {
 
     fn announce_to(&self, cx: &mut Context, peer: ReplicaId, claim: Claim) {
         let echo = self.peers[peer.index()].boot;
-        cx.send(peer, Body::Announce(Announcement { claim, boot: cx.boot, echo, is_reply: self.running }));
+        cx.send(peer, Body::Announce(Announcement { claim, echo, wants_reply: true }));
     }
 }
 

@@ -23,6 +23,8 @@ pub struct Message {
     pub(crate) body: Body,
     /// The sender's founding, if it has joined one. A replica acts only on messages of its own.
     pub(crate) founding: Option<Founding>,
+    /// The sender's boot ID. A replica acts only on messages from a process that has shown that it hears the replica.
+    pub(crate) boot: BootId,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -8,11 +8,13 @@ use std::sync::Arc;
 use mendlog_base::{Head, Position, ReplicaId};
 use mendlog_books::Manifest;
 use mendlog_store::record::{Change, DirectoryId, Reading, Writer};
-use mendlog_store::{Address, BLOCK_SIZE, BlockRef, Disk, FileName, Flaw, LogBlock, Store, find_entry};
+use mendlog_store::{
+    Address, BLOCK_SIZE, BlockRef, Disk, FileName, Flaw, LogBlock, RepairOverlay, Store, find_entry,
+};
 
 use crate::log::{last_block, walk_back};
 use crate::mend::Piece;
-use crate::record::{Record, State, first_error, read_record, resolve};
+use crate::record::{Record, State, first_error, read_own_record, resolve};
 use crate::shelf::volumes_of;
 use crate::{Cluster, Founding, OpenError};
 
@@ -35,14 +37,16 @@ pub fn format(disk: &dyn Disk, cluster: &Cluster, me: ReplicaId, seed: u64) -> R
 
 /// The state that a start would find.
 fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
-    let reading = read_record(&*disk)?;
+    let reading = read_own_record(&*disk, None)?;
     if let (None, Some(cause)) = (&reading.newest, first_error(&reading)) {
         return Err(io::Error::other(cause).into());
     }
     let (Record { cluster, state, .. }, _) = Record::decode(&reading)?;
-    let store = Store::new(disk, state.terms.membership.ledger(), cluster.geometry, CACHE_BLOCKS);
-    let found = resolve(state, reading, &store)?;
-    Ok((store, found.state, found.reading))
+    let ledger = state.terms.membership.ledger();
+    // The head is the one that a start would find, but a block whose repair was interrupted is still reported as damaged.
+    let repaired = RepairOverlay::over(disk.clone(), ledger, cluster.geometry)?;
+    let found = resolve(state, reading, &Store::new(repaired, ledger, cluster.geometry, 0))?;
+    Ok((Store::new(disk, ledger, cluster.geometry, CACHE_BLOCKS), found.state, found.reading))
 }
 
 #[derive(Clone, Debug, Default)]

@@ -11,6 +11,16 @@ use bytes::Bytes;
 use crate::store::is_next;
 use crate::{Address, BLOCK_SIZE, Block, FileName, Store};
 
+/// The contents of a file in which a repair saved its blocks.
+struct RepairFile {
+    /// Its intact blocks.
+    saved: Vec<Block>,
+    /// Those of them whose places in the log hold no valid block.
+    unfinished: Vec<Block>,
+    /// Whether every read of the file succeeded.
+    is_readable: bool,
+}
+
 impl Store {
     /// Makes these blocks durable in their places, where damaged or intact copies of them may be.
     ///
@@ -43,24 +53,45 @@ impl Store {
     /// Finishes the repairs that a crash interrupted. Nothing else may be using the store.
     pub fn finish_repairs(&self) -> io::Result<()> {
         for file in self.disk().list()? {
-            let FileName::Repair { blocks: count, .. } = file else { continue };
-            let reads: Vec<_> = (0..count.into()).map(|index| self.disk().read(file, index, 1)).collect();
-            let is_readable = reads.iter().all(Result::is_ok);
-            let saved = reads.into_iter().filter_map(|bytes| Block::verify(bytes.ok()?).ok());
-            let saved: Vec<Block> = saved.filter(|block| block.ledger() == self.ledger()).collect();
-            // A sound block in its place is the same one, or one that the replica has yet to judge.
-            let is_unsound = |block: &&Block| self.survey(block.address(), 1)[0].is_err();
-            let unfinished: Vec<Block> = saved.iter().filter(is_unsound).cloned().collect();
+            let Some(RepairFile { saved, unfinished, is_readable }) = self.read_repair_file(file) else {
+                continue;
+            };
             // A killed process may have flushed neither this file nor the blocks that it had put in place.
             self.disk().flush(file)?;
             match self.write_unflushed(&unfinished).and_then(|()| self.flush_blocks(&saved)) {
-                Ok(()) if is_readable => self.disk().remove(file)?,
+                // A file that cannot be removed does no harm, and must not keep the replica from starting.
+                Ok(()) if is_readable => _ = self.disk().remove(file),
                 Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
                 // What could not be read or put in place now may be needed at the next start.
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    /// The blocks that [`finish_repairs`](Self::finish_repairs) would put in place. It writes nothing.
+    pub fn unfinished_repairs(&self) -> io::Result<Vec<Block>> {
+        let mut blocks = Vec::new();
+        for file in self.disk().list()? {
+            if let Some(repair) = self.read_repair_file(file) {
+                self.disk().check_access(file)?;
+                blocks.extend(repair.unfinished);
+            }
+        }
+        Ok(blocks)
+    }
+
+    /// `None` if the file is of another kind.
+    fn read_repair_file(&self, file: FileName) -> Option<RepairFile> {
+        let FileName::Repair { blocks: count, .. } = file else { return None };
+        let reads: Vec<_> = (0..count.into()).map(|index| self.disk().read(file, index, 1)).collect();
+        let is_readable = reads.iter().all(Result::is_ok);
+        let saved = reads.into_iter().filter_map(|bytes| Block::verify(bytes.ok()?).ok());
+        let saved: Vec<Block> = saved.filter(|block| block.ledger() == self.ledger()).collect();
+        // A sound block in its place is the same one, or one that the replica has yet to judge.
+        let is_unsound = |block: &&Block| self.survey(block.address(), 1)[0].is_err();
+        let unfinished = saved.iter().filter(is_unsound).cloned().collect();
+        Some(RepairFile { saved, unfinished, is_readable })
     }
 
     /// Flushes a copy of some blocks to a new file, and gives its name. A full disk goes without, as its repair must

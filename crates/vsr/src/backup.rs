@@ -76,7 +76,7 @@ impl Backup {
         let progress = if seat.confirmed {
             Progress::Confirmed { round: self.round, ack: local.held_in(self.view) }
         } else {
-            Progress::Suspect(seat.boot)
+            Progress::Suspect { boot: seat.boot, round: self.round }
         };
         if self.said.replace(progress) != Some(progress) {
             let received = local.matched_in(self.view).map_or(local.commit, |matched| matched.head).blocks;

@@ -54,8 +54,8 @@ impl Report {
 /// What a backup can say to its primary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Progress {
-    /// Rule 1: a suspect neither acks nor vouches.
-    Suspect(BootId),
+    /// Rule 1: a suspect neither acks nor vouches. It only says which round it is answering.
+    Suspect { boot: BootId, round: u64 },
     /// It vouches for the view as of this round and, once it has installed the view, acks a head.
     Confirmed { round: u64, ack: Option<Head> },
 }

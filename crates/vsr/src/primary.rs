@@ -46,6 +46,8 @@ struct Peer {
     received: u64,
     /// Confirmed, or sure to be once it has the starting log.
     counts: bool,
+    /// The latest round that it has answered, whether confirmed or not.
+    answered: u64,
     vouched: u64,
     /// The most blocks that any boot of it has acked. Unlike the tally, this is never forgotten.
     acked: u64,
@@ -66,7 +68,14 @@ impl Primary {
         let Election { start, commit, counted, cold_start } = election;
         seat.copy(view, start);
         seat.effects.extend([Effect::Commit(commit), Effect::Leading { view, start, cold_start }]);
-        let peer = Peer { heard_at: seat.now, received: start.blocks, counts: true, vouched: 0, acked: 0 };
+        let peer = Peer {
+            heard_at: seat.now,
+            received: start.blocks,
+            counts: true,
+            answered: 0,
+            vouched: 0,
+            acked: 0,
+        };
         Self {
             view,
             start,
@@ -94,12 +103,14 @@ impl Primary {
         peer.heard_at = seat.now;
         peer.received = received;
         match progress {
-            Progress::Suspect(boot) => {
+            Progress::Suspect { boot, round } => {
                 peer.counts = self.counted.contains(&boot);
+                peer.answered = peer.answered.max(round);
                 self.tally.forget(from);
             }
             Progress::Confirmed { round, ack } => {
                 peer.counts = true;
+                peer.answered = peer.answered.max(round);
                 peer.vouched = peer.vouched.max(round);
                 if let Some(ack) = ack {
                     peer.acked = peer.acked.max(ack.blocks);
@@ -206,9 +217,7 @@ impl Primary {
     /// it has caught up with any that a backup can have counted.
     fn grant_reads(&mut self, seat: &mut Seat, local: &Local) {
         while let Some(&WaitingRead { from, asker, read, round, blocks }) = self.reads.front() {
-            let backups =
-                seat.peers().iter().filter(|peer| self.peers[peer.index()].vouched >= round).count();
-            if !self.established || !seat.confirmed || backups + 1 < seat.quorums.witnesses() {
+            if !self.established || !seat.confirmed || !self.has_read_quorum(seat, round) {
                 return;
             }
             if self.commit.blocks < blocks && self.may_be_outrun(seat, round) {
@@ -220,6 +229,17 @@ impl Primary {
             seat.send(from, Message::GrantRead { asker, read, view: self.view, commit: self.commit });
             self.reads.pop_front();
         }
+    }
+
+    /// Whether enough replicas have answered a round of heartbeats to show that no later view had started.
+    ///
+    /// Three confirmed replicas of six would do if each replica were one process. But they may share only one replica
+    /// with the majority of a later view, and a clone of that one could be in both. So a majority must answer.
+    fn has_read_quorum(&self, seat: &Seat, round: u64) -> bool {
+        let backups = || seat.peers().iter().map(|peer| &self.peers[peer.index()]);
+        let confirmed = 1 + backups().filter(|peer| peer.vouched >= round).count();
+        let answered = 1 + backups().filter(|peer| peer.answered >= round).count();
+        confirmed >= seat.quorums.witnesses() && answered >= seat.quorums.majority()
     }
 
     /// Whether a majority can have acked more than we know to be committed, by the time that a round began.

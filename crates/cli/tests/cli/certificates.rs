@@ -75,7 +75,7 @@ async fn pay(client: &Client, bank: u64) -> Result<u64, Error> {
 fn pose_as_peer(cluster: &Cluster, holder: &str, claim: u8) {
     let id = mendlog_replica::Cluster { name: NAME.into(), replicas: 3, geometry: Default::default() }.id();
     let mut wire = dial(cluster, holder, &cluster.peer_address(0));
-    let hello = [&b"mendlog\x06"[..], &id.0.to_le_bytes(), &[claim, 0, 0], &[0]].concat();
+    let hello = [&b"mendlog\x07"[..], &id.0.to_le_bytes(), &[claim, 0, 0], &[0]].concat();
     wire.write_all(&[&hello[..], &[0, 0, 0, 2, 0, 0]].concat()).ok();
     assert_closed(wire);
 }

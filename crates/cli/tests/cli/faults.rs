@@ -220,7 +220,7 @@ async fn garbage_and_silence_on_every_port_keep_neither_banks_nor_peers_out() {
     let http2 = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &noise[..]].concat();
     let mut held_open = Vec::new();
     for address in [cluster.address(0), cluster.peer_address(0)] {
-        let samples = [&noise[..], &noise[..3], &[0xff; 4096], &[0; 4096], b"mendlog\x06", &http2];
+        let samples = [&noise[..], &noise[..3], &[0xff; 4096], &[0; 4096], b"mendlog\x07", &http2];
         for sample in samples.into_iter().chain([&[][..]; 300]) {
             let mut socket = TcpStream::connect(&address).unwrap();
             socket.write_all(sample).ok();
@@ -243,7 +243,7 @@ async fn senseless_frames_after_a_good_hello_harm_nobody() {
     let greet = |cluster_id: &[u8]| {
         let (mut socket, mut answer) =
             (TcpStream::connect(cluster.peer_address(0)).unwrap(), [0; HELLO_SIZE]);
-        socket.write_all(&[b"mendlog\x06", cluster_id, &[2, 0, 0]].concat()).unwrap();
+        socket.write_all(&[b"mendlog\x07", cluster_id, &[2, 0, 0]].concat()).unwrap();
         socket.read_exact(&mut answer).unwrap();
         (socket, answer)
     };

@@ -17,7 +17,7 @@ use mendlog_store::{BlockRef, Disk, FORMAT_VERSION};
 use mendlog_vsr::Oath;
 
 pub(crate) use recorder::Recorder;
-pub(crate) use recovery::{Recovered, first_error, read_record, recover, resolve};
+pub(crate) use recovery::{Recovered, first_error, read_own_record, recover, resolve};
 
 use crate::Cluster;
 use crate::founding::Membership;

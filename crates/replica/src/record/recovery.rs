@@ -90,19 +90,7 @@ pub(crate) fn recover(
 fn recover_once(disk: &Arc<dyn Disk>, cluster: &Cluster, me: ReplicaId) -> Result<Recovered, OpenError> {
     let decode =
         |reading: &Reading| Record::decode(reading).and_then(|(record, _)| record.expect_owner(cluster, me));
-    let mut reading = read_record(&**disk)?;
-    // One misdirected write can fill a slot, so one slot does not make the directory another replica's.
-    let is_stray = reading.owned_slots == 1 && matches!(decode(&reading), Err(OpenError::Mismatch { .. }));
-    if let Some(stray) = reading.newest.as_ref().filter(|_| is_stray) {
-        let rest = record::read_without(&**disk, stray.directory);
-        // With no copy of our own in sight, the slots that cannot be read may well be the other replica's.
-        if rest.newest.is_some() || rest.unreadable.is_empty() {
-            reading = rest;
-        }
-    }
-    if let Some(rest) = without_another_foundings_record(&**disk, &reading)? {
-        reading = rest;
-    }
+    let reading = read_own_record(&**disk, Some((cluster, me)))?;
     let decoded = decode(&reading);
     let is_foreign = !matches!(decoded, Ok(_) | Err(OpenError::NoRecord));
     let unclear_owner = first_error(&reading)
@@ -126,6 +114,24 @@ fn recover_once(disk: &Arc<dyn Disk>, cluster: &Cluster, me: ReplicaId) -> Resul
         Err(OpenError::NoRecord) => Ok(recover_without_record(disk, cluster, reading)?),
         Err(error) => Err(error),
     }
+}
+
+/// Reads the record's slots, leaving out those that were copied in from another replica or another founding.
+/// `owner` is the replica that the directory should belong to, if that is known.
+pub(crate) fn read_own_record(disk: &dyn Disk, owner: Option<(&Cluster, ReplicaId)>) -> io::Result<Reading> {
+    let mut reading = read_record(disk)?;
+    let found = Record::decode(&reading).ok().zip(owner);
+    let has_other_owner = found.is_some_and(|((record, _), owner)| (&record.cluster, record.me) != owner);
+    // One misdirected write can fill a slot, so one slot does not make the directory another replica's.
+    let is_stray = reading.owned_slots == 1 && has_other_owner;
+    if let Some(stray) = reading.newest.as_ref().filter(|_| is_stray) {
+        let rest = record::read_without(disk, stray.directory);
+        // With no copy of our own in sight, the slots that cannot be read may well be the other replica's.
+        if rest.newest.is_some() || rest.unreadable.is_empty() {
+            reading = rest;
+        }
+    }
+    Ok(without_another_foundings_record(disk, &reading)?.unwrap_or(reading))
 }
 
 /// Reads the slots again without their apparent owner, if the log shows that to be a stray from another founding. It
@@ -167,7 +173,7 @@ fn has_log(disk: &dyn Disk) -> io::Result<bool> {
 }
 
 /// Reads the record's slots. It fails if one of their files cannot be opened, which is not damage to its contents.
-pub(crate) fn read_record(disk: &dyn Disk) -> io::Result<Reading> {
+fn read_record(disk: &dyn Disk) -> io::Result<Reading> {
     let reading = record::read(disk);
     reading.unreadable.iter().try_for_each(|&(file, _)| disk.check_access(file))?;
     Ok(reading)

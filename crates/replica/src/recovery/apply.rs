@@ -20,7 +20,7 @@ use super::plan::Step;
 use super::survey::Metadata;
 use super::{Assignment, Plan, RecoveryError, Survey};
 use crate::founding::Membership;
-use crate::record::{Record, State, Terms, read_record};
+use crate::record::{Record, State, Terms, read_own_record};
 use crate::shelf::Gap;
 
 /// What [`Plan::apply`] did to a disk.
@@ -91,7 +91,7 @@ impl Plan {
     /// recent. [`apply`](Self::apply) then refuses that disk, and no view can form without it.
     pub fn compare_commits(&self, disk: Arc<dyn Disk>, replica: ReplicaId) -> Result<(), RecoveryError> {
         let own = &self.steps.get(&replica).ok_or(RecoveryError::NotInPlan(replica))?.evidence.metadata;
-        let store = own.store(&disk, &self.report().cluster);
+        let store = own.store(&disk, &self.report().cluster)?;
         for (&other, step) in &self.steps {
             let commit = step.evidence.metadata.commit();
             let Some(index) = commit.blocks.checked_sub(1) else { continue };
@@ -107,7 +107,7 @@ impl Plan {
     pub fn apply(&self, disk: Arc<dyn Disk>, assignment: &Assignment) -> Result<Applied, RecoveryError> {
         let step = self.steps.get(&assignment.replica).ok_or(RecoveryError::NotInPlan(assignment.replica))?;
         let metadata = &step.evidence.metadata;
-        let store = metadata.store(&disk, &self.report().cluster);
+        let store = metadata.store(&disk, &self.report().cluster)?;
         // First, so that blocks which a failed flush has dropped show as a change.
         store.flush_log(step.evidence.links.iter().map(|link| link.index()))?;
         record::flush(&*disk)?;
@@ -132,7 +132,8 @@ impl Plan {
         let record = Record { cluster: survey.cluster, me: survey.replica, state };
         let fresh_id =
             Hash::of(&borsh::to_vec(&(self.report().founding, record.me, assignment.label))?).short();
-        let mut writer = Writer::resume(&read_record(&*disk)?, DirectoryId(fresh_id));
+        let reading = read_own_record(&*disk, Some((&record.cluster, record.me)))?;
+        let mut writer = Writer::resume(&reading, DirectoryId(fresh_id));
         record.write(&*disk, &mut writer, Change::Other)?;
         record.write(&*disk, &mut writer, Change::Growth)?;
         Ok(applied)

@@ -12,14 +12,15 @@ use mendlog_base::{Hash, Head, Position, ReplicaId, View};
 use mendlog_books::{Checkpoint, Manifest};
 use mendlog_store::record::Reading;
 use mendlog_store::{
-    Address, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, LedgerId, LogBlock, Store, VolumeKind,
+    Address, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, LedgerId, LogBlock, RepairOverlay, Store,
+    VolumeKind,
 };
 
 use super::apply::Backup;
 use super::{LogOrigin, RecordStatus, RecoveryError};
 use crate::founding::Membership;
 use crate::log::{last_block, walk_back};
-use crate::record::{Record, Recovered, State, first_error, read_record, resolve};
+use crate::record::{Record, Recovered, State, first_error, read_own_record, resolve};
 use crate::{Cluster, Founding, OpenError};
 
 /// Begins a survey's bytes.
@@ -118,7 +119,7 @@ impl Survey {
     pub fn take(disk: Arc<dyn Disk>, assignment: Option<&Assignment>) -> Result<Self, RecoveryError> {
         let files = disk.list()?;
         let (cluster, replica, metadata) = Metadata::read(&disk, &files, assignment)?;
-        let scan = |metadata: Metadata| Evidence::scan(&metadata.store(&disk, &cluster), &files, metadata);
+        let scan = |metadata: Metadata| Evidence::scan(&metadata.store(&disk, &cluster)?, &files, metadata);
         let original =
             Backup::pending(&*disk, &metadata.state)?.map(|backup| scan(backup.original)).transpose()?;
         let current = scan(metadata)?;
@@ -161,7 +162,7 @@ impl Metadata {
         files: &[FileName],
         assignment: Option<&Assignment>,
     ) -> Result<(Cluster, ReplicaId, Self), RecoveryError> {
-        let reading = read_record(&**disk)?;
+        let reading = read_own_record(&**disk, assignment.map(|given| (&given.cluster, given.replica)))?;
         let is_in_doubt = reading.newest.is_none() || reading.has_strays && reading.could_be_outvoted;
         let errors_matter = !is_plan_cut_short(&**disk, files, &reading)?;
         if let Some(cause) = first_error(&reading).filter(|_| is_in_doubt && errors_matter) {
@@ -199,7 +200,7 @@ impl Metadata {
             metadata.marked_generation = origin.marked_generation();
             metadata.logged_view = origin.newest_view();
         }
-        let store = metadata.store(disk, &record.cluster);
+        let store = metadata.store(disk, &record.cluster)?;
         let found = if has_record { resolve(record.state, reading, &store)? } else { Recovered::unknown() };
         if let Some(cause) = found.obstacle.as_deref().filter(|_| found.is_empty() && errors_matter) {
             return Err(io::Error::other(cause).into());
@@ -213,8 +214,10 @@ impl Metadata {
         Ok((record.cluster, record.me, metadata))
     }
 
-    pub fn store(&self, disk: &Arc<dyn Disk>, cluster: &Cluster) -> Store {
-        Store::new(disk.clone(), self.ledger, cluster.geometry, CACHE_BLOCKS)
+    /// The disk's blocks, including those whose only intact copy is in a repair file.
+    pub fn store(&self, disk: &Arc<dyn Disk>, cluster: &Cluster) -> io::Result<Store> {
+        let repaired = RepairOverlay::over(disk.clone(), self.ledger, cluster.geometry)?;
+        Ok(Store::new(repaired, self.ledger, cluster.geometry, CACHE_BLOCKS))
     }
 
     pub fn founding(&self) -> Option<Founding> {

@@ -57,7 +57,7 @@ impl Replica {
     }
 
     /// Notes who sent a message, and gives whether to act on it. Nothing is acted on that comes from another
-    /// founding, or from a peer that has committed another log.
+    /// founding, from a process that may not hear this replica, or from a peer that has committed another log.
     pub(super) fn accepts(&mut self, from: ReplicaId, message: &Message) -> bool {
         if let Some(unreadable) = &mut self.unreadable {
             unreadable.observe(self.cx.now, from, message);
@@ -66,6 +66,9 @@ impl Replica {
         self.founder.observe(&mut self.cx, from, message);
         let is_ours = message.founding.is_some() && message.founding == self.cx.founding;
         if !is_ours || matches!(message.body, Body::Announce(_)) {
+            return false;
+        }
+        if !self.founder.is_verified(from, message.boot) {
             return false;
         }
         let own = OwnLog { log: &self.log, shelf: &self.keeper.shelf };

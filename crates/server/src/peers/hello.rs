@@ -16,7 +16,7 @@ use crate::security::Wire;
 
 const MAGIC: [u8; 7] = *b"mendlog";
 /// Goes up whenever the layout of a frame or of any message changes. That of the hello must not.
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]

@@ -78,7 +78,9 @@ impl World {
         self.check_dropped(report);
         for block in self.truth.committed().iter().skip(report.committed.blocks as usize) {
             let gone = self.losses(block, members);
-            ensure!(gone.is_empty(), Promise::Verified, "recovery keeps entries that no disk has: {gone:?}");
+            let survives =
+                gone.is_empty() || members.iter().any(|replica| self.has_saved_copy(replica, block));
+            ensure!(survives, Promise::Verified, "recovery keeps entries that no disk has: {gone:?}");
         }
 
         self.recovered = Some(report.founding);
@@ -104,6 +106,16 @@ impl World {
         if report.recovered_before {
             self.tally.reach(Mark::RecoveredAgain);
         }
+    }
+
+    /// Whether an interrupted repair has left an intact copy of a block in a repair file.
+    fn has_saved_copy(&self, replica: ReplicaId, block: &LogBlock) -> bool {
+        let medium = &self.drive(replica).medium;
+        medium.list().into_iter().any(|file| {
+            let FileName::Repair { blocks, .. } = file else { return false };
+            (0..blocks.into())
+                .any(|index| medium.read(file, index, 1).is_ok_and(|it| it == block.block().bytes()))
+        })
     }
 
     /// Whatever the report calls certain or proven must be so, and nothing may be lost that could have been kept.

@@ -242,7 +242,7 @@ impl Disk for SimulatedDisk {
     }
 
     fn remove(&self, file: FileName) -> io::Result<()> {
-        self.begin(Some(Access::Open(file)), 0, true)?.medium.remove(file);
+        self.begin(Some(Access::Remove(file)), 0, true)?.medium.remove(file);
         Ok(())
     }
 

@@ -18,6 +18,8 @@ pub enum Outage {
     Open(Files),
     /// The directory cannot be listed.
     List,
+    /// No file can be removed.
+    Remove,
 }
 
 /// A call to a disk, as far as an outage cares.
@@ -27,6 +29,7 @@ pub(super) enum Access {
     Read(FileName),
     /// Any other call on a file.
     Open(FileName),
+    Remove(FileName),
     List,
 }
 
@@ -35,7 +38,7 @@ impl Outage {
     pub fn fault(self) -> Fault {
         match self {
             Self::Reads { .. } => Fault::ReadOutage,
-            Self::Open(_) => Fault::UnopenableFiles,
+            Self::Open(_) | Self::Remove => Fault::UnopenableFiles,
             Self::List => Fault::UnlistableDirectory,
         }
     }
@@ -48,8 +51,10 @@ impl Outage {
                 *failures -= u32::from(fails);
                 fails
             }
-            (Self::Open(files), Access::Read(file) | Access::Open(file)) => files.include(file),
-            (Self::List, Access::List) => true,
+            (Self::Open(files), Access::Read(file) | Access::Open(file) | Access::Remove(file)) => {
+                files.include(file)
+            }
+            (Self::List, Access::List) | (Self::Remove, Access::Remove(_)) => true,
             _ => false,
         }
     }

@@ -1,5 +1,7 @@
 //! Whole clusters, in scripted stories and in random runs.
 
+mod disk_errors;
+mod duplicates;
 mod evaluation;
 mod failover;
 mod feeds;
@@ -10,6 +12,7 @@ mod hindered;
 mod limits;
 mod measurements;
 mod mistakes;
+mod offline_tools;
 mod recovery;
 mod relays;
 mod reviewed;

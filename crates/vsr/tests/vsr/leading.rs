@@ -49,7 +49,11 @@ fn it_goes_when_too_few_are_in_touch() {
 
 #[test]
 fn it_goes_when_too_few_are_confirmed_to_confirm_the_rest() {
-    let restarted = Message::Follow { view: OURS, received: 5, progress: Progress::Suspect(BootId(99)) };
+    let restarted = Message::Follow {
+        view: OURS,
+        received: 5,
+        progress: Progress::Suspect { boot: BootId(99), round: 0 },
+    };
     let mut rig = Rig::primary();
 
     assert!(!has_resigned(

@@ -43,6 +43,17 @@ fn rule_12_a_suspect_cannot_vouch_for_a_read() {
 }
 
 #[test]
+fn rule_12_suspects_that_make_up_a_majority_cannot_confirm_a_read() {
+    let mut cluster = six();
+    let x = commit_and_forget(&mut cluster, [C, D]);
+
+    // A cold start of these four would be beyond the contract, as two have old disks.
+    cluster.regroup([A, B, C, D]).lose(Messages::of("canvass"));
+    let read = cluster.start([C, D]).resume([A, B]).look_up(A, x.transfer.id);
+    cluster.assert_unanswered(read, seconds(1)).heal().assert_holds(x);
+}
+
+#[test]
 fn rule_12_a_new_primary_answers_no_read_before_its_starting_log_is_committed() {
     let mut cluster = six();
     let x = cluster.commit_and_crash(A, transfer(1, 2, 100));

@@ -127,6 +127,7 @@ fn rule_11_the_head_of_an_earlier_views_primary_confirms_nobody() {
     // F forgets x, and cannot fetch it again. Nor does it hear from C how far the log goes.
     cluster.roll_back(F, &before).lose(Messages::of("pulled").to([F])).lose(Messages::of("polled").from([C]));
     // A wakes believing that it leads, and answers F's poll with a head that F does hold.
+    cluster.allow(Messages::of("announce"));
     cluster.allow(Messages::of("poll").from([F])).tap(Messages::of("polled").from([A]).to([F]));
     cluster.start([F]).run_for(millis(40)).resume([A, B]).run_until_held(Messages::of("polled"));
 

@@ -1,0 +1,70 @@
+//! A view of a disk in which interrupted repairs appear to be finished.
+//!
+//! After a power cut, the only intact copy of a log block may be in a repair file. A start copies it back into the
+//! log. The offline tools must not write before an operator has agreed to a plan, so they read through this view.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{BLOCK_SIZE, Disk, FileName, Geometry, LedgerId, Store};
+
+/// A disk whose reads give a block from a repair file wherever a start would put that block back.
+pub struct RepairOverlay {
+    disk: Arc<dyn Disk>,
+    /// By file, and index within the file.
+    blocks: BTreeMap<(FileName, u64), Bytes>,
+}
+
+impl RepairOverlay {
+    /// Reads the repair files of a disk on which no replica is running.
+    pub fn over(disk: Arc<dyn Disk>, ledger: LedgerId, geometry: Geometry) -> io::Result<Arc<dyn Disk>> {
+        let unfinished = Store::new(disk.clone(), ledger, geometry, 0).unfinished_repairs()?;
+        let blocks = unfinished.iter().map(|block| (geometry.place(block.address()), block.bytes().clone()));
+        Ok(Arc::new(Self { blocks: blocks.collect(), disk }))
+    }
+}
+
+impl Disk for RepairOverlay {
+    fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
+        let end = first_block.saturating_add(blocks as u64);
+        if self.blocks.range((file, first_block)..(file, end)).next().is_none() {
+            return self.disk.read(file, first_block, blocks);
+        }
+        let mut bytes = Vec::with_capacity(blocks * BLOCK_SIZE);
+        for index in first_block..end {
+            let block = match self.blocks.get(&(file, index)) {
+                Some(saved) => saved.clone(),
+                None => self.disk.read(file, index, 1)?,
+            };
+            if !block.is_empty() {
+                // The file may end before a saved block's place.
+                bytes.resize((index - first_block) as usize * BLOCK_SIZE, 0);
+                bytes.extend_from_slice(&block);
+            }
+        }
+        Ok(bytes.into())
+    }
+
+    fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+        self.disk.write(file, first_block, blocks)
+    }
+
+    fn flush(&self, file: FileName) -> io::Result<()> {
+        self.disk.flush(file)
+    }
+
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        self.disk.remove(file)
+    }
+
+    fn list(&self) -> io::Result<Vec<FileName>> {
+        self.disk.list()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.disk.free_bytes()
+    }
+}
