@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Proof that the tests can fail. Plants each bug of planted-bugs/ in a copy of the source, and shows that
+# Proof that the tests can fail. Plants each bug of testing/planted-bugs/ in a copy of the source, and shows that
 # the test which its patch names passes without the bug and fails with it. The test may be in any crate.
 #
 #   scripts/planted-bugs.sh [--jobs N] [PATCH...]   plant these, or all, N at a time
@@ -13,13 +13,13 @@ test_of() { sed -n 's/^Caught by: //p' "$1"; }
 files_defining() { grep -rl --include='*.rs' "fn $1(" crates || true; }
 
 check() {
-    plant --dry-run --input="$1" || { echo "error: $1 no longer applies; see planted-bugs/README.md"; exit 1; }
+    plant --dry-run --input="$1" || { echo "error: $1 no longer applies; see testing/planted-bugs/README.md"; exit 1; }
     grep -q '^-[^-]' "$1" || { echo "error: $1 only adds lines, so it could land anywhere"; exit 1; }
     [[ $(files_defining "$(test_of "$1")" | wc -l) == 1 ]] || { echo "error: $1 must name exactly one test"; exit 1; }
 }
 
 if [[ ${1:-} == --check ]]; then
-    for bug in planted-bugs/*.patch; do check "$bug"; done
+    for bug in testing/planted-bugs/*.patch; do check "$bug"; done
     exit
 fi
 
@@ -29,7 +29,7 @@ if [[ ${1:-} == --jobs ]]; then
     jobs=$2
     shift 2
 fi
-(($#)) || set -- planted-bugs/*.patch
+(($#)) || set -- testing/planted-bugs/*.patch
 ((jobs <= $#)) || jobs=$#
 for bug in "$@"; do check "$bug"; done
 

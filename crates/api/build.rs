@@ -6,7 +6,8 @@ const ROOT: &str = "../../proto";
 const FILE: &str = "mendlog/v1/ledger.proto";
 const STANDARD: &str = "standard";
 const HEALTH: &str = "health.proto";
-/// In JSON, these may have no unknown field. Ignoring a misspelt `kind` or `linked` would move money wrongly.
+/// In JSON, these may have no unknown field. Ignoring a misspelt `kind` or `linked` would move
+/// money wrongly.
 const STRICT: [&str; 2] = [".mendlog.v1.Transfer", ".mendlog.v1.Account"];
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -15,13 +16,17 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let mut compiler = protox::Compiler::new([ROOT, STANDARD])?;
     // Source info carries the proto's comments into the Rust docs, and to those who use reflection.
-    compiler.include_imports(true).include_source_info(true).open_files([FILE, HEALTH])?;
+    compiler
+        .include_imports(true)
+        .include_source_info(true)
+        .open_files([FILE, HEALTH])?;
     let descriptors = PathBuf::from(env::var("OUT_DIR")?).join("descriptors.bin");
     fs::write(&descriptors, compiler.encode_file_descriptor_set())?;
 
     let mut messages = connectrpc_build::CodeGenConfig::default();
-    messages.message_attributes =
-        STRICT.map(|name| (name.into(), "#[serde(deny_unknown_fields)]".into())).into();
+    messages.message_attributes = STRICT
+        .map(|name| (name.into(), "#[serde(deny_unknown_fields)]".into()))
+        .into();
     connectrpc_build::Config::new()
         .buffa_config(messages)
         .generate_json(true)

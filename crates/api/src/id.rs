@@ -1,6 +1,8 @@
-//! UUIDs as the API spells them: 36 characters with hyphens, read in either case and written in lower case.
+//! UUIDs as the API spells them: 36 characters with hyphens, read in either case and written in
+//! lower case.
 //!
-//! The braced, URN and bare-hex spellings are refused, so that an ID has one length wherever it is shown.
+//! The braced, URN and bare-hex spellings are refused, so that an ID has one length wherever it is
+//! shown.
 
 use uuid::Uuid;
 use uuid::fmt::Hyphenated;
@@ -8,7 +10,8 @@ use uuid::fmt::Hyphenated;
 /// How many characters an ID has.
 pub const LENGTH: usize = Hyphenated::LENGTH;
 
-/// The ID that `text` spells. The nil UUID is 0: it is well formed, and callers that forbid it say so.
+/// The ID that `text` spells. The nil UUID is 0: it is well formed, and callers that forbid it say
+/// so.
 #[inline]
 pub fn parse(text: &str) -> Option<u128> {
     if text.len() != LENGTH {

@@ -1,8 +1,10 @@
-//! The API of mendlog as Rust: every message, service trait and client of `proto/mendlog/v1/ledger.proto`.
+//! The API of mendlog as Rust: every message, service trait and client of
+//! `proto/mendlog/v1/ledger.proto`.
 //!
-//! All of it is generated while building. Each message `M` comes as an owned struct and as an `MView` that
-//! borrows from the bytes on the wire, and speaks proto3 JSON through `serde`. The one thing written by
-//! hand is [`id`], because the proto carries UUIDs as text and both ends must agree on what text is one.
+//! All of it is generated while building. Each message `M` comes as an owned struct and as an
+//! `MView` that borrows from the bytes on the wire, and speaks proto3 JSON through `serde`. The one
+//! thing written by hand is [`id`], because the proto carries UUIDs as text and both ends must
+//! agree on what text is one.
 
 pub mod id;
 

@@ -1,8 +1,8 @@
-//! One incarnation's view of one bucket: writing blocks and seals under its own prefix, and reading them from its
-//! own and its ancestors'.
+//! One incarnation's view of one bucket: writing blocks and seals under its own prefix, and reading
+//! them from its own and its ancestors'.
 //!
-//! Replicas upload without coordination, so objects may overlap. A reader tries each object that covers a block until
-//! one gives the expected hash.
+//! Replicas upload without coordination, so objects may overlap. A reader tries each object that
+//! covers a block until one gives the expected hash.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -64,7 +64,8 @@ struct Cache {
     others: Vec<Prefix>,
 }
 
-/// An incarnation whose log is the same as ours up to some block. Our own is the first, and has no limit.
+/// An incarnation whose log is the same as ours up to some block. Our own is the first, and has no
+/// limit.
 #[derive(Clone, Copy)]
 struct Ancestor {
     prefix: Prefix,
@@ -80,8 +81,21 @@ enum Listing {
 
 impl Archive {
     /// Makes a handle. It does not call the bucket.
-    pub fn new(bucket: Arc<dyn Bucket>, ledger: LedgerId, incarnation: u64, geometry: Geometry) -> Self {
-        Self { bucket, prefix: Prefix { ledger, incarnation }, geometry, cache: Arc::default() }
+    pub fn new(
+        bucket: Arc<dyn Bucket>,
+        ledger: LedgerId,
+        incarnation: u64,
+        geometry: Geometry,
+    ) -> Self {
+        Self {
+            bucket,
+            prefix: Prefix {
+                ledger,
+                incarnation,
+            },
+            geometry,
+            cache: Arc::default(),
+        }
     }
 
     /// The bucket that it reads and writes.
@@ -99,7 +113,8 @@ impl Archive {
         *self.cache.lock() = Cache::default();
     }
 
-    /// Records where this incarnation comes from, unless that is recorded already. Returns what the bucket then says.
+    /// Records where this incarnation comes from, unless that is recorded already. Returns what the
+    /// bucket then says.
     pub fn put_origin(&self, origin: Origin) -> Result<Origin, Outage> {
         metadata::write(self.bucket(), &self.prefix.origin(), &origin)
     }
@@ -123,16 +138,21 @@ impl Archive {
         }
     }
 
-    /// Uploads consecutive blocks of one part as one object. It then reads the last block back, so that a put that
-    /// was acknowledged and dropped does not leave a hole. An object that is already there is left alone.
+    /// Uploads consecutive blocks of one part as one object. It then reads the last block back, so
+    /// that a put that was acknowledged and dropped does not leave a hole. An object that is
+    /// already there is left alone.
     pub fn put_blocks(&self, blocks: &[Block]) -> Result<(), Outage> {
         let object = self.put(blocks, PutMode::Create)?;
         let last = &blocks[blocks.len() - 1..];
-        if self.holds(&object, last)? { Ok(()) } else { self.repair_blocks(blocks) }
+        if self.holds(&object, last)? {
+            Ok(())
+        } else {
+            self.repair_blocks(blocks)
+        }
     }
 
-    /// Uploads blocks of which the bucket has no intact copy, over a damaged object if one has their key.
-    /// It then reads them all back.
+    /// Uploads blocks of which the bucket has no intact copy, over a damaged object if one has
+    /// their key. It then reads them all back.
     pub fn repair_blocks(&self, blocks: &[Block]) -> Result<(), Outage> {
         for mode in [PutMode::Create, PutMode::Overwrite] {
             let object = self.put(blocks, mode)?;
@@ -140,16 +160,25 @@ impl Archive {
                 return Ok(());
             }
         }
-        Err(Outage::new(OutageCause::Unreliable, "an object that it accepted cannot be read back"))
+        Err(Outage::new(
+            OutageCause::Unreliable,
+            "an object that it accepted cannot be read back",
+        ))
     }
 
     fn put(&self, blocks: &[Block], mode: PutMode) -> Result<Object, Outage> {
         let first = blocks[0].address();
         assert!(first.index() % self.part_blocks() + blocks.len() as u64 <= self.part_blocks());
-        assert!(blocks.windows(2).all(|pair| pair[1].parent() == pair[0].hash()));
+        assert!(
+            blocks
+                .windows(2)
+                .all(|pair| pair[1].parent() == pair[0].hash())
+        );
         let object = Object::of(&self.prefix.directory(self.geometry, first), blocks);
         let mut bytes = Vec::with_capacity(blocks.len() * BLOCK_SIZE);
-        blocks.iter().for_each(|block| bytes.extend_from_slice(block.bytes()));
+        blocks
+            .iter()
+            .for_each(|block| bytes.extend_from_slice(block.bytes()));
         match self.bucket.put(&object.key, bytes.into(), mode) {
             Err(BucketError::Unavailable(outage)) => Err(outage),
             _ => Ok(object),
@@ -160,11 +189,14 @@ impl Archive {
     fn holds(&self, object: &Object, blocks: &[Block]) -> Result<bool, Outage> {
         let first = blocks[0].address().index();
         let found = self.get_blocks(object, first..first + blocks.len() as u64)?;
-        Ok(found.iter().map(Block::name).eq(blocks.iter().map(Block::name)))
+        Ok(found
+            .iter()
+            .map(Block::name)
+            .eq(blocks.iter().map(Block::name)))
     }
 
-    /// Reads blocks by address and hash, from whichever incarnation uploaded them. A run of neighbors costs one ranged
-    /// get for each object, and one listing unless that is cached.
+    /// Reads blocks by address and hash, from whichever incarnation uploaded them. A run of
+    /// neighbors costs one ranged get for each object, and one listing unless that is cached.
     pub fn read(&self, names: &[BlockRef]) -> Vec<Result<Block, Miss>> {
         let mut results = Vec::with_capacity(names.len());
         let mut outage = None;
@@ -175,7 +207,11 @@ impl Archive {
                 outage = self.search(run, &mut found).err();
             }
             let miss = outage.clone().map_or(Miss::Missing, Miss::Unavailable);
-            results.extend(found.into_iter().map(|block| block.ok_or_else(|| miss.clone())));
+            results.extend(
+                found
+                    .into_iter()
+                    .map(|block| block.ok_or_else(|| miss.clone())),
+            );
         }
         results
     }
@@ -201,20 +237,29 @@ impl Archive {
     fn check_identity(&self) -> Result<(), Outage> {
         let identity = Identity::read(self.bucket())?;
         if identity.ledger != self.prefix.ledger {
-            return Err(Outage::new(OutageCause::Foreign, format!("it holds ledger {}", identity.ledger)));
+            return Err(Outage::new(
+                OutageCause::Foreign,
+                format!("it holds ledger {}", identity.ledger),
+            ));
         }
         Ok(())
     }
 
     fn list_others(&self) -> Result<(), Outage> {
         let listed = crate::incarnations(self.bucket())?.into_iter().rev();
-        let prefixes = listed.map(|it| Prefix { ledger: it.ledger, incarnation: it.incarnation });
-        let others = prefixes.filter(|it| it.ledger == self.prefix.ledger && *it != self.prefix).collect();
+        let prefixes = listed.map(|it| Prefix {
+            ledger: it.ledger,
+            incarnation: it.incarnation,
+        });
+        let others = prefixes
+            .filter(|it| it.ledger == self.prefix.ledger && *it != self.prefix)
+            .collect();
         self.cache.lock().others = others;
         Ok(())
     }
 
-    /// Reads from each object those blocks of the run that it covers and that have not been found yet.
+    /// Reads from each object those blocks of the run that it covers and that have not been found
+    /// yet.
     fn read_from(
         &self,
         objects: &[Object],
@@ -223,7 +268,8 @@ impl Archive {
     ) -> Result<(), Outage> {
         let start = run[0].address.index();
         for object in objects {
-            let covered = object.blocks.start.max(start)..object.blocks.end.min(start + run.len() as u64);
+            let covered =
+                object.blocks.start.max(start)..object.blocks.end.min(start + run.len() as u64);
             let mut wanted = covered.filter(|index| found[(index - start) as usize].is_none());
             let Some(first) = wanted.next() else { continue };
             let last = wanted.next_back().unwrap_or(first);
@@ -237,50 +283,64 @@ impl Archive {
         Ok(())
     }
 
-    /// Those of these blocks of an object that are sound, of this ledger, and have the index of their place.
+    /// Those of these blocks of an object that are sound, of this ledger, and have the index of
+    /// their place.
     fn get_blocks(&self, object: &Object, indexes: Range<u64>) -> Result<Vec<Block>, Outage> {
         let offset = |index: u64| (index - object.blocks.start) * BLOCK_SIZE as u64;
-        let bytes = match self.bucket.get(&object.key, Some(offset(indexes.start)..offset(indexes.end))) {
+        let bytes = match self.bucket.get(
+            &object.key,
+            Some(offset(indexes.start)..offset(indexes.end)),
+        ) {
             Ok(bytes) => bytes,
             Err(BucketError::NotFound) => return Ok(Vec::new()),
             Err(other) => return Err(other.into_outage()),
         };
-        let sound = bytes.chunks(BLOCK_SIZE).zip(indexes).filter_map(|(chunk, index)| {
-            let block = Block::verify(bytes.slice_ref(chunk)).ok()?;
-            (block.ledger() == self.prefix.ledger && block.address().index() == index).then_some(block)
-        });
+        let sound = bytes
+            .chunks(BLOCK_SIZE)
+            .zip(indexes)
+            .filter_map(|(chunk, index)| {
+                let block = Block::verify(bytes.slice_ref(chunk)).ok()?;
+                (block.ledger() == self.prefix.ledger && block.address().index() == index)
+                    .then_some(block)
+            });
         Ok(sound.collect())
     }
 
-    /// For each of some consecutive blocks of one part, whether this incarnation or an ancestor has uploaded it.
-    /// This goes by the keys in a fresh listing, and reads no object.
+    /// For each of some consecutive blocks of one part, whether this incarnation or an ancestor has
+    /// uploaded it. This goes by the keys in a fresh listing, and reads no object.
     pub fn listed(&self, run: &[BlockRef]) -> Result<Vec<bool>, Outage> {
         let start = run[0].address.index();
         let mut listed = vec![false; run.len()];
         for object in self.inherited_objects(run[0].address)? {
-            // An object that ends in the run shows its hash. Any other is left for a read-back to check.
-            let last = (object.blocks.end - 1).checked_sub(start).and_then(|nth| run.get(nth as usize));
+            // An object that ends in the run shows its hash. Any other is left for a read-back to
+            // check.
+            let last = (object.blocks.end - 1)
+                .checked_sub(start)
+                .and_then(|nth| run.get(nth as usize));
             if last.is_none_or(|last| last.hash == object.root) {
-                let covered = object.blocks.start.max(start)..object.blocks.end.min(start + run.len() as u64);
+                let covered =
+                    object.blocks.start.max(start)..object.blocks.end.min(start + run.len() as u64);
                 covered.for_each(|index| listed[(index - start) as usize] = true);
             }
         }
         Ok(listed)
     }
 
-    /// For each of some consecutive blocks of one part, whether this incarnation or an ancestor has an intact copy.
-    /// This downloads and checks them.
+    /// For each of some consecutive blocks of one part, whether this incarnation or an ancestor has
+    /// an intact copy. This downloads and checks them.
     pub fn intact(&self, run: &[BlockRef]) -> Result<Vec<bool>, Outage> {
         let mut found = vec![None; run.len()];
         self.read_from(&self.inherited_objects(run[0].address)?, run, &mut found)?;
         Ok(found.iter().map(Option::is_some).collect())
     }
 
-    /// The sound blocks of this incarnation's log in one part, in order, with no duplicates. Nothing has vouched for
-    /// them: the caller must check that each follows the one before.
+    /// The sound blocks of this incarnation's log in one part, in order, with no duplicates.
+    /// Nothing has vouched for them: the caller must check that each follows the one before.
     pub fn log_part(&self, part: u64) -> Result<Vec<Block>, Outage> {
         let mut blocks = Vec::new();
-        for object in self.inherited_objects(Address::Log(part.saturating_mul(self.part_blocks())))? {
+        for object in
+            self.inherited_objects(Address::Log(part.saturating_mul(self.part_blocks())))?
+        {
             blocks.extend(self.get_blocks(&object, object.blocks.clone())?);
         }
         blocks.retain(|block| matches!(block.address(), Address::Log(_)));
@@ -289,13 +349,15 @@ impl Archive {
         Ok(blocks)
     }
 
-    /// How far the log goes without a hole, from block `from` on, according to the keys. Returns the index of the
-    /// first block that is not there.
+    /// How far the log goes without a hole, from block `from` on, according to the keys. Returns
+    /// the index of the first block that is not there.
     pub fn log_end(&self, from: u64) -> Result<u64, Outage> {
         let mut end = from;
         for ancestor in self.ancestry()?.iter().rev() {
             if end < ancestor.shared_blocks {
-                end = self.listed_log_end(ancestor.prefix, end)?.min(ancestor.shared_blocks);
+                end = self
+                    .listed_log_end(ancestor.prefix, end)?
+                    .min(ancestor.shared_blocks);
             }
         }
         Ok(end)
@@ -304,9 +366,14 @@ impl Archive {
     fn listed_log_end(&self, prefix: Prefix, mut end: u64) -> Result<u64, Outage> {
         let mut after = prefix.directory(self.geometry, Address::Log(end));
         loop {
-            let page =
-                self.bucket.list(&prefix.log(), &after, LIST_PAGE).map_err(BucketError::into_outage)?;
-            let next = page.last().filter(|last| page.len() == LIST_PAGE && **last > after).cloned();
+            let page = self
+                .bucket
+                .list(&prefix.log(), &after, LIST_PAGE)
+                .map_err(BucketError::into_outage)?;
+            let next = page
+                .last()
+                .filter(|last| page.len() == LIST_PAGE && **last > after)
+                .cloned();
             for object in page.into_iter().filter_map(Object::parse) {
                 if object.blocks.start > end {
                     return Ok(end);
@@ -323,17 +390,22 @@ impl Archive {
         metadata::write(self.bucket(), &self.epoch_key(seal, None), &seal).map(drop)
     }
 
-    /// Records that a replica has read back all that a seal covers and that no earlier verified seal does.
+    /// Records that a replica has read back all that a seal covers and that no earlier verified
+    /// seal does.
     pub fn put_read_back(&self, seal: Seal, reader: ReplicaId) -> Result<(), Outage> {
         metadata::write(self.bucket(), &self.epoch_key(seal, Some(reader)), &seal).map(drop)
     }
 
     fn epoch_key(&self, seal: Seal, reader: Option<ReplicaId>) -> String {
-        self.prefix.epoch(EpochKey { count: seal.manifest.name.end, root: seal.manifest.root, reader })
+        self.prefix.epoch(EpochKey {
+            count: seal.manifest.name.end,
+            root: seal.manifest.root,
+            reader,
+        })
     }
 
-    /// The seals that cover `from` segments or more, oldest first: this incarnation's own, and its ancestors' from
-    /// before each fork.
+    /// The seals that cover `from` segments or more, oldest first: this incarnation's own, and its
+    /// ancestors' from before each fork.
     pub fn seals(&self, from: u32) -> Result<Vec<SealedEpoch>, Outage> {
         let mut seals: Vec<SealedEpoch> = Vec::new();
         for ancestor in self.ancestry()? {
@@ -356,29 +428,50 @@ impl Archive {
     fn listed_seals(&self, prefix: Prefix, from: u32) -> Result<Vec<SealedEpoch>, Outage> {
         let mut seals: Vec<SealedEpoch> = Vec::new();
         let keys = list_all(self.bucket(), &prefix.epochs(), &prefix.epochs_from(from))?;
-        for EpochKey { count: segments, root, reader } in keys.iter().filter_map(|key| EpochKey::parse(key)) {
+        for EpochKey {
+            count: segments,
+            root,
+            reader,
+        } in keys.iter().filter_map(|key| EpochKey::parse(key))
+        {
             // A seal sorts just before the statements about it.
-            let seal = seals.last_mut().filter(|seal| (seal.segments, seal.root) == (segments, root));
+            let seal = seals
+                .last_mut()
+                .filter(|seal| (seal.segments, seal.root) == (segments, root));
             match (reader, seal) {
                 (Some(reader), Some(seal)) => seal.readers = seal.readers.with(reader),
                 (Some(_), None) => {}
                 (None, _) => {
                     let incarnation = prefix.incarnation;
-                    seals.push(SealedEpoch { incarnation, segments, root, readers: ReplicaSet::NONE });
+                    seals.push(SealedEpoch {
+                        incarnation,
+                        segments,
+                        root,
+                        readers: ReplicaSet::NONE,
+                    });
                 }
             }
         }
         Ok(seals)
     }
 
-    /// Reads a listed seal. The readers' statements are copies of it, and stand in if it is damaged.
+    /// Reads a listed seal. The readers' statements are copies of it, and stand in if it is
+    /// damaged.
     pub fn read_seal(&self, listed: &SealedEpoch) -> Result<Seal, MetadataError> {
-        let prefix = Prefix { incarnation: listed.incarnation, ..self.prefix };
+        let prefix = Prefix {
+            incarnation: listed.incarnation,
+            ..self.prefix
+        };
         for reader in [None].into_iter().chain(listed.readers.iter().map(Some)) {
-            let key = prefix.epoch(EpochKey { count: listed.segments, root: listed.root, reader });
+            let key = prefix.epoch(EpochKey {
+                count: listed.segments,
+                root: listed.root,
+                reader,
+            });
             match metadata::read::<Seal>(self.bucket(), &key) {
                 Ok(seal)
-                    if (seal.manifest.name.end, seal.manifest.root) == (listed.segments, listed.root) =>
+                    if (seal.manifest.name.end, seal.manifest.root)
+                        == (listed.segments, listed.root) =>
                 {
                     return Ok(seal);
                 }
@@ -394,7 +487,10 @@ impl Archive {
         if let Some(known) = &self.cache.lock().ancestry {
             return Ok(known.clone());
         }
-        let mut child = Ancestor { prefix: self.prefix, shared_blocks: u64::MAX };
+        let mut child = Ancestor {
+            prefix: self.prefix,
+            shared_blocks: u64::MAX,
+        };
         let mut ancestry = vec![child];
         loop {
             let fork = match metadata::read(self.bucket(), &child.prefix.origin()) {
@@ -403,33 +499,53 @@ impl Archive {
                 Err(MetadataError::Absent | MetadataError::Damaged) => return Ok(ancestry),
                 Err(other) => return Err(other.into()),
             };
-            let prefix = Prefix { incarnation: fork.incarnation, ..self.prefix };
+            let prefix = Prefix {
+                incarnation: fork.incarnation,
+                ..self.prefix
+            };
             if ancestry.iter().any(|known| known.prefix == prefix) {
                 break;
             }
-            child = Ancestor { prefix, shared_blocks: child.shared_blocks.min(fork.head.blocks) };
+            child = Ancestor {
+                prefix,
+                shared_blocks: child.shared_blocks.min(fork.head.blocks),
+            };
             ancestry.push(child);
         }
         self.cache.lock().ancestry = Some(ancestry.clone());
         Ok(ancestry)
     }
 
-    /// A fresh list of the objects in a block's directory, ours and our ancestors'. An ancestor's log objects are cut
-    /// short at the fork, or left out.
+    /// A fresh list of the objects in a block's directory, ours and our ancestors'. An ancestor's
+    /// log objects are cut short at the fork, or left out.
     fn inherited_objects(&self, address: Address) -> Result<Vec<Object>, Outage> {
         let mut objects = Vec::new();
         for ancestor in self.ancestry()? {
-            let limit = if let Address::Log(_) = address { ancestor.shared_blocks } else { u64::MAX };
+            let limit = if let Address::Log(_) = address {
+                ancestor.shared_blocks
+            } else {
+                u64::MAX
+            };
             let listed = self.objects(ancestor.prefix, address, Listing::Fresh)?;
-            let shared = listed.iter().filter(|object| object.blocks.start < limit).cloned();
-            objects
-                .extend(shared.map(|it| Object { blocks: it.blocks.start..it.blocks.end.min(limit), ..it }));
+            let shared = listed
+                .iter()
+                .filter(|object| object.blocks.start < limit)
+                .cloned();
+            objects.extend(shared.map(|it| Object {
+                blocks: it.blocks.start..it.blocks.end.min(limit),
+                ..it
+            }));
         }
         Ok(objects)
     }
 
     /// The objects in a block's directory, in order of their first blocks.
-    fn objects(&self, prefix: Prefix, address: Address, listing: Listing) -> Result<Arc<[Object]>, Outage> {
+    fn objects(
+        &self,
+        prefix: Prefix,
+        address: Address,
+        listing: Listing,
+    ) -> Result<Arc<[Object]>, Outage> {
         let directory = prefix.directory(self.geometry, address);
         if listing == Listing::Cached
             && let Some(cached) = self.cache.lock().listings.get(&directory)

@@ -1,4 +1,5 @@
-//! The operations that the archive needs from an object store. It is to the archive what `Disk` is to a replica.
+//! The operations that the archive needs from an object store. It is to the archive what `Disk` is
+//! to a replica.
 
 use std::fmt;
 use std::ops::Range;
@@ -10,8 +11,8 @@ pub(crate) const LIST_PAGE: usize = 1000;
 
 /// A flat set of objects, named by keys. Any call may fail, and any may lie.
 ///
-/// Calls block, and must give up by themselves after a bounded time. They need not retry, since callers do.
-/// There is no way to delete an object, so the credentials need no such permission.
+/// Calls block, and must give up by themselves after a bounded time. They need not retry, since
+/// callers do. There is no way to delete an object, so the credentials need no such permission.
 pub trait Bucket: Send + Sync {
     /// The bucket's URL, for logs and the status. It must not contain credentials.
     fn name(&self) -> &str;
@@ -19,11 +20,13 @@ pub trait Bucket: Send + Sync {
     /// Stores an object atomically and durably.
     fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError>;
 
-    /// Reads an object, or a range of its bytes. The result is short, or empty, if the object ends before the range does.
+    /// Reads an object, or a range of its bytes. The result is short, or empty, if the object ends
+    /// before the range does.
     fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError>;
 
-    /// The first `limit` keys, in byte order, that begin with `prefix` and are greater than `after`. The prefix ends
-    /// in `/`, and keys at any depth below it count. Fewer than `limit` keys means that there are no more.
+    /// The first `limit` keys, in byte order, that begin with `prefix` and are greater than
+    /// `after`. The prefix ends in `/`, and keys at any depth below it count. Fewer than `limit`
+    /// keys means that there are no more.
     fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError>;
 }
 
@@ -45,7 +48,8 @@ pub enum PutMode {
 /// Why a call to a bucket failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BucketError {
-    /// The bucket answered, and has no such object. A bucket that is itself missing is an outage instead.
+    /// The bucket answered, and has no such object. A bucket that is itself missing is an outage
+    /// instead.
     #[error("no such object")]
     NotFound,
     /// A create-only put found the key taken.
@@ -66,7 +70,8 @@ impl BucketError {
     }
 }
 
-/// A failure that says nothing about what the bucket holds. It is never a reason to think that data is lost.
+/// A failure that says nothing about what the bucket holds. It is never a reason to think that data
+/// is lost.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{}: {detail}", cause.label())]
 pub struct Outage {
@@ -79,7 +84,10 @@ pub struct Outage {
 impl Outage {
     /// An outage with this cause and explanation.
     pub fn new(cause: OutageCause, detail: impl Into<String>) -> Self {
-        Self { cause, detail: detail.into() }
+        Self {
+            cause,
+            detail: detail.into(),
+        }
     }
 }
 
@@ -92,7 +100,8 @@ pub enum OutageCause {
     Refused,
     /// The bucket has no room, or is over its quota.
     Full,
-    /// The bucket contradicted itself, for example by acknowledging a put and then not having the object.
+    /// The bucket contradicted itself, for example by acknowledging a put and then not having the
+    /// object.
     Unreliable,
     /// The bucket holds another ledger.
     Foreign,
@@ -112,13 +121,20 @@ impl OutageCause {
 }
 
 /// All the keys under `prefix` that are greater than `after`, however many pages that takes.
-pub(crate) fn list_all(bucket: &dyn Bucket, prefix: &str, after: &str) -> Result<Vec<String>, Outage> {
+pub(crate) fn list_all(
+    bucket: &dyn Bucket,
+    prefix: &str,
+    after: &str,
+) -> Result<Vec<String>, Outage> {
     let mut keys: Vec<String> = Vec::new();
     loop {
         let after = keys.last().map_or(after, String::as_str);
-        let page = bucket.list(prefix, after, LIST_PAGE).map_err(BucketError::into_outage)?;
+        let page = bucket
+            .list(prefix, after, LIST_PAGE)
+            .map_err(BucketError::into_outage)?;
         // A page that does not advance would otherwise be asked for again without end.
-        let is_last = page.len() < LIST_PAGE || page.last().is_some_and(|last| last.as_str() <= after);
+        let is_last =
+            page.len() < LIST_PAGE || page.last().is_some_and(|last| last.as_str() <= after);
         keys.extend(page);
         if is_last {
             return Ok(keys);

@@ -10,8 +10,9 @@
 //! L-I/epochs/COUNT-ROOT-read-by-R              replica R has read that epoch back
 //! ```
 //!
-//! The directory of a block follows from its address, so one listing finds the objects that may hold it. Numbers are
-//! padded so that keys sort in numeric order. Groups keep each directory small when the bucket is a file system.
+//! The directory of a block follows from its address, so one listing finds the objects that may
+//! hold it. Numbers are padded so that keys sort in numeric order. Groups keep each directory small
+//! when the bucket is a file system.
 
 use std::ops::Range;
 
@@ -23,15 +24,15 @@ pub(crate) const INCARNATIONS: &str = "incarnations/";
 const SUPERSEDED: &str = "-superseded";
 const READ_BY: &str = "-read-by-";
 
-/// The most blocks in an object: 4 MiB. That is large enough for requests to cost little beside their bytes, and
-/// small enough for a few to be in flight without much memory.
+/// The most blocks in an object: 4 MiB. That is large enough for requests to cost little beside
+/// their bytes, and small enough for a few to be in flight without much memory.
 const MAX_PART_BLOCKS: u32 = 1024;
 /// Subdirectories in one group.
 const GROUP_SIZE: u64 = 1000;
 
 /// The size of a part, in blocks. No object crosses a multiple of it.
 pub fn part_blocks(geometry: Geometry) -> u64 {
-    geometry.segment_blocks.min(MAX_PART_BLOCKS).into()
+    geometry.log_file_blocks.min(MAX_PART_BLOCKS).into()
 }
 
 /// The common beginning of one incarnation's keys.
@@ -61,7 +62,13 @@ impl Prefix {
         let (ledger, incarnation) = unmarked.unwrap_or(name).split_once('-')?;
         let ledger = LedgerId(u64::from_str_radix(ledger, 16).ok()?);
         let incarnation = u64::from_str_radix(incarnation, 16).ok()?;
-        Some((Self { ledger, incarnation }, unmarked.is_some()))
+        Some((
+            Self {
+                ledger,
+                incarnation,
+            },
+            unmarked.is_some(),
+        ))
     }
 
     pub fn log(self) -> String {
@@ -73,10 +80,15 @@ impl Prefix {
         match address {
             Address::Log(index) => {
                 let part = index / part_blocks(geometry);
-                format!("{}{:010}/{:03}/", self.log(), part / GROUP_SIZE, part % GROUP_SIZE)
+                format!(
+                    "{}{:010}/{:03}/",
+                    self.log(),
+                    part / GROUP_SIZE,
+                    part % GROUP_SIZE
+                )
             }
-            Address::Volume(name, _) => {
-                let file = FileName::Volume(name).to_string();
+            Address::Table(name, _) => {
+                let file = FileName::Table(name).to_string();
                 let kind = file.split('-').next().unwrap_or_default();
                 let group = u64::from(name.end) / GROUP_SIZE;
                 format!("{}/tables/{kind}/{group:07}/{file}/", self.name())
@@ -118,22 +130,31 @@ impl EpochKey {
     pub fn parse(key: &str) -> Option<Self> {
         let name = key.rsplit('/').next()?;
         let (seal, reader) = match name.split_once(READ_BY) {
-            Some((seal, reader)) => (seal, Some(reader.parse().ok().filter(|&it| it < ReplicaId::LIMIT)?)),
+            Some((seal, reader)) => (
+                seal,
+                Some(reader.parse().ok().filter(|&it| it < ReplicaId::LIMIT)?),
+            ),
             None => (name, None),
         };
         let (count, root) = seal.split_once('-')?;
-        Some(Self { count: count.parse().ok()?, root: parse_hash(root)?, reader: reader.map(ReplicaId) })
+        Some(Self {
+            count: count.parse().ok()?,
+            root: parse_hash(root)?,
+            reader: reader.map(ReplicaId),
+        })
     }
 }
 
-/// A data object, as its key describes it: consecutive blocks of the log or of one table, end to end.
+/// A data object, as its key describes it: consecutive blocks of the log or of one table, end to
+/// end.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Object {
     /// Its whole key.
     pub key: String,
     /// The indexes of its blocks. There is at least one.
     pub blocks: Range<u64>,
-    /// The hash of its last block. Each block holds the hash of the one before, so this vouches for all of them.
+    /// The hash of its last block. Each block holds the hash of the one before, so this vouches for
+    /// all of them.
     pub root: Hash,
 }
 
@@ -143,7 +164,11 @@ impl Object {
         let first = blocks[0].address().index();
         let end = first + blocks.len() as u64;
         let root = blocks[blocks.len() - 1].hash();
-        Self { key: format!("{directory}{first:013}-{end:013}-{root}"), blocks: first..end, root }
+        Self {
+            key: format!("{directory}{first:013}-{end:013}-{root}"),
+            blocks: first..end,
+            root,
+        }
     }
 
     /// `None` for a key that mendlog would not have written.
@@ -152,8 +177,13 @@ impl Object {
         let first: u64 = fields.next()?.parse().ok()?;
         let end: u64 = fields.next()?.parse().ok()?;
         let root = parse_hash(fields.next()?)?;
-        let is_sane = fields.next().is_none() && first < end && end - first <= MAX_PART_BLOCKS.into();
-        is_sane.then_some(Self { key, blocks: first..end, root })
+        let is_sane =
+            fields.next().is_none() && first < end && end - first <= MAX_PART_BLOCKS.into();
+        is_sane.then_some(Self {
+            key,
+            blocks: first..end,
+            root,
+        })
     }
 }
 

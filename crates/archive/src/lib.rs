@@ -1,7 +1,8 @@
 //! The archive: a ledger's blocks as immutable objects in a [`Bucket`] that may lie.
 //!
-//! This crate knows where each block is kept and how to check it. It does not decide what to upload or when: the
-//! replica's `archive` module does that, and the server supplies the real buckets. All calls block.
+//! This crate knows where each block is kept and how to check it. It does not decide what to upload
+//! or when: the replica's `archive` module does that, and the server supplies the real buckets. All
+//! calls block.
 //!
 //! | Module | Has |
 //! |---|---|
@@ -11,8 +12,9 @@
 //! | `archive` | [`Archive`], which reads and writes one incarnation's objects in one bucket |
 //! | `reader` | [`Reader`], which fetches a block from whichever bucket has it |
 //!
-//! Nothing that a bucket returns is trusted. A block is accepted for having the hash that the caller expects, as it
-//! is from a disk or a peer. `docs/design/archive.md` has the design, and `docs/design/format.md` the bytes.
+//! Nothing that a bucket returns is trusted. A block is accepted for having the hash that the
+//! caller expects, as it is from a disk or a peer. `docs/design/archive.md` has the design, and
+//! `docs/design/format.md` the bytes.
 
 mod archive;
 mod bucket;
@@ -25,5 +27,7 @@ pub use archive::{Archive, Miss, SealedEpoch};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode};
 pub use key::{Object, part_blocks};
 pub use memory::MemoryBucket;
-pub use metadata::{BucketId, Fork, Identity, Incarnation, MetadataError, Origin, Seal, incarnations};
+pub use metadata::{
+    BucketId, Fork, Identity, Incarnation, MetadataError, Origin, Seal, incarnations,
+};
 pub use reader::Reader;

@@ -36,7 +36,12 @@ impl Bucket for MemoryBucket {
     }
 
     fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
-        let bytes = self.objects.lock().get(key).cloned().ok_or(BucketError::NotFound)?;
+        let bytes = self
+            .objects
+            .lock()
+            .get(key)
+            .cloned()
+            .ok_or(BucketError::NotFound)?;
         let Some(range) = range else { return Ok(bytes) };
         let end = range.end.min(bytes.len() as u64);
         Ok(bytes.slice(range.start.min(end) as usize..end as usize))
@@ -45,7 +50,9 @@ impl Bucket for MemoryBucket {
     fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
         let objects = self.objects.lock();
         let later = objects.range::<str, _>((Bound::Excluded(after.max(prefix)), Bound::Unbounded));
-        let keys = later.map(|(key, _)| key).take_while(|key| key.starts_with(prefix));
+        let keys = later
+            .map(|(key, _)| key)
+            .take_while(|key| key.starts_with(prefix));
         Ok(keys.take(limit).cloned().collect())
     }
 }

@@ -1,12 +1,12 @@
-//! The archive's small objects, which say whose bucket it is, how incarnations descend from one another, and which
-//! checkpoints a restore can start from.
+//! The archive's small objects, which say whose bucket it is, how incarnations descend from one
+//! another, and which checkpoints a restore can start from.
 //!
 //! Each is a hash of the rest, the word `mendlog`, the format version, and a value in Borsh.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_base::{Hash, Head};
-use mendlog_store::{FORMAT_VERSION, Geometry, LedgerId, Volume};
+use mendlog_store::{FORMAT_VERSION, Geometry, LedgerId, Table};
 
 use crate::bucket::list_all;
 use crate::key::{self, Prefix};
@@ -14,13 +14,13 @@ use crate::{Bucket, BucketError, Outage, OutageCause, PutMode};
 
 const MAGIC: &[u8] = b"mendlog";
 
-/// A random number that a bucket gets with its identity. Replicas use it to agree on which bucket they mean, whatever
-/// URLs they have for it. A bucket that is emptied gets a new one.
+/// A random number that a bucket gets with its identity. Replicas use it to agree on which bucket
+/// they mean, whatever URLs they have for it. A bucket that is emptied gets a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct BucketId(pub u64);
 
-/// Says which ledger a bucket belongs to. It is the first object written, and nothing is written to a bucket
-/// whose identity names another ledger.
+/// Says which ledger a bucket belongs to. It is the first object written, and nothing is written to
+/// a bucket whose identity names another ledger.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Identity {
     /// The ledger, in all its incarnations.
@@ -39,11 +39,16 @@ impl Identity {
     /// Reads a bucket's identity. An unused bucket gives [`MetadataError::Absent`].
     pub fn read(bucket: &dyn Bucket) -> Result<Self, MetadataError> {
         let identity: Self = read(bucket, key::IDENTITY)?;
-        if identity.geometry.is_sane() { Ok(identity) } else { Err(MetadataError::Damaged) }
+        if identity.geometry.is_sane() {
+            Ok(identity)
+        } else {
+            Err(MetadataError::Damaged)
+        }
     }
 
-    /// Returns the bucket's identity, first making it `self` if the bucket is unused or its identity is damaged.
-    /// Fails with [`OutageCause::Foreign`], having written nothing, if the bucket shows any sign of another ledger.
+    /// Returns the bucket's identity, first making it `self` if the bucket is unused or its
+    /// identity is damaged. Fails with [`OutageCause::Foreign`], having written nothing, if the
+    /// bucket shows any sign of another ledger.
     pub fn claim(&self, bucket: &dyn Bucket) -> Result<Self, Outage> {
         let found = match Self::read(bucket) {
             Err(error @ (MetadataError::Absent | MetadataError::Damaged)) => {
@@ -53,17 +58,24 @@ impl Identity {
             other => other?,
         };
         if found.ledger != self.ledger {
-            let detail = format!("it holds ledger {} of cluster {:?}", found.ledger, found.cluster);
+            let detail = format!(
+                "it holds ledger {} of cluster {:?}",
+                found.ledger, found.cluster
+            );
             return Err(Outage::new(OutageCause::Foreign, detail));
         }
         Ok(found)
     }
 
-    /// Writes this identity in place of one that is absent or damaged. The other keys then say whose bucket it is.
+    /// Writes this identity in place of one that is absent or damaged. The other keys then say
+    /// whose bucket it is.
     fn replace(&self, bucket: &dyn Bucket, error: &MetadataError) -> Result<(), Outage> {
         let known = incarnations(bucket)?;
         if let Some(other) = known.iter().find(|it| it.ledger != self.ledger) {
-            return Err(Outage::new(OutageCause::Foreign, format!("it holds ledger {}", other.ledger)));
+            return Err(Outage::new(
+                OutageCause::Foreign,
+                format!("it holds ledger {}", other.ledger),
+            ));
         }
         let mode = match error {
             MetadataError::Absent => PutMode::Create,
@@ -99,7 +111,7 @@ pub struct Seal {
     /// The end of the log that the checkpoint covers.
     pub head: Head,
     /// The checkpoint's manifest, which vouches for everything else.
-    pub manifest: Volume,
+    pub manifest: Table,
 }
 
 /// An incarnation that has written to a bucket.
@@ -117,12 +129,23 @@ pub struct Incarnation {
 pub fn incarnations(bucket: &dyn Bucket) -> Result<Vec<Incarnation>, Outage> {
     let mut found: Vec<Incarnation> = Vec::new();
     let keys = list_all(bucket, key::INCARNATIONS, "")?;
-    for (Prefix { ledger, incarnation }, is_superseded) in keys.iter().filter_map(|key| Prefix::parse(key)) {
+    for (
+        Prefix {
+            ledger,
+            incarnation,
+        },
+        is_superseded,
+    ) in keys.iter().filter_map(|key| Prefix::parse(key))
+    {
         match found.last_mut() {
             Some(last) if (last.ledger, last.incarnation) == (ledger, incarnation) => {
                 last.is_superseded |= is_superseded
             }
-            _ => found.push(Incarnation { ledger, incarnation, is_superseded }),
+            _ => found.push(Incarnation {
+                ledger,
+                incarnation,
+                is_superseded,
+            }),
         }
     }
     Ok(found)
@@ -155,8 +178,12 @@ impl From<MetadataError> for Outage {
     }
 }
 
-/// Reads a small object. It asks twice before it reports one as absent or damaged, in case the read was at fault.
-pub(crate) fn read<T: BorshDeserialize>(bucket: &dyn Bucket, key: &str) -> Result<T, MetadataError> {
+/// Reads a small object. It asks twice before it reports one as absent or damaged, in case the read
+/// was at fault.
+pub(crate) fn read<T: BorshDeserialize>(
+    bucket: &dyn Bucket,
+    key: &str,
+) -> Result<T, MetadataError> {
     let attempt = || match bucket.get(key, None) {
         Ok(bytes) => decode(&bytes),
         Err(BucketError::NotFound) => Err(MetadataError::Absent),
@@ -168,7 +195,8 @@ pub(crate) fn read<T: BorshDeserialize>(bucket: &dyn Bucket, key: &str) -> Resul
     }
 }
 
-/// Writes a small object unless an intact one is there, and returns the value that the bucket then holds.
+/// Writes a small object unless an intact one is there, and returns the value that the bucket then
+/// holds.
 pub(crate) fn write<T>(bucket: &dyn Bucket, key: &str, value: &T) -> Result<T, Outage>
 where
     T: BorshSerialize + BorshDeserialize,
@@ -178,7 +206,9 @@ where
     }
     match read(bucket, key) {
         Err(MetadataError::Damaged) => {
-            bucket.put(key, encode(value), PutMode::Overwrite).map_err(BucketError::into_outage)?;
+            bucket
+                .put(key, encode(value), PutMode::Overwrite)
+                .map_err(BucketError::into_outage)?;
             Ok(read(bucket, key)?)
         }
         other => Ok(other?),
@@ -197,7 +227,9 @@ fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, MetadataError> {
         return Err(MetadataError::Damaged);
     }
     match body.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
-        Some((&FORMAT_VERSION, value)) => T::try_from_slice(value).map_err(|_| MetadataError::Damaged),
+        Some((&FORMAT_VERSION, value)) => {
+            T::try_from_slice(value).map_err(|_| MetadataError::Damaged)
+        }
         Some((&version, _)) => Err(MetadataError::Version(version)),
         None => Err(MetadataError::Damaged),
     }

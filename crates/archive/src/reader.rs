@@ -6,17 +6,22 @@ use mendlog_store::{Block, BlockRef, BlockSource, Flaw};
 
 use crate::{Archive, Miss};
 
-/// Reads from several buckets as if they were one. As a [`BlockSource`], it lets a `Store` read archived history.
+/// Reads from several buckets as if they were one. As a [`BlockSource`], it lets a `Store` read
+/// archived history.
 pub struct Reader {
     archives: Vec<Archive>,
-    /// The bucket to ask first. It changes after an outage, so that one hung bucket does not delay every read.
+    /// The bucket to ask first. It changes after an outage, so that one hung bucket does not delay
+    /// every read.
     preferred: AtomicUsize,
 }
 
 impl Reader {
     /// A reader of these buckets.
     pub fn new(archives: Vec<Archive>) -> Self {
-        Self { archives, preferred: AtomicUsize::new(0) }
+        Self {
+            archives,
+            preferred: AtomicUsize::new(0),
+        }
     }
 
     /// Its buckets, in the order in which they were given.
@@ -34,7 +39,9 @@ impl Reader {
         let mut results = vec![Err(Miss::Missing); names.len()];
         let first = self.preferred.load(Ordering::Relaxed);
         for nth in (first..first + self.archives.len()).map(|nth| nth % self.archives.len()) {
-            let open: Vec<usize> = (0..names.len()).filter(|&slot| results[slot].is_err()).collect();
+            let open: Vec<usize> = (0..names.len())
+                .filter(|&slot| results[slot].is_err())
+                .collect();
             let wanted: Vec<BlockRef> = open.iter().map(|&slot| names[slot]).collect();
             for (slot, result) in open.into_iter().zip(self.archives[nth].read(&wanted)) {
                 match result {
@@ -57,6 +64,9 @@ impl BlockSource for Reader {
             Miss::Missing => Flaw::Absent,
             Miss::Unavailable(_) => Flaw::Unreachable,
         };
-        self.read(names).into_iter().map(|result| result.map_err(flaw)).collect()
+        self.read(names)
+            .into_iter()
+            .map(|result| result.map_err(flaw))
+            .collect()
     }
 }

@@ -1,7 +1,8 @@
 //! A list that is nearly always short.
 //!
-//! Most requests are one transfer, with one outcome. Each is made on one thread and dropped on another, which
-//! is the allocator's worst case, and that came to a fifth of the primary's time. So a short list is kept in place.
+//! Most requests are one transfer, with one outcome. Each is made on one thread and dropped on
+//! another, which is the allocator's worst case, and that came to a fifth of the primary's time. So
+//! a short list is kept in place.
 
 use std::io::{self, Read};
 use std::ops::Deref;
@@ -10,7 +11,8 @@ use std::sync::Arc;
 use arrayvec::ArrayVec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Items that never change. Up to `N` need no allocation, and clones of more share theirs. It is encoded as a `Vec` is.
+/// Items that never change. Up to `N` need no allocation, and clones of more share theirs. It is
+/// encoded as a `Vec` is.
 #[derive(Clone)]
 pub struct Few<T, const N: usize>(Storage<T, N>);
 
@@ -33,7 +35,10 @@ impl<T, const N: usize> Deref for Few<T, N> {
 
 impl<T: Clone, const N: usize> From<Vec<T>> for Few<T, N> {
     fn from(items: Vec<T>) -> Self {
-        Self(ArrayVec::try_from(&items[..]).map_or_else(|_| Storage::Shared(items.into()), Storage::InPlace))
+        Self(
+            ArrayVec::try_from(&items[..])
+                .map_or_else(|_| Storage::Shared(items.into()), Storage::InPlace),
+        )
     }
 }
 
@@ -43,7 +48,9 @@ impl<T, const N: usize> FromIterator<T> for Few<T, N> {
         let first: ArrayVec<T, N> = items.by_ref().take(N).collect();
         Self(match items.next() {
             None => Storage::InPlace(first),
-            Some(next) => Storage::Shared(Arc::new(first.into_iter().chain([next]).chain(items).collect())),
+            Some(next) => Storage::Shared(Arc::new(
+                first.into_iter().chain([next]).chain(items).collect(),
+            )),
         })
     }
 }
@@ -92,8 +99,11 @@ mod tests {
         for length in 0..8 {
             let items: Vec<u16> = (0..length).collect();
             let bytes = borsh::to_vec(&items).unwrap();
-            let ways: [Few<u16, 3>; 3] =
-                [items.clone().into(), (0..length).collect(), borsh::from_slice(&bytes).unwrap()];
+            let ways: [Few<u16, 3>; 3] = [
+                items.clone().into(),
+                (0..length).collect(),
+                borsh::from_slice(&bytes).unwrap(),
+            ];
             for few in ways {
                 assert_eq!(*few, *items);
                 assert_eq!(borsh::to_vec(&few).unwrap(), bytes);

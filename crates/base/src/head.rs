@@ -9,7 +9,17 @@ use crate::Timestamp;
 
 /// The number of an entry. The first is 1, so `Position(0)` is "before everything".
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
 )]
 pub struct Position(pub u64);
 
@@ -36,7 +46,9 @@ impl fmt::Display for Position {
 }
 
 /// The first 128 bits of a BLAKE3 hash.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Hash(pub [u8; Hash::SIZE]);
 
 impl Hash {
@@ -55,7 +67,12 @@ impl Hash {
 
 impl From<blake3::Hash> for Hash {
     fn from(full: blake3::Hash) -> Self {
-        Self(*full.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes"))
+        Self(
+            *full
+                .as_bytes()
+                .first_chunk()
+                .expect("a BLAKE3 hash has 32 bytes"),
+        )
     }
 }
 
@@ -86,7 +103,12 @@ pub struct Head {
 
 impl Head {
     /// The empty log.
-    pub const GENESIS: Self = Self { blocks: 0, position: Position(0), time: Timestamp(0), hash: Hash::ZERO };
+    pub const GENESIS: Self = Self {
+        blocks: 0,
+        position: Position(0),
+        time: Timestamp(0),
+        hash: Hash::ZERO,
+    };
 
     /// Four pebibytes of log, and seven years at 150,000 entries a second.
     const MOST_BLOCKS: u64 = 1 << 40;
@@ -94,12 +116,20 @@ impl Head {
 
     /// The longer of two prefixes of one log.
     pub fn max(self, other: Self) -> Self {
-        if other.blocks > self.blocks { other } else { self }
+        if other.blocks > self.blocks {
+            other
+        } else {
+            self
+        }
     }
 
     /// The shorter of two prefixes of one log.
     pub fn min(self, other: Self) -> Self {
-        if other.blocks < self.blocks { other } else { self }
+        if other.blocks < self.blocks {
+            other
+        } else {
+            self
+        }
     }
 }
 
@@ -108,7 +138,14 @@ impl BorshDeserialize for Head {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (blocks, position, time, hash) = BorshDeserialize::deserialize_reader(reader)?;
         let possible = blocks <= Self::MOST_BLOCKS && position <= Self::LAST_POSITION;
-        possible.then_some(Self { blocks, position, time, hash }).ok_or(io::ErrorKind::InvalidData.into())
+        possible
+            .then_some(Self {
+                blocks,
+                position,
+                time,
+                hash,
+            })
+            .ok_or(io::ErrorKind::InvalidData.into())
     }
 }
 

@@ -5,7 +5,9 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A replica's number in its cluster, from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct ReplicaId(pub u8);
 
 impl ReplicaId {
@@ -81,13 +83,25 @@ impl FromIterator<ReplicaId> for ReplicaSet {
 
 impl fmt::Debug for ReplicaSet {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.debug_set().entries(self.iter().map(|replica| replica.0)).finish()
+        f.debug_set()
+            .entries(self.iter().map(|replica| replica.0))
+            .finish()
     }
 }
 
 /// One primary's term of office. View 0 is never started.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
 )]
 pub struct View(pub u64);
 

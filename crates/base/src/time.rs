@@ -1,4 +1,5 @@
-//! Two kinds of time. Both are plain numbers that the caller supplies, so a simulator can make them up.
+//! Two kinds of time. Both are plain numbers that the caller supplies, so a simulator can make them
+//! up.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -11,7 +12,17 @@ pub struct Instant(pub u64);
 
 /// Nanoseconds since 1970.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
 )]
 pub struct Timestamp(pub u64);
 
@@ -21,7 +32,10 @@ macro_rules! nanosecond_arithmetic {
             type Output = Self;
 
             fn add(self, span: Duration) -> Self {
-                Self(self.0.saturating_add(span.as_nanos().try_into().unwrap_or(u64::MAX)))
+                Self(
+                    self.0
+                        .saturating_add(span.as_nanos().try_into().unwrap_or(u64::MAX)),
+                )
             }
         }
 

@@ -1,4 +1,5 @@
-//! Numbers in as few bytes as they need: seven bits a byte, lowest first, the top bit set on all but the last.
+//! Numbers in as few bytes as they need: seven bits a byte, lowest first, the top bit set on all
+//! but the last.
 //!
 //! Only the shortest form is read back, so that equal numbers always mean equal bytes.
 
@@ -52,7 +53,10 @@ mod tests {
             put(&mut out, number);
             put_signed(&mut out, number as i64);
             let bytes = &mut out.as_slice();
-            assert_eq!((take(bytes), take_signed(bytes)), (Some(number), Some(number as i64)));
+            assert_eq!(
+                (take(bytes), take_signed(bytes)),
+                (Some(number), Some(number as i64))
+            );
             assert!(bytes.is_empty());
         }
     }

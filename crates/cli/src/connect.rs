@@ -15,21 +15,41 @@ const DEV_ADDRESSES: &str =
 #[command(next_help_heading = "Connection")]
 pub struct Cluster {
     /// Where replicas listen for clients [default: those of `mendlog dev`]
-    #[arg(long, value_name = "HOST:PORT,...", env = "MENDLOG_ADDRESSES", value_delimiter = ',')]
+    #[arg(
+        long,
+        value_name = "HOST:PORT,...",
+        env = "MENDLOG_ADDRESSES",
+        value_delimiter = ','
+    )]
     #[arg(default_value = DEV_ADDRESSES, hide_default_value = true, hide_env_values = true)]
     pub addresses: Vec<String>,
     /// How long to keep trying for an answer
-    #[arg(long, value_name = "TIME", env = "MENDLOG_DEADLINE", default_value = "10s")]
+    #[arg(
+        long,
+        value_name = "TIME",
+        env = "MENDLOG_DEADLINE",
+        default_value = "10s"
+    )]
     #[arg(value_parser = humantime::parse_duration)]
     pub deadline: Duration,
     /// The cluster's CA certificate. With it, connections use mutual TLS
     #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_CA", requires_all = ["tls_cert", "tls_key"])]
     tls_ca: Option<PathBuf>,
     /// Your certificate: a bank's or the operator's
-    #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_CERT", requires = "tls_ca")]
+    #[arg(
+        long,
+        value_name = "FILE",
+        env = "MENDLOG_TLS_CERT",
+        requires = "tls_ca"
+    )]
     tls_cert: Option<PathBuf>,
     /// Your certificate's private key
-    #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_KEY", requires = "tls_ca")]
+    #[arg(
+        long,
+        value_name = "FILE",
+        env = "MENDLOG_TLS_KEY",
+        requires = "tls_ca"
+    )]
     tls_key: Option<PathBuf>,
 }
 
@@ -39,12 +59,23 @@ impl Cluster {
             (Some(ca), Some(cert), Some(key)) => Some(Tls::from_files(ca, cert, key)?),
             _ => None,
         };
-        Ok(Options { deadline: self.deadline, tls, ..Options::default() })
+        Ok(Options {
+            deadline: self.deadline,
+            tls,
+            ..Options::default()
+        })
     }
 
-    /// [`options`](Self::options), with another holder's certificate: `holder` with `.pem` and `.key` added.
+    /// [`options`](Self::options), with another holder's certificate: `holder` with `.pem` and
+    /// `.key` added.
     pub fn options_as(&self, holder: &Path) -> Result<Options> {
-        let tls = |ca| Tls::from_files(ca, holder.with_extension("pem"), holder.with_extension("key"));
+        let tls = |ca| {
+            Tls::from_files(
+                ca,
+                holder.with_extension("pem"),
+                holder.with_extension("key"),
+            )
+        };
         Ok(Options {
             deadline: self.deadline,
             tls: self.tls_ca.as_ref().map(tls).transpose()?,
@@ -60,6 +91,9 @@ impl Cluster {
     /// Each replica by itself, in the order given.
     pub fn replicas(&self) -> Result<Vec<Replica>> {
         let options = self.options()?;
-        self.addresses.iter().map(|address| Ok(Replica::new(address, &options)?)).collect()
+        self.addresses
+            .iter()
+            .map(|address| Ok(Replica::new(address, &options)?))
+            .collect()
     }
 }

@@ -1,4 +1,5 @@
-//! What the commands that touch a data directory have in common: its flags, and what to say when it is wrong.
+//! What the commands that touch a data directory have in common: its flags, and what to say when it
+//! is wrong.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -24,7 +25,12 @@ pub struct Member {
     #[arg(long, value_name = "I", env = "MENDLOG_REPLICA")]
     pub replica: u8,
     /// The sizes of files and epochs, the same on all replicas. It cannot be changed after `format`
-    #[arg(long, value_name = "SIZE", env = "MENDLOG_GEOMETRY", default_value = "standard")]
+    #[arg(
+        long,
+        value_name = "SIZE",
+        env = "MENDLOG_GEOMETRY",
+        default_value = "standard"
+    )]
     pub geometry: GeometryName,
 }
 
@@ -41,10 +47,12 @@ pub enum GeometryName {
 }
 
 impl GeometryName {
-    /// What `MENDLOG_GEOMETRY` says, for commands that have no flag for it. `start` reports a bad value.
+    /// What `MENDLOG_GEOMETRY` says, for commands that have no flag for it. `start` reports a bad
+    /// value.
     pub fn from_environment() -> Self {
         let name = std::env::var("MENDLOG_GEOMETRY").ok();
-        name.and_then(|name| Self::from_str(&name, false).ok()).unwrap_or_default()
+        name.and_then(|name| Self::from_str(&name, false).ok())
+            .unwrap_or_default()
     }
 
     /// The sizes that it stands for.
@@ -58,7 +66,9 @@ impl GeometryName {
 
     /// What to pass to `--geometry` for these sizes, if anything gives them.
     fn flag_for(sizes: Geometry) -> Option<String> {
-        let found = Self::value_variants().iter().find(|name| name.sizes() == sizes)?;
+        let found = Self::value_variants()
+            .iter()
+            .find(|name| name.sizes() == sizes)?;
         Some(found.to_possible_value()?.get_name().into())
     }
 }
@@ -67,7 +77,10 @@ pub fn cluster_name(name: &str) -> Result<String, String> {
     if (1..=Cluster::MAX_NAME).contains(&name.len()) && !name.contains(char::is_control) {
         Ok(name.into())
     } else {
-        Err(format!("a name is from 1 to {} bytes of printable text", Cluster::MAX_NAME))
+        Err(format!(
+            "a name is from 1 to {} bytes of printable text",
+            Cluster::MAX_NAME
+        ))
     }
 }
 
@@ -79,8 +92,10 @@ impl Member {
     /// Its cluster, given the number of replicas and the flag that this came from.
     pub fn cluster(&self, replicas: usize, flag: &str) -> Result<Cluster> {
         if !(1..=usize::from(ReplicaId::LIMIT)).contains(&replicas) {
-            let error =
-                format!("{flag} gives {replicas} replicas, but a cluster has from 1 to {}", ReplicaId::LIMIT);
+            let error = format!(
+                "{flag} gives {replicas} replicas, but a cluster has from 1 to {}",
+                ReplicaId::LIMIT
+            );
             return Err(Error::new(error).exit(Exit::Usage));
         }
         if usize::from(self.replica) >= replicas {
@@ -91,7 +106,11 @@ impl Member {
             .help(format!("replicas are numbered from 0 to {}", replicas - 1))
             .exit(Exit::Usage));
         }
-        Ok(Cluster { name: self.cluster.clone(), replicas: replicas as u8, geometry: self.geometry.sizes() })
+        Ok(Cluster {
+            name: self.cluster.clone(),
+            replicas: replicas as u8,
+            geometry: self.geometry.sizes(),
+        })
     }
 
     /// Makes it a founding member.
@@ -106,15 +125,24 @@ impl Member {
 
     /// Explains why it cannot start as a member of `wanted`.
     pub fn explain(&self, wanted: &Cluster, error: OpenError) -> Error {
-        let OpenError::Mismatch { cluster, replica } = error else { return unreadable(&self.data, error) };
+        let OpenError::Mismatch { cluster, replica } = error else {
+            return unreadable(&self.data, error);
+        };
         let (owner, me) = (
-            format!("{} belongs to replica {replica} of {:?}", self.data.display(), cluster.name),
+            format!(
+                "{} belongs to replica {replica} of {:?}",
+                self.data.display(),
+                cluster.name
+            ),
             self.replica,
         );
-        let or_rebuild = format!("or give replica {me} an empty directory to rebuild from its peers");
+        let or_rebuild =
+            format!("or give replica {me} an empty directory to rebuild from its peers");
         if cluster.name != wanted.name {
-            Error::new(format!("{owner}, but --cluster is {:?}", wanted.name))
-                .help(format!("start it with --cluster {}, {or_rebuild}", cluster.name))
+            Error::new(format!("{owner}, but --cluster is {:?}", wanted.name)).help(format!(
+                "start it with --cluster {}, {or_rebuild}",
+                cluster.name
+            ))
         } else if replica != self.id() {
             Error::new(format!("{owner}, but --replica is {me}"))
                 .help(format!("start it with --replica {replica}, {or_rebuild}"))
@@ -125,11 +153,15 @@ impl Member {
             ))
             .help("give --peers an address for each replica, this one included, in order")
         } else if let Some(name) = GeometryName::flag_for(cluster.geometry) {
-            Error::new(format!("{owner}, which was formatted with another --geometry"))
-                .help(format!("start it with --geometry {name}"))
+            Error::new(format!(
+                "{owner}, which was formatted with another --geometry"
+            ))
+            .help(format!("start it with --geometry {name}"))
         } else {
-            Error::new(format!("{owner}, but was formatted with other block and file sizes"))
-                .help("run the build of mendlog that formatted it")
+            Error::new(format!(
+                "{owner}, but was formatted with other block and file sizes"
+            ))
+            .help("run the build of mendlog that formatted it")
         }
     }
 }
@@ -137,14 +169,18 @@ impl Member {
 pub fn unusable(data: &Path, error: DirectoryError) -> Error {
     let failure = Error::new(format!("cannot use {}: {error}", data.display()));
     failure.help(match error {
-        DirectoryError::InUse => "stop the replica that is running on it; each needs a directory of its own",
+        DirectoryError::InUse => {
+            "stop the replica that is running on it; each needs a directory of its own"
+        }
         DirectoryError::Foreign(_) => {
             "give --data one replica's own directory, or one that is empty or absent"
         }
         DirectoryError::Io(error) if error.kind() == ErrorKind::PermissionDenied => {
             "run mendlog as the user who owns the directory"
         }
-        DirectoryError::Io(_) => "check that --data is a replica's directory, and that its disk is mounted",
+        DirectoryError::Io(_) => {
+            "check that --data is a replica's directory, and that its disk is mounted"
+        }
     })
 }
 
@@ -164,7 +200,7 @@ pub fn unreadable(data: &Path, error: OpenError) -> Error {
              delete the whole cluster's data and begin again"
         }
         OpenError::Version(_) => "run the version of mendlog that wrote it, or a newer one",
-        OpenError::NoRecord => {
+        OpenError::NoSuperblock => {
             "check that --data is one replica's own directory; if it is, start the replica, and it will rebuild \
              from its peers"
         },

@@ -42,7 +42,11 @@ pub struct Error {
 impl Error {
     /// Says what happened. The exit code is [`Exit::Failed`] unless [`Error::exit`] gives another.
     pub fn new(message: impl Display) -> Self {
-        Self { message: message.to_string(), help: Vec::new(), exit: Exit::Failed }
+        Self {
+            message: message.to_string(),
+            help: Vec::new(),
+            exit: Exit::Failed,
+        }
     }
 
     /// Adds a line on what to do next.
@@ -59,7 +63,10 @@ impl Error {
 
     /// Says what was being done.
     pub fn during(self, doing: impl Display) -> Self {
-        Self { message: format!("{doing}: {}", self.message), ..self }
+        Self {
+            message: format!("{doing}: {}", self.message),
+            ..self
+        }
     }
 
     pub fn exit(mut self, exit: Exit) -> Self {
@@ -121,7 +128,8 @@ impl<E: std::error::Error + 'static> From<E> for Error {
     }
 }
 
-/// Says what was being done when something failed: `fs::read(path).context("cannot read the key")?`.
+/// Says what was being done when something failed:
+/// `fs::read(path).context("cannot read the key")?`.
 pub trait Context<T> {
     fn context(self, doing: impl Display) -> Result<T>;
 }

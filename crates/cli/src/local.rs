@@ -38,7 +38,13 @@ impl LocalCluster {
     pub fn new(name: &'static str, root: PathBuf, ports: Vec<Ports>) -> Result<Self> {
         let replica = |ports: &Ports| Replica::new(&ports.clients.to_string(), &Options::default());
         let replicas = ports.iter().map(replica).collect::<Result<_, _>>()?;
-        Ok(Self { name, root, children: ports.iter().map(|_| None).collect(), ports, replicas })
+        Ok(Self {
+            name,
+            root,
+            children: ports.iter().map(|_| None).collect(),
+            ports,
+            replicas,
+        })
     }
 
     pub fn replicas(&self) -> &[Replica] {
@@ -46,7 +52,10 @@ impl LocalCluster {
     }
 
     pub fn client(&self) -> Result<Client> {
-        Ok(Client::new(self.replicas.iter().map(Replica::address), Options::default())?)
+        Ok(Client::new(
+            self.replicas.iter().map(Replica::address),
+            Options::default(),
+        )?)
     }
 
     pub fn console(&self, replica: usize) -> String {
@@ -83,13 +92,31 @@ impl LocalCluster {
     }
 
     pub fn start(&mut self, replica: usize) -> Result {
-        let log = File::options().create(true).append(true).open(self.log(replica));
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.log(replica));
         let log = log.context(format!("cannot open {}", self.log(replica).display()))?;
-        let peers: Vec<_> = self.ports.iter().map(|ports| ports.peers.to_string()).collect();
+        let peers: Vec<_> = self
+            .ports
+            .iter()
+            .map(|ports| ports.peers.to_string())
+            .collect();
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("start").arg("--data").arg(self.data(replica));
-        command.args(["--cluster", self.name, "--replica", &replica.to_string(), "--insecure"]);
-        command.args(["--peers", &peers.join(","), "--peer-listen", &peers[replica]]);
+        command.args([
+            "--cluster",
+            self.name,
+            "--replica",
+            &replica.to_string(),
+            "--insecure",
+        ]);
+        command.args([
+            "--peers",
+            &peers.join(","),
+            "--peer-listen",
+            &peers[replica],
+        ]);
         command.args([
             "--listen",
             self.replicas[replica].address(),
@@ -101,8 +128,14 @@ impl LocalCluster {
             command.env_remove(format!("MENDLOG_{name}"));
         }
         // In a group of its own, it does not hear the Ctrl-C that is meant for us.
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0).kill_on_drop(true);
-        // SAFETY: between fork and exec this makes one system call, and neither allocates nor locks.
+        command
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .stderr(log)
+            .process_group(0)
+            .kill_on_drop(true);
+        // SAFETY: between fork and exec this makes one system call, and neither allocates nor
+        // locks.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         self.children[replica] = Some(command.spawn().context("cannot start a replica")?);
         Ok(())
@@ -122,7 +155,9 @@ impl LocalCluster {
                 kill_process(process, Signal::TERM).ok();
             }
             // One that somebody has frozen is killed as it is dropped.
-            tokio::time::timeout(Duration::from_secs(5), child.wait()).await.ok();
+            tokio::time::timeout(Duration::from_secs(5), child.wait())
+                .await
+                .ok();
         };
         join_all(self.children.iter_mut().filter_map(Option::take).map(stop)).await;
     }
@@ -131,7 +166,9 @@ impl LocalCluster {
     pub async fn next_exit(&mut self) -> usize {
         let exits = self.children.iter_mut().map(|child| {
             Box::pin(async move {
-                let Some(child) = child else { return std::future::pending().await };
+                let Some(child) = child else {
+                    return std::future::pending().await;
+                };
                 child.wait().await.ok();
             })
         });
@@ -140,7 +177,8 @@ impl LocalCluster {
         replica
     }
 
-    /// Waits until all that are running are whole and follow one primary, and gives that one's status.
+    /// Waits until all that are running are whole and follow one primary, and gives that one's
+    /// status.
     pub async fn settle(&mut self) -> Result<GetStatusResponse> {
         let began = Instant::now();
         while began.elapsed() < PATIENCE {
@@ -154,20 +192,35 @@ impl LocalCluster {
             }
         }
         let statuses = join_all(self.replicas.iter().map(Replica::status)).await;
-        let trouble = statuses.into_iter().flatten().map(|status| status.trouble).find(|it| !it.is_empty());
-        let why = trouble.map(|trouble| format!(": {trouble}")).unwrap_or_default();
-        Err(Error::new(format!("the cluster did not settle within {PATIENCE:?}{why}"))
-            .help(format!("the replicas' logs are in {}", self.root.display())))
+        let trouble = statuses
+            .into_iter()
+            .flatten()
+            .map(|status| status.trouble)
+            .find(|it| !it.is_empty());
+        let why = trouble
+            .map(|trouble| format!(": {trouble}"))
+            .unwrap_or_default();
+        Err(Error::new(format!(
+            "the cluster did not settle within {PATIENCE:?}{why}"
+        ))
+        .help(format!("the replicas' logs are in {}", self.root.display())))
     }
 
     async fn settled(&self) -> Option<GetStatusResponse> {
-        let running = self.replicas.iter().zip(&self.children).filter(|(_, child)| child.is_some());
+        let running = self
+            .replicas
+            .iter()
+            .zip(&self.children)
+            .filter(|(_, child)| child.is_some());
         let statuses = join_all(running.map(|(replica, _)| replica.status())).await;
         let statuses: Vec<_> = statuses.into_iter().collect::<Result<_, _>>().ok()?;
-        let primary = statuses.iter().find(|status| status.role == Role::ROLE_PRIMARY)?;
+        let primary = statuses
+            .iter()
+            .find(|status| status.role == Role::ROLE_PRIMARY)?;
         let whole = |status: &GetStatusResponse| {
             (status.replica == primary.replica || status.role == Role::ROLE_BACKUP)
-                && (status.view, status.damaged_blocks, status.missing_blocks) == (primary.view, 0, 0)
+                && (status.view, status.damaged_blocks, status.missing_blocks)
+                    == (primary.view, 0, 0)
         };
         statuses.iter().all(whole).then(|| primary.clone())
     }
@@ -175,10 +228,21 @@ impl LocalCluster {
     /// Why a replica has stopped, from the end of its log.
     fn last_words(&self, replica: usize) -> Error {
         let log = fs::read_to_string(self.log(replica)).unwrap_or_default();
-        let error = log.lines().rev().take(3).find_map(|line| line.strip_prefix("error: "));
-        let advice = log.lines().rev().map_while(|line| line.strip_prefix("help: "));
-        let error =
-            Error::new(format!("replica {replica} stopped: {}", error.unwrap_or("it gave no reason")));
-        advice.fold(error, Error::help).help(format!("its log is {}", self.log(replica).display()))
+        let error = log
+            .lines()
+            .rev()
+            .take(3)
+            .find_map(|line| line.strip_prefix("error: "));
+        let advice = log
+            .lines()
+            .rev()
+            .map_while(|line| line.strip_prefix("help: "));
+        let error = Error::new(format!(
+            "replica {replica} stopped: {}",
+            error.unwrap_or("it gave no reason")
+        ));
+        advice
+            .fold(error, Error::help)
+            .help(format!("its log is {}", self.log(replica).display()))
     }
 }

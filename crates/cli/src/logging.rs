@@ -13,10 +13,20 @@ const BUFFERED_LINES: usize = 1024;
 #[command(next_help_heading = "Logging")]
 pub struct Logging {
     /// The least that is worth a line: error, warn, info or debug
-    #[arg(long, value_name = "LEVEL", env = "MENDLOG_LOG_LEVEL", default_value = "info")]
+    #[arg(
+        long,
+        value_name = "LEVEL",
+        env = "MENDLOG_LOG_LEVEL",
+        default_value = "info"
+    )]
     log_level: LevelFilter,
     /// Lines for people, or one JSON object to a line
-    #[arg(long, value_name = "FORMAT", env = "MENDLOG_LOG_FORMAT", default_value = "text")]
+    #[arg(
+        long,
+        value_name = "FORMAT",
+        env = "MENDLOG_LOG_FORMAT",
+        default_value = "text"
+    )]
     log_format: Style,
 }
 
@@ -33,14 +43,21 @@ impl Logging {
             .buffered_lines_limit(BUFFERED_LINES)
             .thread_name("logger")
             .finish(stderr());
-        let lines = tracing_subscriber::fmt::layer().with_writer(writer).with_target(false);
+        let lines = tracing_subscriber::fmt::layer()
+            .with_writer(writer)
+            .with_target(false);
         let lines = match self.log_format {
             Style::Text => lines.with_ansi(stderr().is_terminal()).boxed(),
             Style::Json => lines.json().flatten_event(true).boxed(),
         };
         // Libraries warn of each client that misbehaves, which would let anyone fill the log.
-        let filter = Targets::new().with_target("mendlog", self.log_level).with_default(LevelFilter::ERROR);
-        tracing_subscriber::registry().with(lines).with(filter).init();
+        let filter = Targets::new()
+            .with_target("mendlog", self.log_level)
+            .with_default(LevelFilter::ERROR);
+        tracing_subscriber::registry()
+            .with(lines)
+            .with(filter)
+            .init();
         guard
     }
 }

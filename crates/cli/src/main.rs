@@ -1,7 +1,8 @@
 //! The `mendlog` binary: it runs replicas, looks after their disks, and makes everyday payments.
 //!
 //! Each command is a file under [`commands`], with an `Args` for its flags and a `run` that returns
-//! [`error::Result`]. This file only parses the command line and turns the result into an exit code.
+//! [`error::Result`]. This file only parses the command line and turns the result into an exit
+//! code.
 
 mod commands;
 mod connect;
@@ -39,7 +40,8 @@ fn main() -> ExitCode {
     }
 }
 
-/// A failed assertion is a bug of ours. Ending the process is safe; limping on with a thread gone is not.
+/// A failed assertion is a bug of ours. Ending the process is safe; limping on with a thread gone
+/// is not.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -1,7 +1,8 @@
 //! Writes that can be run again, by a new process, without happening twice.
 //!
-//! For transfers, the client does this itself ([`Client::resubmit`]). An account is the same as one that is already
-//! open if it has the same attributes. This module gives the commands one way to write both.
+//! For transfers, the client does this itself ([`Client::resubmit`]). An account is the same as one
+//! that is already open if it has the same attributes. This module gives the commands one way to
+//! write both.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -20,7 +21,11 @@ pub struct Verdict {
 
 impl From<Receipt> for Verdict {
     fn from(receipt: Receipt) -> Self {
-        Self { outcome: receipt.outcome, position: Some(receipt.position), earlier: receipt.earlier }
+        Self {
+            outcome: receipt.outcome,
+            position: Some(receipt.position),
+            earlier: receipt.earlier,
+        }
     }
 }
 
@@ -49,7 +54,12 @@ impl Item for Transfer {
     }
 
     async fn write(client: &Client, transfers: &[Self]) -> Result<Vec<Verdict>> {
-        Ok(client.resubmit(transfers).await?.into_iter().map(Verdict::from).collect())
+        Ok(client
+            .resubmit(transfers)
+            .await?
+            .into_iter()
+            .map(Verdict::from)
+            .collect())
     }
 }
 
@@ -68,10 +78,13 @@ impl Item for Account {
     async fn write(client: &Client, accounts: &[Self]) -> Result<Vec<Verdict>> {
         // Looking first keeps a second run from filling the log with refusals.
         let mut verdicts = already_open(client, accounts).await?;
-        let new: Vec<usize> = (0..accounts.len()).filter(|&index| verdicts[index].is_none()).collect();
+        let new: Vec<usize> = (0..accounts.len())
+            .filter(|&index| verdicts[index].is_none())
+            .collect();
         if !new.is_empty() {
-            let receipts =
-                client.create_accounts(new.iter().map(|&index| accounts[index].clone()).collect()).await?;
+            let receipts = client
+                .create_accounts(new.iter().map(|&index| accounts[index].clone()).collect())
+                .await?;
             // The last request of an interrupted run may have landed after we looked.
             if receipts.outcomes.contains(&Outcome::DuplicateId) {
                 verdicts = already_open(client, accounts).await?;
@@ -81,7 +94,10 @@ impl Item for Account {
                 verdicts[index] = Some(earlier.unwrap_or(receipt.into()));
             }
         }
-        Ok(verdicts.into_iter().map(|verdict| verdict.expect("each account was found or sent")).collect())
+        Ok(verdicts
+            .into_iter()
+            .map(|verdict| verdict.expect("each account was found or sent"))
+            .collect())
     }
 }
 
@@ -89,7 +105,17 @@ impl Item for Account {
 async fn already_open(client: &Client, accounts: &[Account]) -> Result<Vec<Option<Verdict>>> {
     let ids: Vec<AccountId> = accounts.iter().map(|account| account.id).collect();
     let states = client.accounts(&ids).await?;
-    let open: HashMap<_, _> = states.iter().map(|state| (state.account.id, &state.account)).collect();
-    let verdict = Verdict { outcome: Outcome::Accepted, position: None, earlier: true };
-    Ok(accounts.iter().map(|account| (open.get(&account.id) == Some(&account)).then_some(verdict)).collect())
+    let open: HashMap<_, _> = states
+        .iter()
+        .map(|state| (state.account.id, &state.account))
+        .collect();
+    let verdict = Verdict {
+        outcome: Outcome::Accepted,
+        position: None,
+        earlier: true,
+    };
+    Ok(accounts
+        .iter()
+        .map(|account| (open.get(&account.id) == Some(&account)).then_some(verdict))
+        .collect())
 }

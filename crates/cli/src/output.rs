@@ -26,14 +26,21 @@ pub struct Format {
 
 impl Format {
     /// Prints `values` as JSON, or else what `for_people` makes of them.
-    pub fn print<T: Serialize>(self, values: &[T], for_people: impl FnOnce(&[T]) -> String) -> Result {
+    pub fn print<T: Serialize>(
+        self,
+        values: &[T],
+        for_people: impl FnOnce(&[T]) -> String,
+    ) -> Result {
         if values.is_empty() {
             return Ok(());
         }
         if !self.json {
             return print(for_people(values));
         }
-        let lines = values.iter().map(serde_json::to_string).collect::<serde_json::Result<Vec<_>>>()?;
+        let lines = values
+            .iter()
+            .map(serde_json::to_string)
+            .collect::<serde_json::Result<Vec<_>>>()?;
         print(lines.join("\n"))
     }
 
@@ -50,11 +57,17 @@ pub fn print(text: impl Display) -> Result {
     }
 }
 
-/// Lines up `rows` under `headings`. A heading that starts with `>` has its column set to the right.
-pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+/// Lines up `rows` under `headings`. A heading that starts with `>` has its column set to the
+/// right.
+pub fn table<const N: usize>(
+    headings: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
     let mut table = Table::new();
     table.load_style(presets::NOTHING);
-    table.set_header(headings.map(|heading| heading.trim_start_matches('>'))).add_rows(rows);
+    table
+        .set_header(headings.map(|heading| heading.trim_start_matches('>')))
+        .add_rows(rows);
     for (column, heading) in table.column_iter_mut().zip(headings) {
         column.set_padding((0, 2));
         if heading.starts_with('>') {
@@ -66,8 +79,12 @@ pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item =
 
 /// A bar on standard error, drawn only if that is a terminal, and gone when dropped.
 pub fn progress(doing: &'static str, total: u64) -> ProgressBar {
-    let style = ProgressStyle::with_template("{prefix} {wide_bar} {human_pos}/{human_len}, {eta} left {msg}");
-    ProgressBar::new(total).with_prefix(doing).with_style(style.expect("the template is well formed"))
+    let style = ProgressStyle::with_template(
+        "{prefix} {wide_bar} {human_pos}/{human_len}, {eta} left {msg}",
+    );
+    ProgressBar::new(total)
+        .with_prefix(doing)
+        .with_style(style.expect("the template is well formed"))
 }
 
 pub fn accounts(states: &[AccountState]) -> String {
@@ -83,7 +100,18 @@ pub fn accounts(states: &[AccountState]) -> String {
             state.available().to_string(),
         ]
     });
-    table([">ACCOUNT", ">BANK", "CURRENCY", ">BALANCE", ">HELD", ">OVERDRAFT LIMIT", ">AVAILABLE"], rows)
+    table(
+        [
+            ">ACCOUNT",
+            ">BANK",
+            "CURRENCY",
+            ">BALANCE",
+            ">HELD",
+            ">OVERDRAFT LIMIT",
+            ">AVAILABLE",
+        ],
+        rows,
+    )
 }
 
 pub fn time(nanoseconds: u64) -> String {
@@ -102,6 +130,12 @@ pub fn kind(kind: TransferKind) -> &'static str {
 
 /// A reference is another bank's text, so it must not get to move the cursor or forge a line.
 pub fn reference(transfer: &Transfer) -> String {
-    let printable = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.to_string() };
+    let printable = |c: char| {
+        if c.is_control() {
+            c.escape_default().to_string()
+        } else {
+            c.to_string()
+        }
+    };
     transfer.reference.chars().map(printable).collect()
 }

@@ -1,4 +1,5 @@
-//! What `pay`, `hold`, `post` and `void` share: their flags, and sending one transfer and telling the result.
+//! What `pay`, `hold`, `post` and `void` share: their flags, and sending one transfer and telling
+//! the result.
 
 use mendlog_client::{AccountId, Client, Entry, Outcome, Sender, Transfer, TransferKind, Uuid};
 use serde::Serialize;
@@ -23,21 +24,25 @@ pub struct Movement {
 }
 
 pub fn parse_amount(text: &str) -> Result<u64, &'static str> {
-    text.parse().map_err(|_| "an amount is a positive whole number of minor units, such as 1250 for 12.50")
+    text.parse()
+        .map_err(|_| "an amount is a positive whole number of minor units, such as 1250 for 12.50")
 }
 
 pub fn parse_account(text: &str) -> Result<AccountId, &'static str> {
-    text.parse().map_err(|_| "an account is named by a whole number, from 1")
+    text.parse()
+        .map_err(|_| "an account is named by a whole number, from 1")
 }
 
 pub fn parse_id(text: &str) -> Result<Uuid, &'static str> {
-    text.parse().map_err(|_| "a transfer's ID is a UUID, such as 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90")
+    text.parse()
+        .map_err(|_| "a transfer's ID is a UUID, such as 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90")
 }
 
 /// Says whose ID is meant, since each bank has its own.
 #[derive(clap::Args)]
 pub struct SenderFilter {
-    /// Whose ID it is: a bank's number, `operator` or `own` [default: your own, or else any sender's]
+    /// Whose ID it is: a bank's number, `operator` or `own` [default: your own, or else any
+    /// sender's]
     #[arg(long, value_name = "BANK", value_parser = parse_sender)]
     sender: Option<Sender>,
 }
@@ -63,7 +68,8 @@ fn parse_sender(text: &str) -> Result<Sender, &'static str> {
 
 #[derive(clap::Args)]
 pub struct Sending {
-    /// This transfer's ID; with one, the command can be run again and never pays twice [default: random]
+    /// This transfer's ID; with one, the command can be run again and never pays twice [default:
+    /// random]
     #[arg(long, value_name = "UUID", value_parser = parse_id)]
     id: Option<Uuid>,
     /// A text for statements, of at most 35 bytes
@@ -108,19 +114,35 @@ impl Sending {
 
         let accepted = verdict.outcome == Outcome::Accepted;
         if accepted || self.format.json {
-            self.format.print_one(&Sent { transfer: &transfer, verdict }, || sentence(&transfer, verdict))?;
+            self.format.print_one(
+                &Sent {
+                    transfer: &transfer,
+                    verdict,
+                },
+                || sentence(&transfer, verdict),
+            )?;
         }
-        if accepted { Ok(()) } else { Err(refusal(&transfer, verdict)) }
+        if accepted {
+            Ok(())
+        } else {
+            Err(refusal(&transfer, verdict))
+        }
     }
 }
 
 /// The hold with this ID, whose accounts its post or void must repeat.
 pub async fn find_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Result<Transfer> {
     let entries = sender.look_up(client, &[id]).await?;
-    let is_hold =
-        |entry: &&Entry| entry.transfer().is_some_and(|it| matches!(it.kind, TransferKind::Hold { .. }));
+    let is_hold = |entry: &&Entry| {
+        entry
+            .transfer()
+            .is_some_and(|it| matches!(it.kind, TransferKind::Hold { .. }))
+    };
     let mut holds: Vec<&Entry> = entries.iter().filter(is_hold).collect();
-    if holds.iter().any(|hold| hold.outcome == Some(Outcome::Accepted)) {
+    if holds
+        .iter()
+        .any(|hold| hold.outcome == Some(Outcome::Accepted))
+    {
         holds.retain(|hold| hold.outcome == Some(Outcome::Accepted));
     }
     match holds[..] {
@@ -140,7 +162,13 @@ pub async fn find_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Resu
 }
 
 fn sentence(transfer: &Transfer, verdict: Verdict) -> String {
-    let Transfer { id, debit, credit, amount, .. } = transfer;
+    let Transfer {
+        id,
+        debit,
+        credit,
+        amount,
+        ..
+    } = transfer;
     let verb = match transfer.kind {
         TransferKind::Immediate => "paid",
         TransferKind::Hold { .. } => "held",
@@ -153,7 +181,9 @@ fn sentence(transfer: &Transfer, verdict: Verdict) -> String {
 }
 
 fn refusal(transfer: &Transfer, verdict: Verdict) -> Error {
-    let Transfer { id, debit, credit, .. } = transfer;
+    let Transfer {
+        id, debit, credit, ..
+    } = transfer;
     let position = verdict.position.unwrap_or_default();
     if verdict.outcome == Outcome::DuplicateId {
         return Error::new("the ID is already used by a different transfer")
@@ -162,22 +192,34 @@ fn refusal(transfer: &Transfer, verdict: Verdict) -> Error {
             ))
             .exit(Exit::IdConflict);
     }
-    let error =
-        Error::new(format!("refused at position {position}: {}", verdict.outcome)).exit(Exit::Refused);
+    let error = Error::new(format!(
+        "refused at position {position}: {}",
+        verdict.outcome
+    ))
+    .exit(Exit::Refused);
     let error = error.help(match (verdict.outcome, transfer.kind.hold_id()) {
-        (Outcome::HoldIdInUse, _) => format!("`mendlog statement {debit}` shows that hold; use another ID"),
-        (Outcome::HoldNotOpen, _) => {
-            format!("it was refused, posted, voided or has expired: see `mendlog statement {debit}`")
+        (Outcome::HoldIdInUse, _) => {
+            format!("`mendlog statement {debit}` shows that hold; use another ID")
         }
-        (Outcome::HoldMismatch, Some(hold)) => format!("`mendlog lookup {hold}` shows how much is held"),
+        (Outcome::HoldNotOpen, _) => {
+            format!(
+                "it was refused, posted, voided or has expired: see `mendlog statement {debit}`"
+            )
+        }
+        (Outcome::HoldMismatch, Some(hold)) => {
+            format!("`mendlog lookup {hold}` shows how much is held")
+        }
         (Outcome::TooManyHolds, _) => {
             "see `mendlog limits show`; close some holds, or ask the operator for more".to_owned()
         }
-        (Outcome::NotPermitted, _) => "--tls-cert must be the certificate of the account's bank".to_owned(),
+        (Outcome::NotPermitted, _) => {
+            "--tls-cert must be the certificate of the account's bank".to_owned()
+        }
         _ => format!("see `mendlog account show {debit} {credit}`"),
     });
     match verdict.earlier {
-        true => error.help("this ID was refused earlier, and that is final; to try again, use a new one"),
+        true => error
+            .help("this ID was refused earlier, and that is final; to try again, use a new one"),
         false => error,
     }
 }

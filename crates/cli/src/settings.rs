@@ -1,9 +1,10 @@
 //! Where a flag's value comes from: the command line, or else the environment, or else a file.
 //!
-//! Every flag has a variable. Those that several commands share, and all of `start`'s, have a plain one
-//! such as `MENDLOG_TLS_CA`; the rest have their command in the name, as in `MENDLOG_BENCH_RATE`. The file
-//! is TOML, and only supplies variables that are not set: `tls-ca = "ca.pem"`, or `rate = 5` under
-//! `[bench]`. So all three ways are checked by the same code, and a new flag needs nothing here.
+//! Every flag has a variable. Those that several commands share, and all of `start`'s, have a plain
+//! one such as `MENDLOG_TLS_CA`; the rest have their command in the name, as in
+//! `MENDLOG_BENCH_RATE`. The file is TOML, and only supplies variables that are not set:
+//! `tls-ca = "ca.pem"`, or `rate = 5` under `[bench]`. So all three ways are checked by the same
+//! code, and a new flag needs nothing here.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -22,10 +23,15 @@ const PREFIX: &str = "MENDLOG";
 ///
 /// It sets environment variables, so no other thread may be running.
 pub unsafe fn parse<Cli: Parser>() -> Result<Cli> {
-    let glance = complete(Cli::command()).ignore_errors(true).try_get_matches();
-    if let Some(path) = glance.ok().and_then(|matches| matches.get_one::<PathBuf>("config").cloned()) {
-        let settings =
-            read(&path, &complete(Cli::command())).context(format!("cannot use {}", path.display()));
+    let stats = complete(Cli::command())
+        .ignore_errors(true)
+        .try_get_matches();
+    if let Some(path) = stats
+        .ok()
+        .and_then(|matches| matches.get_one::<PathBuf>("config").cloned())
+    {
+        let settings = read(&path, &complete(Cli::command()))
+            .context(format!("cannot use {}", path.display()));
         for (name, value) in settings.map_err(|error| error.exit(Exit::Usage))? {
             if env::var_os(&name).is_none() {
                 // SAFETY: the caller has no other threads.
@@ -33,7 +39,10 @@ pub unsafe fn parse<Cli: Parser>() -> Result<Cli> {
             }
         }
     }
-    Ok(Cli::from_arg_matches(&complete(Cli::command()).get_matches()).unwrap_or_else(|error| error.exit()))
+    Ok(
+        Cli::from_arg_matches(&complete(Cli::command()).get_matches())
+            .unwrap_or_else(|error| error.exit()),
+    )
 }
 
 /// Adds `--config`, and a variable for each flag that has none.
@@ -51,13 +60,15 @@ pub fn complete(command: Command) -> Command {
 
 fn name_variables(command: Command, prefix: &str) -> Command {
     command
-        .mut_args(|arg| match arg.get_long().filter(|_| arg.get_env().is_none()) {
-            Some(flag) => {
-                let name = variable(prefix, flag);
-                arg.env(name).hide_env(true)
-            }
-            None => arg,
-        })
+        .mut_args(
+            |arg| match arg.get_long().filter(|_| arg.get_env().is_none()) {
+                Some(flag) => {
+                    let name = variable(prefix, flag);
+                    arg.env(name).hide_env(true)
+                }
+                None => arg,
+            },
+        )
         .mut_subcommands(|inner| {
             let prefix = variable(prefix, inner.get_name());
             name_variables(inner, &prefix)
@@ -69,17 +80,31 @@ fn variable(prefix: &str, word: &str) -> String {
 }
 
 fn has_variable(command: &Command, name: &str) -> bool {
-    command.get_arguments().any(|arg| arg.get_env().is_some_and(|known| known == name))
-        || command.get_subcommands().any(|inner| has_variable(inner, name))
+    command
+        .get_arguments()
+        .any(|arg| arg.get_env().is_some_and(|known| known == name))
+        || command
+            .get_subcommands()
+            .any(|inner| has_variable(inner, name))
 }
 
 fn read(path: &Path, command: &Command) -> Result<BTreeMap<String, String>> {
     let mut settings = BTreeMap::new();
-    flatten(&fs::read_to_string(path)?.parse()?, PREFIX, command, &mut settings)?;
+    flatten(
+        &fs::read_to_string(path)?.parse()?,
+        PREFIX,
+        command,
+        &mut settings,
+    )?;
     Ok(settings)
 }
 
-fn flatten(table: &Table, prefix: &str, command: &Command, into: &mut BTreeMap<String, String>) -> Result {
+fn flatten(
+    table: &Table,
+    prefix: &str,
+    command: &Command,
+    into: &mut BTreeMap<String, String>,
+) -> Result {
     for (key, value) in table {
         let name = variable(prefix, key);
         if let Value::Table(inner) = value {
@@ -91,7 +116,8 @@ fn flatten(table: &Table, prefix: &str, command: &Command, into: &mut BTreeMap<S
         } else {
             into.insert(
                 name,
-                spell(value).ok_or_else(|| Error::new(format!("no flag takes a value like {key}'s")))?,
+                spell(value)
+                    .ok_or_else(|| Error::new(format!("no flag takes a value like {key}'s")))?,
             );
         }
     }
@@ -105,7 +131,13 @@ fn spell(value: &Value) -> Option<String> {
         Value::Integer(number) => Some(number.to_string()),
         Value::Float(number) => Some(number.to_string()),
         Value::Boolean(truth) => Some(truth.to_string()),
-        Value::Array(items) => Some(items.iter().map(spell).collect::<Option<Vec<_>>>()?.join(",")),
+        Value::Array(items) => Some(
+            items
+                .iter()
+                .map(spell)
+                .collect::<Option<Vec<_>>>()?
+                .join(","),
+        ),
         Value::Datetime(_) | Value::Table(_) => None,
     }
 }

@@ -15,11 +15,13 @@ pub struct TuningFlags {
     #[arg(long, value_name = "TIME", env = "MENDLOG_TIMEOUT", value_parser = some_time)]
     #[arg(default_value = spell(Tuning::default().timeout))]
     timeout: Duration,
-    /// Small batches are spaced to waste at most 4 KiB on padding in this time. With 0, only the disk spaces them
+    /// Small batches are spaced to waste at most 4 KiB on padding in this time. With 0, only the
+    /// disk spaces them
     #[arg(long, value_name = "TIME", env = "MENDLOG_LINGER", value_parser = humantime::parse_duration)]
     #[arg(default_value = spell(Tuning::default().linger))]
     linger: Duration,
-    /// A batch of this size or more is sent to one backup, which passes it on. It spares the primary's link
+    /// A batch of this size or more is sent to one backup, which passes it on. It spares the
+    /// primary's link
     #[arg(long, value_name = "SIZE", env = "MENDLOG_RELAY_FROM")]
     #[arg(default_value_t = ByteSize(Tuning::default().relay_blocks * BLOCK_SIZE as u64))]
     relay_from: ByteSize,
@@ -41,7 +43,8 @@ pub struct TuningFlags {
     /// How to write the log
     #[arg(long, value_name = "KIND", env = "MENDLOG_IO", default_value = "auto")]
     io: Io,
-    /// Threads that serve clients. Raise it if those named clients-N are nearly always busy [default: 1 or 2]
+    /// Threads that serve clients. Raise it if those named clients-N are nearly always busy
+    /// [default: 1 or 2]
     #[arg(long, value_name = "N", env = "MENDLOG_CLIENT_THREADS")]
     pub client_threads: Option<NonZero<u8>>,
     /// Has no effect. It is accepted so that an existing configuration still starts
@@ -60,7 +63,7 @@ enum Io {
 }
 
 impl TuningFlags {
-    /// How the log and the record are to be written.
+    /// How the log and the superblock are to be written.
     pub fn io(&self) -> IoMode {
         match self.io {
             Io::Auto => IoMode::Auto,
@@ -92,5 +95,9 @@ fn spell(time: Duration) -> String {
 
 fn some_time(text: &str) -> Result<Duration, String> {
     let time = humantime::parse_duration(text).map_err(|error| error.to_string())?;
-    if time < Duration::from_millis(10) { Err("it must be at least 10ms".into()) } else { Ok(time) }
+    if time < Duration::from_millis(10) {
+        Err("it must be at least 10ms".into())
+    } else {
+        Ok(time)
+    }
 }

@@ -43,21 +43,36 @@ pub struct Account {
 impl Account {
     /// An account that cannot be overdrawn.
     pub fn new(id: AccountId, bank: u32, currency: impl Into<String>) -> Self {
-        Self { id, bank, currency: currency.into(), overdraft_limit: 0 }
+        Self {
+            id,
+            bank,
+            currency: currency.into(),
+            overdraft_limit: 0,
+        }
     }
 
     /// Lets it be overdrawn. Money enters a ledger through such accounts.
     pub fn with_overdraft_limit(self, overdraft_limit: u64) -> Self {
-        Self { overdraft_limit, ..self }
+        Self {
+            overdraft_limit,
+            ..self
+        }
     }
 
     /// Checks the rules of form, as sending it would.
     pub fn check(&self) -> Result<()> {
         require(self.id.0 != 0, "an account's ID cannot be 0")?;
         require(self.bank != 0, "the bank cannot be 0")?;
-        let capitals = self.currency.len() == 3 && self.currency.bytes().all(|c| c.is_ascii_uppercase());
-        require(capitals, "the currency must be three capital letters, such as GBP")?;
-        require(i64::try_from(self.overdraft_limit).is_ok(), "the overdraft limit must be below 2^63")
+        let capitals =
+            self.currency.len() == 3 && self.currency.bytes().all(|c| c.is_ascii_uppercase());
+        require(
+            capitals,
+            "the currency must be three capital letters, such as GBP",
+        )?;
+        require(
+            i64::try_from(self.overdraft_limit).is_ok(),
+            "the overdraft limit must be below 2^63",
+        )
     }
 
     pub(crate) fn to_wire(&self) -> api::Account {
@@ -71,7 +86,8 @@ impl Account {
     }
 
     pub(crate) fn from_wire(wire: &api::AccountView) -> Self {
-        Self::new(AccountId(wire.id), wire.bank, wire.currency).with_overdraft_limit(wire.overdraft_limit)
+        Self::new(AccountId(wire.id), wire.bank, wire.currency)
+            .with_overdraft_limit(wire.overdraft_limit)
     }
 }
 
@@ -94,6 +110,10 @@ impl AccountState {
     }
 
     pub(crate) fn from_wire(wire: &api::AccountStateView) -> Self {
-        Self { account: Account::from_wire(&wire.account), balance: wire.balance, held: wire.held }
+        Self {
+            account: Account::from_wire(&wire.account),
+            balance: wire.balance,
+            held: wire.held,
+        }
     }
 }

@@ -1,6 +1,8 @@
-//! Times a stream's answers, so that a payment is not sent when its deadline would pass before the answer came.
+//! Times a stream's answers, so that a payment is not sent when its deadline would pass before the
+//! answer came.
 //!
-//! Such a payment fails as not sent, which its caller can safely retry. Sent, its outcome would be unknown.
+//! Such a payment fails as not sent, which its caller can safely retry. Sent, its outcome would be
+//! unknown.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +12,8 @@ use tokio::time::Instant;
 use crate::batcher::Batcher;
 use crate::request::Request;
 
-/// A payment is worth sending if it has time for so many answers like the last, since the next may be slower.
+/// A payment is worth sending if it has time for so many answers like the last, since the next may
+/// be slower.
 const MARGIN: u32 = 2;
 
 #[derive(Default)]
@@ -48,12 +51,18 @@ mod tests {
     use crate::request::Numbering;
     use crate::{AccountId, Error, Options, Transfer};
 
-    /// Twice as many payments fall due as a window of 10 can carry, when answers take 100 ms. Each has a second.
+    /// Twice as many payments fall due as a window of 10 can carry, when answers take 100 ms. Each
+    /// has a second.
     #[tokio::test(start_paused = true)]
     async fn behind_a_backlog_that_is_a_deadline_long_whatever_is_sent_is_answered() {
-        let options = Options { merge: false, max_in_flight: 10, ..Options::default() };
+        let options = Options {
+            merge: false,
+            max_in_flight: 10,
+            ..Options::default()
+        };
         let mut batcher = Batcher::new(Arc::new(Numbering::new()), &options);
-        let (mut timer, mut flying, mut callers) = (AnswerTimer::default(), VecDeque::new(), Vec::new());
+        let (mut timer, mut flying, mut callers) =
+            (AnswerTimer::default(), VecDeque::new(), Vec::new());
         for tick in 0..1300 {
             let now = Instant::now();
             batcher.expire(now, &Error::Unavailable("too late".to_owned()));
@@ -75,8 +84,16 @@ mod tests {
             tokio::time::advance(Duration::from_millis(5)).await;
         }
 
-        let told: Vec<_> = callers.iter_mut().map(|told| told.try_recv().unwrap()).collect();
-        assert_eq!(told.iter().filter(|told| matches!(told, Err(Error::Unknown(_)))).count(), 0);
+        let told: Vec<_> = callers
+            .iter_mut()
+            .map(|told| told.try_recv().unwrap())
+            .collect();
+        assert_eq!(
+            told.iter()
+                .filter(|told| matches!(told, Err(Error::Unknown(_))))
+                .count(),
+            0
+        );
         assert!(told.iter().filter(|told| told.is_ok()).count() >= 500);
     }
 }

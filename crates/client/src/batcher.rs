@@ -1,12 +1,14 @@
 //! Which payments go in which request, which requests are unanswered, and who waits for each.
 //!
-//! A payment may be sent at once if the window has room, so a quiet client adds no delay. Payments that find
-//! it full wait, and leave together: batches grow by themselves just when the load calls for it. A caller's
-//! transfers are never split, and never end in a link, so merging can neither cut a chain nor join two.
+//! A payment may be sent at once if the window has room, so a quiet client adds no delay. Payments
+//! that find it full wait, and leave together: batches grow by themselves just when the load calls
+//! for it. A caller's transfers are never split, and never end in a link, so merging can neither
+//! cut a chain nor join two.
 //!
-//! A payment is *waiting* until it is put in a request, and if it fails then, nothing ran. From that moment
-//! it is in a *flight*, and without an answer its outcome is unknown. So one that has too little time left is
-//! not sent. Otherwise, once a backlog was a deadline long, every payment would run, and none would be answered.
+//! A payment is *waiting* until it is put in a request, and if it fails then, nothing ran. From
+//! that moment it is in a *flight*, and without an answer its outcome is unknown. So one that has
+//! too little time left is not sent. Otherwise, once a backlog was a deadline long, every payment
+//! would run, and none would be answered.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -23,10 +25,12 @@ use crate::{Error, Options, Receipts, Result, Transfer, Unresolved};
 
 /// Enough to keep a cluster busy. More would only lengthen its queues, and what must be sent again.
 const MAX_ITEMS_IN_FLIGHT: usize = 4 * MAX_ITEMS;
-/// The window after a failure. A cluster that was too busy to answer is not helped by hearing it all again.
+/// The window after a failure. A cluster that was too busy to answer is not helped by hearing it
+/// all again.
 const WINDOW_AFTER_FAILURE: usize = 32;
-/// What each answer adds to the window, unless the last failure was overload. A busy bank has thousands of
-/// payments waiting after a fail-over, and doubling would take eight round trips to let them go.
+/// What each answer adds to the window, unless the last failure was overload. A busy bank has
+/// thousands of payments waiting after a fail-over, and doubling would take eight round trips to
+/// let them go.
 const BRISK_GROWTH: usize = 7;
 
 pub(crate) struct Caller {
@@ -37,11 +41,15 @@ pub(crate) struct Caller {
 
 impl Caller {
     pub fn new(time_allowed: Duration, reply: oneshot::Sender<Result<Answered>>) -> Self {
-        Self { deadline: Instant::now() + time_allowed, time_allowed, reply }
+        Self {
+            deadline: Instant::now() + time_allowed,
+            time_allowed,
+            reply,
+        }
     }
 
-    /// It is told between its deadline and this, a hundredth later. So one pass over a long queue serves
-    /// many callers, and the passes cannot take up all of a thread.
+    /// It is told between its deadline and this, a hundredth later. So one pass over a long queue
+    /// serves many callers, and the passes cannot take up all of a thread.
     fn latest(&self) -> Instant {
         self.deadline + self.time_allowed / 100
     }
@@ -71,21 +79,24 @@ pub(crate) enum Order {
 }
 
 /// An unanswered request, and each caller's share of it.
-pub(crate) struct Flight {
+pub(crate) struct InflightRequest {
     pub request: Arc<Request>,
     shares: Vec<(Range<usize>, Caller)>,
 }
 
-impl Flight {
+impl InflightRequest {
     pub fn for_one(write: Unresolved, caller: Caller) -> Self {
-        Self { request: write.request, shares: vec![(write.items, caller)] }
+        Self {
+            request: write.request,
+            shares: vec![(write.items, caller)],
+        }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         self.shares.iter().map(|(_, caller)| caller.latest()).min()
     }
 
-    pub fn land(self, answer: Result<Receipts>) {
+    pub fn complete(self, answer: Result<Receipts>) {
         for (items, caller) in self.shares {
             caller.tell(match &answer {
                 Ok(receipts) => Ok(Answered {
@@ -104,9 +115,9 @@ pub(crate) struct Batcher {
     merge: bool,
     waiting: VecDeque<Payment>,
     /// Flights that must be sent again, by request number.
-    grounded: BTreeMap<u64, Flight>,
+    grounded: BTreeMap<u64, InflightRequest>,
     /// Flights on the present stream, likewise.
-    flying: BTreeMap<u64, Flight>,
+    flying: BTreeMap<u64, InflightRequest>,
     items_flying: usize,
     /// Whether the present stream has answered anything.
     proven: bool,
@@ -142,7 +153,9 @@ impl Batcher {
 
     /// The size of the request whose answer is due next, if any is.
     pub fn oldest_flying(&self) -> Option<usize> {
-        self.flying.first_key_value().map(|(_, flight)| flight.request.len())
+        self.flying
+            .first_key_value()
+            .map(|(_, flight)| flight.request.len())
     }
 
     /// Whether `request` is on a stream that has yet to answer anything, and so may never.
@@ -157,25 +170,42 @@ impl Batcher {
     pub fn push(&mut self, order: Order) {
         let (Order::Pay(Payment { caller, .. }) | Order::Resolve(_, caller)) = &order;
         let deadline = caller.latest();
-        self.next_deadline = Some(self.next_deadline.map_or(deadline, |next| next.min(deadline)));
+        self.next_deadline = Some(
+            self.next_deadline
+                .map_or(deadline, |next| next.min(deadline)),
+        );
         match order {
             Order::Pay(payment) => self.waiting.push_back(payment),
-            Order::Resolve(write, caller) => self.flight_of(write.request).shares.push((write.items, caller)),
+            Order::Resolve(write, caller) => self
+                .request_of(write.request)
+                .shares
+                .push((write.items, caller)),
         }
     }
 
-    /// A request is sent once more however many ask about it, and not at all while its answer is still due.
-    fn flight_of(&mut self, request: Arc<Request>) -> &mut Flight {
+    /// A request is sent once more however many ask about it, and not at all while its answer is
+    /// still due.
+    fn request_of(&mut self, request: Arc<Request>) -> &mut InflightRequest {
         match self.flying.get_mut(&request.number) {
             Some(flight) => flight,
-            None => self.grounded.entry(request.number).or_insert(Flight { request, shares: Vec::new() }),
+            None => self
+                .grounded
+                .entry(request.number)
+                .or_insert(InflightRequest {
+                    request,
+                    shares: Vec::new(),
+                }),
         }
     }
 
     /// Fails the payments at the front that could not be answered in time, if that takes so long.
     pub fn turn_back(&mut self, answer: Duration, now: Instant) {
-        while let Some(late) = self.waiting.pop_front_if(|next| !next.caller.has_time_for(answer, now)) {
-            let why = "it waited so long that no answer could have come in time, so it was not sent";
+        while let Some(late) = self
+            .waiting
+            .pop_front_if(|next| !next.caller.has_time_for(answer, now))
+        {
+            let why =
+                "it waited so long that no answer could have come in time, so it was not sent";
             late.caller.tell(Err(Error::Unavailable(why.to_owned())));
         }
     }
@@ -191,15 +221,22 @@ impl Batcher {
         if !self.can_take_off() {
             return None;
         }
-        let flight = self.grounded.pop_first().map(|(_, flight)| flight).or_else(|| self.board())?;
+        let flight = self
+            .grounded
+            .pop_first()
+            .map(|(_, flight)| flight)
+            .or_else(|| self.build_request())?;
         let request = flight.request.clone();
         self.items_flying += request.len();
         self.flying.insert(request.number, flight);
         Some(request)
     }
 
-    fn board(&mut self) -> Option<Flight> {
-        let Payment { mut transfers, caller } = self.waiting.pop_front()?;
+    fn build_request(&mut self) -> Option<InflightRequest> {
+        let Payment {
+            mut transfers,
+            caller,
+        } = self.waiting.pop_front()?;
         let mut shares = vec![(0..transfers.len(), caller)];
         while let Some(next) = self
             .waiting
@@ -209,21 +246,31 @@ impl Batcher {
             transfers.extend(next.transfers);
             shares.push((start..transfers.len(), next.caller));
         }
-        Some(Flight { request: self.numbering.request(Items::Transfers(transfers)), shares })
+        Some(InflightRequest {
+            request: self.numbering.request(Items::Transfers(transfers)),
+            shares,
+        })
     }
 
     pub fn answer(&mut self, wire: &WriteResponseView) -> Result<(), Failure> {
-        let flight = self.flying.get(&wire.request_number).ok_or_else(Failure::nonsense)?;
-        let receipts = Receipts::from_wire(wire, flight.request.len()).ok_or_else(Failure::nonsense)?;
+        let flight = self
+            .flying
+            .get(&wire.request_number)
+            .ok_or_else(Failure::nonsense)?;
+        let receipts =
+            Receipts::from_wire(wire, flight.request.len()).ok_or_else(Failure::nonsense)?;
         self.items_flying -= receipts.outcomes.len();
         self.proven = true;
         self.window = self.max_window.min(self.window + self.growth);
-        self.flying.remove(&wire.request_number).expect("it was just seen").land(Ok(receipts));
+        self.flying
+            .remove(&wire.request_number)
+            .expect("it was just seen")
+            .complete(Ok(receipts));
         Ok(())
     }
 
     /// The stream has ended, so all that flew on it must be sent again.
-    pub fn ground(&mut self, overloaded: bool) {
+    pub fn requeue(&mut self, overloaded: bool) {
         (self.window, self.growth) = match overloaded {
             true => ((self.flying.len() / 2).max(1), 1),
             false => (self.window.min(WINDOW_AFTER_FAILURE), BRISK_GROWTH),
@@ -233,12 +280,14 @@ impl Batcher {
         self.proven = false;
     }
 
-    pub fn take_grounded(&mut self) -> Vec<Flight> {
+    pub fn take_grounded(&mut self) -> Vec<InflightRequest> {
         std::mem::take(&mut self.grounded).into_values().collect()
     }
 
     pub fn fail_waiting(&mut self, error: &Error) {
-        self.waiting.drain(..).for_each(|payment| payment.caller.tell(Err(error.clone())));
+        self.waiting
+            .drain(..)
+            .for_each(|payment| payment.caller.tell(Err(error.clone())));
     }
 
     /// Gives `cause` to each caller whose deadline has come.
@@ -249,7 +298,9 @@ impl Batcher {
         }
         self.waiting = waiting.into();
 
-        for Flight { request, shares } in self.grounded.values_mut().chain(self.flying.values_mut()) {
+        for InflightRequest { request, shares } in
+            self.grounded.values_mut().chain(self.flying.values_mut())
+        {
             for (items, caller) in shares.extract_if(.., |(_, caller)| caller.deadline <= now) {
                 caller.tell(Err(request.in_doubt(items, cause.clone())));
             }
@@ -257,8 +308,14 @@ impl Batcher {
         // What nobody waits for is not sent again. If it is flying, its answer is still expected.
         self.grounded.retain(|_, flight| !flight.shares.is_empty());
 
-        let in_flights = self.grounded.values().chain(self.flying.values()).filter_map(Flight::deadline);
-        self.next_deadline = in_flights.chain(self.waiting.iter().map(|one| one.caller.latest())).min();
+        let in_flights = self
+            .grounded
+            .values()
+            .chain(self.flying.values())
+            .filter_map(InflightRequest::deadline);
+        self.next_deadline = in_flights
+            .chain(self.waiting.iter().map(|one| one.caller.latest()))
+            .min();
     }
 }
 
@@ -268,7 +325,11 @@ pub(crate) mod tests {
     use crate::AccountId;
 
     pub fn unmerged() -> Batcher {
-        let options = Options { merge: false, max_in_flight: 100_000, ..Options::default() };
+        let options = Options {
+            merge: false,
+            max_in_flight: 100_000,
+            ..Options::default()
+        };
         Batcher::new(Arc::new(Numbering::new()), &options)
     }
 
@@ -280,7 +341,12 @@ pub(crate) mod tests {
 
     pub fn answer(batcher: &mut Batcher, request_number: u64) {
         let outcomes = vec![mendlog_api::Outcome::Accepted.into()].into();
-        let wire = WriteResponseView { request_number, first_position: 1, outcomes, ..Default::default() };
+        let wire = WriteResponseView {
+            request_number,
+            first_position: 1,
+            outcomes,
+            ..Default::default()
+        };
         batcher.answer(&wire).unwrap();
     }
 
@@ -289,10 +355,11 @@ pub(crate) mod tests {
         let mut batcher = unmerged();
         (0..20_000).for_each(|_| batcher.push(payment(1)));
         (0..100).for_each(|_| drop(batcher.take_off()));
-        batcher.ground(overloaded);
+        batcher.requeue(overloaded);
         [(); 4].map(|()| {
             let sent: Vec<_> = std::iter::from_fn(|| batcher.take_off()).collect();
-            sent.iter().for_each(|request| answer(&mut batcher, request.number));
+            sent.iter()
+                .for_each(|request| answer(&mut batcher, request.number));
             sent.len()
         })
     }

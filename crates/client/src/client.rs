@@ -18,8 +18,8 @@ use crate::request::{Answered, Items, Numbering};
 use crate::route::{CallKind, Route};
 use crate::transfer::id_to_wire;
 use crate::{
-    Account, AccountId, AccountState, BankLimits, Control, Entry, Error, Feed, Options, Outcome, Receipt,
-    Receipts, Result, Stats, Transfer, Unresolved,
+    Account, AccountId, AccountState, BankLimits, Control, Entry, Error, Feed, Options, Outcome,
+    Receipt, Receipts, Result, Stats, Transfer, Unresolved,
 };
 
 /// Keeps sums of times from overflowing for those who ask for `Duration::MAX`.
@@ -27,8 +27,9 @@ const MAX_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 /// A client of one cluster. Clones are cheap, and share a connection and its batches.
 ///
-/// Calls made at the same time have no order among themselves: to make one payment follow another, await
-/// the first, or pass both to one [`Client::submit`]. Dropping a write's future does not call it back.
+/// Calls made at the same time have no order among themselves: to make one payment follow another,
+/// await the first, or pass both to one [`Client::submit`]. Dropping a write's future does not call
+/// it back.
 #[derive(Clone)]
 pub struct Client {
     route: Arc<Route>,
@@ -65,17 +66,30 @@ impl Client {
     /// # Panics
     ///
     /// Outside a Tokio runtime.
-    pub fn new(addresses: impl IntoIterator<Item = impl AsRef<str>>, options: Options) -> Result<Self> {
-        let addresses = addresses.into_iter().map(|address| Address::parse(address.as_ref()));
+    pub fn new(
+        addresses: impl IntoIterator<Item = impl AsRef<str>>,
+        options: Options,
+    ) -> Result<Self> {
+        let addresses = addresses
+            .into_iter()
+            .map(|address| Address::parse(address.as_ref()));
         let deadline = options.deadline.min(MAX_DEADLINE);
         let route = Route::new(addresses.collect::<Result<_>>()?, options)?;
         let numbering = Arc::new(Numbering::new());
-        Ok(Self { pipeline: Pipeline::spawn(route.clone(), numbering.clone()), route, numbering, deadline })
+        Ok(Self {
+            pipeline: Pipeline::spawn(route.clone(), numbering.clone()),
+            route,
+            numbering,
+            deadline,
+        })
     }
 
     /// A clone whose calls have another deadline.
     pub fn with_deadline(&self, deadline: Duration) -> Self {
-        Self { deadline: deadline.min(MAX_DEADLINE), ..self.clone() }
+        Self {
+            deadline: deadline.min(MAX_DEADLINE),
+            ..self.clone()
+        }
     }
 
     /// How often it has moved, and been slowed.
@@ -85,25 +99,28 @@ impl Client {
 
     /// Makes one transfer, and returns its position. A refusal is [`Error::Refused`].
     ///
-    /// If you have sent the same transfer before under its ID, even from another process, this gives its first
-    /// outcome. If you have sent a different one, it is [`Error::IdConflict`].
+    /// If you have sent the same transfer before under its ID, even from another process, this
+    /// gives its first outcome. If you have sent a different one, it is [`Error::IdConflict`].
     pub async fn pay(&self, transfer: Transfer) -> Result<u64> {
         self.submit(vec![transfer]).await?.all_accepted()
     }
 
-    /// Makes from 1 to 10,000 transfers, in order and at adjacent positions. Each is accepted or refused by
-    /// itself, unless [linked](Transfer::linked). One that you have sent before under its ID gets its first receipt,
-    /// marked [`earlier`](Receipt::earlier).
+    /// Makes from 1 to 10,000 transfers, in order and at adjacent positions. Each is accepted or
+    /// refused by itself, unless [linked](Transfer::linked). One that you have sent before under
+    /// its ID gets its first receipt, marked [`earlier`](Receipt::earlier).
     pub async fn submit(&self, transfers: Vec<Transfer>) -> Result<Receipts> {
         check_transfers(&transfers)?;
         let due = self.due();
-        let answered = self.order(|caller| Order::Pay(Payment { transfers, caller })).await?;
+        let answered = self
+            .order(|caller| Order::Pay(Payment { transfers, caller }))
+            .await?;
         self.with_first_outcomes(answered, due).await
     }
 
-    /// Like [`submit`](Self::submit), for transfers that have probably been sent before. It looks them up first and
-    /// sends only the chains that are not found, so that repeating a large job does not fill the log with duplicates.
-    /// The look-up and the write each have a deadline. After [`Error::Unknown`], call this again.
+    /// Like [`submit`](Self::submit), for transfers that have probably been sent before. It looks
+    /// them up first and sends only the chains that are not found, so that repeating a large job
+    /// does not fill the log with duplicates. The look-up and the write each have a deadline. After
+    /// [`Error::Unknown`], call this again.
     pub async fn resubmit(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
         check_transfers(transfers)?;
         let ids: Vec<Uuid> = transfers.iter().map(|transfer| transfer.id).collect();
@@ -118,10 +135,23 @@ impl Client {
             receipts.extend(found);
         }
         if !unsent.is_empty() {
-            let sent = self.submit(unsent.iter().map(|&index| transfers[index].clone()).collect()).await?;
-            unsent.into_iter().zip(sent.iter()).for_each(|(index, receipt)| receipts[index] = Some(receipt));
+            let sent = self
+                .submit(
+                    unsent
+                        .iter()
+                        .map(|&index| transfers[index].clone())
+                        .collect(),
+                )
+                .await?;
+            unsent
+                .into_iter()
+                .zip(sent.iter())
+                .for_each(|(index, receipt)| receipts[index] = Some(receipt));
         }
-        Ok(receipts.into_iter().map(|receipt| receipt.expect("each transfer was found or sent")).collect())
+        Ok(receipts
+            .into_iter()
+            .map(|receipt| receipt.expect("each transfer was found or sent"))
+            .collect())
     }
 
     /// Opens from 1 to 10,000 accounts. Only the operator may.
@@ -139,73 +169,104 @@ impl Client {
     /// Sends a write as a call of its own, outside the pipeline.
     async fn write(&self, items: Items) -> Result<Receipts> {
         let request = self.numbering.request(items);
-        request.call(&self.route, self.due()).await.map_err(|gave_up| match gave_up.may_have_run {
-            true => request.in_doubt(0..request.len(), gave_up.error),
-            false => gave_up.error,
-        })
+        request
+            .call(&self.route, self.due())
+            .await
+            .map_err(|gave_up| match gave_up.may_have_run {
+                true => request.in_doubt(0..request.len(), gave_up.error),
+                false => gave_up.error,
+            })
     }
 
-    /// Finds out what became of a write by sending the very same request again. If it ran, this is its
-    /// original answer; if not, it runs now. It may be [`Error::Unknown`] again, and can be asked again.
+    /// Finds out what became of a write by sending the very same request again. If it ran, this is
+    /// its original answer; if not, it runs now. It may be [`Error::Unknown`] again, and can be
+    /// asked again.
     pub async fn resolve(&self, write: &Unresolved) -> Result<Receipts> {
         let due = self.due();
-        // After an outage there may be thousands, and only the stream can carry as many as it left in doubt.
+        // After an outage there may be thousands, and only the stream can carry as many as it left
+        // in doubt.
         let answer = if self.numbering.streams(&write.request) {
             self.order(|caller| Order::Resolve(Box::new(write.clone()), caller))
                 .await
                 .map(|answered| answered.receipts)
         } else {
             let answer = write.request.call(&self.route, due).await;
-            answer.map(|receipts| receipts.slice(write.items.clone())).map_err(|gave_up| gave_up.error)
+            answer
+                .map(|receipts| receipts.slice(write.items.clone()))
+                .map_err(|gave_up| gave_up.error)
         };
         let receipts = answer.map_err(|error| match error {
             Error::Unknown(_) => error,
             error => write.request.in_doubt(write.items.clone(), error),
         })?;
-        let answered = Answered { request: write.request.clone(), items: write.items.clone(), receipts };
+        let answered = Answered {
+            request: write.request.clone(),
+            items: write.items.clone(),
+            receipts,
+        };
         self.with_first_outcomes(answered, due).await
     }
 
-    /// The account, if there is one. Like all reads, it reflects every write acknowledged before it began.
+    /// The account, if there is one. Like all reads, it reflects every write acknowledged before it
+    /// began.
     pub async fn account(&self, id: AccountId) -> Result<Option<AccountState>> {
         Ok(self.accounts(&[id]).await?.pop())
     }
 
-    /// Those of 1 to 10,000 accounts that exist, in the order asked, all as they stood at one moment.
+    /// Those of 1 to 10,000 accounts that exist, in the order asked, all as they stood at one
+    /// moment.
     pub async fn accounts(&self, ids: &[AccountId]) -> Result<Vec<AccountState>> {
         self.read(ids.len(), |services| async move {
             let ids = ids.iter().map(|id| id.0).collect();
-            let request = api::GetAccountsRequest { ids, ..Default::default() };
+            let request = api::GetAccountsRequest {
+                ids,
+                ..Default::default()
+            };
             let answer = services.ledger.get_accounts(request).await?;
-            Ok(answer.view().accounts.iter().map(AccountState::from_wire).collect())
+            Ok(answer
+                .view()
+                .accounts
+                .iter()
+                .map(AccountState::from_wire)
+                .collect())
         })
         .await
     }
 
-    /// What [`transfers`](Self::transfers) gives for one ID. It is [`Error::Invalid`] if that is several entries.
+    /// What [`transfers`](Self::transfers) gives for one ID. It is [`Error::Invalid`] if that is
+    /// several entries.
     pub async fn transfer(&self, id: Uuid) -> Result<Option<Entry>> {
         let mut entries = self.transfers(&[id]).await?;
-        require(entries.len() <= 1, "several senders have used this ID; name one with `transfers_from`")?;
+        require(
+            entries.len() <= 1,
+            "several senders have used this ID; name one with `transfers_from`",
+        )?;
         Ok(entries.pop())
     }
 
     /// The entries that own any of 1 to 10,000 transfer IDs, in the order asked.
     ///
-    /// An ID gives your own entry, accepted or refused, if you have one. Otherwise it gives every other sender's, and
-    /// to a bank only those that were accepted and name an account of its own. Check [`Entry::sender_bank`].
+    /// An ID gives your own entry, accepted or refused, if you have one. Otherwise it gives every
+    /// other sender's, and to a bank only those that were accepted and name an account of its own.
+    /// Check [`Entry::sender_bank`].
     pub async fn transfers(&self, ids: &[Uuid]) -> Result<Vec<Entry>> {
         self.look_up(None, ids).await
     }
 
-    /// The entries, accepted or refused, that own any of 1 to 10,000 of one sender's IDs, in the order asked. A bank
-    /// is shown only those that it sent or that name an account of its own.
+    /// The entries, accepted or refused, that own any of 1 to 10,000 of one sender's IDs, in the
+    /// order asked. A bank is shown only those that it sent or that name an account of its own.
     pub async fn transfers_from(&self, sender: Sender, ids: &[Uuid]) -> Result<Vec<Entry>> {
         self.look_up(Some(sender), ids).await
     }
 
-    /// Up to `limit` (at most 10,000) of an account's transfers, from the newest or from below a position.
-    /// For the next page, pass the position of this page's last entry.
-    pub async fn statement(&self, account: AccountId, before: Option<u64>, limit: u32) -> Result<Statement> {
+    /// Up to `limit` (at most 10,000) of an account's transfers, from the newest or from below a
+    /// position. For the next page, pass the position of this page's last entry.
+    pub async fn statement(
+        &self,
+        account: AccountId,
+        before: Option<u64>,
+        limit: u32,
+    ) -> Result<Statement> {
         self.read(limit as usize, |services| async move {
             let request = api::GetStatementRequest {
                 account: account.0,
@@ -226,14 +287,24 @@ impl Client {
         .await
     }
 
-    /// A bank's limits, and how many holds it has open. A bank may ask only about itself, which is also what `None`
-    /// gives it. For the operator, `None` gives the defaults, and then every bank that has a limit of its own or an
-    /// open hold.
+    /// A bank's limits, and how many holds it has open. A bank may ask only about itself, which is
+    /// also what `None` gives it. For the operator, `None` gives the defaults, and then every bank
+    /// that has a limit of its own or an open hold.
     pub async fn limits(&self, bank: Option<u32>) -> Result<Vec<BankLimits>> {
         self.read(1, |services| async move {
-            let answer =
-                services.ledger.get_limits(api::GetLimitsRequest { bank, ..Default::default() }).await?;
-            Ok(answer.view().banks.iter().map(BankLimits::from_wire).collect())
+            let answer = services
+                .ledger
+                .get_limits(api::GetLimitsRequest {
+                    bank,
+                    ..Default::default()
+                })
+                .await?;
+            Ok(answer
+                .view()
+                .banks
+                .iter()
+                .map(BankLimits::from_wire)
+                .collect())
         })
         .await
     }
@@ -252,25 +323,41 @@ impl Client {
         Feed::new(self.route.clone(), self.deadline, after)
     }
 
-    /// Looks up the transfers that the ledger called duplicates, and gives them their first outcomes.
+    /// Looks up the transfers that the ledger called duplicates, and gives them their first
+    /// outcomes.
     async fn with_first_outcomes(&self, answered: Answered, due: Instant) -> Result<Receipts> {
-        let Answered { request, items, mut receipts } = answered;
+        let Answered {
+            request,
+            items,
+            mut receipts,
+        } = answered;
         let has_duplicate = receipts.outcomes.contains(&Outcome::DuplicateId);
-        let Some(transfers) = request.transfers().filter(|_| has_duplicate) else { return Ok(receipts) };
+        let Some(transfers) = request.transfers().filter(|_| has_duplicate) else {
+            return Ok(receipts);
+        };
         let transfers = &transfers[items.clone()];
         let ids = duplicate_ids(transfers, &receipts);
         let hurried = self.with_deadline(due.saturating_duration_since(Instant::now()));
         // Boxed, so that the usual payment's future stays small.
-        let cause = match Box::pin(hurried.transfers_from(Sender::Own, &ids)).await.map(Owners::new) {
+        let cause = match Box::pin(hurried.transfers_from(Sender::Own, &ids))
+            .await
+            .map(Owners::new)
+        {
             Ok(owners) if ids.iter().all(|&id| owners.contains(id)) => {
                 owners.restore_first_outcomes(transfers, &mut receipts);
                 return Ok(receipts);
             }
             Ok(_) => "an ID is used, but its first transfer was not found".to_owned(),
-            Err(error) => format!("an ID is used, and its first transfer could not be looked up: {error}"),
+            Err(error) => {
+                format!("an ID is used, and its first transfer could not be looked up: {error}")
+            }
         };
         // Whatever went wrong with the look-up, the transfer that owns the ID may have moved money.
-        Err(Error::Unknown(Unresolved { request, items, cause }))
+        Err(Error::Unknown(Unresolved {
+            request,
+            items,
+            cause,
+        }))
     }
 
     async fn look_up(&self, sender: Option<Sender>, ids: &[Uuid]) -> Result<Vec<Entry>> {
@@ -282,7 +369,12 @@ impl Client {
         };
         self.read(ids.len(), |services| async move {
             let ids = ids.iter().copied().map(id_to_wire).collect();
-            let request = api::GetTransfersRequest { ids, own_only, sender_bank, ..Default::default() };
+            let request = api::GetTransfersRequest {
+                ids,
+                own_only,
+                sender_bank,
+                ..Default::default()
+            };
             let answer = services.ledger.get_transfers(request).await?;
             Entry::all_from_wire(&answer.view().entries).ok_or_else(Failure::nonsense)
         })
@@ -294,7 +386,9 @@ impl Client {
         self.pipeline
             .send(order(Caller::new(self.deadline, reply)))
             .map_err(|_| Error::Unavailable("the client's runtime has shut down".to_owned()))?;
-        answer.await.expect("the runtime that made the client was shut down with a payment in flight")
+        answer
+            .await
+            .expect("the runtime that made the client was shut down with a payment in flight")
     }
 
     async fn read<T, F>(&self, items: usize, attempt: impl Fn(Arc<Services>) -> F) -> Result<T>
@@ -302,7 +396,10 @@ impl Client {
         F: Future<Output = Result<T, Failure>>,
     {
         check_count(items)?;
-        self.route.call(CallKind::Read, items, self.due(), attempt).await.map_err(|gave_up| gave_up.error)
+        self.route
+            .call(CallKind::Read, items, self.due(), attempt)
+            .await
+            .map_err(|gave_up| gave_up.error)
     }
 
     fn due(&self) -> Instant {
@@ -311,19 +408,29 @@ impl Client {
 }
 
 fn check_count(items: usize) -> Result<()> {
-    require((1..=MAX_ITEMS).contains(&items), "a call must be about 1 to 10,000 items")
+    require(
+        (1..=MAX_ITEMS).contains(&items),
+        "a call must be about 1 to 10,000 items",
+    )
 }
 
 fn check_transfers(transfers: &[Transfer]) -> Result<()> {
     check_all(transfers, Transfer::check)?;
-    require(transfers.last().is_some_and(|last| !last.linked), "the last transfer cannot be linked")
+    require(
+        transfers.last().is_some_and(|last| !last.linked),
+        "the last transfer cannot be linked",
+    )
 }
 
-/// Form is checked before sending, so that one caller's mistake cannot spoil a request shared with others.
+/// Form is checked before sending, so that one caller's mistake cannot spoil a request shared with
+/// others.
 fn check_all<T>(items: &[T], check: impl Fn(&T) -> Result<()>) -> Result<()> {
     check_count(items.len())?;
-    items.iter().enumerate().try_for_each(|(index, item)| match check(item) {
-        Err(error) if items.len() > 1 => Err(Error::Invalid(format!("item {index}: {error}"))),
-        checked => checked,
-    })
+    items
+        .iter()
+        .enumerate()
+        .try_for_each(|(index, item)| match check(item) {
+            Err(error) if items.len() > 1 => Err(Error::Invalid(format!("item {index}: {error}"))),
+            checked => checked,
+        })
 }

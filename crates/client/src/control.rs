@@ -30,11 +30,13 @@ pub enum Limit {
     OpenHolds,
     /// How many holds a bank may have open even when [`Limit::TotalOpenHolds`] has been reached.
     ReservedHolds,
-    /// The most holds that all banks together may have open, apart from their reserves. It has only a default.
+    /// The most holds that all banks together may have open, apart from their reserves. It has only
+    /// a default.
     TotalOpenHolds,
     /// Transfers of every kind that a bank may send in a second.
     TransfersPerSecond,
-    /// Client IDs that a bank may use for the first time in an hour. Each [`Client::new`](crate::Client::new) makes one.
+    /// Client IDs that a bank may use for the first time in an hour. Each
+    /// [`Client::new`](crate::Client::new) makes one.
     NewClientsPerHour,
 }
 
@@ -56,7 +58,8 @@ pub struct LimitValue {
     pub limit: Limit,
     /// The value that is in force.
     pub value: u64,
-    /// Whether the operator set it. If not, a bank has the default, and the default its built-in value.
+    /// Whether the operator set it. If not, a bank has the default, and the default its built-in
+    /// value.
     pub is_set: bool,
 }
 
@@ -73,15 +76,27 @@ impl Control {
 
     pub(crate) fn to_wire(&self) -> api::Control {
         let Self::SetLimit { bank, limit, value } = *self;
-        let change = api::SetLimit { bank, limit: limit.to_wire().into(), value, ..Default::default() };
-        api::Control { kind: change.into(), ..Default::default() }
+        let change = api::SetLimit {
+            bank,
+            limit: limit.to_wire().into(),
+            value,
+            ..Default::default()
+        };
+        api::Control {
+            kind: change.into(),
+            ..Default::default()
+        }
     }
 
     /// `None` if it is of a kind that this client does not know.
     pub(crate) fn from_wire(wire: &api::ControlView) -> Option<Self> {
         let api::control::KindView::SetLimit(change) = wire.kind.as_ref()?;
         let limit = Limit::from_wire(change.limit.as_known()?)?;
-        Some(Self::SetLimit { bank: change.bank, limit, value: change.value })
+        Some(Self::SetLimit {
+            bank: change.bank,
+            limit,
+            value: change.value,
+        })
     }
 }
 
@@ -125,7 +140,10 @@ impl fmt::Display for Limit {
 impl BankLimits {
     /// The value that is in force, if the cluster has this kind of limit.
     pub fn get(&self, limit: Limit) -> Option<u64> {
-        self.limits.iter().find(|it| it.limit == limit).map(|it| it.value)
+        self.limits
+            .iter()
+            .find(|it| it.limit == limit)
+            .map(|it| it.value)
     }
 
     /// Leaves out any kind of limit that this client does not know.
@@ -137,6 +155,10 @@ impl BankLimits {
                 is_set: it.is_set,
             })
         });
-        Self { bank: wire.bank, limits: limits.collect(), open_holds: wire.open_holds }
+        Self {
+            bank: wire.bank,
+            limits: limits.collect(),
+            open_holds: wire.open_holds,
+        }
     }
 }

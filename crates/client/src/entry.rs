@@ -17,8 +17,8 @@ use crate::{Account, Control, Error, Result, Transfer};
 #[allow(missing_docs, reason = "`Display` below says what each means")]
 pub enum Outcome {
     Accepted,
-    /// In a [`Receipt`] for a transfer: you have sent a *different* transfer under this ID, which may have moved
-    /// money. In an [`Entry`], it may also be the same transfer, sent again.
+    /// In a [`Receipt`] for a transfer: you have sent a *different* transfer under this ID, which
+    /// may have moved money. In an [`Entry`], it may also be the same transfer, sent again.
     DuplicateId,
     AccountNotFound,
     NotPermitted,
@@ -46,7 +46,9 @@ impl fmt::Display for Outcome {
             Self::Overflow => "the amount or a balance would be too large",
             Self::ChainFailed => "another transfer of its chain was refused",
             Self::TooManyHolds => "a limit on open holds has been reached",
-            Self::HoldIdInUse => "another sender has an open hold with this ID between these accounts",
+            Self::HoldIdInUse => {
+                "another sender has an open hold with this ID between these accounts"
+            }
         })
     }
 }
@@ -78,8 +80,8 @@ pub struct Receipt {
     pub position: u64,
     /// Accepted, or why not.
     pub outcome: Outcome,
-    /// Whether the same transfer had been sent before under its ID. If so, the position and the outcome are those of
-    /// that first time, and this call did nothing more.
+    /// Whether the same transfer had been sent before under its ID. If so, the position and the
+    /// outcome are those of that first time, and this call did nothing more.
     pub earlier: bool,
 }
 
@@ -98,8 +100,9 @@ impl Receipt {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "some of the items may have been refused"]
 pub struct Receipts {
-    /// Where this call's first item was logged. The others follow it without gaps. A transfer that had been sent
-    /// [earlier](Receipt::earlier) ran at another position, which [`iter`](Self::iter) gives.
+    /// Where this call's first item was logged. The others follow it without gaps. A transfer that
+    /// had been sent [earlier](Receipt::earlier) ran at another position, which
+    /// [`iter`](Self::iter) gives.
     pub first_position: u64,
     /// One for each item.
     pub outcomes: Vec<Outcome>,
@@ -110,15 +113,27 @@ pub struct Receipts {
 impl Receipts {
     /// Each item's receipt.
     pub fn iter(&self) -> impl Iterator<Item = Receipt> {
-        self.outcomes.iter().enumerate().map(|(index, &outcome)| match self.earlier.get(&index) {
-            Some(&position) => Receipt { position, outcome, earlier: true },
-            None => Receipt { position: self.first_position + index as u64, outcome, earlier: false },
-        })
+        self.outcomes
+            .iter()
+            .enumerate()
+            .map(|(index, &outcome)| match self.earlier.get(&index) {
+                Some(&position) => Receipt {
+                    position,
+                    outcome,
+                    earlier: true,
+                },
+                None => Receipt {
+                    position: self.first_position + index as u64,
+                    outcome,
+                    earlier: false,
+                },
+            })
     }
 
-    /// The first item's position if all were accepted. Otherwise it is [`Error::IdConflict`] if any item has one, or
-    /// else [`Error::Refused`] for the first that was refused on its own account. Items outside its chain may well
-    /// have been accepted, so do not send them all again under new IDs.
+    /// The first item's position if all were accepted. Otherwise it is [`Error::IdConflict`] if any
+    /// item has one, or else [`Error::Refused`] for the first that was refused on its own account.
+    /// Items outside its chain may well have been accepted, so do not send them all again under new
+    /// IDs.
     pub fn all_accepted(&self) -> Result<u64> {
         let decisive = self.iter().min_by_key(|receipt| match receipt.outcome {
             Outcome::DuplicateId => 0,
@@ -137,12 +152,19 @@ impl Receipts {
     /// For an answer as it came from the ledger, before [`set_earlier`](Self::set_earlier).
     pub(crate) fn slice(&self, items: Range<usize>) -> Self {
         let first_position = self.first_position + items.start as u64;
-        Self { first_position, outcomes: self.outcomes[items].to_vec(), earlier: BTreeMap::new() }
+        Self {
+            first_position,
+            outcomes: self.outcomes[items].to_vec(),
+            earlier: BTreeMap::new(),
+        }
     }
 
     /// `None` unless it is an answer for exactly `count` items.
     pub(crate) fn from_wire(wire: &api::WriteResponseView, count: usize) -> Option<Self> {
-        let outcomes = wire.outcomes.iter().map(|outcome| Outcome::from_wire(outcome.as_known()?));
+        let outcomes = wire
+            .outcomes
+            .iter()
+            .map(|outcome| Outcome::from_wire(outcome.as_known()?));
         let outcomes: Vec<_> = outcomes.collect::<Option<_>>()?;
         (outcomes.len() == count).then_some(Self {
             first_position: wire.first_position,
@@ -178,7 +200,8 @@ pub struct Entry {
     pub client_id: Uuid,
     /// 0 whenever `client_id` is nil.
     pub request_number: u64,
-    /// `None`, like `operation`, where an entry only holds a place: a retry that reached the log again.
+    /// `None`, like `operation`, where an entry only holds a place: a retry that reached the log
+    /// again.
     pub outcome: Option<Outcome>,
     /// What was asked, whether or not it was accepted.
     #[serde(flatten)]

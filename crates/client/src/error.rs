@@ -10,22 +10,24 @@ use crate::request::Request;
 /// What the client's calls return.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why a call did not succeed. Only after [`Error::Unknown`] is there any doubt about what the call did.
+/// Why a call did not succeed. Only after [`Error::Unknown`] is there any doubt about what the call
+/// did.
 ///
-/// `Unavailable`, `Invalid` and `Denied` say nothing of an earlier call with the same transfer ID. Only after
-/// `Refused` is it safe to send a payment again under a new ID.
+/// `Unavailable`, `Invalid` and `Denied` say nothing of an earlier call with the same transfer ID.
+/// Only after `Refused` is it safe to send a payment again under a new ID.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    /// The ledger considered it and said no, now or when it was first sent. No money has moved under its ID. This is
-    /// final, and the ID is used up.
+    /// The ledger considered it and said no, now or when it was first sent. No money has moved
+    /// under its ID. This is final, and the ID is used up.
     #[error("refused at position {}: {}", .0.position, .0.outcome)]
     Refused(Receipt),
-    /// You have sent a different transfer under this ID, or an account with this ID is open. This one did not run, but
-    /// that transfer may have moved money: look it up before you pay again.
+    /// You have sent a different transfer under this ID, or an account with this ID is open. This
+    /// one did not run, but that transfer may have moved money: look it up before you pay again.
     #[error("the ID is already used by a different transfer or an open account (logged at position {})", .0.position)]
     IdConflict(Receipt),
-    /// The write may have run, and may yet: no answer came, or its ID was used and the look-up failed. Do not send it
-    /// afresh under new IDs. Pass this to [`Client::resolve`](crate::Client::resolve) to find out.
+    /// The write may have run, and may yet: no answer came, or its ID was used and the look-up
+    /// failed. Do not send it afresh under new IDs. Pass this to
+    /// [`Client::resolve`](crate::Client::resolve) to find out.
     #[error("the outcome is unknown: {}", .0.cause)]
     Unknown(Unresolved),
     /// No answer came by the deadline. If it was a write, this call never sent it. Keep its ID.
@@ -53,11 +55,23 @@ pub struct Unresolved {
 
 impl fmt::Debug for Unresolved {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { request, items, cause } = self;
-        write!(f, "items {items:?} of request {} from {}: {cause}", request.number, request.client_id)
+        let Self {
+            request,
+            items,
+            cause,
+        } = self;
+        write!(
+            f,
+            "items {items:?} of request {} from {}: {cause}",
+            request.number, request.client_id
+        )
     }
 }
 
 pub(crate) fn require(holds: bool, rule: &str) -> Result<()> {
-    if holds { Ok(()) } else { Err(Error::Invalid(rule.to_owned())) }
+    if holds {
+        Ok(())
+    } else {
+        Err(Error::Invalid(rule.to_owned()))
+    }
 }

@@ -1,10 +1,10 @@
 //! The log as a stream that outlives any one replica.
 //!
 //! A feed remembers how far it has read, and after a failure asks the next replica for what
-//! follows. Silence is harder to judge here than elsewhere, since a quiet log is silent too. So a silent
-//! replica is asked for a linearizable read: one that can answer it is in touch with a quorum and up to
-//! date, and one that is frozen or cut off cannot. A bank's feed is rarely silent, since a healthy replica keeps
-//! telling it how far the log has been read.
+//! follows. Silence is harder to judge here than elsewhere, since a quiet log is silent too. So a
+//! silent replica is asked for a linearizable read: one that can answer it is in touch with a
+//! quorum and up to date, and one that is frozen or cut off cannot. A bank's feed is rarely silent,
+//! since a healthy replica keeps telling it how far the log has been read.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use mendlog_api as api;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::link::{Failure, Link};
-use crate::route::{Pace, Retries, Route};
+use crate::route::{AnswerLatency, Retries, Route};
 use crate::{Entry, Error, Result};
 
 /// How long a feed may be silent before its replica is asked to show that it is well.
@@ -51,34 +51,50 @@ impl Feed {
 
     /// Waits for new entries at the end of the log, instead of ending there.
     pub fn follow(self) -> Self {
-        Self { follow: true, open: None, ..self }
+        Self {
+            follow: true,
+            open: None,
+            ..self
+        }
     }
 
     /// Ends after this many more entries.
     pub fn limit(self, entries: u64) -> Self {
-        Self { remaining: Some(entries), open: None, ..self }
+        Self {
+            remaining: Some(entries),
+            open: None,
+            ..self
+        }
     }
 
-    /// Reads one bank's feed, exactly as that bank sees it. Only the operator may name a bank other than itself.
+    /// Reads one bank's feed, exactly as that bank sees it. Only the operator may name a bank other
+    /// than itself.
     pub fn of_bank(self, bank: u32) -> Self {
-        Self { bank: Some(bank), open: None, ..self }
+        Self {
+            bank: Some(bank),
+            open: None,
+            ..self
+        }
     }
 
-    /// How many times a stream that had been opened broke off or fell silent, so that another was needed.
+    /// How many times a stream that had been opened broke off or fell silent, so that another was
+    /// needed.
     pub fn interruptions(&self) -> u64 {
         self.interruptions
     }
 
-    /// How far the log has been read: every entry of this feed up to here has been handed out. Store it once
-    /// they are handled, and a later feed can start after it. For a bank it is usually past its last entry.
+    /// How far the log has been read: every entry of this feed up to here has been handed out.
+    /// Store it once they are handled, and a later feed can start after it. For a bank it is
+    /// usually past its last entry.
     pub fn position(&self) -> u64 {
         self.after
     }
 
     /// The next entries, at least one, or `None` at the end.
     ///
-    /// It waits for as long as a healthy cluster has nothing new, and fails once no replica has been
-    /// healthy for the client's deadline. Nothing is lost by an error, or by dropping the future: call again.
+    /// It waits for as long as a healthy cluster has nothing new, and fails once no replica has
+    /// been healthy for the client's deadline. Nothing is lost by an error, or by dropping the
+    /// future: call again.
     pub async fn next(&mut self) -> Result<Option<Vec<Entry>>> {
         loop {
             match self.next_or_progress().await? {
@@ -88,13 +104,20 @@ impl Feed {
         }
     }
 
-    /// Like [`next`](Self::next), but it also returns, with no entries, when the replica only says how far it has
-    /// read. A bank that has few entries should use this and store [`position`](Self::position) each time, so
-    /// that after a restart the log is not searched again from its last entry.
+    /// Like [`next`](Self::next), but it also returns, with no entries, when the replica only says
+    /// how far it has read. A bank that has few entries should use this and store
+    /// [`position`](Self::position) each time, so that after a restart the log is not searched
+    /// again from its last entry.
     pub async fn next_or_progress(&mut self) -> Result<Option<Vec<Entry>>> {
-        let mut watch = Watch { retries: Retries::default(), healthy_at: Instant::now() };
+        let mut watch = StallDetector {
+            retries: Retries::default(),
+            healthy_at: Instant::now(),
+        };
         while self.remaining != Some(0) {
-            let link = self.open.as_ref().map_or_else(|| self.route.link(), |(link, _)| link.clone());
+            let link = self
+                .open
+                .as_ref()
+                .map_or_else(|| self.route.link(), |(link, _)| link.clone());
             let (route, deadline) = (self.route.clone(), self.deadline);
             let failure = tokio::select! {
                 biased;
@@ -116,7 +139,9 @@ impl Feed {
 
     async fn read(&mut self, link: &Arc<Link>) -> Result<Option<Vec<Entry>>, Failure> {
         if self.bank == Some(0) {
-            return Err(Failure::Final(Error::Invalid("banks are numbered from 1".to_owned())));
+            return Err(Failure::Final(Error::Invalid(
+                "banks are numbered from 1".to_owned(),
+            )));
         }
         let (_, stream) = match &mut self.open {
             Some(open) => open,
@@ -128,34 +153,51 @@ impl Feed {
                     bank: self.bank.unwrap_or(0),
                     ..Default::default()
                 };
-                closed.insert((link.clone(), link.open().await?.ledger.read_log(request).await?))
+                closed.insert((
+                    link.clone(),
+                    link.open().await?.ledger.read_log(request).await?,
+                ))
             }
         };
         if let Some(message) = stream.message().await? {
             let page = message.view();
             let entries = Entry::all_from_wire(&page.entries).ok_or_else(Failure::nonsense)?;
-            self.after = entries.last().map_or(self.after, |last| last.position).max(page.through_position);
-            self.remaining = self.remaining.map(|count| count.saturating_sub(entries.len() as u64));
+            self.after = entries
+                .last()
+                .map_or(self.after, |last| last.position)
+                .max(page.through_position);
+            self.remaining = self
+                .remaining
+                .map(|count| count.saturating_sub(entries.len() as u64));
             return Ok(Some(entries));
         }
-        if self.follow { Err(Failure::Unreachable("it ended the feed".to_owned())) } else { Ok(None) }
+        if self.follow {
+            Err(Failure::Unreachable("it ended the feed".to_owned()))
+        } else {
+            Ok(None)
+        }
     }
 }
 
 /// Tells a quiet log from a replica that has stopped hearing of it.
-struct Watch {
+struct StallDetector {
     retries: Retries,
     healthy_at: Instant,
 }
 
-impl Watch {
+impl StallDetector {
     async fn until_unhealthy(&mut self, route: &Route, link: &Link, deadline: Duration) -> Failure {
         loop {
             sleep(QUIET.min(deadline / 2)).await;
             let began = Instant::now();
-            let limit = began + QUIET + self.retries.patience(route, &Pace::default(), 0);
+            let limit = began + QUIET + self.retries.patience(route, &AnswerLatency::default(), 0);
             match timeout_at(limit.min(self.healthy_at + deadline), link.probe()).await {
-                Ok(Ok(())) => *self = Self { retries: Retries::default(), healthy_at: Instant::now() },
+                Ok(Ok(())) => {
+                    *self = Self {
+                        retries: Retries::default(),
+                        healthy_at: Instant::now(),
+                    }
+                }
                 Ok(Err(failure)) => return failure,
                 Err(_) => return Failure::Silent(began.elapsed()),
             }

@@ -20,17 +20,19 @@
 //! # Ok(()) }
 //! ```
 //!
-//! Make one [`Client`] and clone it. It numbers requests, merges concurrent payments into batches, keeps
-//! several batches in flight, moves to another replica on an error or a silence, and sends again whatever
-//! was unanswered, under the same number, so that it runs once. Every call ends by its deadline.
+//! Make one [`Client`] and clone it. It numbers requests, merges concurrent payments into batches,
+//! keeps several batches in flight, moves to another replica on an error or a silence, and sends
+//! again whatever was unanswered, under the same number, so that it runs once. Every call ends by
+//! its deadline.
 //!
-//! To survive a crash of your own process, store each transfer's ID before you send it, and afterwards send the same
-//! transfer again [with that ID](Transfer::with_id). It runs once, and gets its first outcome.
+//! To survive a crash of your own process, store each transfer's ID before you send it, and
+//! afterwards send the same transfer again [with that ID](Transfer::with_id). It runs once, and
+//! gets its first outcome.
 //!
 //! From the socket up: a `link` is one stay at one replica; the `route` is the link in use and the
-//! rules for leaving it; the `batcher` decides what goes in which request; the `pipeline` carries those
-//! requests over a stream, through its `outbox`; a [`Feed`] follows the log.
-//! [`Replica`] stands apart, and asks one replica about itself.
+//! rules for leaving it; the `batcher` decides what goes in which request; the `pipeline` carries
+//! those requests over a stream, through its `outbox`; a [`Feed`] follows the log. [`Replica`]
+//! stands apart, and asks one replica about itself.
 
 #![warn(missing_docs)]
 

@@ -15,20 +15,20 @@ use crate::{Error, Result};
 pub struct Options {
     /// How long a call may take, with all its retries. The default is 10 s.
     pub deadline: Duration,
-    /// How long a silent replica is waited for before another is tried. The client waits longer by itself
-    /// for large requests, where answers are usually slow, and for payments at a replica that shows that it is
-    /// up. The default is 200 ms.
+    /// How long a silent replica is waited for before another is tried. The client waits longer by
+    /// itself for large requests, where answers are usually slow, and for payments at a replica
+    /// that shows that it is up. The default is 200 ms.
     pub patience: Duration,
-    /// For about how long its first replica must be healthy before a client that has left goes back, which
-    /// evens the load out again after a fail-over. The default is 30 s.
+    /// For about how long its first replica must be healthy before a client that has left goes
+    /// back, which evens the load out again after a fail-over. The default is 30 s.
     pub return_after: Duration,
     /// Whether concurrent payments may share a request. The default is that they may.
     pub merge: bool,
     /// The most requests of transfers that are sent and unanswered; later payments wait, and merge
     /// meanwhile. The default is 16. Raise it if `merge` is off.
     pub max_in_flight: usize,
-    /// Whether to try replicas in the order given, say the nearest first. By default each client draws its
-    /// own order, which spreads clients over the cluster.
+    /// Whether to try replicas in the order given, say the nearest first. By default each client
+    /// draws its own order, which spreads clients over the cluster.
     pub in_order: bool,
     /// `None` speaks plain text, to replicas started with `--insecure`.
     pub tls: Option<Tls>,
@@ -48,13 +48,18 @@ impl Default for Options {
     }
 }
 
-/// Who the client is, and whom it trusts. A replica's certificate must name the host that was dialled.
+/// Who the client is, and whom it trusts. A replica's certificate must name the host that was
+/// dialled.
 #[derive(Clone, Debug)]
 pub struct Tls(pub(crate) Arc<rustls::ClientConfig>);
 
 impl Tls {
     /// Reads the cluster's CA, and the caller's certificate and key, from PEM files.
-    pub fn from_files(ca: impl AsRef<Path>, cert: impl AsRef<Path>, key: impl AsRef<Path>) -> Result<Self> {
+    pub fn from_files(
+        ca: impl AsRef<Path>,
+        cert: impl AsRef<Path>,
+        key: impl AsRef<Path>,
+    ) -> Result<Self> {
         let (ca, cert, key) = (ca.as_ref(), cert.as_ref(), key.as_ref());
         let mut roots = rustls::RootCertStore::empty();
         for root in certificates(ca)? {
@@ -62,16 +67,27 @@ impl Tls {
         }
         let secret = PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, error))?;
 
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
+        #[allow(
+            deprecated,
+            reason = "ring has no post-quantum key exchange, but builds anywhere"
+        )]
         let mut provider = rustls::crypto::ring::default_provider();
-        // A key is made for the first group alone, and offering one that replicas lack costs a round trip.
-        provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
+        // A key is made for the first group alone, and offering one that replicas lack costs a
+        // round trip.
+        provider
+            .kx_groups
+            .sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
         let mut config = rustls::ClientConfig::builder_with_provider(Arc::new(provider))
             .with_safe_default_protocol_versions()
             .expect("ring supports the default versions")
             .with_root_certificates(roots)
             .with_client_auth_cert(certificates(cert)?, secret)
-            .map_err(|error| unusable(key, format!("it does not go with {}: {error}", cert.display())))?;
+            .map_err(|error| {
+                unusable(
+                    key,
+                    format!("it does not go with {}: {error}", cert.display()),
+                )
+            })?;
         config.alpn_protocols = vec![b"h2".to_vec()];
         Ok(Self(Arc::new(config)))
     }

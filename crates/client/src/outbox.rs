@@ -1,8 +1,10 @@
-//! The sending side of a stream of transfers, in which all requests that are ready leave as one piece.
+//! The sending side of a stream of transfers, in which all requests that are ready leave as one
+//! piece.
 //!
-//! The RPC library's own sender passes 32 messages each time that its task is run, each in an HTTP/2 frame
-//! of its own. On a busy runtime that caps a stream's rate well below what its connection can carry. So the
-//! library opens the call and reads its answers, and only the body of the request is ours.
+//! The RPC library's own sender passes 32 messages each time that its task is run, each in an
+//! HTTP/2 frame of its own. On a busy runtime that caps a stream's rate well below what its
+//! connection can carry. So the library opens the call and reads its answers, and only the body of
+//! the request is ours.
 
 use std::sync::Arc;
 
@@ -27,12 +29,18 @@ pub(crate) type Answers = BidiRecvHalf<Incoming, WriteResponseView<'static>>;
 pub(crate) async fn open(services: &Services) -> Result<(Outbox, Answers), ConnectError> {
     let (sender, mut pieces) = mpsc::unbounded_channel();
     let frames = futures::stream::poll_fn(move |context| {
-        pieces.poll_recv(context).map(|piece| piece.map(|piece| Ok(Frame::data(piece))))
+        pieces
+            .poll_recv(context)
+            .map(|piece| piece.map(|piece| Ok(Frame::data(piece))))
     });
     let body = Arc::new(Mutex::new(Some(StreamBody::new(frames).boxed())));
-    let transport = WithBody { transport: services.transport.clone(), body };
-    let stream =
-        LedgerServiceClient::new(transport, services.ledger.config().clone()).stream_transfers().await?;
+    let transport = WithBody {
+        transport: services.transport.clone(),
+        body,
+    };
+    let stream = LedgerServiceClient::new(transport, services.ledger.config().clone())
+        .stream_transfers()
+        .await?;
     Ok((Outbox(sender), stream.into_split().1))
 }
 
@@ -40,7 +48,9 @@ impl Outbox {
     pub fn send(&self, requests: impl Iterator<Item = Arc<Request>>) {
         let mut piece = Vec::new();
         for request in requests {
-            piece.extend_from_slice(&Envelope::data(request.transfers_to_wire().encode_to_bytes()).encode());
+            piece.extend_from_slice(
+                &Envelope::data(request.transfers_to_wire().encode_to_bytes()).encode(),
+            );
         }
         if !piece.is_empty() {
             // If the stream has ended, its answers will say why.
@@ -64,6 +74,7 @@ impl ClientTransport for WithBody {
         &self,
         request: hyper::Request<ClientBody>,
     ) -> BoxFuture<'static, hyper::Result<hyper::Response<Incoming>>> {
-        self.transport.send(request.map(|_| self.body.lock().take().expect("it is used for one call")))
+        self.transport
+            .send(request.map(|_| self.body.lock().take().expect("it is used for one call")))
     }
 }

@@ -1,7 +1,8 @@
-//! The task that carries a client's transfers: one stream at a time, with many requests in flight on it.
+//! The task that carries a client's transfers: one stream at a time, with many requests in flight
+//! on it.
 //!
-//! Whatever it is waiting for (a connection, an answer, the end of a pause) it also takes in new payments
-//! and keeps callers' deadlines. It ends when the last clone of its client is dropped.
+//! Whatever it is waiting for (a connection, an answer, the end of a pause) it also takes in new
+//! payments and keeps callers' deadlines. It ends when the last clone of its client is dropped.
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -12,13 +13,14 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use crate::answer_timer::AnswerTimer;
-use crate::batcher::{Batcher, Flight, Order};
+use crate::batcher::{Batcher, InflightRequest, Order};
 use crate::link::{Failure, Link};
 use crate::outbox;
 use crate::request::Numbering;
-use crate::route::{Pace, Retries, Route};
+use crate::route::{AnswerLatency, Retries, Route};
 
-/// Looking for passed deadlines takes a pass over all that waits, so it is not done more often than this.
+/// Looking for passed deadlines takes a pass over all that waits, so it is not done more often than
+/// this.
 const DEADLINE_GRAIN: Duration = Duration::from_millis(10);
 const IDLE_ALARM: Duration = Duration::from_secs(3600);
 
@@ -41,7 +43,7 @@ pub(crate) struct Pipeline {
     batcher: Batcher,
     retries: Retries,
     /// Of the silences on the stream while an answer is due.
-    pace: Pace,
+    pace: AnswerLatency,
     /// May ring early, but never late. That spares resetting a timer for each payment.
     alarm: Pin<Box<Sleep>>,
     expired_at: Instant,
@@ -55,7 +57,7 @@ impl Pipeline {
             route,
             orders,
             retries: Retries::default(),
-            pace: Pace::default(),
+            pace: AnswerLatency::default(),
             alarm: Box::pin(sleep(IDLE_ALARM)),
             expired_at: Instant::now(),
         };
@@ -66,7 +68,9 @@ impl Pipeline {
     async fn run(mut self) {
         loop {
             if self.batcher.is_empty() {
-                let Some(order) = self.orders.recv().await else { return };
+                let Some(order) = self.orders.recv().await else {
+                    return;
+                };
                 self.batcher.push(order);
             }
             let (returns, link) = (self.route.returns(), self.route.link());
@@ -76,7 +80,8 @@ impl Pipeline {
                 Err(Stop::ClientDropped) => return,
             };
 
-            self.batcher.ground(matches!(failure, Failure::Overloaded(_)));
+            self.batcher
+                .requeue(matches!(failure, Failure::Overloaded(_)));
             match self.retries.after(failure, &link, &self.route) {
                 Ok(resume) => {
                     if self.attend(sleep_until(resume)).await.is_err() {
@@ -88,7 +93,9 @@ impl Pipeline {
                     if flights.is_empty() {
                         self.batcher.fail_waiting(&error);
                     }
-                    flights.into_iter().for_each(|flight| self.send_alone(flight));
+                    flights
+                        .into_iter()
+                        .for_each(|flight| self.send_alone(flight));
                     self.retries = Retries::default();
                 }
             }
@@ -103,19 +110,24 @@ impl Pipeline {
         let (outbox, mut answers) = outbox::open(&services).await?;
 
         let (mut silent_since, mut timer) = (Instant::now(), AnswerTimer::default());
-        let mut vigil = pin!(Fuse::terminated());
+        let mut stall_timer = pin!(Fuse::terminated());
         loop {
             let now = Instant::now();
             if self.batcher.oldest_flying().is_none() {
                 silent_since = now;
             }
             if self.route.returns() == returns {
-                outbox.send(std::iter::from_fn(|| timer.take_off(&mut self.batcher, now)));
+                outbox.send(std::iter::from_fn(|| {
+                    timer.take_off(&mut self.batcher, now)
+                }));
             } else if self.batcher.oldest_flying().is_none() {
                 // All that was sent here is answered, so nothing is sent twice.
                 return Ok(());
             }
-            let oldest = self.batcher.oldest_flying().filter(|_| vigil.is_terminated());
+            let oldest = self
+                .batcher
+                .oldest_flying()
+                .filter(|_| stall_timer.is_terminated());
             let half_patience = oldest.map(|items| self.patience(items) / 2);
             self.set_alarm(half_patience.map(|half| silent_since + half));
 
@@ -128,13 +140,13 @@ impl Pipeline {
                     timer.on_answer(answer.view().request_number, now);
                     self.pace.record(now - std::mem::replace(&mut silent_since, now));
                     self.retries = Retries::default();
-                    vigil.set(Fuse::terminated());
+                    stall_timer.set(Fuse::terminated());
                 }
-                () = &mut vigil => return Err(Failure::Silent(silent_since.elapsed()).into()),
+                () = &mut stall_timer => return Err(Failure::Silent(silent_since.elapsed()).into()),
                 () = &mut self.alarm => {
                     let now = self.expire();
                     if let Some(half) = half_patience.filter(|&half| now >= silent_since + half) {
-                        vigil.set(Box::pin(route.sit_out(&services, half)).fuse());
+                        stall_timer.set(Box::pin(route.sit_out(&services, half)).fuse());
                     }
                 }
                 order = self.orders.recv() => self.take_in(order)?,
@@ -167,9 +179,10 @@ impl Pipeline {
 
     fn file(&mut self, order: Order) {
         match order {
-            // Its caller has waited there in vain for a whole deadline. A call of its own can go elsewhere.
+            // Its caller has waited there in vain for a whole deadline. A call of its own can go
+            // elsewhere.
             Order::Resolve(write, caller) if self.batcher.is_stranded(&write.request) => {
-                self.send_alone(Flight::for_one(*write, caller));
+                self.send_alone(InflightRequest::for_one(*write, caller));
             }
             order => self.batcher.push(order),
         }
@@ -180,7 +193,10 @@ impl Pipeline {
     }
 
     fn set_alarm(&mut self, event: Option<Instant>) {
-        let deadline = self.batcher.next_deadline().map(|next| next.max(self.expired_at + DEADLINE_GRAIN));
+        let deadline = self
+            .batcher
+            .next_deadline()
+            .map(|next| next.max(self.expired_at + DEADLINE_GRAIN));
         if let Some(due) = deadline.into_iter().chain(event).min()
             && due < self.alarm.deadline()
         {
@@ -199,12 +215,14 @@ impl Pipeline {
     }
 
     /// An error that ends a stream does not say which request it is about. A call of its own will.
-    fn send_alone(&self, flight: Flight) {
-        let Some(deadline) = flight.deadline() else { return };
+    fn send_alone(&self, flight: InflightRequest) {
+        let Some(deadline) = flight.deadline() else {
+            return;
+        };
         let route = self.route.clone();
         tokio::spawn(async move {
             let answer = flight.request.call(&route, deadline).await;
-            flight.land(answer.map_err(|gave_up| gave_up.error));
+            flight.complete(answer.map_err(|gave_up| gave_up.error));
         });
     }
 }

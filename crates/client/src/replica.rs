@@ -20,10 +20,16 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// The replica that listens for clients at `address`. Of `options`, it uses `deadline` and `tls`.
+    /// The replica that listens for clients at `address`. Of `options`, it uses `deadline` and
+    /// `tls`.
     pub fn new(address: &str, options: &Options) -> Result<Self> {
         let (tls, deadline) = (options.tls.clone(), options.deadline);
-        Ok(Self { address: Address::parse(address)?, tls, deadline, kept: Mutex::new(None) })
+        Ok(Self {
+            address: Address::parse(address)?,
+            tls,
+            deadline,
+            kept: Mutex::new(None),
+        })
     }
 
     /// Where it is dialled.
@@ -34,7 +40,11 @@ impl Replica {
     /// Its role, progress and health. It answers even without a quorum.
     pub async fn status(&self) -> Result<GetStatusResponse> {
         let status = self.call(|services| async move {
-            Ok(services.replica.get_status(Default::default()).await?.into_owned())
+            Ok(services
+                .replica
+                .get_status(Default::default())
+                .await?
+                .into_owned())
         });
         let silent = || Failure::Silent(self.deadline).into_error(&self.address);
         timeout(self.deadline, status).await.map_err(|_| silent())?
@@ -43,16 +53,25 @@ impl Replica {
     /// The hash of its ledger. It takes as long as it needs, while the replica answers pings.
     pub async fn state_hash(&self) -> Result<GetStateHashResponse> {
         self.call(|services| async move {
-            Ok(services.replica.get_state_hash(Default::default()).await?.into_owned())
+            Ok(services
+                .replica
+                .get_state_hash(Default::default())
+                .await?
+                .into_owned())
         })
         .await
     }
 
-    /// Has it read back and mend all that it stores. It takes as long as it needs, like `state_hash`.
+    /// Has it read back and mend all that it stores. It takes as long as it needs, like
+    /// `state_hash`.
     pub async fn scrub(&self) -> Result<ScrubResponse> {
-        self.call(
-            |services| async move { Ok(services.replica.scrub(Default::default()).await?.into_owned()) },
-        )
+        self.call(|services| async move {
+            Ok(services
+                .replica
+                .scrub(Default::default())
+                .await?
+                .into_owned())
+        })
         .await
     }
 
@@ -73,8 +92,11 @@ impl Replica {
                 answer => return answer.map_err(|failure| failure.into_error(&self.address)),
             }
         }
-        let afresh =
-            async { keeping(Services::dial(&self.address, self.tls.as_ref(), self.deadline).await?).await };
-        afresh.await.map_err(|failure| failure.into_error(&self.address))
+        let afresh = async {
+            keeping(Services::dial(&self.address, self.tls.as_ref(), self.deadline).await?).await
+        };
+        afresh
+            .await
+            .map_err(|failure| failure.into_error(&self.address))
     }
 }

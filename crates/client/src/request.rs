@@ -13,7 +13,8 @@ use crate::route::{CallKind, GaveUp, Route};
 use crate::transfer::id_to_wire;
 use crate::{Account, Control, Error, Receipts, Result, Transfer, Unresolved};
 
-/// Names a client's requests. The client ID is random, so no number is ever used twice, even after a crash.
+/// Names a client's requests. The client ID is random, so no number is ever used twice, even after
+/// a crash.
 pub(crate) struct Numbering {
     client_id: Uuid,
     next: AtomicU64,
@@ -21,11 +22,18 @@ pub(crate) struct Numbering {
 
 impl Numbering {
     pub fn new() -> Self {
-        Self { client_id: Uuid::new_v4(), next: AtomicU64::new(1) }
+        Self {
+            client_id: Uuid::new_v4(),
+            next: AtomicU64::new(1),
+        }
     }
 
     pub fn request(&self, items: Items) -> Arc<Request> {
-        Arc::new(Request { client_id: self.client_id, number: self.next.fetch_add(1, Relaxed), items })
+        Arc::new(Request {
+            client_id: self.client_id,
+            number: self.next.fetch_add(1, Relaxed),
+            items,
+        })
     }
 
     /// Whether `request` can go on this client's stream: it is of transfers, and was numbered here.
@@ -66,15 +74,34 @@ impl Request {
     pub async fn call(&self, route: &Route, deadline: Instant) -> Result<Receipts, GaveUp> {
         let turn = timeout_at(deadline, route.turns.acquire()).await;
         if turn.is_err() || Instant::now() >= deadline {
-            let error =
-                Error::Unavailable("the deadline passed while earlier writes were unanswered".to_owned());
-            return Err(GaveUp { error, may_have_run: false });
+            let error = Error::Unavailable(
+                "the deadline passed while earlier writes were unanswered".to_owned(),
+            );
+            return Err(GaveUp {
+                error,
+                may_have_run: false,
+            });
         }
         let attempt = |services: Arc<crate::link::Services>| async move {
             let answer = match &self.items {
-                Items::Accounts(all) => services.ledger.create_accounts(self.accounts_to_wire(all)).await?,
-                Items::Transfers(_) => services.ledger.create_transfers(self.transfers_to_wire()).await?,
-                Items::Controls(all) => services.ledger.apply_controls(self.controls_to_wire(all)).await?,
+                Items::Accounts(all) => {
+                    services
+                        .ledger
+                        .create_accounts(self.accounts_to_wire(all))
+                        .await?
+                }
+                Items::Transfers(_) => {
+                    services
+                        .ledger
+                        .create_transfers(self.transfers_to_wire())
+                        .await?
+                }
+                Items::Controls(all) => {
+                    services
+                        .ledger
+                        .apply_controls(self.controls_to_wire(all))
+                        .await?
+                }
             };
             Receipts::from_wire(answer.view(), self.len()).ok_or_else(Failure::nonsense)
         };
@@ -82,7 +109,8 @@ impl Request {
         Box::pin(route.call(CallKind::Write, self.len(), deadline, attempt)).await
     }
 
-    /// The error for the caller who owns `items`, when the request may have run and then met `error`.
+    /// The error for the caller who owns `items`, when the request may have run and then met
+    /// `error`.
     pub fn in_doubt(self: &Arc<Self>, items: Range<usize>, error: Error) -> Error {
         let cause = match error {
             // Form is judged alike every time, so no earlier attempt can have run either.
@@ -91,7 +119,11 @@ impl Request {
             // Not so permission: it may have been withdrawn since.
             other => other.to_string(),
         };
-        Error::Unknown(Unresolved { request: self.clone(), items, cause })
+        Error::Unknown(Unresolved {
+            request: self.clone(),
+            items,
+            cause,
+        })
     }
 
     /// `None` for a request of another kind.

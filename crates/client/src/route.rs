@@ -1,12 +1,14 @@
 //! Which replica a client talks to, how long it waits there, and when it moves on.
 //!
-//! Any replica takes any call, so a client never looks for the primary. It stays where it is until an
-//! error or a silence, and then takes the next address. Moving needlessly is safe, since a write that is
-//! sent twice runs once; so patience starts short, and grows while moving does not help. But it is not free
-//! when every client does it at once, so a replica that shows that it is up is given longer.
+//! Any replica takes any call, so a client never looks for the primary. It stays where it is until
+//! an error or a silence, and then takes the next address. Moving needlessly is safe, since a write
+//! that is sent twice runs once; so patience starts short, and grows while moving does not help.
+//! But it is not free when every client does it at once, so a replica that shows that it is up is
+//! given longer.
 //!
-//! Its first replica is its *home*. While it is away it looks in there now and then, and goes back once all
-//! has been well for a while. Otherwise each restart would leave one replica idle, and the others busier.
+//! Its first replica is its *home*. While it is away it looks in there now and then, and goes back
+//! once all has been well for a while. Otherwise each restart would leave one replica idle, and the
+//! others busier.
 
 use std::future::pending;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -28,15 +30,18 @@ const MAX_PATIENCE: Duration = Duration::from_secs(6);
 const PATIENCE_PER_ITEM: Duration = Duration::from_micros(50);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
-/// A bank's share and its rate limits are the same at every replica, so moving would only add connections. But one
-/// replica may have a poor link or be short of memory, so it is left once it has done nothing but refuse for this long.
+/// A bank's share and its rate limits are the same at every replica, so moving would only add
+/// connections. But one replica may have a poor link or be short of memory, so it is left once it
+/// has done nothing but refuse for this long.
 const MAX_OVERLOADED: Duration = Duration::from_secs(3);
-/// A write may wait 750 ms at its replica and as long again at the primary, before it runs or is refused. A copy
-/// sent meanwhile would only join the same queues.
+/// A write may wait 750 ms at its replica and as long again at the primary, before it runs or is
+/// refused. A copy sent meanwhile would only join the same queues.
 const MAX_QUEUED: Duration = Duration::from_millis(1750);
-/// After an outage every caller has a write to resolve. All at once, they would make another outage.
+/// After an outage every caller has a write to resolve. All at once, they would make another
+/// outage.
 const WRITES_AT_ONCE: usize = 32;
-/// A greeting needs no primary, so it is slow after this part of the patience that allows for a fail-over.
+/// A greeting needs no primary, so it is slow after this part of the patience that allows for a
+/// fail-over.
 const GREETING_PART: u32 = 4;
 /// How many times `Options::patience` a stream waits further at a replica that is up.
 const REPRIEVE: u32 = 2;
@@ -62,7 +67,7 @@ pub(crate) struct Route {
     /// How often the client has gone home.
     returns: AtomicU64,
     /// Of calls with one request and one answer.
-    pace: Pace,
+    pace: AnswerLatency,
     itself: Weak<Self>,
 }
 
@@ -86,7 +91,8 @@ impl Place {
     }
 }
 
-/// Decides how long a silent replica is waited for. Each replica has its own queues for reads, so another may be quicker.
+/// Decides how long a silent replica is waited for. Each replica has its own queues for reads, so
+/// another may be quicker.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CallKind {
     Read,
@@ -102,19 +108,29 @@ pub(crate) struct GaveUp {
 
 impl Route {
     pub fn new(mut addresses: Vec<Address>, options: Options) -> Result<Arc<Self>> {
-        require(!addresses.is_empty(), "a client needs the address of at least one replica")?;
+        require(
+            !addresses.is_empty(),
+            "a client needs the address of at least one replica",
+        )?;
         if !options.in_order {
             fastrand::shuffle(&mut addresses);
         }
-        let links = addresses.iter().map(|address| Arc::new(Link::new(address.clone(), options.tls.clone())));
-        let place = Place { links: links.collect(), current: HOME, watching: false, stats: Stats::default() };
+        let links = addresses
+            .iter()
+            .map(|address| Arc::new(Link::new(address.clone(), options.tls.clone())));
+        let place = Place {
+            links: links.collect(),
+            current: HOME,
+            watching: false,
+            stats: Stats::default(),
+        };
         Ok(Arc::new_cyclic(|itself| Self {
             options,
             turns: Semaphore::new(WRITES_AT_ONCE),
             addresses,
             place: Mutex::new(place),
             returns: AtomicU64::new(0),
-            pace: Pace::default(),
+            pace: AnswerLatency::default(),
             itself: itself.clone(),
         }))
     }
@@ -132,8 +148,9 @@ impl Route {
         self.returns.load(Relaxed)
     }
 
-    /// Waits until `link` is open. Replicas are lost by the site, so if one that the client has moved to is slow
-    /// to greet it, the next is greeted too. Should that answer first, this one counts as silent.
+    /// Waits until `link` is open. Replicas are lost by the site, so if one that the client has
+    /// moved to is slow to greet it, the next is greeted too. Should that answer first, this one
+    /// counts as silent.
     pub async fn open(&self, link: &Arc<Link>) -> Result<Arc<Services>, Failure> {
         let overtaken = async {
             let began = Instant::now();
@@ -150,27 +167,34 @@ impl Route {
         }
     }
 
-    /// Not from home: when many clients start together all greetings are slow, and more would not help.
+    /// Not from home: when many clients start together all greetings are slow, and more would not
+    /// help.
     fn beyond(&self, link: &Arc<Link>) -> Option<Arc<Link>> {
         let place = self.place.lock();
         (place.current != HOME && Arc::ptr_eq(&place.links[place.current], link))
             .then(|| place.links[place.next()].clone())
     }
 
-    /// Ends when a write whose patience has so long `left` should give up, if it is still silent then.
+    /// Ends when a write whose patience has so long `left` should give up, if it is still silent
+    /// then.
     ///
-    /// If the replica is up, the silence is most likely a change of primary, and the same everywhere. Its door
-    /// will send everything again by itself, sooner than the client could do so elsewhere. And while it says
-    /// that it is serving, the write is most likely waiting for its turn in a queue.
+    /// If the replica is up, the silence is most likely a change of primary, and the same
+    /// everywhere. Its frontend will send everything again by itself, sooner than the client could
+    /// do so elsewhere. And while it says that it is serving, the write is most likely waiting for
+    /// its turn in a queue.
     pub async fn sit_out(&self, services: &Services, left: Duration) {
         let began = Instant::now();
         let mut end = began + left;
         if timeout_at(end, services.is_up()).await.unwrap_or(false) {
-            // Each answer buys only a little more time, so a replica that fails meanwhile is soon left.
+            // Each answer buys only a little more time, so a replica that fails meanwhile is soon
+            // left.
             end += self.options.patience * REPRIEVE;
             while end < began + MAX_QUEUED {
                 sleep_until(end - self.options.patience / 2).await;
-                if !timeout_at(end, services.is_serving()).await.unwrap_or(false) {
+                if !timeout_at(end, services.is_serving())
+                    .await
+                    .unwrap_or(false)
+                {
                     break;
                 }
                 end = (end + self.options.patience).min(began + MAX_QUEUED);
@@ -200,7 +224,10 @@ impl Route {
             place.renew(place.next());
             place.renew(place.current);
             if !std::mem::replace(&mut place.watching, true) {
-                tokio::spawn(Self::watch_home(self.itself.clone(), self.options.return_after / PROBES));
+                tokio::spawn(Self::watch_home(
+                    self.itself.clone(),
+                    self.options.return_after / PROBES,
+                ));
             }
         }
     }
@@ -213,8 +240,14 @@ impl Route {
             sleep(gap.mul_f32(0.5 + fastrand::f32())).await;
             let Some(route) = route.upgrade() else { return };
             // In the midst of trouble, going home would only be one more move.
-            let settled = moves.replace(route.stats().moves).is_none_or(|before| Some(before) == moves);
-            healthy = if settled && route.is_well_at_home().await { healthy + 1 } else { 0 };
+            let settled = moves
+                .replace(route.stats().moves)
+                .is_none_or(|before| Some(before) == moves);
+            healthy = if settled && route.is_well_at_home().await {
+                healthy + 1
+            } else {
+                0
+            };
         }
         if let Some(route) = route.upgrade() {
             route.go_home();
@@ -228,7 +261,10 @@ impl Route {
         };
         let patience = Retries::default().patience(self, &self.pace, 0);
         // A dial and a greeting may come before the read.
-        matches!(timeout(patience.saturating_mul(2), home.probe()).await, Ok(Ok(())))
+        matches!(
+            timeout(patience.saturating_mul(2), home.probe()).await,
+            Ok(Ok(()))
+        )
     }
 
     /// Connections to the other replicas close, once the calls that are on them end.
@@ -242,10 +278,12 @@ impl Route {
         self.returns.fetch_add(1, Relaxed);
     }
 
-    /// Tries `attempt`, a call about so many `items`, on one replica after another until the deadline.
+    /// Tries `attempt`, a call about so many `items`, on one replica after another until the
+    /// deadline.
     ///
-    /// An attempt that outlasts its patience is left running beside the next, and the first answer wins.
-    /// Cancelling it would throw a slow read's work away each time, and the read might never finish.
+    /// An attempt that outlasts its patience is left running beside the next, and the first answer
+    /// wins. Cancelling it would throw a slow read's work away each time, and the read might never
+    /// finish.
     pub async fn call<T, F>(
         &self,
         kind: CallKind,
@@ -293,17 +331,29 @@ impl Route {
             };
             let is_last_try = limit == deadline || Instant::now() >= deadline;
             if matches!(failure, Failure::Silent(_)) && is_last_try && retries.cause.is_some() {
-                // The last scrap of one call's time is no trial of a replica, and no reason for all to leave it.
-                return Err(GaveUp { error: retries.cause(), may_have_run });
+                // The last scrap of one call's time is no trial of a replica, and no reason for all
+                // to leave it.
+                return Err(GaveUp {
+                    error: retries.cause(),
+                    may_have_run,
+                });
             }
-            let resume =
-                retries.after(failure, &link, self).map_err(|error| GaveUp { error, may_have_run })?;
-            if let Waited::Overtaken(answer) = wait(pending::<()>(), resume.min(deadline), &mut overdue).await
+            let resume = retries
+                .after(failure, &link, self)
+                .map_err(|error| GaveUp {
+                    error,
+                    may_have_run,
+                })?;
+            if let Waited::Overtaken(answer) =
+                wait(pending::<()>(), resume.min(deadline), &mut overdue).await
             {
                 return Ok(answer);
             }
             if Instant::now() >= deadline {
-                return Err(GaveUp { error: retries.cause(), may_have_run });
+                return Err(GaveUp {
+                    error: retries.cause(),
+                    may_have_run,
+                });
             }
         }
     }
@@ -340,12 +390,15 @@ async fn wait<E, T>(
 
 /// A moving average of how long answers take, in microseconds.
 #[derive(Default)]
-pub(crate) struct Pace(AtomicU64);
+pub(crate) struct AnswerLatency(AtomicU64);
 
-impl Pace {
+impl AnswerLatency {
     pub fn record(&self, waited: Duration) {
         // A sample lost to a race does no harm.
-        self.0.store((7 * self.0.load(Relaxed) + waited.as_micros() as u64) / 8, Relaxed);
+        self.0.store(
+            (7 * self.0.load(Relaxed) + waited.as_micros() as u64) / 8,
+            Relaxed,
+        );
     }
 }
 
@@ -364,10 +417,12 @@ pub(crate) struct Retries {
 }
 
 impl Retries {
-    pub fn patience(&self, route: &Route, pace: &Pace, items: usize) -> Duration {
+    pub fn patience(&self, route: &Route, pace: &AnswerLatency, items: usize) -> Duration {
         let usual = Duration::from_micros(pace.0.load(Relaxed));
         let least = route.options.patience + PATIENCE_PER_ITEM * items as u32;
-        let patience = least.max(4 * usual).mul_f32(1.5_f32.powi(self.silences.min(16) as i32));
+        let patience = least
+            .max(4 * usual)
+            .mul_f32(1.5_f32.powi(self.silences.min(16) as i32));
         patience.min(MAX_PATIENCE).max(least)
     }
 
@@ -375,7 +430,11 @@ impl Retries {
     pub fn after(&mut self, failure: Failure, link: &Arc<Link>, route: &Route) -> Result<Instant> {
         let replicas = route.addresses.len();
         let distrusted = matches!(failure, Failure::Distrusted(_));
-        self.distrusts_in_a_row = if distrusted { self.distrusts_in_a_row + 1 } else { 0 };
+        self.distrusts_in_a_row = if distrusted {
+            self.distrusts_in_a_row + 1
+        } else {
+            0
+        };
         let pauses = match failure {
             Failure::Final(error) => {
                 if !link.is_open() {
@@ -400,12 +459,19 @@ impl Retries {
                 self.silences += u32::from(matches!(failure, Failure::Silent(_)));
                 // Each replica gets its turn at once, and each full round earns a longer pause.
                 let rounds = self.failures / replicas as u32;
-                if self.failures.is_multiple_of(replicas as u32) { rounds } else { 0 }
+                if self.failures.is_multiple_of(replicas as u32) {
+                    rounds
+                } else {
+                    0
+                }
             }
         };
 
-        let trouble = link.trouble().filter(|_| matches!(failure, Failure::Silent(_) | Failure::Unable(_)));
-        let told = trouble.is_some() || !matches!(failure, Failure::Silent(_) | Failure::Unreachable(_));
+        let trouble = link
+            .trouble()
+            .filter(|_| matches!(failure, Failure::Silent(_) | Failure::Unable(_)));
+        let told =
+            trouble.is_some() || !matches!(failure, Failure::Silent(_) | Failure::Unreachable(_));
         let error = match (failure.into_error(&link.address), trouble) {
             (Error::Unavailable(what), Some(why)) => {
                 Error::Unavailable(format!("{what}; its status says: {why}"))
@@ -424,14 +490,19 @@ impl Retries {
 
     /// What to tell a caller whose deadline has come.
     pub fn cause(&self) -> Error {
-        self.cause.clone().unwrap_or_else(|| Error::Unavailable("the deadline passed".to_owned()))
+        self.cause
+            .clone()
+            .unwrap_or_else(|| Error::Unavailable("the deadline passed".to_owned()))
     }
 }
 
-/// The length of the `nth` pause: doubling, and partly random so that clients do not come back together.
+/// The length of the `nth` pause: doubling, and partly random so that clients do not come back
+/// together.
 fn pause(nth: u32) -> Duration {
     let Some(doublings) = nth.checked_sub(1) else {
         return Duration::ZERO;
     };
-    (FIRST_PAUSE * (1 << doublings.min(8))).min(MAX_PAUSE).mul_f32(0.5 + fastrand::f32() / 2.0)
+    (FIRST_PAUSE * (1 << doublings.min(8)))
+        .min(MAX_PAUSE)
+        .mul_f32(0.5 + fastrand::f32() / 2.0)
 }

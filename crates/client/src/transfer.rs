@@ -45,19 +45,23 @@ impl TransferKind {
     pub fn hold_id(self) -> Option<Uuid> {
         match self {
             Self::Immediate | Self::Hold { .. } => None,
-            Self::Post { hold_id } | Self::Void { hold_id } | Self::Expire { hold_id } => Some(hold_id),
+            Self::Post { hold_id } | Self::Void { hold_id } | Self::Expire { hold_id } => {
+                Some(hold_id)
+            }
         }
     }
 }
 
 /// A movement of money, or a step toward one.
 ///
-/// Each is made with a random ID. If a payment must survive a crash of *your* process, give it an ID that
-/// you have stored ([`Transfer::with_id`]): sent again with the same ID and contents, it runs once and gets its
-/// first outcome. That goes for a post or a void too, which has an ID of its own.
+/// Each is made with a random ID. If a payment must survive a crash of *your* process, give it an
+/// ID that you have stored ([`Transfer::with_id`]): sent again with the same ID and contents, it
+/// runs once and gets its first outcome. That goes for a post or a void too, which has an ID of its
+/// own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Transfer {
-    /// Each bank has its own IDs. Its first entry to use one owns it for good, even if it is refused.
+    /// Each bank has its own IDs. Its first entry to use one owns it for good, even if it is
+    /// refused.
     pub id: Uuid,
     /// What it does.
     #[serde(flatten)]
@@ -78,23 +82,44 @@ impl Transfer {
     /// Moves `amount` at once.
     pub fn new(debit: AccountId, credit: AccountId, amount: u64) -> Self {
         let (id, kind) = (Uuid::new_v4(), TransferKind::Immediate);
-        Self { id, kind, debit, credit, amount, linked: false, reference: String::new() }
+        Self {
+            id,
+            kind,
+            debit,
+            credit,
+            amount,
+            linked: false,
+            reference: String::new(),
+        }
     }
 
     /// Reserves `amount` for `timeout`, which is rounded up to whole seconds.
     pub fn hold(debit: AccountId, credit: AccountId, amount: u64, timeout: Duration) -> Self {
-        let timeout_seconds = timeout.as_nanos().div_ceil(1_000_000_000).try_into().unwrap_or(u32::MAX);
-        Self { kind: TransferKind::Hold { timeout_seconds }, ..Self::new(debit, credit, amount) }
+        let timeout_seconds = timeout
+            .as_nanos()
+            .div_ceil(1_000_000_000)
+            .try_into()
+            .unwrap_or(u32::MAX);
+        Self {
+            kind: TransferKind::Hold { timeout_seconds },
+            ..Self::new(debit, credit, amount)
+        }
     }
 
     /// The transfer that settles `amount` of this hold, and releases the rest.
     pub fn post(&self, amount: u64) -> Self {
-        Self { kind: TransferKind::Post { hold_id: self.id }, ..Self::new(self.debit, self.credit, amount) }
+        Self {
+            kind: TransferKind::Post { hold_id: self.id },
+            ..Self::new(self.debit, self.credit, amount)
+        }
     }
 
     /// The transfer that releases this hold.
     pub fn void(&self) -> Self {
-        Self { kind: TransferKind::Void { hold_id: self.id }, ..self.post(self.amount) }
+        Self {
+            kind: TransferKind::Void { hold_id: self.id },
+            ..self.post(self.amount)
+        }
     }
 
     /// Gives it an ID of your own, such as the payment's UETR.
@@ -104,21 +129,39 @@ impl Transfer {
 
     /// Gives it a text for statements.
     pub fn with_reference(self, reference: impl Into<String>) -> Self {
-        Self { reference: reference.into(), ..self }
+        Self {
+            reference: reference.into(),
+            ..self
+        }
     }
 
     /// Chains it to the next transfer of the same call: all of a chain are accepted, or none.
     pub fn linked(self) -> Self {
-        Self { linked: true, ..self }
+        Self {
+            linked: true,
+            ..self
+        }
     }
 
     /// Checks the rules of form, as sending it would.
     pub fn check(&self) -> Result<()> {
         require(!self.id.is_nil(), "a transfer's ID cannot be nil")?;
-        require(self.debit.0 != 0 && self.credit.0 != 0, "an account's ID cannot be 0")?;
-        require(self.debit != self.credit, "the debit and credit accounts must differ")?;
-        require((1..=i64::MAX as u64).contains(&self.amount), "the amount must be from 1 to 2^63 - 1")?;
-        require(self.reference.len() <= MAX_REFERENCE_BYTES, "the reference must be at most 35 bytes")?;
+        require(
+            self.debit.0 != 0 && self.credit.0 != 0,
+            "an account's ID cannot be 0",
+        )?;
+        require(
+            self.debit != self.credit,
+            "the debit and credit accounts must differ",
+        )?;
+        require(
+            (1..=i64::MAX as u64).contains(&self.amount),
+            "the amount must be from 1 to 2^63 - 1",
+        )?;
+        require(
+            self.reference.len() <= MAX_REFERENCE_BYTES,
+            "the reference must be at most 35 bytes",
+        )?;
         match self.kind {
             TransferKind::Immediate => Ok(()),
             TransferKind::Hold { timeout_seconds } => require(
@@ -158,7 +201,9 @@ impl Transfer {
         let hold_id = id_from_wire(wire.hold_id)?;
         let kind = match wire.kind.as_known()? {
             api::TransferKind::Immediate => TransferKind::Immediate,
-            api::TransferKind::Hold => TransferKind::Hold { timeout_seconds: wire.timeout_seconds },
+            api::TransferKind::Hold => TransferKind::Hold {
+                timeout_seconds: wire.timeout_seconds,
+            },
             api::TransferKind::Post => TransferKind::Post { hold_id },
             api::TransferKind::Void => TransferKind::Void { hold_id },
             api::TransferKind::Expire => TransferKind::Expire { hold_id },
@@ -181,5 +226,9 @@ pub(crate) fn id_to_wire(id: Uuid) -> String {
 
 /// An absent ID is nil.
 pub(crate) fn id_from_wire(text: &str) -> Option<Uuid> {
-    if text.is_empty() { Some(Uuid::nil()) } else { api::id::parse(text).map(Uuid::from_u128) }
+    if text.is_empty() {
+        Some(Uuid::nil())
+    } else {
+        api::id::parse(text).map(Uuid::from_u128)
+    }
 }

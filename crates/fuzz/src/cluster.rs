@@ -1,8 +1,9 @@
-//! Running replicas, with a forger on the wire and in their records.
+//! Running replicas, with a forger on the wire and in their superblocks.
 //!
-//! The simulator's world would stop at the first broken promise, and a forger breaks them freely. So this
-//! is a plainer one, in lockstep and with no checkers. The input also restarts, wipes, damages and cuts off
-//! replicas, so that forgeries find them in every role and with every kind of request outstanding.
+//! The simulator's world would stop at the first broken promise, and a forger breaks them freely.
+//! So this is a plainer one, in lockstep and with no checkers. The input also restarts, wipes,
+//! damages and cuts off replicas, so that forgeries find them in every role and with every kind of
+//! request outstanding.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,9 +11,9 @@ use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_ledger::Caller;
-use mendlog_replica::{Call, Config, Effect, Job, Message, Now, Replica, Ticket};
-use mendlog_sim::{Dice, Medium, Packet, Setup, SimulatedDisk, millis};
-use mendlog_store::record::{self, Change};
+use mendlog_replica::{Call, CallToken, Config, Effect, Job, Message, Now, Replica};
+use mendlog_sim::{Medium, Packet, Rng, Setup, SimulatedDisk, millis};
+use mendlog_store::superblock::{self, Change};
 use mendlog_store::{BLOCK_SIZE, FileName, LedgerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -73,13 +74,28 @@ impl World {
         setup.tuning.grace = millis(50);
         setup.tuning.relay_blocks = 1;
         let machine = |me| {
-            let disk = Arc::new(SimulatedDisk::new(Medium::default(), Dice::new(0)));
-            mendlog_replica::format(&*disk, &setup.cluster(), me, me.0.into()).expect("the disk is blank");
-            Machine { disk, replica: None, jobs: Vec::new() }
+            let disk = Arc::new(SimulatedDisk::new(Medium::default(), Rng::new(0)));
+            mendlog_replica::format(&*disk, &setup.cluster(), me, me.0.into())
+                .expect("the disk is blank");
+            Machine {
+                disk,
+                replica: None,
+                jobs: Vec::new(),
+            }
         };
         let machines = setup.everyone().iter().map(machine).collect();
         let (now, packets, heard, ambushes, cut_off, counter, requests) = Default::default();
-        let mut world = Self { setup, machines, now, packets, heard, ambushes, cut_off, counter, requests };
+        let mut world = Self {
+            setup,
+            machines,
+            now,
+            packets,
+            heard,
+            ambushes,
+            cut_off,
+            counter,
+            requests,
+        };
         world.setup.everyone().iter().for_each(|me| world.start(me));
         world
     }
@@ -94,14 +110,24 @@ impl World {
                     self.pass(1, input);
                 }
             }
-            5 => self.call(me, Call::Read(Caller::Operator, input.of(&sample::queries()).clone())),
+            5 => self.call(
+                me,
+                Call::Read(Caller::Operator, input.of(&sample::queries()).clone()),
+            ),
             6 => self.call(me, input.of(&[Call::Scrub, Call::StateHash]).clone()),
             7..=10 => {
-                _ = self.ambushes.insert(*input.of(&MESSAGE_KINDS), (input.edits(), 1 + input.below(8)))
+                _ = self.ambushes.insert(
+                    *input.of(&MESSAGE_KINDS),
+                    (input.edits(), 1 + input.below(8)),
+                )
             }
             11..=13 => self.replay(me, input),
             14 => {
-                self.cut_off = if self.cut_off.is_empty() { self.cut_off.with(me) } else { ReplicaSet::NONE }
+                self.cut_off = if self.cut_off.is_empty() {
+                    self.cut_off.with(me)
+                } else {
+                    ReplicaSet::NONE
+                }
             }
             15 => self.start(me),
             16 => {
@@ -109,12 +135,15 @@ impl World {
                 self.start(me);
             }
             17 => self.damage(me, input),
-            _ => self.forge_record(me, input),
+            _ => self.forge_superblock(me, input),
         }
     }
 
     fn clock(&self) -> Now {
-        Now { instant: Instant(1) + self.now, wall: Timestamp(1 << 60) + self.now }
+        Now {
+            instant: Instant(1) + self.now,
+            wall: Timestamp(1 << 60) + self.now,
+        }
     }
 
     fn start(&mut self, me: ReplicaId) {
@@ -134,20 +163,27 @@ impl World {
         let now = self.clock();
         self.counter += 1;
         if let Some(replica) = &mut self.machines[me.index()].replica {
-            replica.call(now, Ticket(self.counter), call);
+            replica.call(now, CallToken(self.counter), call);
         }
     }
 
     /// Sends a forgery of an earlier message, perhaps to someone else or in another's name.
     fn replay(&mut self, other: ReplicaId, input: &mut Input) {
-        let Some(mut packet) = self.heard.get(input.of(&MESSAGE_KINDS)).cloned() else { return };
+        let Some(mut packet) = self.heard.get(input.of(&MESSAGE_KINDS)).cloned() else {
+            return;
+        };
         match input.below(3) {
             0 => packet.to = other,
             1 => packet.from = other,
             _ => {}
         }
-        for edits in if input.one_in(2) { input.barrage() } else { vec![input.edits()] } {
-            self.packets.extend(self.forge(packet.clone(), &edits, input));
+        for edits in if input.one_in(2) {
+            input.barrage()
+        } else {
+            vec![input.edits()]
+        } {
+            self.packets
+                .extend(self.forge(packet.clone(), &edits, input));
             self.pass(2, input);
         }
     }
@@ -157,42 +193,78 @@ impl World {
         packet.message.encode(cluster, &mut original);
         let mut garbled = original.clone();
         edits.apply(&mut garbled);
-        assert!(garbled == original || Message::decode(cluster, &garbled).is_err(), "a bad checksum passed");
+        assert!(
+            garbled == original || Message::decode(cluster, &garbled).is_err(),
+            "a bad checksum passed"
+        );
 
         let mut bytes = original[..original.len() - CHECKSUM_SIZE].to_vec();
-        // A message ends with its sender's boot ID, and would be dropped unread if that were another replica's.
-        let boot = self.machines[packet.from.index()].replica.as_ref()?.boot_id().to_le_bytes();
+        // A message ends with its sender's boot ID, and would be dropped unread if that were
+        // another replica's.
+        let boot = self.machines[packet.from.index()]
+            .replica
+            .as_ref()?
+            .boot_id()
+            .to_le_bytes();
         *bytes.last_chunk_mut()? = boot;
         edits.apply(&mut bytes);
-        let ledger = packet.message.founding().map_or(LedgerId::NONE, |founding| founding.ledger);
+        let ledger = packet
+            .message
+            .founding()
+            .map_or(LedgerId::NONE, |founding| founding.ledger);
         let is_block =
             |&start: &usize| original[start + LEDGER_OFFSET..].starts_with(&ledger.0.to_le_bytes());
-        for start in (0..bytes.len().min(original.len()).saturating_sub(BLOCK_SIZE - 1)).filter(is_block) {
+        for start in (0..bytes
+            .len()
+            .min(original.len())
+            .saturating_sub(BLOCK_SIZE - 1))
+            .filter(is_block)
+        {
             sample::rehash(&mut bytes[start..]);
         }
         bytes.extend(xxh3_64_with_seed(&bytes, cluster.0).to_le_bytes());
         let message = Message::decode(cluster, &bytes).ok()?;
-        let role = self.machines[packet.to.index()].replica.as_ref()?.status().role;
+        let role = self.machines[packet.to.index()]
+            .replica
+            .as_ref()?
+            .status()
+            .role;
         input.reach(message.kind());
         input.reach(format!("{role:?}"));
         Some(Packet { message, ..packet })
     }
 
-    /// Restarts a replica on a record that has been edited and given a good hash.
-    fn forge_record(&mut self, me: ReplicaId, input: &mut Input) {
+    /// Restarts a replica on a superblock that has been edited and given a good hash.
+    fn forge_superblock(&mut self, me: ReplicaId, input: &mut Input) {
         let disk = &*self.machines[me.index()].disk;
-        let Some(mut copy) = record::read(disk).newest else { return };
+        let Some(mut copy) = superblock::read(disk).newest else {
+            return;
+        };
         // Edits to the padding would change nothing, and those to the identity only stop the start.
-        copy.contents.truncate(copy.contents.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 8));
-        let identity = if input.one_in(8) { 0 } else { copy.contents.len().min(31) };
+        copy.contents.truncate(
+            copy.contents
+                .iter()
+                .rposition(|&byte| byte != 0)
+                .map_or(0, |last| last + 8),
+        );
+        let identity = if input.one_in(8) {
+            0
+        } else {
+            copy.contents.len().min(31)
+        };
         let mut state = copy.contents.split_off(identity);
         input.edits().apply(&mut state);
         copy.contents.extend(state);
-        copy.contents.truncate(record::CONTENTS_SIZE);
-        let sequence = if input.one_in(16) { input.edge() } else { copy.sequence + 1 };
-        record::write(disk, sequence, &copy.contents, Change::Other).expect("the disk has room");
+        copy.contents.truncate(superblock::CONTENTS_SIZE);
+        let sequence = if input.one_in(16) {
+            input.edge()
+        } else {
+            copy.sequence + 1
+        };
+        superblock::write(disk, sequence, &copy.contents, Change::Other)
+            .expect("the disk has room");
         if input.one_in(8) {
-            disk.drive().medium.lose_file(FileName::Record);
+            disk.drive().medium.lose_file(FileName::Superblock);
         }
         self.start(me);
         input.reach("record");
@@ -202,13 +274,25 @@ impl World {
     fn damage(&mut self, me: ReplicaId, input: &mut Input) {
         let spots: Vec<_> = {
             let medium = &self.machines[me.index()].disk.drive().medium;
-            let spots = |file| medium.written(file).into_iter().map(move |index| (file, index));
+            let spots = |file| {
+                medium
+                    .written(file)
+                    .into_iter()
+                    .map(move |index| (file, index))
+            };
             medium.list().into_iter().flat_map(spots).collect()
         };
         if spots.is_empty() {
             return;
         }
-        let (spot, victims) = (*input.of(&spots), if input.one_in(2) { 1 } else { self.machines.len() });
+        let (spot, victims) = (
+            *input.of(&spots),
+            if input.one_in(2) {
+                1
+            } else {
+                self.machines.len()
+            },
+        );
         for victim in self.machines.iter().cycle().skip(me.index()).take(victims) {
             victim.disk.drive().medium.edit(spot, |block| {
                 let mut bytes = block.to_vec();
@@ -231,7 +315,10 @@ impl World {
             }
             self.setup.everyone().iter().for_each(|me| self.turn(me));
         }
-        self.machines.iter().filter_map(|machine| machine.replica.as_ref()).for_each(|it| _ = it.status());
+        self.machines
+            .iter()
+            .filter_map(|machine| machine.replica.as_ref())
+            .for_each(|it| _ = it.status());
     }
 
     fn deliver(&mut self, mut packet: Packet, input: &mut Input) {
@@ -242,15 +329,27 @@ impl World {
             self.ambushes.insert(kind, (edits, left - 1));
         }
         let linked = !self.cut_off.contains(packet.from) && !self.cut_off.contains(packet.to);
-        if let Some(replica) = self.machines[packet.to.index()].replica.as_mut().filter(|_| linked) {
+        if let Some(replica) = self.machines[packet.to.index()]
+            .replica
+            .as_mut()
+            .filter(|_| linked)
+        {
             replica.receive(now, packet.from, packet.message);
         }
     }
 
     fn turn(&mut self, from: ReplicaId) {
         let (now, mut effects) = (self.clock(), Vec::new());
-        let Machine { replica: Some(replica), jobs, disk } = &mut self.machines[from.index()] else { return };
-        jobs.drain(..).for_each(|job| replica.finish(now, job.run()));
+        let Machine {
+            replica: Some(replica),
+            jobs,
+            disk,
+        } = &mut self.machines[from.index()]
+        else {
+            return;
+        };
+        jobs.drain(..)
+            .for_each(|job| replica.finish(now, job.run()));
         replica.poll(now, &mut effects);
         for effect in effects {
             match effect {
@@ -261,9 +360,13 @@ impl World {
                 }
                 Effect::Send(to, message) => self.packets.push(Packet { from, to, message }),
                 Effect::Broadcast(all, message) => {
-                    self.packets.extend(all.iter().map(|to| Packet { from, to, message: message.clone() }));
+                    self.packets.extend(all.iter().map(|to| Packet {
+                        from,
+                        to,
+                        message: message.clone(),
+                    }));
                 }
-                Effect::Reply(..) | Effect::Note(_) => {}
+                Effect::Reply(..) | Effect::Event(_) => {}
             }
         }
     }

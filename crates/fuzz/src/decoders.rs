@@ -4,17 +4,21 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use mendlog_base::{Head, Position, Timestamp, View};
 use mendlog_ledger::{Operation, Request};
-use mendlog_store::{BLOCK_SIZE, Batch, Block, FileName, Lineage, LogBlock, find_entry};
+use mendlog_store::{BLOCK_SIZE, Batch, Block, ChainSplicer, FileName, LogBlock, find_entry};
 
 use crate::Input;
 use crate::sample::{self, LEDGER};
 
 pub fn requests(input: &mut Input) {
-    let mut bytes = borsh::to_vec(&sample::request(input.below(3) as u64)).expect("a Vec takes any write");
+    let mut bytes =
+        borsh::to_vec(&sample::request(input.below(3) as u64)).expect("a Vec takes any write");
     input.edits().apply(&mut bytes);
     if let Ok(request) = Request::try_from_slice(&bytes) {
         let operations: Vec<Operation> = request.operations().collect();
-        assert_eq!(Request::new(request.id(), &operations).as_ref(), Ok(&request));
+        assert_eq!(
+            Request::new(request.id(), &operations).as_ref(),
+            Ok(&request)
+        );
         input.reach("request");
     }
     let raw = input.rest();
@@ -23,8 +27,9 @@ pub fn requests(input: &mut Input) {
         operation.encode(&mut again);
         assert_eq!(again, raw, "an operation has one encoding");
     }
-    if let Some((text, name)) =
-        str::from_utf8(raw).ok().and_then(|it| Some((it, it.parse::<FileName>().ok()?)))
+    if let Some((text, name)) = str::from_utf8(raw)
+        .ok()
+        .and_then(|it| Some((it, it.parse::<FileName>().ok()?)))
     {
         assert_eq!(name.to_string(), text);
     }
@@ -33,28 +38,42 @@ pub fn requests(input: &mut Input) {
 /// Spoils three copies of a batch of several blocks, and reads and splices them.
 pub fn blocks(input: &mut Input) {
     let requests: Vec<Request> = (0..30).map(sample::request).collect();
-    let batch = mendlog_books::seal(LEDGER, Head::GENESIS, View(1), Timestamp(1), &requests, &[]);
+    let batch = mendlog_state::seal(LEDGER, Head::GENESIS, View(1), Timestamp(1), &requests, &[]);
     let originals: Vec<&Block> = batch.blocks().iter().map(LogBlock::block).collect();
-    let mut lineage = Lineage::of(LEDGER, originals[originals.len() - 1].name());
+    let mut chain_splicer = ChainSplicer::of(LEDGER, originals[originals.len() - 1].name());
     for _ in 0..3 {
         let copies: Vec<Bytes> = originals.iter().map(|block| spoil(input, block)).collect();
         for (copy, index) in copies.iter().zip(0..) {
             let span = find_entry(LEDGER, index, copy, Position(input.below(200) as u64));
             assert!(span.is_none_or(|span| span.end <= copy.len()));
-            lineage.add(index, copy.clone());
+            chain_splicer.add(index, copy.clone());
         }
-        for batch in Batch::split(copies.into_iter().map_while(|copy| Block::verify(copy).ok())) {
+        for batch in Batch::split(
+            copies
+                .into_iter()
+                .map_while(|copy| Block::verify(copy).ok()),
+        ) {
             let entries = batch.blocks().iter().flat_map(LogBlock::entries).count() as u64;
             assert_eq!(batch.stamp().first + (entries - 1), batch.head().position);
             input.reach("batch");
         }
     }
-    let spliced = lineage.splice();
+    let spliced = chain_splicer.splice();
     assert!(
-        spliced.iter().zip(originals.iter().rev()).all(|(block, original)| block.bytes() == original.bytes())
+        spliced
+            .iter()
+            .zip(originals.iter().rev())
+            .all(|(block, original)| block.bytes() == original.bytes())
     );
-    input.reach(if spliced.is_empty() { "lost" } else { "spliced" });
-    _ = (lineage.intact_through(), lineage.needs_more_than(1));
+    input.reach(if spliced.is_empty() {
+        "lost"
+    } else {
+        "spliced"
+    });
+    _ = (
+        chain_splicer.intact_through(),
+        chain_splicer.needs_more_than(1),
+    );
 }
 
 fn spoil(input: &mut Input, block: &Block) -> Bytes {
@@ -67,7 +86,10 @@ fn spoil(input: &mut Input, block: &Block) -> Bytes {
         bytes.resize(BLOCK_SIZE, 0);
         sample::rehash(&mut bytes);
     } else if bytes != block.bytes()[..] {
-        assert!(Block::verify(bytes.clone().into()).is_err(), "a changed block kept its hash");
+        assert!(
+            Block::verify(bytes.clone().into()).is_err(),
+            "a changed block kept its hash"
+        );
     }
     bytes.into()
 }

@@ -9,7 +9,10 @@ pub struct Input<'a> {
 
 impl<'a> Input<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, reached: BTreeSet::new() }
+        Self {
+            bytes,
+            reached: BTreeSet::new(),
+        }
     }
 
     /// Notes that something came about, so that a test can tell that its inputs get that far.
@@ -44,20 +47,37 @@ impl<'a> Input<'a> {
 
     /// A number at or next to a power of two, where limits are.
     pub fn edge(&mut self) -> u64 {
-        let exponent = if self.one_in(2) { *self.of(&[32, 40, 64, 64]) } else { self.below(64) as u32 };
+        let exponent = if self.one_in(2) {
+            *self.of(&[32, 40, 64, 64])
+        } else {
+            self.below(64) as u32
+        };
         let power = 1u64.checked_shl(exponent).unwrap_or(0);
         power.wrapping_add_signed(self.below(4) as i64 - 2)
     }
 
     pub fn edits(&mut self) -> Edits {
-        Edits((0..=self.below(3)).map(|_| (self.place(), self.change())).collect())
+        Edits(
+            (0..=self.below(3))
+                .map(|_| (self.place(), self.change()))
+                .collect(),
+        )
     }
 
     /// One number at each of a row of offsets, so that some are sure to land squarely on a field.
     pub fn barrage(&mut self) -> Vec<Edits> {
-        let (first, change) = (self.below(256), Change::Word(self.edge(), *self.of(&[8, 8, 4])));
-        let place = if self.one_in(2) { Place::FromEnd } else { Place::FromStart };
-        (first..first + 8).map(|offset| Edits(vec![(place(offset), change)])).collect()
+        let (first, change) = (
+            self.below(256),
+            Change::Word(self.edge(), *self.of(&[8, 8, 4])),
+        );
+        let place = if self.one_in(2) {
+            Place::FromEnd
+        } else {
+            Place::FromStart
+        };
+        (first..first + 8)
+            .map(|offset| Edits(vec![(place(offset), change)]))
+            .collect()
     }
 
     /// Lengths and counts are mostly near one end or the other.
@@ -124,15 +144,21 @@ impl Edits {
             }
             let at = place.within(bytes.len());
             let overwrite = |bytes: &mut [u8], new: &[u8]| {
-                bytes[at..].iter_mut().zip(new).for_each(|(old, new)| *old = *new);
+                bytes[at..]
+                    .iter_mut()
+                    .zip(new)
+                    .for_each(|(old, new)| *old = *new);
             };
             match change {
                 Change::Set(byte) => bytes[at] = byte,
                 Change::Add(step) => bytes[at] = bytes[at].wrapping_add_signed(step),
                 Change::Word(number, size) => overwrite(bytes, &number.to_le_bytes()[..size]),
                 Change::Copy(from, size) => {
-                    let copy: Vec<u8> =
-                        bytes[from.within(bytes.len())..].iter().copied().take(size).collect();
+                    let copy: Vec<u8> = bytes[from.within(bytes.len())..]
+                        .iter()
+                        .copied()
+                        .take(size)
+                        .collect();
                     overwrite(bytes, &copy);
                 }
                 Change::Varint(number) => {

@@ -1,31 +1,48 @@
-//! Real things to spoil: a little traffic of every kind, and the questions that can be asked about it.
+//! Real things to spoil: a little traffic of every kind, and the questions that can be asked about
+//! it.
 
 use mendlog_base::{Hash, Position};
-use mendlog_books::Query;
 use mendlog_ledger::{
-    AccountId, BankId, Caller, ClientId, Operation, Reference, Request, RequestId, Transfer, TransferId,
-    TransferKind,
+    AccountId, BankId, Caller, ClientId, Operation, Reference, Request, RequestId, Transfer,
+    TransferId, TransferKind,
 };
 use mendlog_sim::{account, transfer};
+use mendlog_state::Query;
 use mendlog_store::{BLOCK_SIZE, LedgerId};
 
 pub const LEDGER: LedgerId = LedgerId(7);
 
-/// The first opens accounts. Each of the others pays, makes holds, and closes two of the last one's holds.
+/// The first opens accounts. Each of the others pays, makes holds, and closes two of the last one's
+/// holds.
 pub fn request(nth: u64) -> Request {
-    let caller = if nth.is_multiple_of(2) { Caller::Operator } else { Caller::Bank(BankId(1)) };
-    let id = RequestId { caller, client: ClientId(u128::from(nth % 5 + 1)), number: nth + 1 };
+    let caller = if nth.is_multiple_of(2) {
+        Caller::Operator
+    } else {
+        Caller::Bank(BankId(1))
+    };
+    let id = RequestId {
+        caller,
+        client: ClientId(u128::from(nth % 5 + 1)),
+        number: nth + 1,
+    };
     let hold = |item| transfer_id(nth.saturating_sub(1), item);
     let kinds = [
         TransferKind::Immediate,
-        TransferKind::Hold { timeout_seconds: 60 },
-        TransferKind::Hold { timeout_seconds: 60 },
+        TransferKind::Hold {
+            timeout_seconds: 60,
+        },
+        TransferKind::Hold {
+            timeout_seconds: 60,
+        },
         TransferKind::Hold { timeout_seconds: 1 },
         TransferKind::Post { hold: hold(1) },
         TransferKind::Void { hold: hold(2) },
     ];
     let pay = |(kind, item)| {
-        let (id, reference) = (transfer_id(nth, item), Reference::new("rent").expect("it is short"));
+        let (id, reference) = (
+            transfer_id(nth, item),
+            Reference::new("rent").expect("it is short"),
+        );
         Operation::Transfer(Transfer {
             id,
             kind,
@@ -48,12 +65,33 @@ fn transfer_id(request: u64, item: u64) -> TransferId {
 pub fn queries() -> [Query; 7] {
     [
         Query::Accounts((1..=5).map(AccountId).collect()),
-        Query::Transfers((0..20).map(|request| transfer_id(request, request % 6)).collect()),
-        Query::Statement { account: AccountId(1), before: None, limit: 100 },
-        Query::Statement { account: AccountId(2), before: Some(Position(20)), limit: 100 },
-        Query::Log { after: Position(0), limit: 1000 },
-        Query::Log { after: Position(20), limit: 1000 },
-        Query::Log { after: Position(50), limit: 1000 },
+        Query::Transfers(
+            (0..20)
+                .map(|request| transfer_id(request, request % 6))
+                .collect(),
+        ),
+        Query::Statement {
+            account: AccountId(1),
+            before: None,
+            limit: 100,
+        },
+        Query::Statement {
+            account: AccountId(2),
+            before: Some(Position(20)),
+            limit: 100,
+        },
+        Query::Log {
+            after: Position(0),
+            limit: 1000,
+        },
+        Query::Log {
+            after: Position(20),
+            limit: 1000,
+        },
+        Query::Log {
+            after: Position(50),
+            limit: 1000,
+        },
     ]
 }
 

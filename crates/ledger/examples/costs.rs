@@ -2,7 +2,10 @@
 //!
 //!     cargo run --release -p mendlog-ledger --example costs -- [ACCOUNTS [WARMING_THREADS]]
 
-#![allow(clippy::disallowed_methods, reason = "a benchmark needs a clock and threads")]
+#![allow(
+    clippy::disallowed_methods,
+    reason = "a benchmark needs a clock and threads"
+)]
 
 use std::time::{Duration, Instant};
 
@@ -12,16 +15,24 @@ use mendlog_ledger::*;
 
 const BATCH: usize = 1000;
 const SLICE: usize = 32 << 10;
-const ROSTER: u32 = 1 << 18;
+const ACCOUNT_TABLE: u32 = 1 << 18;
 
 fn main() {
-    let mut arguments = std::env::args().skip(1).map(|number| number.parse::<u64>().expect("a number"));
+    let mut arguments = std::env::args()
+        .skip(1)
+        .map(|number| number.parse::<u64>().expect("a number"));
     let accounts = arguments.next().unwrap_or(40_000_000);
     for _ in 0..arguments.next().unwrap_or(2) {
         std::thread::spawn(mendlog_base::memory::warm_forever);
     }
     let ledger = Ledger::new(1);
-    let mut bench = Bench { ledger, accounts, rng: Rng::with_seed(1), next: Position(1), out: Vec::new() };
+    let mut bench = Bench {
+        ledger,
+        accounts,
+        rng: Rng::with_seed(1),
+        next: Position(1),
+        out: Vec::new(),
+    };
     bench.open_accounts();
     bench.scan_and_restore("none used");
     (0..1000).for_each(|_| {
@@ -56,19 +67,28 @@ impl Bench {
                 currency: Currency(*b"GBP"),
                 overdraft_limit: 1 << 40,
             };
-            let batch =
-                Vec::from_iter((first..self.accounts).take(BATCH).map(account).map(Operation::Account));
+            let batch = Vec::from_iter(
+                (first..self.accounts)
+                    .take(BATCH)
+                    .map(account)
+                    .map(Operation::Account),
+            );
             timer.time(batch.len(), || self.apply(&batch));
         }
         timer.report("open accounts");
-        println!("  {:.1} bytes an account", (resident() - before) / self.accounts as f64);
+        println!(
+            "  {:.1} bytes an account",
+            (resident() - before) / self.accounts as f64
+        );
     }
 
     fn transfers(&mut self) {
         for (spread, zipf) in [("uniform", false), ("Zipf", true)] {
-            for (manner, request, prefetch) in
-                [("batches", BATCH, false), ("singles", 1, false), ("singles, prefetched", 1, true)]
-            {
+            for (manner, request, prefetch) in [
+                ("batches", BATCH, false),
+                ("singles", 1, false),
+                ("singles, prefetched", 1, true),
+            ] {
                 let mut timer = Timer::default();
                 for _ in 0..5000 {
                     let batch = self.batch(TransferKind::Immediate, zipf);
@@ -76,7 +96,9 @@ impl Bench {
                         if prefetch {
                             self.ledger.prefetch(&batch);
                         }
-                        batch.chunks(request).for_each(|request| self.apply(request));
+                        batch
+                            .chunks(request)
+                            .for_each(|request| self.apply(request));
                     });
                 }
                 timer.report(&format!("{spread} transfers in {manner}"));
@@ -103,11 +125,14 @@ impl Bench {
         begin.report("begin a scan");
         slices.report("slices of 32 KiB under load");
         transfers.report("uniform transfers during a scan");
-        println!("  {:.1} bytes more an account at the peak", (peak - before) / self.accounts as f64);
+        println!(
+            "  {:.1} bytes more an account at the peak",
+            (peak - before) / self.accounts as f64
+        );
     }
 
     fn rostered(&self) -> u32 {
-        self.accounts as u32 / ROSTER * ROSTER
+        self.accounts as u32 / ACCOUNT_TABLE * ACCOUNT_TABLE
     }
 
     /// Four more uniform transfers for each account, which leave one in thousands unnamed.
@@ -123,7 +148,7 @@ impl Bench {
         let (scan, mut restore) = (self.ledger.begin_scan(self.rostered()), Restore::new(2));
         let (mut listing, mut places, mut listed) = (Timer::default(), 0..self.rostered(), 0);
         while !places.is_empty() {
-            let page = listing.time(1, || self.ledger.roster_page(&mut places, SLICE));
+            let page = listing.time(1, || self.ledger.account_table_page(&mut places, SLICE));
             restoring.time(1, || restore.enroll(&page)).unwrap();
             listed += page.len();
         }
@@ -142,14 +167,23 @@ impl Bench {
         println!("  {which}: {size} bytes of snapshot, and {listed} of rosters");
     }
 
-    /// As in card traffic: each hold is posted soon after it is opened, so the banks' queues stay short.
+    /// As in card traffic: each hold is posted soon after it is opened, so the banks' queues stay
+    /// short.
     fn short_holds(&mut self) {
         let [mut opening, mut posting] = <[Timer; 2]>::default();
         for _ in 0..2000 {
-            let holds = self.batch(TransferKind::Hold { timeout_seconds: 60 }, false);
+            let holds = self.batch(
+                TransferKind::Hold {
+                    timeout_seconds: 60,
+                },
+                false,
+            );
             opening.time(BATCH, || self.apply(&holds));
             let post = |hold: &Transfer| {
-                let (id, kind) = (TransferId(self.rng.u128(1..)), TransferKind::Post { hold: hold.id });
+                let (id, kind) = (
+                    TransferId(self.rng.u128(1..)),
+                    TransferKind::Post { hold: hold.id },
+                );
                 Operation::Transfer(Transfer { id, kind, ..*hold })
             };
             let posts = Vec::from_iter(holds.iter().filter_map(Operation::as_transfer).map(post));
@@ -164,18 +198,37 @@ impl Bench {
         let (count, mut posts) = (self.accounts as usize / 8 / BATCH * BATCH, Vec::new());
         let before = resident();
         for _ in 0..count / BATCH {
-            let batch = self.batch(TransferKind::Hold { timeout_seconds: 60 }, false);
+            let batch = self.batch(
+                TransferKind::Hold {
+                    timeout_seconds: 60,
+                },
+                false,
+            );
             opening.time(BATCH, || self.apply(&batch));
         }
         opening.report("open holds");
         println!("  {:.1} bytes a hold", (resident() - before) / count as f64);
 
-        for expiry in self.ledger.due(Timestamp(u64::MAX), usize::MAX).into_iter().step_by(2) {
-            let (id, hold) = (TransferId(self.rng.u128(1..)), expiry.kind.closes().unwrap());
-            posts.push(Operation::Transfer(Transfer { id, kind: TransferKind::Post { hold }, ..expiry }));
+        for expiry in self
+            .ledger
+            .due(Timestamp(u64::MAX), usize::MAX)
+            .into_iter()
+            .step_by(2)
+        {
+            let (id, hold) = (
+                TransferId(self.rng.u128(1..)),
+                expiry.kind.closes().unwrap(),
+            );
+            posts.push(Operation::Transfer(Transfer {
+                id,
+                kind: TransferKind::Post { hold },
+                ..expiry
+            }));
         }
         self.rng.shuffle(&mut posts);
-        posts.chunks(BATCH).for_each(|batch| posting.time(batch.len(), || self.apply(batch)));
+        posts
+            .chunks(BATCH)
+            .for_each(|batch| posting.time(batch.len(), || self.apply(batch)));
         posting.report("post half, in any order");
 
         // A position stands for a microsecond, so this passes every deadline.
@@ -196,9 +249,12 @@ impl Bench {
                 false => self.rng.u64(..self.accounts),
             };
             let debit = pick();
-            let credit = std::iter::repeat_with(pick).find(|&credit| credit != debit).unwrap();
+            let credit = std::iter::repeat_with(pick)
+                .find(|&credit| credit != debit)
+                .unwrap();
             // The busy accounts are scattered over the table, and are not simply the oldest.
-            let [debit, credit] = [debit, credit].map(|rank| account_id(rank * 1_000_003 % self.accounts));
+            let [debit, credit] =
+                [debit, credit].map(|rank| account_id(rank * 1_000_003 % self.accounts));
             let (id, amount) = (TransferId(self.rng.u128(1..)), self.rng.u64(1..100_000));
             Operation::Transfer(Transfer {
                 id,
@@ -214,10 +270,24 @@ impl Bench {
     }
 
     fn apply(&mut self, operations: &[Operation]) {
-        let (time, taken) = (Timestamp(self.next.0 * 1000), &[false; BATCH][..operations.len()]);
+        let (time, taken) = (
+            Timestamp(self.next.0 * 1000),
+            &[false; BATCH][..operations.len()],
+        );
         self.out.clear();
-        self.ledger.apply(Caller::Operator, time, self.next, operations, taken, &mut self.out);
-        assert!(self.out.iter().all(|posting| posting.outcome == Outcome::Accepted));
+        self.ledger.apply(
+            Caller::Operator,
+            time,
+            self.next,
+            operations,
+            taken,
+            &mut self.out,
+        );
+        assert!(
+            self.out
+                .iter()
+                .all(|posting| posting.outcome == Outcome::Accepted)
+        );
         self.next = self.next + operations.len() as u64;
     }
 }
@@ -229,8 +299,15 @@ fn clients() {
             timer.time(BATCH, || {
                 for request in first..first + BATCH as u64 {
                     let client = ClientId(account_id(request % count).0.into());
-                    let id = RequestId { caller: Caller::Operator, client, number: request / count + 1 };
-                    assert_eq!((clients.check(id), clients.insert(id)), (Seen::New, Noted::Kept));
+                    let id = RequestId {
+                        caller: Caller::Operator,
+                        client,
+                        number: request / count + 1,
+                    };
+                    assert_eq!(
+                        (clients.check(id), clients.insert(id)),
+                        (Seen::New, TrackedBy::Kept)
+                    );
                 }
             });
         }
@@ -250,8 +327,10 @@ fn account_id(number: u64) -> AccountId {
 /// The process's memory in bytes, on Linux.
 fn resident() -> f64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let kibibytes =
-        status.split("VmRSS:").nth(1).and_then(|rest| rest.split_whitespace().next()?.parse().ok());
+    let kibibytes = status
+        .split("VmRSS:")
+        .nth(1)
+        .and_then(|rest| rest.split_whitespace().next()?.parse().ok());
     kibibytes.unwrap_or(f64::NAN) * 1024.0
 }
 
@@ -277,8 +356,8 @@ impl Timer {
         self.calls.sort();
         let total: Duration = self.calls.iter().sum();
         let each = total.as_nanos() / self.items.max(1) as u128;
-        let [median, rare, worst] =
-            [500, 999, 1000].map(|rank| self.calls[(self.calls.len() - 1) * rank / 1000].as_micros());
+        let [median, rare, worst] = [500, 999, 1000]
+            .map(|rank| self.calls[(self.calls.len() - 1) * rank / 1000].as_micros());
         println!(
             "{what:42}{each:>7} ns each, {total:>8.2?} in all; calls: median {median} µs, p99.9 {rare}, worst {worst}"
         );

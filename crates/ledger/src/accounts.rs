@@ -2,14 +2,16 @@
 
 use mendlog_base::Position;
 
-use crate::table::{Burst, Hasher, Index, Pages, Slab, Slot};
-use crate::{Account, AccountId, AccountState, BankId, Link, PackedLink, Side, Standing, Trail};
+use crate::hash_table::{Burst, Hasher, Index, Pages, Slab, Slot};
+use crate::{
+    Account, AccountHead, AccountId, AccountState, BankId, Link, PackedLink, Side, StatementLink,
+};
 
 #[derive(Clone, Copy)]
 #[repr(align(64))]
 pub(crate) struct Record {
     pub account: Account,
-    pub figures: Figures,
+    pub balances: Balances,
 }
 
 const _: () = assert!(size_of::<Record>() == 64);
@@ -17,14 +19,23 @@ const _: () = assert!(size_of::<Record>() == 64);
 impl Record {
     /// How much more may be debited or held. Never negative, and at most 2^64 - 2.
     pub fn available(&self) -> i128 {
-        let Figures { balance, held, .. } = self.figures;
+        let Balances { balance, held, .. } = self.balances;
         i128::from(balance) - i128::from(held) + i128::from(self.account.overdraft_limit)
     }
 
-    pub fn standing(&self) -> Standing {
-        let Figures { balance, held, count, newest } = self.figures;
-        Standing {
-            state: AccountState { account: self.account, balance, held },
+    pub fn account_head(&self) -> AccountHead {
+        let Balances {
+            balance,
+            held,
+            count,
+            newest,
+        } = self.balances;
+        AccountHead {
+            state: AccountState {
+                account: self.account,
+                balance,
+                held,
+            },
             newest: newest.unpack(),
             count,
         }
@@ -33,20 +44,24 @@ impl Record {
 
 /// The part of an account that transfers change.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Figures {
+pub(crate) struct Balances {
     pub balance: i64,
     pub held: u64,
     pub count: u64,
     pub newest: PackedLink,
 }
 
-impl Figures {
+impl Balances {
     /// Adds a transfer to the account's statement.
-    pub fn extend(&mut self, position: Position, side: Side, bank: BankId) -> Trail {
+    pub fn extend(&mut self, position: Position, side: Side, bank: BankId) -> StatementLink {
         let previous = self.newest.unpack();
         self.newest = PackedLink::of(Some(Link { position, side }));
         self.count += 1;
-        Trail { previous, ordinal: self.count, bank }
+        StatementLink {
+            previous,
+            ordinal: self.count,
+            bank,
+        }
     }
 }
 
@@ -58,7 +73,11 @@ pub(crate) struct Accounts {
 
 impl Accounts {
     pub fn new(seed: u64) -> Self {
-        Self { records: Slab::new(Pages::Huge), index: Index::new(Pages::Huge), hasher: Hasher::new(seed) }
+        Self {
+            records: Slab::new(Pages::Huge),
+            index: Index::new(Pages::Huge),
+            hasher: Hasher::new(seed),
+        }
     }
 
     /// The memory of the records and their index.
@@ -68,7 +87,9 @@ impl Accounts {
 
     #[inline(always)]
     pub fn find(&self, id: AccountId) -> Option<Slot> {
-        self.index.find(self.hasher.tag([id.0]), |slot| self.records[slot].account.id == id)
+        self.index.find(self.hasher.tag([id.0]), |slot| {
+            self.records[slot].account.id == id
+        })
     }
 
     /// False, and nothing is added, if the ID is taken.
@@ -77,7 +98,8 @@ impl Accounts {
         let id = record.account.id;
         let new = self.find(id).is_none();
         if new {
-            self.index.insert(self.hasher.tag([id.0]), self.records.push(record));
+            self.index
+                .insert(self.hasher.tag([id.0]), self.records.push(record));
         }
         new
     }

@@ -1,8 +1,9 @@
 //! The bytes that an operation is logged as.
 //!
-//! Bytes per transfer set the cluster's ceiling, on disk and on the wire, so nothing is written that the kind
-//! does not need, and the reference simply runs to the end. Each operation has exactly one encoding: a retry is
-//! told from a different request under the same name by comparing bytes.
+//! Bytes per transfer set the cluster's ceiling, on disk and on the wire, so nothing is written
+//! that the kind does not need, and the reference simply runs to the end. Each operation has
+//! exactly one encoding: a retry is told from a different request under the same name by comparing
+//! bytes.
 
 use mendlog_base::varint;
 
@@ -52,8 +53,9 @@ impl Operation {
         operation.flaw().is_none().then_some(operation)
     }
 
-    /// Whether the bytes name a kind of operation, control or limit that this version does not have. A newer version
-    /// may give such an entry a meaning, so a replica that skipped it would silently diverge.
+    /// Whether the bytes name a kind of operation, control or limit that this version does not
+    /// have. A newer version may give such an entry a meaning, so a replica that skipped it would
+    /// silently diverge.
     pub fn is_of_unknown_kind(bytes: &[u8]) -> bool {
         match *bytes {
             [] | [ACCOUNT, ..] | [CONTROL] | [CONTROL, SET_LIMIT] => false,
@@ -78,15 +80,25 @@ impl SetLimit {
         out.push(self.limit as u8);
         for number in [self.bank.map(|bank| bank.0.into()), self.value] {
             out.push(number.is_some().into());
-            number.into_iter().for_each(|number| varint::put(out, number));
+            number
+                .into_iter()
+                .for_each(|number| varint::put(out, number));
         }
     }
 
     pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
         Some(Self {
             limit: Limit::from_number(*bytes.split_off_first()?)?,
-            bank: if take_flag(bytes)? { Some(BankId(take_u32(bytes)?)) } else { None },
-            value: if take_flag(bytes)? { Some(varint::take(bytes)?) } else { None },
+            bank: if take_flag(bytes)? {
+                Some(BankId(take_u32(bytes)?))
+            } else {
+                None
+            },
+            value: if take_flag(bytes)? {
+                Some(varint::take(bytes)?)
+            } else {
+                None
+            },
         })
     }
 }
@@ -139,16 +151,28 @@ impl Transfer {
     fn decode(flags: u8, mut bytes: &[u8]) -> Option<Self> {
         let (kind, bytes) = (flags & !LINKED, &mut bytes);
         Some(Self {
-            id: if kind == EXPIRE { TransferId::NIL } else { take_transfer_id(bytes)? },
+            id: if kind == EXPIRE {
+                TransferId::NIL
+            } else {
+                take_transfer_id(bytes)?
+            },
             debit: take_account_id(bytes)?,
             credit: take_account_id(bytes)?,
             amount: varint::take(bytes)?,
             kind: match kind {
                 IMMEDIATE => TransferKind::Immediate,
-                HOLD => TransferKind::Hold { timeout_seconds: take_u32(bytes)? },
-                POST => TransferKind::Post { hold: take_transfer_id(bytes)? },
-                VOID => TransferKind::Void { hold: take_transfer_id(bytes)? },
-                EXPIRE => TransferKind::Expire { hold: take_transfer_id(bytes)? },
+                HOLD => TransferKind::Hold {
+                    timeout_seconds: take_u32(bytes)?,
+                },
+                POST => TransferKind::Post {
+                    hold: take_transfer_id(bytes)?,
+                },
+                VOID => TransferKind::Void {
+                    hold: take_transfer_id(bytes)?,
+                },
+                EXPIRE => TransferKind::Expire {
+                    hold: take_transfer_id(bytes)?,
+                },
                 _ => return None,
             },
             linked: flags & LINKED != 0,
@@ -173,7 +197,9 @@ pub(crate) fn take_u32(bytes: &mut &[u8]) -> Option<u32> {
 }
 
 pub(crate) fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
-    take_array(bytes).filter(|&[flag]| flag <= 1).map(|[flag]| flag == 1)
+    take_array(bytes)
+        .filter(|&[flag]| flag <= 1)
+        .map(|[flag]| flag == 1)
 }
 
 pub(crate) fn take_transfer_id(bytes: &mut &[u8]) -> Option<TransferId> {

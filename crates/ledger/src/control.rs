@@ -1,8 +1,9 @@
 //! Controls: entries by which the operator changes how the ledger treats banks.
 //!
-//! A control is logged, numbered and retried like any other write, so it takes effect at one position on every
-//! replica. To add a kind, add a variant here, give it a new code in `codec.rs`, its rules of form in `form.rs` and its
-//! effect in `Ledger::run_control`. A replica that does not know the code stops instead of skipping the entry.
+//! A control is logged, numbered and retried like any other write, so it takes effect at one
+//! position on every replica. To add a kind, add a variant here, give it a new code in `codec.rs`,
+//! its rules of form in `form.rs` and its effect in `Ledger::run_control`. A replica that does not
+//! know the code stops instead of skipping the entry.
 
 use crate::{BankId, Limit};
 
@@ -20,6 +21,7 @@ pub struct SetLimit {
     pub bank: Option<BankId>,
     /// Which limit.
     pub limit: Limit,
-    /// `None` removes the setting: a bank returns to the default, and the default to its built-in value.
+    /// `None` removes the setting: a bank returns to the default, and the default to its built-in
+    /// value.
     pub value: Option<u64>,
 }

@@ -1,12 +1,13 @@
-//! The open holds, found by sender and ID to close them and kept in order of deadline to expire them.
+//! The open holds, found by sender and ID to close them and kept in order of deadline to expire
+//! them.
 //!
-//! Which slot a hold has depends on what was freed before it, which a restored ledger does not know. So nothing
-//! outside sees slots: expiries and snapshots both go by [`Turn`].
+//! Which slot a hold has depends on what was freed before it, which a restored ledger does not
+//! know. So nothing outside sees slots: expiries and snapshots both go by [`ExpiryKey`].
 
 use mendlog_base::Timestamp;
 
-use crate::expiry::{ExpiryQueues, Turn};
-use crate::table::{Burst, Hasher, Index, Pages, Slab, Slot, Tag};
+use crate::expiry::{ExpiryKey, ExpiryQueues};
+use crate::hash_table::{Burst, Hasher, Index, Pages, Slab, Slot, Tag};
 use crate::{Caller, TransferId};
 
 #[derive(Clone, Copy)]
@@ -17,7 +18,7 @@ pub(crate) struct Hold {
     pub debit: Slot,
     pub credit: Slot,
     pub amount: u64,
-    pub turn: Turn,
+    pub turn: ExpiryKey,
 }
 
 pub(crate) struct Holds {
@@ -68,7 +69,9 @@ impl Holds {
     }
 
     pub fn close(&mut self, hold: &Hold) {
-        let slot = self.find(hold.sender, hold.id).expect("only an open hold is closed");
+        let slot = self
+            .find(hold.sender, hold.id)
+            .expect("only an open hold is closed");
         self.index.remove(self.tag(hold.sender, hold.id), slot);
         self.queues.remove(self.records[slot].turn);
         self.records[slot].debit = self.vacant.replace(slot).unwrap_or(slot);
@@ -79,13 +82,16 @@ impl Holds {
     }
 
     /// The holds that come after `turn`, in order.
-    pub fn after(&self, turn: Turn) -> impl Iterator<Item = &Hold> {
+    pub fn after(&self, turn: ExpiryKey) -> impl Iterator<Item = &Hold> {
         self.queues.after(turn).map(|slot| &self.records[slot])
     }
 
     /// See [`ExpiryQueues::due`].
     pub fn due(&self, now: Timestamp, limit: usize) -> impl Iterator<Item = &Hold> {
-        self.queues.due(now, limit).into_iter().map(|slot| &self.records[slot])
+        self.queues
+            .due(now, limit)
+            .into_iter()
+            .map(|slot| &self.records[slot])
     }
 
     pub fn prefetch_index(&self, sender: Caller, id: TransferId, burst: &mut Burst) {
@@ -99,8 +105,8 @@ impl Holds {
         }
     }
 
-    /// False if no open hold is from this kind of sender. Nearly all of a ledger's holds are from one kind, banks or
-    /// the operator, so this saves every second look-up.
+    /// False if no open hold is from this kind of sender. Nearly all of a ledger's holds are from
+    /// one kind, banks or the operator, so this saves every second look-up.
     #[inline]
     pub fn may_have_any_from(&self, sender: Caller) -> bool {
         match sender {
@@ -114,10 +120,12 @@ impl Holds {
             return None;
         }
         let is_wanted = |hold: &Hold| hold.id == id && hold.sender == sender;
-        self.index.find(self.tag(sender, id), |slot| is_wanted(&self.records[slot]))
+        self.index
+            .find(self.tag(sender, id), |slot| is_wanted(&self.records[slot]))
     }
 
     fn tag(&self, sender: Caller, id: TransferId) -> Tag {
-        self.hasher.tag([id.0 as u64, (id.0 >> 64) as u64, sender.number()])
+        self.hasher
+            .tag([id.0 as u64, (id.0 >> 64) as u64, sender.number()])
     }
 }

@@ -5,16 +5,17 @@ use std::sync::Arc;
 use mendlog_base::{Position, Timestamp};
 
 use crate::accounts::Accounts;
+use crate::hash_table::Burst;
 use crate::holds::Holds;
-use crate::rules::Occasion;
+use crate::rules::EntryContext;
 use crate::snapshot::Scans;
-use crate::table::Burst;
 use crate::{
-    AccountId, BankId, Caller, Limits, Operation, Posting, Reference, Standing, Transfer, TransferId,
-    TransferKind,
+    AccountHead, AccountId, BankId, Caller, Limits, Operation, Posting, Reference, Transfer,
+    TransferId, TransferKind,
 };
 
-/// How many operations are prefetched at a time: enough to overlap their misses, and few enough to stay in cache.
+/// How many operations are prefetched at a time: enough to overlap their misses, and few enough to
+/// stay in cache.
 const WINDOW: usize = 32;
 
 /// The accounts, the open holds and the banks' limits.
@@ -45,11 +46,12 @@ impl Ledger {
         self.applied
     }
 
-    /// Runs one request or one group of expiries, logged from `first` on, and appends a posting for each operation.
+    /// Runs one request or one group of expiries, logged from `first` on, and appends a posting for
+    /// each operation.
     ///
-    /// The operations must be well-formed, as those of a [`Request`](crate::Request) and decoded ones are. `taken`
-    /// says for each whether an earlier entry from the same caller, in this request or another, owns its transfer
-    /// ID. It is ignored for accounts, controls and expiries.
+    /// The operations must be well-formed, as those of a [`Request`](crate::Request) and decoded
+    /// ones are. `taken` says for each whether an earlier entry from the same caller, in this
+    /// request or another, owns its transfer ID. It is ignored for accounts, controls and expiries.
     pub fn apply(
         &mut self,
         caller: Caller,
@@ -59,31 +61,48 @@ impl Ledger {
         taken: &[bool],
         out: &mut Vec<Posting>,
     ) {
-        assert!(first > self.applied, "position {first} was applied after position {}", self.applied);
+        assert!(
+            first > self.applied,
+            "position {first} was applied after position {}",
+            self.applied
+        );
         assert_eq!(operations.len(), taken.len());
-        // One operation has no other to overlap with, and its caller may have prefetched it among its neighbours.
+        // One operation has no other to overlap with, and its caller may have prefetched it among
+        // its neighbours.
         let mut prefetched = usize::from(operations.len() == 1);
         let mut done = 0;
         for chain in operations.chunk_by(are_linked) {
-            let (occasion, end) =
-                (Occasion { caller, time, position: first + done as u64 }, done + chain.len());
+            let (context, end) = (
+                EntryContext {
+                    caller,
+                    time,
+                    position: first + done as u64,
+                },
+                done + chain.len(),
+            );
             while prefetched < end {
                 self.prefetch(operations[prefetched..].iter().take(WINDOW));
                 prefetched += WINDOW;
             }
             match chain {
-                [Operation::Account(account)] => out.push(self.open_account(caller, *account).into()),
-                [Operation::Transfer(transfer)] => out.push(self.run_alone(occasion, transfer, taken[done])),
-                [Operation::Control(control)] => out.push(self.run_control(caller, *control).into()),
-                _ => self.run_chain(occasion, chain, &taken[done..end], out),
+                [Operation::Account(account)] => {
+                    out.push(self.open_account(caller, *account).into())
+                }
+                [Operation::Transfer(transfer)] => {
+                    out.push(self.run_alone(context, transfer, taken[done]))
+                }
+                [Operation::Control(control)] => {
+                    out.push(self.run_control(caller, *control).into())
+                }
+                _ => self.run_chain(context, chain, &taken[done..end], out),
             }
             done = end;
         }
         self.applied = Position(first.0 - 1) + done as u64;
     }
 
-    /// Brings what these operations will need into the cache. `apply` does so within a request; call this on the
-    /// operations of a few dozen small requests before applying them.
+    /// Brings what these operations will need into the cache. `apply` does so within a request;
+    /// call this on the operations of a few dozen small requests before applying them.
     pub fn prefetch<'a>(&self, operations: impl IntoIterator<Item = &'a Operation>) {
         let mut operations = operations.into_iter().peekable();
         while let Some(&filler) = operations.peek() {
@@ -95,9 +114,17 @@ impl Ledger {
                     count += 1;
                 }
             });
-            let transfers = window[..count].iter().filter_map(|operation| operation.as_transfer());
-            Burst::of(|burst| transfers.clone().for_each(|transfer| self.prefetch_records(transfer, burst)));
-            self.prefetch_holds(transfers.filter(|transfer| transfer.kind != TransferKind::Immediate));
+            let transfers = window[..count]
+                .iter()
+                .filter_map(|operation| operation.as_transfer());
+            Burst::of(|burst| {
+                transfers
+                    .clone()
+                    .for_each(|transfer| self.prefetch_records(transfer, burst))
+            });
+            self.prefetch_holds(
+                transfers.filter(|transfer| transfer.kind != TransferKind::Immediate),
+            );
         }
     }
 
@@ -119,7 +146,8 @@ impl Ledger {
         self.accounts.prefetch_record(transfer.credit, burst);
     }
 
-    /// A hold may be the operator's or the debit account's bank's, so this must wait for the accounts.
+    /// A hold may be the operator's or the debit account's bank's, so this must wait for the
+    /// accounts.
     #[inline]
     fn prefetch_holds<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) {
         let mut transfers = transfers.peekable();
@@ -129,7 +157,9 @@ impl Ledger {
         let mut names = [(Caller::Operator, TransferId::NIL); 2 * WINDOW];
         let mut count = 0;
         for transfer in transfers {
-            let Some(bank) = self.bank_of(transfer.debit) else { continue };
+            let Some(bank) = self.bank_of(transfer.debit) else {
+                continue;
+            };
             let id = transfer.kind.closes().unwrap_or(transfer.id);
             for sender in [Caller::Bank(bank), Caller::Operator] {
                 names[count] = (sender, id);
@@ -138,19 +168,27 @@ impl Ledger {
         }
         let names = &names[..count];
         Burst::of(|burst| {
-            names.iter().for_each(|&(sender, id)| self.holds.prefetch_index(sender, id, burst))
+            names
+                .iter()
+                .for_each(|&(sender, id)| self.holds.prefetch_index(sender, id, burst))
         });
         Burst::of(|burst| {
-            names.iter().for_each(|&(sender, id)| self.holds.prefetch_record(sender, id, burst))
+            names
+                .iter()
+                .for_each(|&(sender, id)| self.holds.prefetch_record(sender, id, burst))
         });
     }
 
-    pub fn account(&self, id: AccountId) -> Option<Standing> {
-        self.accounts.find(id).map(|slot| self.accounts.records[slot].standing())
+    pub fn account(&self, id: AccountId) -> Option<AccountHead> {
+        self.accounts
+            .find(id)
+            .map(|slot| self.accounts.records[slot].account_head())
     }
 
     pub fn bank_of(&self, id: AccountId) -> Option<BankId> {
-        self.accounts.find(id).map(|slot| self.accounts.records[slot].account.bank)
+        self.accounts
+            .find(id)
+            .map(|slot| self.accounts.records[slot].account.bank)
     }
 
     pub fn account_count(&self) -> usize {
@@ -162,7 +200,8 @@ impl Ledger {
         self.holds.len()
     }
 
-    /// How many open holds this bank has opened. Those that the operator opened on its accounts do not count.
+    /// How many open holds this bank has opened. Those that the operator opened on its accounts do
+    /// not count.
     pub fn holds_opened_by(&self, bank: BankId) -> usize {
         self.holds.queues().opened_by(bank)
     }
@@ -187,9 +226,11 @@ impl Ledger {
         &self.limits
     }
 
-    /// Expiries for up to `limit` holds whose time is up, longest overdue first. Log them at `now` or later.
+    /// Expiries for up to `limit` holds whose time is up, longest overdue first. Log them at `now`
+    /// or later.
     ///
-    /// If more are due, each bank gets an equal share of `limit`, so that one bank's backlog delays no other.
+    /// If more are due, each bank gets an equal share of `limit`, so that one bank's backlog delays
+    /// no other.
     pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Transfer> {
         let expiries = self.holds.due(now, limit).map(|hold| Transfer {
             id: TransferId::NIL,
@@ -210,5 +251,11 @@ impl Ledger {
 }
 
 fn are_linked(operation: &Operation, next: &Operation) -> bool {
-    matches!((operation, next), (Operation::Transfer(Transfer { linked: true, .. }), Operation::Transfer(_)))
+    matches!(
+        (operation, next),
+        (
+            Operation::Transfer(Transfer { linked: true, .. }),
+            Operation::Transfer(_)
+        )
+    )
 }

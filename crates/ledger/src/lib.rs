@@ -1,17 +1,19 @@
 //! Accounts, holds and transfers: the rules of money, and nothing else.
 //!
-//! A [`Request`] is a client's write, checked for form and encoded. A [`Ledger`] applies its operations and says
-//! what came of each, and [`Clients`] remembers which requests have run. Both live in memory, know nothing of
-//! disks or peers, and give the same answers and the same snapshot bytes on every replica.
+//! A [`Request`] is a client's write, checked for form and encoded. A [`Ledger`] applies its
+//! operations and says what came of each, and [`Clients`] remembers which requests have run. Both
+//! live in memory, know nothing of disks or peers, and give the same answers and the same snapshot
+//! bytes on every replica.
 //!
-//! The rules are in `rules.rs` and `form.rs`. The rest is there to keep forty million accounts without a pause.
+//! The rules are in `rules.rs` and `form.rs`. The rest is there to keep forty million accounts
+//! without a pause.
 
 mod accounts;
 mod clients;
 mod codec;
 mod control;
 mod expiry;
-mod form;
+mod hash_table;
 mod holds;
 mod ledger;
 mod limits;
@@ -20,17 +22,17 @@ mod posting;
 mod request;
 mod rules;
 mod snapshot;
-mod table;
+mod validation;
 
-pub use clients::{ClientLimits, Clients, ClientsRestore, ClientsScan, Noted, Seen};
+pub use clients::{ClientLimits, Clients, ClientsRestore, ClientsScan, Seen, TrackedBy};
 pub use control::{Control, SetLimit};
-pub use form::{MAX_AMOUNT, MAX_BANK_AMOUNT, MAX_TIMEOUT_SECONDS};
 pub use ledger::Ledger;
 pub use limits::{Limit, Limits};
 pub use operation::{
-    Account, AccountId, AccountState, BankId, Caller, Currency, Operation, Outcome, Reference, Transfer,
-    TransferId, TransferKind,
+    Account, AccountId, AccountState, BankId, Caller, Currency, Operation, Outcome, Reference,
+    Transfer, TransferId, TransferKind,
 };
-pub use posting::{Link, PackedLink, Posting, Side, Standing, Trail};
+pub use posting::{AccountHead, Link, PackedLink, Posting, Side, StatementLink};
 pub use request::{ClientId, Invalid, MAX_ITEMS, Request, RequestId};
 pub use snapshot::{BadSnapshot, Restore, ScanId};
+pub use validation::{MAX_AMOUNT, MAX_BANK_AMOUNT, MAX_TIMEOUT_SECONDS};

@@ -1,8 +1,9 @@
 //! How much of the cluster each bank may use.
 //!
-//! The operator changes limits with [`SetLimit`] entries, so they are part of the replicated state, of snapshots and
-//! of the state hash. The limits on holds are rules of the ledger (`rules.rs`). The two rates are only stored here:
-//! the primary enforces them before a request is logged. The operator has no limits.
+//! The operator changes limits with [`SetLimit`] entries, so they are part of the replicated state,
+//! of snapshots and of the state hash. The limits on holds are rules of the ledger (`rules.rs`).
+//! The two rates are only stored here: the primary enforces them before a request is logged. The
+//! operator has no limits.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +17,8 @@ pub enum Limit {
     OpenHolds = 1,
     /// How many holds a bank may have open even when [`Self::TotalOpenHolds`] has been reached.
     ReservedHolds = 2,
-    /// The most holds that all banks together may have open, apart from their reserves. It has only a default.
+    /// The most holds that all banks together may have open, apart from their reserves. It has only
+    /// a default.
     TotalOpenHolds = 3,
     /// Transfers of every kind that a bank may send in a second.
     TransfersPerSecond = 4,
@@ -41,11 +43,12 @@ impl Limit {
 
     /// The value until the operator sets another.
     ///
-    /// Those for holds decide outcomes, so changing one changes what an existing log means, and needs a new format
-    /// version.
+    /// Those for holds decide outcomes, so changing one changes what an existing log means, and
+    /// needs a new format version.
     pub const fn built_in(self) -> u64 {
         match self {
-            // A bank that opens 48,000 holds a second can keep each for 40 s. They take about 250 MB.
+            // A bank that opens 48,000 holds a second can keep each for 40 s. They take about 250
+            // MB.
             Self::OpenHolds => 2_000_000,
             // The reserves of 900 banks come to about 1.1 GB.
             Self::ReservedHolds => 10_000,
@@ -67,7 +70,9 @@ impl Limits {
     /// The limit that applies to a bank, or with `None` the default.
     #[inline]
     pub fn get(&self, bank: Option<BankId>, limit: Limit) -> u64 {
-        self.setting(bank, limit).or_else(|| self.setting(None, limit)).unwrap_or(limit.built_in())
+        self.setting(bank, limit)
+            .or_else(|| self.setting(None, limit))
+            .unwrap_or(limit.built_in())
     }
 
     /// The value that was set for exactly this bank, or with `None` for the default.
@@ -78,7 +83,11 @@ impl Limits {
 
     /// Every setting, as the entry that would make it: the defaults first, and then by bank.
     pub fn settings(&self) -> impl ExactSizeIterator<Item = SetLimit> {
-        self.0.iter().map(|(&(bank, limit), &value)| SetLimit { bank, limit, value: Some(value) })
+        self.0.iter().map(|(&(bank, limit), &value)| SetLimit {
+            bank,
+            limit,
+            value: Some(value),
+        })
     }
 
     /// Makes one change.

@@ -7,7 +7,9 @@ use crate::Control;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct AccountId(pub u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct BankId(pub u32);
 
 /// A UUID, read as a big-endian number. Each [`Caller`] has its own transfer IDs.
@@ -23,7 +25,9 @@ impl TransferId {
 pub struct Currency(pub [u8; 3]);
 
 /// Who sent a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum Caller {
     /// May do and see anything. With authorization off, everyone is the operator.
     Operator,
@@ -42,9 +46,9 @@ impl Caller {
 
     #[inline]
     pub fn from_number(number: u64) -> Option<Self> {
-        number
-            .checked_sub(1)
-            .map_or(Some(Self::Operator), |bank| Some(Self::Bank(BankId(bank.try_into().ok()?))))
+        number.checked_sub(1).map_or(Some(Self::Operator), |bank| {
+            Some(Self::Bank(BankId(bank.try_into().ok()?)))
+        })
     }
 }
 
@@ -91,13 +95,21 @@ pub struct Reference {
 
 impl Reference {
     pub const MAX_LENGTH: usize = 35;
-    pub const EMPTY: Self = Self { length: 0, bytes: [0; Self::MAX_LENGTH] };
+    pub const EMPTY: Self = Self {
+        length: 0,
+        bytes: [0; Self::MAX_LENGTH],
+    };
 
     /// `None` if the text is too long.
     pub fn new(text: &str) -> Option<Self> {
         let mut bytes = [0; Self::MAX_LENGTH];
-        bytes.get_mut(..text.len())?.copy_from_slice(text.as_bytes());
-        Some(Self { length: text.len() as u8, bytes })
+        bytes
+            .get_mut(..text.len())?
+            .copy_from_slice(text.as_bytes());
+        Some(Self {
+            length: text.len() as u8,
+            bytes,
+        })
     }
 
     pub fn as_str(&self) -> &str {

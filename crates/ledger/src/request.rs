@@ -1,4 +1,5 @@
-//! A client's write, checked once as it arrives and from then on carried as the bytes that will be logged.
+//! A client's write, checked once as it arrives and from then on carried as the bytes that will be
+//! logged.
 
 use std::io;
 
@@ -11,11 +12,15 @@ use crate::{Caller, Operation, Transfer, TransferKind};
 pub const MAX_ITEMS: usize = 10_000;
 
 /// A UUID, read as a big-endian number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct ClientId(pub u128);
 
 /// The name under which a request runs at most once. Each caller has its own client IDs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct RequestId {
     pub caller: Caller,
     pub client: ClientId,
@@ -48,7 +53,11 @@ impl Request {
             operation.encode(&mut items);
             items[start] = (items.len() - start - 1) as u8;
         }
-        Ok(Self { id, count: operations.len() as u16, items: items.into() })
+        Ok(Self {
+            id,
+            count: operations.len() as u16,
+            items: items.into(),
+        })
     }
 
     pub fn id(&self) -> RequestId {
@@ -72,7 +81,8 @@ impl Request {
     }
 
     pub fn operations(&self) -> impl Iterator<Item = Operation> + Clone {
-        self.items().map(|item| Operation::decode(item).expect("a request is checked when it is made"))
+        self.items()
+            .map(|item| Operation::decode(item).expect("a request is checked when it is made"))
     }
 
     fn check(&self) -> Result<(), Invalid> {
@@ -82,9 +92,18 @@ impl Request {
             let Some(operation) = take_item(&mut rest).and_then(Operation::decode) else {
                 return Err(Invalid(format!("item {index} is not an operation")));
             };
-            check_item(&operation, first.get_or_insert(operation), index, self.count())?;
+            check_item(
+                &operation,
+                first.get_or_insert(operation),
+                index,
+                self.count(),
+            )?;
         }
-        if rest.is_empty() { Ok(()) } else { Err(Invalid("there are bytes after the last item".into())) }
+        if rest.is_empty() {
+            Ok(())
+        } else {
+            Err(Invalid("there are bytes after the last item".into()))
+        }
     }
 }
 
@@ -93,7 +112,9 @@ impl BorshDeserialize for Request {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, count, items) = BorshDeserialize::deserialize_reader(reader)?;
         let request = Self { id, count, items };
-        request.check().map_err(|invalid| io::Error::new(io::ErrorKind::InvalidData, invalid))?;
+        request
+            .check()
+            .map_err(|invalid| io::Error::new(io::ErrorKind::InvalidData, invalid))?;
         Ok(request)
     }
 }
@@ -113,25 +134,45 @@ fn check_heading(id: RequestId, count: usize) -> Result<(), Invalid> {
     if id.client.0 == 0 {
         Err(Invalid("client_id must be a UUID other than nil".into()))
     } else if id.number == 0 {
-        Err(Invalid("request_number must not be 0; number requests upward from 1".into()))
+        Err(Invalid(
+            "request_number must not be 0; number requests upward from 1".into(),
+        ))
     } else if !(1..=MAX_ITEMS).contains(&count) {
-        Err(Invalid(format!("a request must have from 1 to {MAX_ITEMS} accounts or transfers, not {count}")))
+        Err(Invalid(format!(
+            "a request must have from 1 to {MAX_ITEMS} accounts or transfers, not {count}"
+        )))
     } else {
         Ok(())
     }
 }
 
-fn check_item(operation: &Operation, first: &Operation, index: usize, count: usize) -> Result<(), Invalid> {
+fn check_item(
+    operation: &Operation,
+    first: &Operation,
+    index: usize,
+    count: usize,
+) -> Result<(), Invalid> {
     let flaw = match (first, operation) {
-        (Operation::Account(_), Operation::Transfer(_)) | (Operation::Transfer(_), Operation::Account(_)) => {
-            return Err(Invalid("a request must have accounts or transfers, not both".into()));
+        (Operation::Account(_), Operation::Transfer(_))
+        | (Operation::Transfer(_), Operation::Account(_)) => {
+            return Err(Invalid(
+                "a request must have accounts or transfers, not both".into(),
+            ));
         }
         _ if std::mem::discriminant(first) != std::mem::discriminant(operation) => {
-            return Err(Invalid("a request with controls must have nothing else".into()));
+            return Err(Invalid(
+                "a request with controls must have nothing else".into(),
+            ));
         }
-        (_, Operation::Transfer(Transfer { kind: TransferKind::Expire { .. }, .. })) => {
-            Some("kind must not be TRANSFER_KIND_EXPIRE, which only the cluster logs; void the hold instead")
-        }
+        (
+            _,
+            Operation::Transfer(Transfer {
+                kind: TransferKind::Expire { .. },
+                ..
+            }),
+        ) => Some(
+            "kind must not be TRANSFER_KIND_EXPIRE, which only the cluster logs; void the hold instead",
+        ),
         (_, Operation::Transfer(Transfer { linked: true, .. })) if index + 1 == count => {
             Some("linked must not be set on the last transfer, which has no next one to chain to")
         }
@@ -142,5 +183,7 @@ fn check_item(operation: &Operation, first: &Operation, index: usize, count: usi
         Operation::Transfer(_) => "transfers",
         Operation::Control(_) => "controls",
     };
-    flaw.map_or(Ok(()), |flaw| Err(Invalid(format!("{list}[{index}].{flaw}"))))
+    flaw.map_or(Ok(()), |flaw| {
+        Err(Invalid(format!("{list}[{index}].{flaw}")))
+    })
 }

@@ -1,25 +1,26 @@
 //! The rules of money, as `ledger.proto` states them.
 //!
-//! A transfer is first judged, which changes nothing and tries the refusals in the order of their numbers. If it
-//! passes, it has become a [`Change`], which can be made without further checks and undone exactly.
+//! A transfer is first judged, which changes nothing and tries the refusals in the order of their
+//! numbers. If it passes, it has become a [`Change`], which can be made without further checks and
+//! undone exactly.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Position, Timestamp};
 
-use crate::accounts::{Figures, Record};
-use crate::expiry::{QueueId, Turn};
+use crate::accounts::{Balances, Record};
+use crate::expiry::{ExpiryKey, QueueId};
+use crate::hash_table::Slot;
 use crate::holds::Hold;
-use crate::table::Slot;
 use crate::{
-    Account, BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Operation, Outcome, Posting, Side,
-    Transfer, TransferId, TransferKind,
+    Account, BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Operation, Outcome, Posting,
+    Side, Transfer, TransferId, TransferKind,
 };
 
 /// Who asked for an entry, and where and when it was logged.
 #[derive(Clone, Copy)]
-pub(crate) struct Occasion {
+pub(crate) struct EntryContext {
     pub caller: Caller,
     pub time: Timestamp,
     pub position: Position,
@@ -28,8 +29,8 @@ pub(crate) struct Occasion {
 /// What an accepted transfer does, and what it found.
 pub(crate) struct Change {
     /// Each account, with its figures before the change.
-    pub debit: (Slot, Figures),
-    pub credit: (Slot, Figures),
+    pub debit: (Slot, Balances),
+    pub credit: (Slot, Balances),
     moved: u64,
     opened: Option<Hold>,
     pub closed: Option<Hold>,
@@ -41,8 +42,15 @@ impl Ledger {
             Caller::Bank(_) if self.accounts.find(account.id).is_some() => Outcome::DuplicateId,
             Caller::Bank(_) => Outcome::NotPermitted,
             Caller::Operator => {
-                let added = self.accounts.add(Record { account, figures: Figures::default() });
-                if added { Outcome::Accepted } else { Outcome::DuplicateId }
+                let added = self.accounts.add(Record {
+                    account,
+                    balances: Balances::default(),
+                });
+                if added {
+                    Outcome::Accepted
+                } else {
+                    Outcome::DuplicateId
+                }
             }
         }
     }
@@ -59,11 +67,16 @@ impl Ledger {
 
     /// Runs a transfer that is no part of a chain.
     #[inline]
-    pub(crate) fn run_alone(&mut self, occasion: Occasion, transfer: &Transfer, taken: bool) -> Posting {
-        match self.judge(occasion, transfer, taken, 0) {
+    pub(crate) fn run_alone(
+        &mut self,
+        context: EntryContext,
+        transfer: &Transfer,
+        taken: bool,
+    ) -> Posting {
+        match self.judge(context, transfer, taken, 0) {
             Ok(change) => {
                 self.scans.preserve(&change);
-                self.make(&change, occasion.position)
+                self.make(&change, context.position)
             }
             Err(refusal) => refusal.into(),
         }
@@ -72,18 +85,26 @@ impl Ledger {
     /// Runs linked transfers in order until one is refused, and then undoes those before it.
     pub(crate) fn run_chain(
         &mut self,
-        first: Occasion,
+        first: EntryContext,
         chain: &[Operation],
         taken: &[bool],
         out: &mut Vec<Posting>,
     ) {
         let start = out.len();
-        let transfers = chain.iter().filter_map(Operation::as_transfer).zip(taken.iter().copied());
+        let transfers = chain
+            .iter()
+            .filter_map(Operation::as_transfer)
+            .zip(taken.iter().copied());
         let mut made = Vec::with_capacity(chain.len());
         let mut chain_total = 0u64;
         for (index, (transfer, taken)) in transfers.clone().enumerate() {
             let position = first.position + index as u64;
-            match self.judge(Occasion { position, ..first }, transfer, taken, chain_total) {
+            match self.judge(
+                EntryContext { position, ..first },
+                transfer,
+                taken,
+                chain_total,
+            ) {
                 Ok(change) => {
                     chain_total = chain_total.saturating_add(moved_or_held(transfer));
                     out.push(self.make(&change, position));
@@ -94,7 +115,11 @@ impl Ledger {
                     out.truncate(start);
                     out.extend(transfers.map(|(transfer, taken)| {
                         let duplicate = is_duplicate(transfer, taken);
-                        Posting::from(if duplicate { Outcome::DuplicateId } else { Outcome::ChainFailed })
+                        Posting::from(if duplicate {
+                            Outcome::DuplicateId
+                        } else {
+                            Outcome::ChainFailed
+                        })
                     }));
                     out[start + index] = refusal.into();
                     return;
@@ -108,69 +133,120 @@ impl Ledger {
     #[inline(always)]
     fn judge(
         &self,
-        occasion: Occasion,
+        context: EntryContext,
         transfer: &Transfer,
         taken: bool,
         chain_total: u64,
     ) -> Result<Change, Outcome> {
-        let &Transfer { id, kind, amount, .. } = transfer;
+        let &Transfer {
+            id, kind, amount, ..
+        } = transfer;
         refuse_if(is_duplicate(transfer, taken), Outcome::DuplicateId)?;
 
-        let debit = self.accounts.find(transfer.debit).ok_or(Outcome::AccountNotFound)?;
-        let credit = self.accounts.find(transfer.credit).ok_or(Outcome::AccountNotFound)?;
-        let (payer, payee) = (&self.accounts.records[debit], &self.accounts.records[credit]);
-        if let Caller::Bank(bank) = occasion.caller {
+        let debit = self
+            .accounts
+            .find(transfer.debit)
+            .ok_or(Outcome::AccountNotFound)?;
+        let credit = self
+            .accounts
+            .find(transfer.credit)
+            .ok_or(Outcome::AccountNotFound)?;
+        let (payer, payee) = (
+            &self.accounts.records[debit],
+            &self.accounts.records[credit],
+        );
+        if let Caller::Bank(bank) = context.caller {
             let permitted =
                 payer.account.bank == bank || kind.closes().is_some() && payee.account.bank == bank;
             refuse_if(!permitted, Outcome::NotPermitted)?;
         }
-        refuse_if(payer.account.currency != payee.account.currency, Outcome::CurrencyMismatch)?;
+        refuse_if(
+            payer.account.currency != payee.account.currency,
+            Outcome::CurrencyMismatch,
+        )?;
 
         let moves = matches!(kind, TransferKind::Immediate | TransferKind::Post { .. });
-        let closed =
-            kind.closes().map(|hold| self.hold_to_close(occasion, kind, hold, debit, credit)).transpose()?;
+        let closed = kind
+            .closes()
+            .map(|hold| self.hold_to_close(context, kind, hold, debit, credit))
+            .transpose()?;
         if let Some(hold) = closed {
-            let fits = if moves { amount <= hold.amount } else { amount == hold.amount };
+            let fits = if moves {
+                amount <= hold.amount
+            } else {
+                amount == hold.amount
+            };
             refuse_if(!fits, Outcome::HoldMismatch)?;
         } else {
-            refuse_if(i128::from(amount) > payer.available(), Outcome::InsufficientFunds)?;
+            refuse_if(
+                i128::from(amount) > payer.available(),
+                Outcome::InsufficientFunds,
+            )?;
         }
-        if occasion.caller != Caller::Operator {
-            refuse_if(exceeds_bank_range(transfer, payer, chain_total), Outcome::Overflow)?;
+        if context.caller != Caller::Operator {
+            refuse_if(
+                exceeds_bank_range(transfer, payer, chain_total),
+                Outcome::Overflow,
+            )?;
         }
         let moved = if moves { amount } else { 0 };
-        refuse_if(payee.figures.balance.checked_add_unsigned(moved).is_none(), Outcome::Overflow)?;
+        refuse_if(
+            payee.balances.balance.checked_add_unsigned(moved).is_none(),
+            Outcome::Overflow,
+        )?;
 
         let opened = match kind {
             TransferKind::Hold { timeout_seconds } => {
-                if let Caller::Bank(bank) = occasion.caller {
+                if let Caller::Bank(bank) = context.caller {
                     refuse_if(!self.has_room_for_hold(bank), Outcome::TooManyHolds)?;
                 }
-                refuse_if(self.hold_between(id, debit, credit).is_some(), Outcome::HoldIdInUse)?;
-                let deadline = occasion.time + Duration::from_secs(timeout_seconds.into());
-                let queue = QueueId::of(occasion.caller, payer.account.bank);
-                let turn = Turn { queue, deadline, position: occasion.position };
-                Some(Hold { sender: occasion.caller, id, debit, credit, amount, turn })
+                refuse_if(
+                    self.hold_between(id, debit, credit).is_some(),
+                    Outcome::HoldIdInUse,
+                )?;
+                let deadline = context.time + Duration::from_secs(timeout_seconds.into());
+                let queue = QueueId::of(context.caller, payer.account.bank);
+                let turn = ExpiryKey {
+                    queue,
+                    deadline,
+                    position: context.position,
+                };
+                Some(Hold {
+                    sender: context.caller,
+                    id,
+                    debit,
+                    credit,
+                    amount,
+                    turn,
+                })
             }
             _ => None,
         };
-        let (debit, credit) = ((debit, payer.figures), (credit, payee.figures));
-        Ok(Change { debit, credit, moved, opened, closed: closed.copied() })
+        let (debit, credit) = ((debit, payer.balances), (credit, payee.balances));
+        Ok(Change {
+            debit,
+            credit,
+            moved,
+            opened,
+            closed: closed.copied(),
+        })
     }
 
-    /// The open hold with this ID between these accounts. Only the debit account's bank and the operator can have
-    /// placed it, and [`Outcome::HoldIdInUse`] keeps them from both having one.
+    /// The open hold with this ID between these accounts. Only the debit account's bank and the
+    /// operator can have placed it, and [`Outcome::HoldIdInUse`] keeps them from both having one.
     #[inline]
     pub(crate) fn hold_between(&self, id: TransferId, debit: Slot, credit: Slot) -> Option<&Hold> {
         let bank = Caller::Bank(self.accounts.records[debit].account.bank);
-        let mut holds = [bank, Caller::Operator].into_iter().filter_map(|sender| self.holds.get(sender, id));
+        let mut holds = [bank, Caller::Operator]
+            .into_iter()
+            .filter_map(|sender| self.holds.get(sender, id));
         holds.find(|hold| (hold.debit, hold.credit) == (debit, credit))
     }
 
     /// The hold that a post, void or expiry names.
     fn hold_to_close(
         &self,
-        occasion: Occasion,
+        context: EntryContext,
         kind: TransferKind,
         id: TransferId,
         debit: Slot,
@@ -178,17 +254,23 @@ impl Ledger {
     ) -> Result<&Hold, Outcome> {
         let is_expiry = matches!(kind, TransferKind::Expire { .. });
         match self.hold_between(id, debit, credit) {
-            // The hold that was due has been closed, and the other sender has placed one under its ID since.
-            Some(hold) if is_expiry && hold.turn.deadline > occasion.time => Err(Outcome::HoldNotOpen),
+            // The hold that was due has been closed, and the other sender has placed one under its
+            // ID since.
+            Some(hold) if is_expiry && hold.turn.deadline > context.time => {
+                Err(Outcome::HoldNotOpen)
+            }
             Some(hold) => Ok(hold),
-            // Only a hold's sender is told that the accounts are wrong. Anyone else would learn that the ID is used.
-            None if !is_expiry && self.holds.get(occasion.caller, id).is_some() => Err(Outcome::HoldMismatch),
+            // Only a hold's sender is told that the accounts are wrong. Anyone else would learn
+            // that the ID is used.
+            None if !is_expiry && self.holds.get(context.caller, id).is_some() => {
+                Err(Outcome::HoldMismatch)
+            }
             None => Err(Outcome::HoldNotOpen),
         }
     }
 
-    /// Whether a bank may open another hold. The limit on the total bounds what many banks can take together, and
-    /// each bank's reserve keeps them from shutting the others out altogether.
+    /// Whether a bank may open another hold. The limit on the total bounds what many banks can take
+    /// together, and each bank's reserve keeps them from shutting the others out altogether.
     fn has_room_for_hold(&self, bank: BankId) -> bool {
         let limit = |limit| self.limits.get(Some(bank), limit);
         let open = self.holds_opened_by(bank) as u64;
@@ -197,10 +279,14 @@ impl Ledger {
             && (open < limit(Limit::ReservedHolds) || total < limit(Limit::TotalOpenHolds))
     }
 
-    /// No sum here can overflow: `balance - held` stays at or above `-overdraft_limit`, and both fit in 63 bits.
+    /// No sum here can overflow: `balance - held` stays at or above `-overdraft_limit`, and both
+    /// fit in 63 bits.
     #[inline(always)]
     fn make(&mut self, change: &Change, position: Position) -> Posting {
-        let Record { account, figures: payer } = &mut self.accounts.records[change.debit.0];
+        let Record {
+            account,
+            balances: payer,
+        } = &mut self.accounts.records[change.debit.0];
         if let Some(hold) = change.opened {
             payer.held += hold.amount;
             self.holds.open(hold);
@@ -212,15 +298,22 @@ impl Ledger {
         payer.balance -= change.moved.cast_signed();
         let debit = Some(payer.extend(position, Side::Debit, account.bank));
 
-        let Record { account, figures: payee } = &mut self.accounts.records[change.credit.0];
+        let Record {
+            account,
+            balances: payee,
+        } = &mut self.accounts.records[change.credit.0];
         payee.balance += change.moved.cast_signed();
         let credit = Some(payee.extend(position, Side::Credit, account.bank));
-        Posting { outcome: Outcome::Accepted, debit, credit }
+        Posting {
+            outcome: Outcome::Accepted,
+            debit,
+            credit,
+        }
     }
 
     fn undo(&mut self, change: &Change) {
         for (slot, before) in [change.debit, change.credit] {
-            self.accounts.records[slot].figures = before;
+            self.accounts.records[slot].balances = before;
         }
         if let Some(hold) = change.opened {
             self.holds.close(&hold);
@@ -231,20 +324,24 @@ impl Ledger {
     }
 }
 
-/// Whether a bank's transfer passes [`MAX_BANK_AMOUNT`]. This must not depend on the payee's balance.
+/// Whether a bank's transfer passes [`MAX_BANK_AMOUNT`]. This must not depend on the payee's
+/// balance.
 #[inline]
 fn exceeds_bank_range(transfer: &Transfer, payer: &Record, chain_total: u64) -> bool {
     let too_large = chain_total.saturating_add(moved_or_held(transfer)) > MAX_BANK_AMOUNT;
     // The funds for a post were set aside by its hold.
     let draws_funds = transfer.kind.closes().is_none();
-    let left =
-        i128::from(payer.figures.balance) - i128::from(payer.figures.held) - i128::from(transfer.amount);
+    let left = i128::from(payer.balances.balance)
+        - i128::from(payer.balances.held)
+        - i128::from(transfer.amount);
     too_large || draws_funds && left < -i128::from(MAX_BANK_AMOUNT)
 }
 
 fn moved_or_held(transfer: &Transfer) -> u64 {
     match transfer.kind {
-        TransferKind::Immediate | TransferKind::Hold { .. } | TransferKind::Post { .. } => transfer.amount,
+        TransferKind::Immediate | TransferKind::Hold { .. } | TransferKind::Post { .. } => {
+            transfer.amount
+        }
         TransferKind::Void { .. } | TransferKind::Expire { .. } => 0,
     }
 }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, ReplicaSet, Timestamp, View};
-use mendlog_books::feed::TailChunk;
-use mendlog_books::{Answer, Query, Receipt};
 use mendlog_ledger::{Caller, Request};
+use mendlog_state::feed::TailChunk;
+use mendlog_state::{Answer, Query, Receipt};
 use mendlog_store::{Address, Damage, FileName};
 
 use crate::Reason;
@@ -20,17 +20,21 @@ pub struct Now {
 }
 
 /// The world's name for a call, never used twice in one boot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Ticket(pub u64);
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct CallToken(pub u64);
 
-/// Each call gets exactly one reply: within [`Tuning::patience`](crate::Tuning), but for the last two.
+/// Each call gets exactly one reply: within [`Tuning::patience`](crate::Tuning), but for the last
+/// two.
 #[derive(Clone, Debug)]
 pub enum Call {
     Write(Request),
     /// Linearizable.
     Read(Caller, Query),
     /// The entries after a position, once this replica has applied any; see
-    /// [`Books::read_tail`](mendlog_books::Books::read_tail). They are committed, but may not be the newest.
+    /// [`StateMachine::read_tail`](mendlog_state::StateMachine::read_tail). They are committed, but
+    /// may not be the newest.
     Tail(Option<Position>),
     StateHash,
     Scrub,
@@ -74,7 +78,7 @@ impl std::ops::Sub for ScrubReport {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
-pub enum Refusal {
+pub enum Rejection {
     /// ALREADY_EXISTS.
     #[error("this client_id and request_number were used for other contents; nothing ran")]
     NumberUsed,
@@ -135,12 +139,13 @@ pub enum Unavailability {
     Reloading,
     #[error("the replicas' clocks disagree, so holds cannot be timed")]
     ClockInDoubt,
-    /// The caller has gone, its connection broke, or the process is ending. A replica gives it only for the first.
+    /// The caller has gone, its connection broke, or the process is ending. A replica gives it only
+    /// for the first.
     #[error("the replica has stopped")]
     Disconnected,
 }
 
-impl Refusal {
+impl Rejection {
     /// Every refusal that there is, so that each one's metric can start at zero.
     pub const ALL: [Self; 17] = [
         Self::NumberUsed,
@@ -192,19 +197,23 @@ pub enum Effect {
     Send(ReplicaId, Message),
     /// The same message for several peers, so that it can be encoded once.
     Broadcast(mendlog_base::ReplicaSet, Message),
-    Reply(Ticket, Result<Reply, Refusal>),
+    Reply(CallToken, Result<Reply, Rejection>),
     /// Run it, on any thread and in any order with others, and hand back what it gives.
     Run(Job),
     /// Make it durable, and hand back what [`Write::finish`](crate::Write::finish) gives.
     Write(crate::Write),
-    Note(Note),
+    Event(Event),
 }
 
 /// Something that an operator would want in a log, and a test may want to have seen.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Note {
+pub enum Event {
     #[error("leading view {view}, from position {}", start.position)]
-    Leading { view: View, start: Head, cold_start: bool },
+    Leading {
+        view: View,
+        start: Head,
+        cold_start: bool,
+    },
     #[error("following replica {primary} in view {view}")]
     Following { view: View, primary: ReplicaId },
     #[error("no longer leading view {view}: {reason}")]
@@ -226,12 +235,14 @@ pub enum Note {
     #[error("no replica in reach has an intact copy of {0}")]
     Lost(Address),
     #[error("block {1} of {0} is damaged, and is being written anew")]
-    RecordDamaged(FileName, u64),
+    SuperblockDamaged(FileName, u64),
     #[error("the newest record was lost, and has been rebuilt from the log")]
-    RecordRebuilt,
+    SuperblockRebuilt,
     #[error("waiting to read this replica's disk, and changing nothing: {0}")]
     Unreadable(String),
-    #[error("this disk is empty or cannot vouch for itself, and will not count until it has caught up")]
+    #[error(
+        "this disk is empty or cannot vouch for itself, and will not count until it has caught up"
+    )]
     Empty,
     #[error("made a checkpoint at position {0}")]
     Checkpointed(Position),
@@ -269,7 +280,11 @@ pub enum Note {
         "replica {peer} is ignored, as its disk is of founding {theirs} and this one's is of {ours}; \
          `mendlog status` shows which is the odd one out"
     )]
-    ForeignPeer { peer: ReplicaId, theirs: Founding, ours: Founding },
+    ForeignPeer {
+        peer: ReplicaId,
+        theirs: Founding,
+        ours: Founding,
+    },
     #[error(
         "replica {peer} is ignored, as its committed log differs from this one's at or before block {block}; one of \
          the two disks is from a copy of the cluster"
@@ -287,12 +302,18 @@ pub enum StopReason {
         "this disk is of founding {ours}, but replicas {peers:?} are of founding {theirs}, either another cluster \
          with the same name or one that was recovered without this disk"
     )]
-    Foreign { ours: Founding, theirs: Founding, peers: ReplicaSet },
+    Foreign {
+        ours: Founding,
+        theirs: Founding,
+        peers: ReplicaSet,
+    },
     /// A committed entry is of a kind that only a newer version can apply.
     #[error("the entry at position {0} is of a kind that this version of mendlog does not know")]
     UnknownEntry(Position),
     /// The disk could not be read at first, and then turned out to be one that a start refuses.
-    #[error("it is another replica's or another cluster's directory, or has another format version")]
+    #[error(
+        "it is another replica's or another cluster's directory, or has another format version"
+    )]
     WrongDirectory,
     /// Every majority has a replica whose committed log differs from this disk's.
     #[error(
@@ -319,7 +340,7 @@ impl StopReason {
     }
 }
 
-impl Note {
+impl Event {
     /// The label of its cause, if it tells of a resignation or an abandoned candidacy.
     pub fn reason(&self) -> Option<&'static str> {
         match self {
@@ -330,7 +351,7 @@ impl Note {
 
     /// Whether it tells of something wrong, rather than of ordinary life.
     pub fn is_warning(&self) -> bool {
-        use Note::*;
+        use Event::*;
         !matches!(
             self,
             Leading { .. }

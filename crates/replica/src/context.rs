@@ -9,12 +9,12 @@ use mendlog_vsr::{BootId, Quorums};
 
 use crate::job::{Finished, Purpose};
 use crate::message::Body;
-use crate::{Counters, Effect, Founding, Job, Lane, Message, Note, Tuning, Write};
+use crate::{Counters, Effect, Event, Founding, Job, Lane, Message, Tuning, Write};
 
 pub(crate) struct Context {
     pub me: ReplicaId,
     pub boot: BootId,
-    /// The founding that the record says this replica belongs to.
+    /// The founding that the superblock says this replica belongs to.
     pub founding: Option<Founding>,
     pub quorums: Quorums,
     pub tuning: Tuning,
@@ -27,7 +27,7 @@ pub(crate) struct Context {
     /// Numbers the steps of all sweeps, and the jobs of look-ups.
     pub steps: u64,
     pub effects: Vec<Effect>,
-    /// What this replica has sent to itself, as a primary's own door does.
+    /// What this replica has sent to itself, as a primary's own frontend does.
     pub loopback: VecDeque<Body>,
 }
 
@@ -59,7 +59,11 @@ impl Context {
             return self.loopback.extend(to.contains(self.me).then_some(body));
         }
         assert!(!to.contains(self.me));
-        let message = Message { body, founding: self.founding, boot: self.boot };
+        let message = Message {
+            body,
+            founding: self.founding,
+            boot: self.boot,
+        };
         self.effects.push(match others.iter().next() {
             Some(only) if others.len() == 1 => Effect::Send(only, message),
             _ => Effect::Broadcast(others, message),
@@ -73,7 +77,8 @@ impl Context {
         work: impl FnOnce(&Store) -> Finished + Send + 'static,
     ) {
         let store = self.store.clone();
-        self.effects.push(Effect::Run(Job::new(lane, name, move || work(&store))));
+        self.effects
+            .push(Effect::Run(Job::new(lane, name, move || work(&store))));
     }
 
     /// Asks for a durable write.
@@ -81,13 +86,13 @@ impl Context {
         self.effects.push(Effect::Write(Write { data, purpose }));
     }
 
-    pub fn note(&mut self, note: Note) {
-        self.effects.push(Effect::Note(note));
+    pub fn event(&mut self, event: Event) {
+        self.effects.push(Effect::Event(event));
     }
 
     /// Notes a failed write, and says when to try it again.
     pub fn write_failed(&mut self, error: &io::Error) -> Instant {
-        self.note(Note::WriteFailed(error.to_string()));
+        self.event(Event::WriteFailed(error.to_string()));
         self.now + self.tuning.heartbeat
     }
 }

@@ -1,10 +1,14 @@
-//! A histogram of durations with fixed buckets. The core fills it, and the server exports it as a metric.
+//! A histogram of durations with fixed buckets. The core fills it, and the server exports it as a
+//! metric.
 
 use std::time::Duration;
 
-/// The buckets' upper bounds, in microseconds: from a flush to a protected cache, up to a disk that has stalled.
-const BOUNDS: [u64; 13] =
-    [100, 250, 500, 1_000, 2_000, 5_000, 10_000, 20_000, 50_000, 100_000, 250_000, 1_000_000, 5_000_000];
+/// The buckets' upper bounds, in microseconds: from a flush to a protected cache, up to a disk that
+/// has stalled.
+const BOUNDS: [u64; 13] = [
+    100, 250, 500, 1_000, 2_000, 5_000, 10_000, 20_000, 50_000, 100_000, 250_000, 1_000_000,
+    5_000_000,
+];
 
 /// Counts of how long something took.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,7 +26,9 @@ impl DurationHistogram {
 
     /// Each bucket's inclusive upper bound, which is `None` for the last, and its own count.
     pub fn buckets(&self) -> impl Iterator<Item = (Option<Duration>, u64)> {
-        let bounds = BOUNDS.into_iter().map(|bound| Some(Duration::from_micros(bound)));
+        let bounds = BOUNDS
+            .into_iter()
+            .map(|bound| Some(Duration::from_micros(bound)));
         bounds.chain([None]).zip(self.counts)
     }
 
@@ -49,8 +55,14 @@ mod tests {
             histogram.observe(duration);
         }
 
-        let used: Vec<_> = histogram.buckets().filter(|&(_, count)| count > 0).collect();
-        assert_eq!(used, [(Some(millis(2)), 1), (Some(millis(5)), 2), (None, 1)]);
+        let used: Vec<_> = histogram
+            .buckets()
+            .filter(|&(_, count)| count > 0)
+            .collect();
+        assert_eq!(
+            used,
+            [(Some(millis(2)), 1), (Some(millis(5)), 2), (None, 1)]
+        );
         assert_eq!((histogram.count(), histogram.sum()), (4, millis(60_010)));
     }
 }

@@ -1,23 +1,25 @@
-//! Work that blocks. A job owns all that it needs, and gives back a value; it never calls the replica.
+//! Work that blocks. A job owns all that it needs, and gives back a value; it never calls the
+//! replica.
 //!
-//! The two writes of a commit are not jobs but [`Write`]s, which say what is to be written and leave open how.
+//! The two writes of a commit are not jobs but [`Write`]s, which say what is to be written and
+//! leave open how.
 
 use std::{fmt, io};
 
 use mendlog_base::{Hash, Position, View};
-use mendlog_books::feed::TailChunk;
-use mendlog_books::{Books, Manifest};
 use mendlog_ledger::Transfer;
-use mendlog_store::record::{Reading, Writer};
+use mendlog_state::feed::TailChunk;
+use mendlog_state::{Manifest, StateMachine};
+use mendlog_store::superblock::{Reading, Writer};
 use mendlog_store::{BlockRef, Damage, DurableWrite, FileName};
 
-use crate::Ticket;
-use crate::divergence::Comparison;
+use crate::CallToken;
+use crate::apply::{Manifests, Progress, Stepped};
+use crate::cluster::divergence::Comparison;
 use crate::log::{Served, Walked};
-use crate::mend::{Examined, StepId, Swept};
+use crate::repair::{Examined, StepId, Swept};
 use crate::replica::Attempt;
-use crate::service::Looked;
-use crate::shelf::{Manifests, Progress, Stepped};
+use crate::request::LookupResult;
 
 /// Jobs of one lane should never have to wait for a thread behind jobs of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,16 +27,17 @@ pub enum Lane {
     /// One at a time.
     Log,
     /// One at a time.
-    Record,
+    Superblock,
     /// One at a time.
     Apply,
     /// Up to 8 at a time.
     Resolve,
     /// Clients' reads, and repairs. Up to 30 or so at a time.
     Read,
-    /// Chores, scrubbing and catch-up. Up to 12 or so at a time.
+    /// Maintenance tasks, scrubbing and catch-up. Up to 12 or so at a time.
     Background,
-    /// Calls to the archive's buckets. Up to 20 at a time. They may hang for as long as a bucket's timeout.
+    /// Calls to the archive's buckets. Up to 20 at a time. They may hang for as long as a bucket's
+    /// timeout.
     Archive,
 }
 
@@ -51,12 +54,23 @@ impl Job {
         name: &'static str,
         work: impl FnOnce() -> Finished + Send + 'static,
     ) -> Self {
-        Self { lane, name, work: Box::new(work), inline: None }
+        Self {
+            lane,
+            name,
+            work: Box::new(work),
+            inline: None,
+        }
     }
 
     /// Adds another way to do the same work, which is brief and gives up rather than block.
-    pub(crate) fn with_inline(self, attempt: impl FnOnce() -> Option<Finished> + Send + 'static) -> Self {
-        Self { inline: Some(Box::new(attempt)), ..self }
+    pub(crate) fn with_inline(
+        self,
+        attempt: impl FnOnce() -> Option<Finished> + Send + 'static,
+    ) -> Self {
+        Self {
+            inline: Some(Box::new(attempt)),
+            ..self
+        }
     }
 
     /// Whether [`try_inline`](Self::try_inline) may succeed.
@@ -64,11 +78,15 @@ impl Job {
         self.inline.is_some()
     }
 
-    /// Runs the job if that takes well under a millisecond, with no call to the disk and no wait for a lock that
-    /// is held for long. So the replica's own thread may call it, and save waking another. Otherwise it gives
-    /// the job back, to be [run](Self::run).
+    /// Runs the job if that takes well under a millisecond, with no call to the disk and no wait
+    /// for a lock that is held for long. So the replica's own thread may call it, and save waking
+    /// another. Otherwise it gives the job back, to be [run](Self::run).
     pub fn try_inline(mut self) -> Result<Done, Self> {
-        self.inline.take().and_then(|attempt| attempt()).map(Done).ok_or(self)
+        self.inline
+            .take()
+            .and_then(|attempt| attempt())
+            .map(Done)
+            .ok_or(self)
     }
 
     pub fn lane(&self) -> Lane {
@@ -91,9 +109,9 @@ impl fmt::Debug for Job {
     }
 }
 
-/// An append to the log, or a record that only says that the log has grown.
+/// An append to the log, or a superblock that only says that the log has grown.
 ///
-/// A replica has at most one under way, because the log and the record take turns.
+/// A replica has at most one under way, because the log and the superblock take turns.
 #[derive(Debug)]
 pub struct Write {
     pub(crate) data: DurableWrite,
@@ -104,8 +122,8 @@ pub struct Write {
 pub(crate) enum Purpose {
     /// It holds the batches with these hashes.
     Append(Vec<Hash>),
-    /// With the record's writer as it is while the write is in flight.
-    Record(Writer),
+    /// With the superblock's writer as it is while the write is in flight.
+    Superblock(Writer),
 }
 
 impl Write {
@@ -114,25 +132,28 @@ impl Write {
         &self.data
     }
 
-    /// Gives the result to hand back. `Ok` promises that all the data would now survive a power cut, and any result
-    /// promises that none of it is still being written.
+    /// Gives the result to hand back. `Ok` promises that all the data would now survive a power
+    /// cut, and any result promises that none of it is still being written.
     pub fn finish(self, result: io::Result<()>) -> Done {
         Done(match self.purpose {
             Purpose::Append(hashes) => Finished::Appended(result.map(|()| hashes)),
-            Purpose::Record(mut writer) => {
+            Purpose::Superblock(mut writer) => {
                 if result.is_ok() {
                     writer.end_growth();
                 }
-                Finished::RecordWritten(writer, result)
+                Finished::SuperblockWritten(writer, result)
             }
         })
     }
 
     /// Makes it a job that calls `perform`, for a caller that schedules all disk work alike.
-    pub fn into_job(self, perform: impl FnOnce(&DurableWrite) -> io::Result<()> + Send + 'static) -> Job {
+    pub fn into_job(
+        self,
+        perform: impl FnOnce(&DurableWrite) -> io::Result<()> + Send + 'static,
+    ) -> Job {
         let (lane, name) = match self.purpose {
             Purpose::Append(_) => (Lane::Log, "append"),
-            Purpose::Record(_) => (Lane::Record, "write record"),
+            Purpose::Superblock(_) => (Lane::Superblock, "write record"),
         };
         Job::new(lane, name, move || {
             let result = perform(&self.data);
@@ -144,17 +165,17 @@ impl Write {
 /// What came of a job or a write, for [`Replica::finish`](crate::Replica::finish).
 pub struct Done(pub(crate) Finished);
 
-/// Counts the times that the books have been put away and opened afresh. A job that was begun for
-/// earlier books carries an earlier edition, and its result is dropped.
+/// Counts the times that the state machine has been put away and opened afresh. A job that was
+/// begun for earlier state machine carries an earlier edition, and its result is dropped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Edition(pub u64);
+pub(crate) struct Generation(pub u64);
 
 pub(crate) enum Finished {
     Nothing,
     FreeSpace(io::Result<u64>),
     Recovered(Box<Attempt>),
-    RecordWritten(Writer, io::Result<()>),
-    RecordChecked(Writer, Reading),
+    SuperblockWritten(Writer, io::Result<()>),
+    SuperblockChecked(Writer, Reading),
 
     /// The batches with these hashes were written.
     Appended(io::Result<Vec<Hash>>),
@@ -167,19 +188,19 @@ pub(crate) enum Finished {
     Mended(Vec<BlockRef>, io::Result<()>),
     Swept(StepId, Swept),
 
-    Looked(Edition, Looked),
-    TailRead(Edition, Ticket, Result<TailChunk, Damage>),
+    LookupResult(Generation, LookupResult),
+    TailRead(Generation, CallToken, Result<TailChunk, Damage>),
     Expiries(View, Vec<Transfer>),
     Listed(io::Result<Vec<FileName>>),
     Removed,
-    Books(Edition, BooksFinished),
+    StateMachine(Generation, StateMachineFinished),
 }
 
-pub(crate) enum BooksFinished {
+pub(crate) enum StateMachineFinished {
     LogChecked(Walked<Hash>),
     Manifests(Result<Manifests, Vec<Damage>>),
-    Opening(Stepped<Books>),
-    Pipeline(Progress),
-    Chore(u64, Stepped<Option<Manifest>>),
+    Opening(Stepped<StateMachine>),
+    ApplyPipeline(Progress),
+    MaintenanceTask(u64, Stepped<Option<Manifest>>),
     Hashing(Stepped<(Position, Hash)>),
 }

@@ -5,17 +5,17 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
-use mendlog_books::Receipt;
 use mendlog_ledger::Request;
+use mendlog_state::Receipt;
 use mendlog_store::{Batch, Block, BlockRef, ClusterId};
 use mendlog_vsr::BootId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::divergence::CommitHash;
-use crate::founding::Announcement;
-use crate::peers::Gossip;
-use crate::service::{CallId, Places};
-use crate::{Founding, Refusal};
+use crate::cluster::divergence::CommitHash;
+use crate::cluster::founding::Announcement;
+use crate::cluster::gossip::Gossip;
+use crate::request::{CallId, SlotList};
+use crate::{Founding, Rejection};
 
 /// What one replica sends another.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -23,7 +23,8 @@ pub struct Message {
     pub(crate) body: Body,
     /// The sender's founding, if it has joined one. A replica acts only on messages of its own.
     pub(crate) founding: Option<Founding>,
-    /// The sender's boot ID. A replica acts only on messages from a process that has shown that it hears the replica.
+    /// The sender's boot ID. A replica acts only on messages from a process that has shown that it
+    /// hears the replica.
     pub(crate) boot: BootId,
 }
 
@@ -32,14 +33,14 @@ pub(crate) enum Body {
     Protocol(mendlog_vsr::Message),
     Gossip(Box<Gossip>),
 
-    /// From a door to the primary, and back.
+    /// From a frontend to the primary, and back.
     Forward {
-        door: BootId,
+        frontend: BootId,
         requests: Vec<(CallId, Request)>,
     },
     Answer {
-        door: BootId,
-        answers: Vec<(CallId, Result<Receipt, Refusal>)>,
+        frontend: BootId,
+        answers: Vec<(CallId, Result<Receipt, Rejection>)>,
     },
 
     /// From the primary, as it seals each batch.
@@ -74,14 +75,14 @@ pub(crate) enum Body {
         batches: Vec<Batch>,
     },
 
-    Ask(Ask),
-    Give(Give),
+    RequestBlocks(RequestBlocks),
+    Blocks(Blocks),
 
-    /// From the primary to a door that is far away, ahead of the batch with this head.
-    Placed {
-        door: BootId,
+    /// From the primary to a frontend that is far away, ahead of the batch with this head.
+    BatchSlots {
+        frontend: BootId,
         head: Head,
-        places: Places,
+        places: SlotList,
     },
 
     Announce(Announcement),
@@ -101,26 +102,26 @@ impl Body {
 
 /// "Do you have these blocks?"
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Ask {
+pub(crate) struct RequestBlocks {
     pub asker: BootId,
     pub number: u64,
     pub blocks: Vec<BlockRef>,
     /// How many of the log blocks before the first are wanted too. Their hashes are not known yet.
     pub ancestors: u16,
     /// Whether damaged copies are wanted too, for splicing.
-    pub remains: bool,
+    pub damaged_copies: bool,
 }
 
-/// What was asked for and is not here, the donor does not have.
+/// What was asked for and is not here, the source peer does not have.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Give {
+pub(crate) struct Blocks {
     pub asker: BootId,
     pub number: u64,
     pub blocks: Vec<Block>,
     /// Newest first.
     pub ancestors: Vec<Block>,
     /// For each block that is not intact here, what is in its place and its ancestors', by index.
-    pub remains: Vec<(BlockRef, Vec<(u64, Bytes)>)>,
+    pub damaged_copies: Vec<(BlockRef, Vec<(u64, Bytes)>)>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -154,7 +155,7 @@ impl Message {
 
     /// Whether it is catch-up or repair, which should travel apart from live traffic.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.body, Body::Pulled { .. } | Body::Give(_))
+        matches!(self.body, Body::Pulled { .. } | Body::Blocks(_))
     }
 
     /// A short name, for traces, metrics and tests that drop one kind.
@@ -164,14 +165,14 @@ impl Message {
             Body::Gossip(_) => "gossip",
             Body::Forward { .. } => "forward",
             Body::Answer { .. } => "answer",
-            Body::Placed { .. } => "placed",
+            Body::BatchSlots { .. } => "batch-slots",
             Body::Prepare { .. } => "prepare",
             Body::Expect { .. } => "expect",
             Body::Passed { .. } => "passed",
             Body::Pull { .. } => "pull",
             Body::Pulled { .. } => "pulled",
-            Body::Ask(_) => "ask",
-            Body::Give(_) => "give",
+            Body::RequestBlocks(_) => "request-blocks",
+            Body::Blocks(_) => "blocks",
             Body::Announce(_) => "announce",
             Body::CommitHash(_) => "commit-hash",
         }
@@ -184,7 +185,12 @@ impl fmt::Debug for Message {
             Body::Protocol(message) => message.fmt(f),
             Body::Forward { requests, .. } => write!(f, "Forward of {}", requests.len()),
             Body::Answer { answers, .. } => write!(f, "Answer to {}", answers.len()),
-            Body::Give(give) => write!(f, "Give {:?} and {} remains", give.blocks, give.remains.len()),
+            Body::Blocks(give) => write!(
+                f,
+                "Give {:?} and {} remains",
+                give.blocks,
+                give.damaged_copies.len()
+            ),
             other => other.fmt(f),
         }
     }

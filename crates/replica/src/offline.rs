@@ -6,47 +6,65 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_base::{Head, Position, ReplicaId};
-use mendlog_books::Manifest;
-use mendlog_store::record::{Change, DirectoryId, Reading, Writer};
+use mendlog_state::Manifest;
+use mendlog_store::superblock::{Change, DirectoryId, Reading, Writer};
 use mendlog_store::{
     Address, BLOCK_SIZE, BlockRef, Disk, FileName, Flaw, LogBlock, RepairOverlay, Store, find_entry,
 };
 
+use crate::apply::tables_of;
 use crate::log::{last_block, walk_back};
-use crate::mend::Piece;
-use crate::record::{Record, State, first_error, read_own_record, resolve};
-use crate::shelf::volumes_of;
+use crate::repair::ScanRange;
+use crate::superblock::{State, Superblock, first_error, read_own_superblock, resolve};
 use crate::{Cluster, Founding, OpenError};
 
 const STRIDE: u64 = 1024;
-/// Enough for the trees of the volumes being read.
+/// Enough for the trees of the tables being read.
 const CACHE_BLOCKS: usize = 1024;
 
-/// Prepares a blank disk to take part in founding a cluster, which happens once all of its replicas have been
-/// formatted and started. Nothing else makes a blank disk that is not marked empty.
+/// Prepares a blank disk to take part in founding a cluster, which happens once all of its replicas
+/// have been formatted and started. Nothing else makes a blank disk that is not marked empty.
 /// `seed` must be fresh randomness: it gives the directory its ID.
-pub fn format(disk: &dyn Disk, cluster: &Cluster, me: ReplicaId, seed: u64) -> Result<(), OpenError> {
+pub fn format(
+    disk: &dyn Disk,
+    cluster: &Cluster,
+    me: ReplicaId,
+    seed: u64,
+) -> Result<(), OpenError> {
     if !disk.list()?.is_empty() {
         return Err(OpenError::NotEmpty);
     }
-    let record = Record { cluster: cluster.clone(), me, state: State::default() };
+    let superblock = Superblock {
+        cluster: cluster.clone(),
+        me,
+        state: State::default(),
+    };
     let mut writer = Writer::new(DirectoryId(seed));
-    record.write(disk, &mut writer, Change::Other)?;
-    Ok(record.write(disk, &mut writer, Change::Growth)?)
+    superblock.write(disk, &mut writer, Change::Other)?;
+    Ok(superblock.write(disk, &mut writer, Change::Growth)?)
 }
 
 /// The state that a start would find.
 fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
-    let reading = read_own_record(&*disk, None)?;
+    let reading = read_own_superblock(&*disk, None)?;
     if let (None, Some(cause)) = (&reading.newest, first_error(&reading)) {
         return Err(io::Error::other(cause).into());
     }
-    let (Record { cluster, state, .. }, _) = Record::decode(&reading)?;
-    let ledger = state.terms.membership.ledger();
-    // The head is the one that a start would find, but a block whose repair was interrupted is still reported as damaged.
+    let (Superblock { cluster, state, .. }, _) = Superblock::decode(&reading)?;
+    let ledger = state.critical.membership.ledger();
+    // The head is the one that a start would find, but a block whose repair was interrupted is
+    // still reported as damaged.
     let repaired = RepairOverlay::over(disk.clone(), ledger, cluster.geometry)?;
-    let found = resolve(state, reading, &Store::new(repaired, ledger, cluster.geometry, 0))?;
-    Ok((Store::new(disk, ledger, cluster.geometry, CACHE_BLOCKS), found.state, found.reading))
+    let found = resolve(
+        state,
+        reading,
+        &Store::new(repaired, ledger, cluster.geometry, 0),
+    )?;
+    Ok((
+        Store::new(disk, ledger, cluster.geometry, CACHE_BLOCKS),
+        found.state,
+        found.reading,
+    ))
 }
 
 #[derive(Clone, Debug, Default)]
@@ -69,9 +87,21 @@ pub struct Finding {
 
 /// Checks all that a stopped replica needs. It writes nothing.
 pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
-    let (store, State { terms, head, hints }, reading) = open(disk)?;
-    let founding = terms.membership.founding();
-    let mut found = Verification { founding, checked_blocks: Reading::BLOCKS, ..Verification::default() };
+    let (
+        store,
+        State {
+            critical,
+            head,
+            hints,
+        },
+        reading,
+    ) = open(disk)?;
+    let founding = critical.membership.founding();
+    let mut found = Verification {
+        founding,
+        checked_blocks: Reading::BLOCKS,
+        ..Verification::default()
+    };
     for (file, block) in reading.damaged {
         found.damage.push(Finding {
             file,
@@ -79,41 +109,56 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
             what: "a copy of the record is damaged".into(),
         });
     }
-    let base = terms.checkpoint.map_or(Head::GENESIS, |checkpoint| checkpoint.head);
+    let base = critical
+        .checkpoint
+        .map_or(Head::GENESIS, |checkpoint| checkpoint.head);
     found.walk(&store, last_block(head), hints.commit.blocks);
-    let unfetched = terms.gap.map_or(0, |gap| gap.tail).clamp(base.blocks, hints.commit.blocks);
+    let unfetched = critical
+        .gap
+        .map_or(0, |gap| gap.tail)
+        .clamp(base.blocks, hints.commit.blocks);
     found.walk(&store, last_block(hints.commit), unfetched);
     found.missing_blocks += unfetched - base.blocks;
 
-    let checkpoint_missing = terms.gap.is_some_and(|gap| gap.checkpoint);
-    match terms.checkpoint.map(|checkpoint| Manifest::read(&store, checkpoint)) {
+    let checkpoint_missing = critical.gap.is_some_and(|gap| gap.checkpoint);
+    match critical
+        .checkpoint
+        .map(|checkpoint| Manifest::read(&store, checkpoint))
+    {
         None => {}
         Some(Err(_)) if checkpoint_missing => found.missing_blocks += base.blocks,
         Some(Err(damage)) => {
             found.add(&store, damage.block.address, damage.flaw);
-            if terms.gap.is_none() {
+            if critical.gap.is_none() {
                 found.walk(&store, last_block(base), 0);
             }
         }
         Some(Ok(manifest)) => {
-            volumes_of(&manifest)
-                .for_each(|volume| found.check(&store, &Piece::Volume(volume), checkpoint_missing));
-            for chapter in manifest.chapters {
-                let missing = terms.gap.is_some_and(|gap| gap.has_chapter(&chapter));
-                found.check(&store, &Piece::Volume(chapter.volume), missing);
+            tables_of(&manifest).for_each(|table| {
+                found.check(&store, &ScanRange::Table(table), checkpoint_missing)
+            });
+            for segment in manifest.segments {
+                let missing = critical.gap.is_some_and(|gap| gap.has_segment(&segment));
+                found.check(&store, &ScanRange::Table(segment.table), missing);
                 if missing {
-                    found.missing_blocks += chapter.end.blocks - chapter.start.blocks;
+                    found.missing_blocks += segment.end.blocks - segment.start.blocks;
                 } else {
-                    found.walk(&store, last_block(chapter.end), chapter.start.blocks);
+                    found.walk(&store, last_block(segment.end), segment.start.blocks);
                 }
             }
         }
     }
     // A file that cannot be opened is not known to be damaged.
     let files: BTreeSet<FileName> = found.damage.iter().map(|finding| finding.file).collect();
-    files.into_iter().try_for_each(|file| store.disk().check_access(file))?;
-    found.damage.sort_by_key(|finding| (finding.file, finding.offset));
-    found.damage.dedup_by_key(|finding| (finding.file, finding.offset));
+    files
+        .into_iter()
+        .try_for_each(|file| store.disk().check_access(file))?;
+    found
+        .damage
+        .sort_by_key(|finding| (finding.file, finding.offset));
+    found
+        .damage
+        .dedup_by_key(|finding| (finding.file, finding.offset));
     Ok(found)
 }
 
@@ -127,31 +172,46 @@ impl Verification {
         });
     }
 
-    fn check(&mut self, store: &Store, piece: &Piece, missing: bool) {
+    fn check(&mut self, store: &Store, piece: &ScanRange, missing: bool) {
         let all = piece.indexes();
-        *if missing { &mut self.missing_blocks } else { &mut self.checked_blocks } += all.end - all.start;
+        *if missing {
+            &mut self.missing_blocks
+        } else {
+            &mut self.checked_blocks
+        } += all.end - all.start;
         for first in all.clone().step_by(STRIDE as usize).filter(|_| !missing) {
-            for damage in
-                piece.check(store, first..all.end.min(first + STRIDE)).unwrap_or_else(|damage| vec![damage])
+            for damage in piece
+                .check(store, first..all.end.min(first + STRIDE))
+                .unwrap_or_else(|damage| vec![damage])
             {
                 self.add(store, damage.block.address, damage.flaw);
             }
         }
     }
 
-    /// Walks the log back to a floor. Beyond a damaged block nothing vouches for the next, so the walk
-    /// takes that one's word for itself and goes on.
+    /// Walks the log back to a floor. Beyond a damaged block nothing vouches for the next, so the
+    /// walk takes that one's word for itself and goes on.
     fn walk(&mut self, store: &Store, mut next: BlockRef, floor: u64) {
         self.checked_blocks += next.address.index().wrapping_add(1) - floor;
         loop {
             let count = next.address.index().wrapping_add(1) - floor;
-            let Some(damage) = walk_back(store, next, count, drop).damage() else { return };
-            self.add(store, damage.block.address, damage.flaw);
-            let mut earlier = (floor..damage.block.address.index()).rev().map(Address::Log);
-            let sound = |address| {
-                store.survey(address, 1).remove(0).map_err(|flaw| self.add(store, address, flaw)).ok()
+            let Some(damage) = walk_back(store, next, count, drop).damage() else {
+                return;
             };
-            let Some(block) = earlier.find_map(sound) else { return };
+            self.add(store, damage.block.address, damage.flaw);
+            let mut earlier = (floor..damage.block.address.index())
+                .rev()
+                .map(Address::Log);
+            let sound = |address| {
+                store
+                    .survey(address, 1)
+                    .remove(0)
+                    .map_err(|flaw| self.add(store, address, flaw))
+                    .ok()
+            };
+            let Some(block) = earlier.find_map(sound) else {
+                return;
+            };
             next = block.name();
         }
     }
@@ -172,28 +232,49 @@ pub fn inspect(disk: Arc<dyn Disk>, position: Position) -> Result<Option<Place>,
         return Ok(None);
     }
     let mut blocks = 0..state.head.blocks;
-    if let Some(Ok(manifest)) = state.terms.checkpoint.map(|checkpoint| Manifest::read(&store, checkpoint)) {
-        let chapter = manifest.chapters.iter().find(|chapter| position <= chapter.end.position);
-        blocks =
-            chapter.map_or(manifest.checkpoint.head.blocks..blocks.end, |it| it.start.blocks..it.end.blocks);
+    if let Some(Ok(manifest)) = state
+        .critical
+        .checkpoint
+        .map(|checkpoint| Manifest::read(&store, checkpoint))
+    {
+        let segment = manifest
+            .segments
+            .iter()
+            .find(|segment| position <= segment.end.position);
+        blocks = segment.map_or(manifest.checkpoint.head.blocks..blocks.end, |it| {
+            it.start.blocks..it.end.blocks
+        });
     }
     Ok(search(&store, blocks, position)?.map(|(index, span)| {
         let (file, block) = store.geometry().place(Address::Log(index));
-        Place { file, offset: block * BLOCK_SIZE as u64 + span.start as u64, length: span.len() as u64 }
+        Place {
+            file,
+            offset: block * BLOCK_SIZE as u64 + span.start as u64,
+            length: span.len() as u64,
+        }
     }))
 }
 
-/// A binary search that steps over damaged blocks, and looks inside them only when nothing else is left.
-/// It fails if the entry could be in a block that cannot be read.
+/// A binary search that steps over damaged blocks, and looks inside them only when nothing else is
+/// left. It fails if the entry could be in a block that cannot be read.
 fn search(
     store: &Store,
     mut blocks: Range<u64>,
     position: Position,
 ) -> io::Result<Option<(u64, Range<usize>)>> {
-    let sound = |index| store.survey(Address::Log(index), 1).remove(0).ok().and_then(LogBlock::parse);
+    let sound = |index| {
+        store
+            .survey(Address::Log(index), 1)
+            .remove(0)
+            .ok()
+            .and_then(LogBlock::parse)
+    };
     loop {
         let middle = blocks.start + (blocks.end - blocks.start) / 2;
-        match (middle..blocks.end).chain((blocks.start..middle).rev()).find_map(sound) {
+        match (middle..blocks.end)
+            .chain((blocks.start..middle).rev())
+            .find_map(sound)
+        {
             Some(block) if block.last() < position => blocks.start = block.index() + 1,
             Some(block) if position < block.stamp().first => blocks.end = block.index(),
             Some(block) => {
@@ -207,15 +288,21 @@ fn search(
     }
     let mut unreadable = None;
     for index in blocks {
-        let Some(remains) = store.remains(Address::Log(index)) else {
+        let Some(damaged_copies) = store.damaged_copies(Address::Log(index)) else {
             unreadable.get_or_insert(Address::Log(index));
             continue;
         };
-        if let Some(span) = find_entry(store.ledger(), index, &remains, position) {
+        if let Some(span) = find_entry(store.ledger(), index, &damaged_copies, position) {
             return Ok(Some((index, span)));
         }
     }
-    let Some(address) = unreadable else { return Ok(None) };
-    store.disk().check_access(store.geometry().place(address).0)?;
-    Err(io::Error::other(format!("cannot read {address}, which may hold the entry")))
+    let Some(address) = unreadable else {
+        return Ok(None);
+    };
+    store
+        .disk()
+        .check_access(store.geometry().place(address).0)?;
+    Err(io::Error::other(format!(
+        "cannot read {address}, which may hold the entry"
+    )))
 }

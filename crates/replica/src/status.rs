@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Position, ReplicaId, ReplicaSet, View};
-use mendlog_books::HoldCounts;
+use mendlog_state::HoldCounts;
 
 use crate::{ArchiveStatus, DurationHistogram, Founding, ReasonCounts, StopReason};
 
@@ -25,7 +25,7 @@ pub struct Status {
     pub commit: Position,
     pub applied: Position,
     pub checkpoint: Position,
-    /// Both are zero while the books are being opened.
+    /// Both are zero while the state machine is being opened.
     pub accounts: u64,
     pub open_holds: u64,
     /// Each bank that has holds open, and how many. It may be a little older than the rest.
@@ -34,8 +34,8 @@ pub struct Status {
     pub missing_blocks: u64,
     /// Why writes are refused and what would end that. Empty in good health.
     pub trouble: String,
-    /// How many chapters, merges, rosters and checkpoints are being written.
-    pub chores: usize,
+    /// How many segments, merges, account tables and checkpoints are being written.
+    pub maintenance: usize,
     pub catch_up: Option<CatchUp>,
     /// How far the background scrubber is through its round, from 0 to 1.
     pub scrub_progress: f64,
@@ -83,7 +83,8 @@ pub struct FlowStatus {
     pub background_share: f64,
 }
 
-/// The bytes that the core's largest tables hold. All but the caches are zero while the books are being opened.
+/// The bytes that the core's largest tables hold. All but the caches are zero while the state
+/// machine is being opened.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MemoryStatus {
     pub accounts: u64,
@@ -94,7 +95,8 @@ pub struct MemoryStatus {
     pub block_caches: u64,
 }
 
-/// What the cluster's clocks together say of the time, in seconds ahead of this replica's own clock.
+/// What the cluster's clocks together say of the time, in seconds ahead of this replica's own
+/// clock.
 #[derive(Clone, Copy, Debug)]
 pub struct ClockBounds {
     /// Holds expire by this.
@@ -147,13 +149,13 @@ pub struct Counters {
     /// Views that this replica stood for and never led.
     pub abandoned_candidacies: ReasonCounts,
     pub batches: u64,
-    /// Writes that this door answered from its own books, before the primary could.
+    /// Writes that this frontend answered from its own state machine, before the primary could.
     pub early_answers: u64,
     pub checkpoints: u64,
     /// From asking for blocks to be appended to the log until they are flushed, or the write fails.
     pub log_appends: DurationHistogram,
-    /// Likewise for a new record. A batch is acknowledged after one of each.
-    pub record_flushes: DurationHistogram,
+    /// Likewise for a new superblock. A batch is acknowledged after one of each.
+    pub superblock_flushes: DurationHistogram,
 }
 
 /// What a peer last said of itself.

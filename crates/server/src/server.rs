@@ -13,11 +13,13 @@ use tokio::net::TcpListener;
 use tokio::runtime;
 
 use crate::disk::Writer;
-use crate::driver::{Clock, Driver, Handle, Input};
-use crate::monitor::Monitor;
-use crate::peers::{Links, Runtimes};
-use crate::threads::{Urgency, spawn_janitor, spawn_runtime, spawn_warmers, usual_client_threads};
-use crate::{DirectoryError, FileDisk, IoInUse, IoMode, Security, handshakes, monitor, rpc};
+use crate::net::peers::{Links, Runtimes};
+use crate::observe::Monitor;
+use crate::runtime::{Clock, Driver, Handle, Input};
+use crate::threads::{
+    ThreadPriority, spawn_runtime, spawn_space_keeper, spawn_warmers, usual_client_threads,
+};
+use crate::{DirectoryError, FileDisk, IoInUse, IoMode, Security, net::handshakes, observe, rpc};
 
 /// How long a replica that is told to stop waits for another to take over.
 const HANDOVER: Duration = Duration::from_secs(1);
@@ -25,7 +27,8 @@ const HANDOVER: Duration = Duration::from_secs(1);
 /// Time for the last replies and messages to reach their sockets.
 const LAST_WORDS: Duration = Duration::from_millis(20);
 
-/// How often to look whether the replica has stopped itself. It does nothing in the meantime, so there is no hurry.
+/// How often to look whether the replica has stopped itself. It does nothing in the meantime, so
+/// there is no hurry.
 const STOP_CHECK: Duration = Duration::from_millis(500);
 
 pub struct Options {
@@ -38,7 +41,7 @@ pub struct Options {
     /// Where to serve metrics, probes and the console.
     pub http: Option<String>,
     pub security: Security,
-    /// How the log and the record are written.
+    /// How the log and the superblock are written.
     pub io: IoMode,
     /// How many threads serve clients, if not as many as suit this machine.
     pub client_threads: Option<NonZero<u8>>,
@@ -47,7 +50,11 @@ pub struct Options {
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error("cannot listen for {whom} on {address}: {source}")]
-    Listen { whom: &'static str, address: String, source: io::Error },
+    Listen {
+        whom: &'static str,
+        address: String,
+        source: io::Error,
+    },
     #[error(transparent)]
     Directory(#[from] DirectoryError),
     #[error(transparent)]
@@ -56,8 +63,8 @@ pub enum StartError {
     System(#[from] io::Error),
 }
 
-/// A running replica. Its threads run until the process ends: a replica must survive being killed at any
-/// moment, so there is nothing to put away.
+/// A running replica. Its threads run until the process ends: a replica must survive being killed
+/// at any moment, so there is nothing to put away.
 pub struct Server {
     handle: Handle,
     address: SocketAddr,
@@ -67,20 +74,29 @@ pub struct Server {
 
 impl Server {
     pub async fn start(options: Options) -> Result<Self, StartError> {
-        let Options { config, data, peers, peer_listen, listen, http, security, io, client_threads } =
-            options;
+        let Options {
+            config,
+            data,
+            peers,
+            peer_listen,
+            listen,
+            http,
+            security,
+            io,
+            client_threads,
+        } = options;
         assert_eq!(peers.len(), usize::from(config.cluster.replicas));
         let open_files = raise_open_file_limit();
         let runtimes = Runtimes {
-            live: spawn_runtime("live".into(), Urgency::Commit)?,
-            bulk: spawn_runtime("bulk".into(), Urgency::Background)?,
-            handshakes: spawn_runtime("handshakes".into(), Urgency::Background)?,
+            live: spawn_runtime("live".into(), ThreadPriority::Commit)?,
+            bulk: spawn_runtime("bulk".into(), ThreadPriority::Background)?,
+            handshakes: spawn_runtime("handshakes".into(), ThreadPriority::Background)?,
         };
         let peer_listener = bind(&runtimes.handshakes, "peers", peer_listen).await?;
         let client_listener = bind(&runtimes.handshakes, "clients", listen).await?;
         handshakes::limit_segment_size(&client_listener);
         let address = client_listener.local_addr()?;
-        let watcher = spawn_runtime("monitor".into(), Urgency::Background)?;
+        let watcher = spawn_runtime("monitor".into(), ThreadPriority::Background)?;
         let http_listener = match http {
             Some(http) => Some(bind(&watcher, "operators", http).await?),
             None => None,
@@ -93,32 +109,56 @@ impl Server {
 
         let handle = Handle::default();
         let inbox = handle.clone();
-        let (writer, io) =
-            Writer::start(disk.clone(), io, &runtimes.live, move |done| inbox.send(Input::Done(done)))?;
+        let (writer, io) = Writer::start(disk.clone(), io, &runtimes.live, move |done| {
+            inbox.send(Input::Done(done))
+        })?;
         let connections = rpc::Connections::within(open_files);
-        let monitor = Monitor::new(config.clone(), handle.clone(), security.clone(), connections.clone());
-        let house = rpc::House::new(
+        let monitor = Monitor::new(
+            config.clone(),
+            handle.clone(),
+            security.clone(),
+            connections.clone(),
+        );
+        let shared = rpc::Shared::new(
             config.clone(),
             handle.clone(),
             security.clone(),
             monitor.clone(),
             connections.clone(),
         );
-        let client_threads = client_threads.map_or_else(usual_client_threads, |threads| threads.get().into());
-        let replies = rpc::start(house, client_threads, client_listener, &runtimes.handshakes)?;
+        let client_threads =
+            client_threads.map_or_else(usual_client_threads, |threads| threads.get().into());
+        let replies = rpc::start(
+            shared,
+            client_threads,
+            client_listener,
+            &runtimes.handshakes,
+        )?;
         runtimes.bulk.spawn(connections.clone().keep_reclaiming());
         let live = runtimes.live.clone();
-        let links =
-            Links::start(&config, &peers, security, peer_listener, runtimes, handle.clone(), monitor.clone());
-        watcher.spawn(monitor.clone().keep_watch(links.herald()));
+        let links = Links::start(
+            &config,
+            &peers,
+            security,
+            peer_listener,
+            runtimes,
+            handle.clone(),
+            monitor.clone(),
+        );
+        watcher.spawn(monitor.clone().keep_watch(links.broadcast_status()));
         if let Some(listener) = http_listener {
-            watcher.spawn(monitor::serve(monitor, listener));
+            watcher.spawn(observe::serve(monitor, listener));
         }
         spawn_warmers()?;
-        spawn_janitor(disk, config.tuning.reserve_bytes)?;
+        spawn_space_keeper(disk, config.tuning.reserve_bytes)?;
         crate::heap::spawn_trimmer(handle.clone(), connections)?;
         Driver::new(replica, clock, handle.clone(), links, replies, writer).spawn(&live)?;
-        Ok(Self { handle, address, boot_id, io })
+        Ok(Self {
+            handle,
+            address,
+            boot_id,
+            io,
+        })
     }
 
     pub fn handle(&self) -> Handle {
@@ -130,7 +170,7 @@ impl Server {
         self.boot_id
     }
 
-    /// How it writes the log and the record.
+    /// How it writes the log and the superblock.
     pub fn io(&self) -> &IoInUse {
         &self.io
     }
@@ -140,7 +180,8 @@ impl Server {
         self.address
     }
 
-    /// Ends if the replica stops itself, having found that its disk is not its cluster's. The process should then exit.
+    /// Ends if the replica stops itself, having found that its disk is not its cluster's. The
+    /// process should then exit.
     pub async fn stopped(&self) -> StopReason {
         loop {
             tokio::time::sleep(STOP_CHECK).await;
@@ -152,7 +193,9 @@ impl Server {
 
     /// Hands over to another replica, if that can be done soon. The process should then exit.
     pub async fn retire(self) {
-        tokio::time::timeout(HANDOVER, self.handle.retire()).await.ok();
+        tokio::time::timeout(HANDOVER, self.handle.retire())
+            .await
+            .ok();
         tokio::time::sleep(LAST_WORDS).await;
     }
 }
@@ -164,7 +207,13 @@ async fn bind(
     address: String,
 ) -> Result<TcpListener, StartError> {
     let listen = async move {
-        handshakes::listen(&address).await.map_err(|source| StartError::Listen { whom, address, source })
+        handshakes::listen(&address)
+            .await
+            .map_err(|source| StartError::Listen {
+                whom,
+                address,
+                source,
+            })
     };
     runtime.spawn(listen).await.map_err(io::Error::from)?
 }
@@ -172,6 +221,13 @@ async fn bind(
 /// The usual limit of 1,024 is less than a connection for each bank. Gives the limit now in force.
 fn raise_open_file_limit() -> u64 {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .ok();
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

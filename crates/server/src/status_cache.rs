@@ -1,7 +1,8 @@
 //! Lets any number of callers ask for the replica's status at a bounded cost to the driver.
 //!
-//! `GetStatus`, health checks and the probes all want the status, and the driver works it out on the thread that
-//! commits. So each thread that serves them has one task that asks the driver, and its callers share the answers.
+//! `GetStatus`, health checks and the probes all want the status, and the driver works it out on
+//! the thread that commits. So each thread that serves them has one task that asks the driver, and
+//! its callers share the answers.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -27,7 +28,10 @@ impl StatusCache {
     /// Starts the task that asks the driver, on `runtime`.
     pub fn start(replica: Handle, runtime: &runtime::Handle) -> Self {
         let (publish, latest) = watch::channel(None);
-        let cache = Self { wanted: Arc::default(), latest };
+        let cache = Self {
+            wanted: Arc::default(),
+            latest,
+        };
         let wanted = cache.wanted.clone();
         runtime.spawn(async move {
             loop {
@@ -55,7 +59,10 @@ impl StatusCache {
                 return status.clone();
             }
             self.wanted.notify_one();
-            latest.changed().await.expect("the task runs for as long as the process");
+            latest
+                .changed()
+                .await
+                .expect("the task runs for as long as the process");
         }
     }
 }

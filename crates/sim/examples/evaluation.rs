@@ -6,9 +6,15 @@ use mendlog_sim::evaluation::{Experiment, Layout, Verdict, repair_cost};
 use rayon::prelude::*;
 
 fn main() -> ExitCode {
-    let patterns = [(3, 4), (6, 2)].into_iter().flat_map(|(replicas, entries)| {
-        [Layout::BlockEach, Layout::OneBlock].map(|layout| Experiment::Patterns { replicas, entries, layout })
-    });
+    let patterns = [(3, 4), (6, 2)]
+        .into_iter()
+        .flat_map(|(replicas, entries)| {
+            [Layout::BlockEach, Layout::OneBlock].map(|layout| Experiment::Patterns {
+                replicas,
+                entries,
+                layout,
+            })
+        });
     println!("| Experiment | Cases | Recovered | Refused | Wrong |\n|---|--:|--:|--:|--:|");
     let wrong: usize = patterns.chain(Experiment::SAMPLED).map(print_row).sum();
     let cost = repair_cost();
@@ -16,26 +22,49 @@ fn main() -> ExitCode {
         "\nMending one entry among 30,000 took {} messages, of {} bytes in all.",
         cost.messages, cost.bytes
     );
-    if wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    if wrong == 0 {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    }
 }
 
 /// Gives how many cases went wrong.
 fn print_row(experiment: Experiment) -> usize {
     let run = |case| {
         let verdict = std::panic::catch_unwind(|| experiment.run(case));
-        verdict.inspect_err(|_| eprintln!("that was case {case} of {experiment:?}")).ok()
+        verdict
+            .inspect_err(|_| eprintln!("that was case {case} of {experiment:?}"))
+            .ok()
     };
     let verdicts: Vec<_> = (0..experiment.cases()).into_par_iter().map(run).collect();
-    let [recovered, refused, wrong] = [Some(Verdict::Recovered), Some(Verdict::Refused), None]
-        .map(|wanted| verdicts.iter().filter(|&&verdict| verdict == wanted).count());
-    println!("| {} | {} | {recovered} | {refused} | {wrong} |", title(experiment), verdicts.len());
+    let [recovered, refused, wrong] =
+        [Some(Verdict::Recovered), Some(Verdict::Refused), None].map(|wanted| {
+            verdicts
+                .iter()
+                .filter(|&&verdict| verdict == wanted)
+                .count()
+        });
+    println!(
+        "| {} | {} | {recovered} | {refused} | {wrong} |",
+        title(experiment),
+        verdicts.len()
+    );
     wrong
 }
 
 fn title(experiment: Experiment) -> String {
     match experiment {
-        Experiment::Patterns { replicas, entries, layout } => {
-            let layout = if layout == Layout::OneBlock { "in one block" } else { "a block each" };
+        Experiment::Patterns {
+            replicas,
+            entries,
+            layout,
+        } => {
+            let layout = if layout == Layout::OneBlock {
+                "in one block"
+            } else {
+                "a block each"
+            };
             format!("Every pattern: {replicas} replicas, {entries} entries, {layout}")
         }
         Experiment::DamagedBlocks => "Damaged blocks".into(),

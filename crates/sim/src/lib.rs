@@ -1,7 +1,8 @@
 //! Whole clusters in one thread, on disks that lie, replayable from a seed.
 //!
 //! The replicas are the server's own, down to the bytes that they write and send. Around them is a
-//! [`World`] of disks, links and clocks, watched all the while by the checkers. Three things drive it:
+//! [`World`] of disks, links and clocks, watched all the while by the checkers. Three things drive
+//! it:
 //!
 //! - a [`Cluster`] is a script, for tests that tell one story;
 //! - [`simulate`] draws a story from a seed, with clients, a mix of faults and sizes of its own;
@@ -11,23 +12,23 @@
 
 mod check;
 mod cluster;
-mod dice;
+mod coverage;
 pub mod evaluation;
 pub mod flow;
 mod random;
+mod rng;
 mod setup;
-mod tally;
 mod world;
 
 use std::time::Duration;
 
 pub use check::{History, Loss, Promise, Truth};
 pub use cluster::{Cluster, FollowerSpec, Harm, Paid, account, hold, transfer};
-pub use dice::Dice;
+pub use coverage::{Coverage, Fault, Mark};
 use mendlog_base::{ReplicaId, ReplicaSet};
 pub use random::{Run, simulate, simulate_disaster};
+pub use rng::Rng;
 pub use setup::Setup;
-pub use tally::{Fault, Mark, Tally};
 pub use world::*;
 
 pub const fn micros(count: u64) -> Duration {

@@ -1,4 +1,5 @@
-//! The fixed facts of one world: how many replicas, their sizes and waits, and how fast the hardware is.
+//! The fixed facts of one world: how many replicas, their sizes and waits, and how fast the
+//! hardware is.
 
 use std::time::Duration;
 
@@ -6,7 +7,7 @@ use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::{Cluster, Tuning};
 use mendlog_store::Geometry;
 
-use crate::{Dice, Trace, micros, millis, seconds};
+use crate::{Rng, Trace, micros, millis, seconds};
 
 /// As in the deployment that mendlog is designed for.
 const SITES: u32 = 3;
@@ -25,15 +26,18 @@ pub struct Setup {
     pub keep: Duration,
     /// The mean time that a message takes, one way.
     pub network_latency: Duration,
-    /// What a message takes on top of that to reach the next site, or zero if there is only one site.
+    /// What a message takes on top of that to reach the next site, or zero if there is only one
+    /// site.
     pub site_latency: Duration,
     /// The mean time that a call to a disk takes.
     pub disk_latency: Duration,
     /// What each block that is read or written adds to that.
     pub block_time: Duration,
-    /// Whether each extent of a write is flushed and fails by itself, as on an io_uring. Otherwise all share a flush.
+    /// Whether each extent of a write is flushed and fails by itself, as on an io_uring. Otherwise
+    /// all share a flush.
     pub separate_flushes: bool,
-    /// How fast a machine can send. If this is set, its messages queue, and stay in order on each link.
+    /// How fast a machine can send. If this is set, its messages queue, and stay in order on each
+    /// link.
     pub link_bytes_per_second: Option<u64>,
     /// The share of messages that are encoded and decoded on their way.
     pub encoded: f64,
@@ -41,13 +45,17 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// The server's own sizes and waits on quick hardware, with no block cached, so that damage is met.
+    /// The server's own sizes and waits on quick hardware, with no block cached, so that damage is
+    /// met.
     pub fn of(replicas: u8) -> Self {
         Self {
             seed: 0,
             replicas,
             geometry: Geometry::default(),
-            tuning: Tuning { cache_blocks: 0, ..Tuning::default() },
+            tuning: Tuning {
+                cache_blocks: 0,
+                ..Tuning::default()
+            },
             buckets: 0,
             keep: Duration::MAX,
             network_latency: micros(200),
@@ -61,54 +69,59 @@ impl Setup {
         }
     }
 
-    /// Sizes so small that a few payments fill a segment, close a chapter and make a checkpoint.
+    /// Sizes so small that a few payments fill a log file, close a segment and make a checkpoint.
     pub fn tiny(mut self) -> Self {
         self.geometry = Geometry {
-            segment_blocks: 4,
-            chapter_blocks: 2,
+            log_file_blocks: 4,
+            segment_blocks: 2,
             merge_width: 2,
             epoch_tiers: 3,
-            milestone_gap: 2,
+            skip_key_gap: 2,
             clients: 3,
             client_ranges: 2,
-            roster_accounts: 3,
+            account_table_accounts: 3,
         };
-        self.tuning = Tuning { window_blocks: 4, stride_blocks: 2, ..self.tuning };
+        self.tuning = Tuning {
+            window_blocks: 4,
+            stride_blocks: 2,
+            ..self.tuning
+        };
         self
     }
 
     /// Draws everything from the seed, each size on its own, so that tiny ones meet large ones.
-    pub fn draw(seed: u64, replicas: u8, dice: &mut Dice) -> Self {
+    pub fn draw(seed: u64, replicas: u8, rng: &mut Rng) -> Self {
         let geometry = Geometry {
-            segment_blocks: dice.of(&[1, 4, 4, 7, 32, 16_384]),
-            chapter_blocks: dice.of(&[2, 3, 8, 8, 16, 16, 40, 12_288]),
-            merge_width: dice.of(&[2, 2, 3, 8]),
-            // Not drawn from the dice, so that seeds which once found a bug keep their other choices.
+            log_file_blocks: rng.of(&[1, 4, 4, 7, 32, 16_384]),
+            segment_blocks: rng.of(&[2, 3, 8, 8, 16, 16, 40, 12_288]),
+            merge_width: rng.of(&[2, 2, 3, 8]),
+            // Not drawn from the dice, so that seeds which once found a bug keep their other
+            // choices.
             epoch_tiers: [1, 2, 2, 3][(seed / 5 % 4) as usize],
-            milestone_gap: dice.of(&[1, 2, 5, 64]),
-            clients: dice.of(&[1, 3, 500_000]),
-            client_ranges: dice.of(&[1, 2, 1024]),
+            skip_key_gap: rng.of(&[1, 2, 5, 64]),
+            clients: rng.of(&[1, 3, 500_000]),
+            client_ranges: rng.of(&[1, 2, 1024]),
             // Nor is this.
-            roster_accounts: [3, 8, 8, 40, 1 << 18][(seed % 5) as usize],
+            account_table_accounts: [3, 8, 8, 40, 1 << 18][(seed % 5) as usize],
         };
-        let heartbeat = millis(dice.of(&[25, 50, 50, 100]));
+        let heartbeat = millis(rng.of(&[25, 50, 50, 100]));
         let tuning = Tuning {
             heartbeat,
             timeout: heartbeat * 7,
-            grace: heartbeat * dice.of(&[10, 20]),
+            grace: heartbeat * rng.of(&[10, 20]),
             far_after_timeouts: Tuning::default().far_after_timeouts,
-            patience: seconds(dice.of(&[1, 2, 4])),
-            linger: micros(dice.of(&[0, 700, 5_000])),
+            patience: seconds(rng.of(&[1, 2, 4])),
+            linger: micros(rng.of(&[0, 700, 5_000])),
             // Nor is this.
             relay_blocks: [1, 2, 16][(seed % 3) as usize],
-            window_blocks: dice.of(&[4, 16, 4096]),
-            min_window_transfers: dice.of(&[2, 64, 16_000]),
+            window_blocks: rng.of(&[4, 16, 4096]),
+            min_window_transfers: rng.of(&[2, 64, 16_000]),
             max_queue_delay: Tuning::default().max_queue_delay,
-            stride_blocks: dice.of(&[2, 9, 252]),
-            cache_blocks: dice.of(&[0, 0, 8, 16_384]),
-            scrub_period: seconds(dice.of(&[5, 20, 24 * 3600])),
-            budget: !dice.one_in(4),
-            reserve_bytes: dice.of(&[64 << 10, 1 << 20, 512 << 20]),
+            stride_blocks: rng.of(&[2, 9, 252]),
+            cache_blocks: rng.of(&[0, 0, 8, 16_384]),
+            scrub_period: seconds(rng.of(&[5, 20, 24 * 3600])),
+            budget: !rng.one_in(4),
+            reserve_bytes: rng.of(&[64 << 10, 1 << 20, 512 << 20]),
             // The random runs' clocks drift far more than real ones.
             steadiness: 25,
         };
@@ -119,28 +132,42 @@ impl Setup {
             tuning,
             buckets: 0,
             keep: Duration::MAX,
-            network_latency: dice.span(micros(30), millis(6)),
+            network_latency: rng.span(micros(30), millis(6)),
             site_latency: Duration::ZERO,
-            disk_latency: dice.span(micros(30), millis(2)),
+            disk_latency: rng.span(micros(30), millis(2)),
             block_time: BLOCK_TIME,
             // Not drawn from the dice either.
             separate_flushes: seed % 2 == 1,
             link_bytes_per_second: None,
-            encoded: dice.of(&[0.02, 0.02, 0.1, 1.0]),
+            encoded: rng.of(&[0.02, 0.02, 0.1, 1.0]),
             trace: Trace::Off,
         };
-        if dice.one_in(5) {
+        if rng.one_in(5) {
             setup.use_shipped_timeouts();
         }
-        if dice.one_in(2) {
-            setup.spread_over_sites(dice);
+        if rng.one_in(2) {
+            setup.spread_over_sites(rng);
         }
         setup
     }
 
     fn use_shipped_timeouts(&mut self) {
-        let Tuning { heartbeat, timeout, grace, patience, linger, .. } = Tuning::default();
-        self.tuning = Tuning { heartbeat, timeout, grace, patience, linger, ..self.tuning.clone() };
+        let Tuning {
+            heartbeat,
+            timeout,
+            grace,
+            patience,
+            linger,
+            ..
+        } = Tuning::default();
+        self.tuning = Tuning {
+            heartbeat,
+            timeout,
+            grace,
+            patience,
+            linger,
+            ..self.tuning.clone()
+        };
     }
 
     /// Whether the protocol's timeouts are those that the server runs with.
@@ -149,17 +176,19 @@ impl Setup {
         timeouts(&self.tuning) == timeouts(&Tuning::default())
     }
 
-    /// Puts the sites so far apart that no quorum can answer the primary within an eighth of a heartbeat.
-    /// Backups then count acks, and doors answer from their own books.
-    fn spread_over_sites(&mut self, dice: &mut Dice) {
+    /// Puts the sites so far apart that no quorum can answer the primary within an eighth of a
+    /// heartbeat. Backups then count acks, and frontends answer from their own state machine.
+    fn spread_over_sites(&mut self, rng: &mut Rng) {
         let heartbeat = self.tuning.heartbeat;
-        self.site_latency = dice.span(heartbeat / 12, heartbeat / 4);
-        // Few views in a storm last as long as a real primary waits, so mostly the wait is cut short.
-        self.tuning.far_after_timeouts = dice.of(&[0, 0, 1, self.tuning.far_after_timeouts]);
+        self.site_latency = rng.span(heartbeat / 12, heartbeat / 4);
+        // Few views in a storm last as long as a real primary waits, so mostly the wait is cut
+        // short.
+        self.tuning.far_after_timeouts = rng.of(&[0, 0, 1, self.tuning.far_after_timeouts]);
     }
 
-    /// The part of a message's delay that is due to distance. The replicas are spread evenly over three
-    /// sites in a row, so the outer two are twice as far from each other as from the middle one.
+    /// The part of a message's delay that is due to distance. The replicas are spread evenly over
+    /// three sites in a row, so the outer two are twice as far from each other as from the middle
+    /// one.
     pub fn distance(&self, from: ReplicaId, to: ReplicaId) -> Duration {
         let site = |replica: ReplicaId| u32::from(replica.0) * SITES / u32::from(self.replicas);
         self.site_latency * site(from).abs_diff(site(to))
@@ -171,7 +200,11 @@ impl Setup {
     }
 
     pub fn cluster(&self) -> Cluster {
-        Cluster { name: "simulated".into(), replicas: self.replicas, geometry: self.geometry }
+        Cluster {
+            name: "simulated".into(),
+            replicas: self.replicas,
+            geometry: self.geometry,
+        }
     }
 
     pub fn everyone(&self) -> ReplicaSet {

@@ -1,5 +1,5 @@
-//! A batch: the blocks that a primary seals at one time. The log grows, is cut back and is committed
-//! only by whole batches, and a request is never split between two.
+//! A batch: the blocks that a primary seals at one time. The log grows, is cut back and is
+//! committed only by whole batches, and a request is never split between two.
 
 use std::sync::Arc;
 use std::{fmt, io};
@@ -81,7 +81,9 @@ impl fmt::Debug for Batch {
 impl BorshSerialize for Batch {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.0.len() as u32).serialize(writer)?;
-        self.0.iter().try_for_each(|block| block.block().serialize(writer))
+        self.0
+            .iter()
+            .try_for_each(|block| block.block().serialize(writer))
     }
 }
 
@@ -89,7 +91,9 @@ impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let blocks = Vec::<Block>::deserialize_reader(reader)?;
         let count = blocks.len();
-        let batch = Self::split(blocks).pop().filter(|batch| batch.0.len() == count);
+        let batch = Self::split(blocks)
+            .pop()
+            .filter(|batch| batch.0.len() == count);
         batch.ok_or_else(|| io::Error::other("the blocks are not one batch"))
     }
 }
@@ -110,7 +114,8 @@ pub struct BatchWriter {
 }
 
 impl BatchWriter {
-    /// Starts a batch of exactly `entries` entries. Its time is `now`, unless the log is already later.
+    /// Starts a batch of exactly `entries` entries. Its time is `now`, unless the log is already
+    /// later.
     pub fn new(ledger: LedgerId, parent: Head, view: View, now: Timestamp, entries: usize) -> Self {
         assert!(entries > 0);
         Self {
@@ -118,7 +123,11 @@ impl BatchWriter {
             sealed: Vec::new(),
             index: parent.blocks,
             parent: parent.hash,
-            stamp: Stamp { first: parent.position + 1, view, time: now.max(parent.time) },
+            stamp: Stamp {
+                first: parent.position + 1,
+                view,
+                time: now.max(parent.time),
+            },
             body: Vec::with_capacity(BODY_SIZE),
             count: 0,
             chain: chain_start(ledger, parent.blocks),
@@ -133,12 +142,24 @@ impl BatchWriter {
 
     /// Adds an entry whose payload, of at most 255 bytes, is these parts end to end.
     pub fn push(&mut self, parts: &[&[u8]]) -> Position {
-        if !self.body.is_empty() && self.would_start_block(parts.iter().map(|part| part.len()).sum()) {
+        if !self.body.is_empty()
+            && self.would_start_block(parts.iter().map(|part| part.len()).sum())
+        {
             self.seal_block();
         }
-        self.left = self.left.checked_sub(1).expect("more entries than were announced");
+        self.left = self
+            .left
+            .checked_sub(1)
+            .expect("more entries than were announced");
         let position = self.stamp.first + u64::from(self.count);
-        self.chain = Frame::write(&mut self.body, self.stamp, position, parts, self.left == 0, self.chain);
+        self.chain = Frame::write(
+            &mut self.body,
+            self.stamp,
+            position,
+            parts,
+            self.left == 0,
+            self.chain,
+        );
         self.count += 1;
         position
     }
@@ -151,10 +172,20 @@ impl BatchWriter {
     }
 
     fn seal_block(&mut self) {
-        let block = Block::seal(self.ledger, Address::Log(self.index), self.parent, &self.body);
+        let block = Block::seal(
+            self.ledger,
+            Address::Log(self.index),
+            self.parent,
+            &self.body,
+        );
         self.index += 1;
         self.parent = block.hash();
-        self.sealed.push(LogBlock::written(block, self.stamp, self.count, self.left == 0));
+        self.sealed.push(LogBlock::written(
+            block,
+            self.stamp,
+            self.count,
+            self.left == 0,
+        ));
         self.stamp.first = self.stamp.first + u64::from(self.count);
         self.count = 0;
         self.chain = chain_start(self.ledger, self.index);

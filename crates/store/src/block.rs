@@ -1,4 +1,5 @@
-//! The block: 4 KiB that name their ledger and their place, and carry their own hash and their parent's.
+//! The block: 4 KiB that name their ledger and their place, and carry their own hash and their
+//! parent's.
 //!
 //! Nothing in the header is original. It can all be worked out from the body and the block's
 //! surroundings, which is why an entry survives the loss of every copy of its block's header.
@@ -9,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_base::Hash;
 
-use crate::{Address, LedgerId, VolumeKind, VolumeName};
+use crate::{Address, LedgerId, TableKind, TableName};
 
 pub const FORMAT_VERSION: u8 = 3;
 pub const BLOCK_SIZE: usize = 4096;
@@ -23,12 +24,12 @@ pub(crate) struct Header {
     pub(crate) parent: Hash,
     ledger: u64,
     version: u8,
-    /// 0 for the log, or else a `VolumeKind`.
+    /// 0 for the log, or else a `TableKind`.
     kind: u8,
     used: u16,
     reserved: u32,
-    first_chapter: u32,
-    end_chapter: u32,
+    first_segment: u32,
+    end_segment: u32,
     index: u64,
 }
 
@@ -42,9 +43,15 @@ impl Header {
         if self.kind == 0 {
             return Some(Address::Log(self.index));
         }
-        let kind = VolumeKind::ALL.into_iter().find(|&kind| kind as u8 == self.kind)?;
-        Some(Address::Volume(
-            VolumeName { kind, first: self.first_chapter, end: self.end_chapter },
+        let kind = TableKind::ALL
+            .into_iter()
+            .find(|&kind| kind as u8 == self.kind)?;
+        Some(Address::Table(
+            TableName {
+                kind,
+                first: self.first_segment,
+                end: self.end_segment,
+            },
             self.index,
         ))
     }
@@ -62,14 +69,15 @@ pub struct Block {
 }
 
 impl Block {
-    /// Beyond any real block, and far enough from `u64::MAX` that arithmetic on indexes cannot overflow.
+    /// Beyond any real block, and far enough from `u64::MAX` that arithmetic on indexes cannot
+    /// overflow.
     const INDEX_LIMIT: u64 = 1 << 48;
 
     pub fn seal(ledger: LedgerId, address: Address, parent: Hash, body: &[u8]) -> Self {
         assert!(body.len() <= BODY_SIZE);
-        let (kind, first_chapter, end_chapter) = match address {
+        let (kind, first_segment, end_segment) = match address {
             Address::Log(_) => (0, 0, 0),
-            Address::Volume(name, _) => (name.kind as u8, name.first, name.end),
+            Address::Table(name, _) => (name.kind as u8, name.first, name.end),
         };
         let used = body.len() as u16;
         let header = Header {
@@ -80,8 +88,8 @@ impl Block {
             kind,
             used,
             reserved: 0,
-            first_chapter,
-            end_chapter,
+            first_segment,
+            end_segment,
             index: address.index(),
         };
         let mut bytes = Vec::with_capacity(BLOCK_SIZE);
@@ -90,7 +98,13 @@ impl Block {
         bytes.resize(BLOCK_SIZE, 0);
         let hash = Hash::of(&bytes);
         bytes[..Hash::SIZE].copy_from_slice(&hash.0);
-        Self { name: BlockRef { address, hash }, parent, ledger, used, bytes: bytes.into() }
+        Self {
+            name: BlockRef { address, hash },
+            parent,
+            ledger,
+            used,
+            bytes: bytes.into(),
+        }
     }
 
     /// The one place where bytes from a disk or a peer become a block.
@@ -106,8 +120,20 @@ impl Block {
             && header.index < Self::INDEX_LIMIT
             && header.hash == Hash::of(&unhashed);
         let address = header.address().filter(|_| sound).ok_or(Flaw::Garbled)?;
-        let (name, ledger) = (BlockRef { address, hash: header.hash }, LedgerId(header.ledger));
-        Ok(Self { name, parent: header.parent, ledger, used: header.used, bytes })
+        let (name, ledger) = (
+            BlockRef {
+                address,
+                hash: header.hash,
+            },
+            LedgerId(header.ledger),
+        );
+        Ok(Self {
+            name,
+            parent: header.parent,
+            ledger,
+            used: header.used,
+            bytes,
+        })
     }
 
     pub fn name(&self) -> BlockRef {
@@ -122,7 +148,7 @@ impl Block {
         self.name.hash
     }
 
-    /// The hash of the block before it in the log or its volume, or zero for the first.
+    /// The hash of the block before it in the log or its table, or zero for the first.
     pub fn parent(&self) -> Hash {
         self.parent
     }
@@ -141,7 +167,10 @@ impl Block {
 
     /// A copy that does not keep alive the whole batch or read that this block came in.
     pub(crate) fn detached(&self) -> Self {
-        Self { bytes: Bytes::copy_from_slice(&self.bytes), ..*self }
+        Self {
+            bytes: Bytes::copy_from_slice(&self.bytes),
+            ..*self
+        }
     }
 }
 
@@ -155,7 +184,10 @@ impl fmt::Debug for Block {
 impl BorshSerialize for Block {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let words = self.bytes.as_chunks::<16>().0;
-        let length = words.iter().rposition(|word| *word != [0; 16]).map_or(0, |last| (last + 1) * 16);
+        let length = words
+            .iter()
+            .rposition(|word| *word != [0; 16])
+            .map_or(0, |last| (last + 1) * 16);
         (length as u16).serialize(writer)?;
         writer.write_all(&self.bytes[..length])
     }
@@ -198,7 +230,8 @@ pub enum Flaw {
     Foreign,
     #[error("an older block is in its place")]
     Stale,
-    /// Only a [read-through](crate::Store::read_through) store reports this. It is an outage, and not a loss.
+    /// Only a [read-through](crate::Store::read_through) store reports this. It is an outage, and
+    /// not a loss.
     #[error("it is not on this disk, and the archive cannot be reached")]
     Unreachable,
 }

@@ -1,4 +1,5 @@
-//! Verified blocks in memory, by hash. A hash never changes its meaning, so nothing is ever invalidated.
+//! Verified blocks in memory, by hash. A hash never changes its meaning, so nothing is ever
+//! invalidated.
 
 use std::hash::{BuildHasherDefault, Hasher};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -45,7 +46,10 @@ pub(crate) struct Cache {
 
 impl Cache {
     pub(crate) fn new(blocks: usize) -> Self {
-        let cache = Self { shards: Default::default(), generation: 0.into() };
+        let cache = Self {
+            shards: Default::default(),
+            generation: 0.into(),
+        };
         cache.resize(blocks);
         cache
     }
@@ -57,7 +61,9 @@ impl Cache {
     /// How many blocks it holds.
     pub(crate) fn blocks(&self) -> usize {
         let shards = self.shards.iter().map(Mutex::lock);
-        shards.map(|shard| shard.young.len() + shard.old.len() + shard.pinned.len()).sum()
+        shards
+            .map(|shard| shard.young.len() + shard.old.len() + shard.pinned.len())
+            .sum()
     }
 
     fn shard(&self, hash: Hash) -> &Mutex<Shard> {
@@ -95,11 +101,17 @@ impl Cache {
     }
 
     pub(crate) fn pin(&self, block: Block) {
-        self.shard(block.hash()).lock().pinned.insert(block.hash().short(), block);
+        self.shard(block.hash())
+            .lock()
+            .pinned
+            .insert(block.hash().short(), block);
     }
 
     pub(crate) fn unpin(&self, block: &Block) {
         self.insert(block.clone());
-        self.shard(block.hash()).lock().pinned.remove(&block.hash().short());
+        self.shard(block.hash())
+            .lock()
+            .pinned
+            .remove(&block.hash().short());
     }
 }

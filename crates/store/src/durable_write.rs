@@ -1,7 +1,8 @@
 //! A write and its flush, described as data.
 //!
-//! The replica asks for the two writes of a commit in this form: the log's blocks, and then the record. Whoever runs
-//! the replica chooses how to make them, such as by [`DurableWrite::perform`] on a thread or by asynchronous I/O.
+//! The replica asks for the two writes of a commit in this form: the log's blocks, and then the
+//! superblock. Whoever runs the replica chooses how to make them, such as by
+//! [`DurableWrite::perform`] on a thread or by asynchronous I/O.
 
 use std::io;
 
@@ -19,8 +20,8 @@ pub struct Extent {
 
 /// Blocks to be made durable, along with the names of their files.
 ///
-/// The extents may be written in any order, or all at once. The write succeeds only if all of them do. After a
-/// failure or a crash, any of their sectors may be old, new or unreadable.
+/// The extents may be written in any order, or all at once. The write succeeds only if all of them
+/// do. After a failure or a crash, any of their sectors may be old, new or unreadable.
 #[derive(Clone, Debug)]
 pub struct DurableWrite {
     pub extents: Vec<Extent>,
@@ -41,6 +42,8 @@ impl DurableWrite {
     }
 
     pub(crate) fn write_unflushed(&self, disk: &dyn Disk) -> io::Result<()> {
-        self.extents.iter().try_for_each(|extent| disk.write(extent.file, extent.first_block, &extent.blocks))
+        self.extents
+            .iter()
+            .try_for_each(|extent| disk.write(extent.file, extent.first_block, &extent.blocks))
     }
 }

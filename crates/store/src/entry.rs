@@ -67,9 +67,12 @@ impl<'a> Frame<'a> {
     ) -> u32 {
         let start = body.len();
         body.push(
-            u8::try_from(parts.iter().map(|part| part.len()).sum::<usize>()).expect("entries are short"),
+            u8::try_from(parts.iter().map(|part| part.len()).sum::<usize>())
+                .expect("entries are short"),
         );
-        body.extend((position.0 as u16 & !ENDS_BATCH | if last { ENDS_BATCH } else { 0 }).to_le_bytes());
+        body.extend(
+            (position.0 as u16 & !ENDS_BATCH | if last { ENDS_BATCH } else { 0 }).to_le_bytes(),
+        );
         if start == 0 {
             stamp.serialize(body).expect("a Vec takes any write");
         }
@@ -114,7 +117,9 @@ impl LogBlock {
 
     /// `None` if no primary could have written it.
     pub fn parse(block: Block) -> Option<Self> {
-        let (Address::Log(_), body) = (block.address(), block.body()) else { return None };
+        let (Address::Log(_), body) = (block.address(), block.body()) else {
+            return None;
+        };
         let stamp = Stamp::try_from_slice(body.get(PREFIX_SIZE..PREFIX_SIZE + STAMP_SIZE)?).ok()?;
         if !(1..Self::POSITION_LIMIT).contains(&stamp.first.0) {
             return None;
@@ -129,11 +134,21 @@ impl LogBlock {
             count += 1;
             ends_batch = frame.tag & ENDS_BATCH != 0;
         }
-        Some(Self { block, stamp, count, ends_batch })
+        Some(Self {
+            block,
+            stamp,
+            count,
+            ends_batch,
+        })
     }
 
     pub(crate) fn written(block: Block, stamp: Stamp, count: u16, ends_batch: bool) -> Self {
-        Self { block, stamp, count, ends_batch }
+        Self {
+            block,
+            stamp,
+            count,
+            ends_batch,
+        }
     }
 
     pub fn block(&self) -> &Block {

@@ -7,24 +7,28 @@ use mendlog_base::Hash;
 
 use crate::{Address, FORMAT_VERSION, FileName};
 
-/// Production clusters use the default. Trials and tests shrink it, so that a few entries reach every boundary.
+/// Production clusters use the default. Trials and tests shrink it, so that a few entries reach
+/// every boundary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Geometry {
     /// Log blocks in one file.
+    pub log_file_blocks: u32,
+    /// The most log blocks in a segment, give or take a batch.
     pub segment_blocks: u32,
-    /// The most log blocks in a chapter, give or take a batch.
-    pub chapter_blocks: u32,
     /// How many index runs of one size are merged into one of the next.
     pub merge_width: u8,
-    /// How many times an index run is merged before it covers a whole epoch. See [`Self::epoch_chapters`].
+    /// How many times an index run is merged before it covers a whole epoch. See
+    /// [`Self::epoch_segments`].
     pub epoch_tiers: u8,
-    /// Of an account's transfers, one in this many is indexed, so that a statement can start near it.
-    pub milestone_gap: u8,
-    /// The most clients, and the most ranges of one client's request numbers, that are kept in memory.
+    /// Of an account's transfers, one in this many is indexed, so that a statement can start near
+    /// it.
+    pub skip_key_gap: u8,
+    /// The most clients, and the most ranges of one client's request numbers, that are kept in
+    /// memory.
     pub clients: u32,
     pub client_ranges: u16,
-    /// Accounts in one roster.
-    pub roster_accounts: u32,
+    /// Accounts in one account table.
+    pub account_table_accounts: u32,
 }
 
 impl Default for Geometry {
@@ -36,50 +40,65 @@ impl Default for Geometry {
 impl Geometry {
     /// For production. An epoch has about 290 million entries, and takes 36 GB.
     pub const STANDARD: Self = Self {
-        segment_blocks: 16_384,
-        chapter_blocks: 12_288,
+        log_file_blocks: 16_384,
+        segment_blocks: 12_288,
         merge_width: 8,
         epoch_tiers: 3,
-        milestone_gap: 64,
+        skip_key_gap: 64,
         clients: 500_000,
         client_ranges: 1024,
-        roster_accounts: 1 << 18,
+        account_table_accounts: 1 << 18,
     };
     /// An epoch lasts a few seconds at 150,000 transfers a second.
-    pub const SMALL: Self =
-        Self { segment_blocks: 2048, chapter_blocks: 512, merge_width: 4, epoch_tiers: 2, ..Self::STANDARD };
+    pub const SMALL: Self = Self {
+        log_file_blocks: 2048,
+        segment_blocks: 512,
+        merge_width: 4,
+        epoch_tiers: 2,
+        ..Self::STANDARD
+    };
     /// An epoch lasts a few seconds at 5,000 transfers a second.
-    pub const TINY: Self =
-        Self { segment_blocks: 256, chapter_blocks: 128, merge_width: 2, epoch_tiers: 3, ..Self::STANDARD };
+    pub const TINY: Self = Self {
+        log_file_blocks: 256,
+        segment_blocks: 128,
+        merge_width: 2,
+        epoch_tiers: 3,
+        ..Self::STANDARD
+    };
 
-    /// Keeps the list of an epoch's chapters small enough to be read whole.
-    const MAX_EPOCH_CHAPTERS: u32 = 4096;
+    /// Keeps the list of an epoch's segments small enough to be read whole.
+    const MAX_EPOCH_SEGMENTS: u32 = 4096;
 
-    /// How many chapters an epoch has. An epoch is the unit of archiving and of local deletion, and no index run is
-    /// longer, which bounds the spare disk and memory that a merge needs.
-    pub fn epoch_chapters(&self) -> u32 {
+    /// How many segments an epoch has. An epoch is the unit of archiving and of local deletion, and
+    /// no index run is longer, which bounds the spare disk and memory that a merge needs.
+    pub fn epoch_segments(&self) -> u32 {
         u32::from(self.merge_width).saturating_pow(self.epoch_tiers.into())
     }
 
     /// Whether it can be worked with. One that was read from a disk may not be.
     pub fn is_sane(&self) -> bool {
-        let sizes =
-            [self.segment_blocks, self.chapter_blocks, self.milestone_gap.into(), self.roster_accounts];
-        !sizes.contains(&0) && (2..=Self::MAX_EPOCH_CHAPTERS).contains(&self.epoch_chapters())
+        let sizes = [
+            self.log_file_blocks,
+            self.segment_blocks,
+            self.skip_key_gap.into(),
+            self.account_table_accounts,
+        ];
+        !sizes.contains(&0) && (2..=Self::MAX_EPOCH_SEGMENTS).contains(&self.epoch_segments())
     }
 
     /// The file that a block belongs in, and its number there.
     pub fn place(&self, address: Address) -> (FileName, u64) {
-        let segment = u64::from(self.segment_blocks);
+        let log_file = u64::from(self.log_file_blocks);
         match address {
-            Address::Log(index) => (FileName::Segment(index / segment), index % segment),
-            Address::Volume(name, index) => (FileName::Volume(name), index),
+            Address::Log(index) => (FileName::LogFile(index / log_file), index % log_file),
+            Address::Table(name, index) => (FileName::Table(name), index),
         }
     }
 }
 
-/// The random number that a ledger gets when its cluster is founded. Every block carries it, and it never
-/// changes, so a block of another ledger fails verification even if the two clusters have the same name.
+/// The random number that a ledger gets when its cluster is founded. Every block carries it, and it
+/// never changes, so a block of another ledger fails verification even if the two clusters have the
+/// same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct LedgerId(pub u64);
 
@@ -94,14 +113,15 @@ impl fmt::Display for LedgerId {
     }
 }
 
-/// Stands for all that replicas must agree on before they can talk. Every link and message is tied to it.
+/// Stands for all that replicas must agree on before they can talk. Every link and message is tied
+/// to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClusterId(pub u64);
 
 impl ClusterId {
     pub fn new(name: &str, replicas: u8, geometry: Geometry) -> Self {
-        let terms =
-            borsh::to_vec(&(FORMAT_VERSION, name, replicas, geometry)).expect("a Vec takes any write");
+        let terms = borsh::to_vec(&(FORMAT_VERSION, name, replicas, geometry))
+            .expect("a Vec takes any write");
         Self(Hash::of(&terms).short())
     }
 }

@@ -38,8 +38,13 @@ impl Disk for MemoryDisk {
         self.blocks_read.fetch_add(blocks, Ordering::Relaxed);
         let files = self.files.lock();
         let start = (first_block as usize).saturating_mul(BLOCK_SIZE);
-        let rest = files.get(&file).and_then(|bytes| bytes.get(start..)).unwrap_or_default();
-        Ok(Bytes::copy_from_slice(&rest[..rest.len().min(blocks * BLOCK_SIZE)]))
+        let rest = files
+            .get(&file)
+            .and_then(|bytes| bytes.get(start..))
+            .unwrap_or_default();
+        Ok(Bytes::copy_from_slice(
+            &rest[..rest.len().min(blocks * BLOCK_SIZE)],
+        ))
     }
 
     fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
@@ -68,6 +73,10 @@ impl Disk for MemoryDisk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        Ok(if self.full.load(Ordering::Relaxed) { 0 } else { u64::MAX })
+        Ok(if self.full.load(Ordering::Relaxed) {
+            0
+        } else {
+            u64::MAX
+        })
     }
 }

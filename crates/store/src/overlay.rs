@@ -1,7 +1,8 @@
 //! A view of a disk in which interrupted repairs appear to be finished.
 //!
-//! After a power cut, the only intact copy of a log block may be in a repair file. A start copies it back into the
-//! log. The offline tools must not write before an operator has agreed to a plan, so they read through this view.
+//! After a power cut, the only intact copy of a log block may be in a repair file. A start copies
+//! it back into the log. The offline tools must not write before an operator has agreed to a plan,
+//! so they read through this view.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,17 +21,31 @@ pub struct RepairOverlay {
 
 impl RepairOverlay {
     /// Reads the repair files of a disk on which no replica is running.
-    pub fn over(disk: Arc<dyn Disk>, ledger: LedgerId, geometry: Geometry) -> io::Result<Arc<dyn Disk>> {
+    pub fn over(
+        disk: Arc<dyn Disk>,
+        ledger: LedgerId,
+        geometry: Geometry,
+    ) -> io::Result<Arc<dyn Disk>> {
         let unfinished = Store::new(disk.clone(), ledger, geometry, 0).unfinished_repairs()?;
-        let blocks = unfinished.iter().map(|block| (geometry.place(block.address()), block.bytes().clone()));
-        Ok(Arc::new(Self { blocks: blocks.collect(), disk }))
+        let blocks = unfinished
+            .iter()
+            .map(|block| (geometry.place(block.address()), block.bytes().clone()));
+        Ok(Arc::new(Self {
+            blocks: blocks.collect(),
+            disk,
+        }))
     }
 }
 
 impl Disk for RepairOverlay {
     fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
         let end = first_block.saturating_add(blocks as u64);
-        if self.blocks.range((file, first_block)..(file, end)).next().is_none() {
+        if self
+            .blocks
+            .range((file, first_block)..(file, end))
+            .next()
+            .is_none()
+        {
             return self.disk.read(file, first_block, blocks);
         }
         let mut bytes = Vec::with_capacity(blocks * BLOCK_SIZE);

@@ -1,8 +1,9 @@
 //! Writing blocks over damaged ones without putting what is left of them at risk.
 //!
-//! A power cut can destroy a block that is being written. If every replica's copy of a log block is damaged, each may
-//! hold the last of some entry, and they all repair it at about the same time. So a repair writes only the blocks that
-//! are really bad, and first saves the new ones in a file of its own, from which the next start finishes the job.
+//! A power cut can destroy a block that is being written. If every replica's copy of a log block is
+//! damaged, each may hold the last of some entry, and they all repair it at about the same time. So
+//! a repair writes only the blocks that are really bad, and first saves the new ones in a file of
+//! its own, from which the next start finishes the job.
 
 use std::io;
 
@@ -24,8 +25,8 @@ struct RepairFile {
 impl Store {
     /// Makes these blocks durable in their places, where damaged or intact copies of them may be.
     ///
-    /// `after_failure` says that an earlier write failed. What a failed flush has lost may still read back whole,
-    /// so every block is then written.
+    /// `after_failure` says that an earlier write failed. What a failed flush has lost may still
+    /// read back whole, so every block is then written.
     pub fn repair(&self, blocks: &[Block], after_failure: bool) -> io::Result<()> {
         let mut to_write = Vec::new();
         let mut to_save = Vec::new();
@@ -34,7 +35,7 @@ impl Store {
                 continue;
             }
             to_write.push(block.clone());
-            // A volume can be made again from the log, and a blank block has nothing to lose.
+            // A table can be made again from the log, and a blank block has nothing to lose.
             let is_blank = found.is_some_and(|bytes| bytes.iter().all(|&byte| byte == 0));
             if matches!(block.address(), Address::Log(_)) && !is_blank {
                 to_save.push(block.clone());
@@ -53,13 +54,23 @@ impl Store {
     /// Finishes the repairs that a crash interrupted. Nothing else may be using the store.
     pub fn finish_repairs(&self) -> io::Result<()> {
         for file in self.disk().list()? {
-            let Some(RepairFile { saved, unfinished, is_readable }) = self.read_repair_file(file) else {
+            let Some(RepairFile {
+                saved,
+                unfinished,
+                is_readable,
+            }) = self.read_repair_file(file)
+            else {
                 continue;
             };
-            // A killed process may have flushed neither this file nor the blocks that it had put in place.
+            // A killed process may have flushed neither this file nor the blocks that it had put in
+            // place.
             self.disk().flush(file)?;
-            match self.write_unflushed(&unfinished).and_then(|()| self.flush_blocks(&saved)) {
-                // A file that cannot be removed does no harm, and must not keep the replica from starting.
+            match self
+                .write_unflushed(&unfinished)
+                .and_then(|()| self.flush_blocks(&saved))
+            {
+                // A file that cannot be removed does no harm, and must not keep the replica from
+                // starting.
                 Ok(()) if is_readable => _ = self.disk().remove(file),
                 Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
                 // What could not be read or put in place now may be needed at the next start.
@@ -69,7 +80,8 @@ impl Store {
         Ok(())
     }
 
-    /// The blocks that [`finish_repairs`](Self::finish_repairs) would put in place. It writes nothing.
+    /// The blocks that [`finish_repairs`](Self::finish_repairs) would put in place. It writes
+    /// nothing.
     pub fn unfinished_repairs(&self) -> io::Result<Vec<Block>> {
         let mut blocks = Vec::new();
         for file in self.disk().list()? {
@@ -83,27 +95,52 @@ impl Store {
 
     /// `None` if the file is of another kind.
     fn read_repair_file(&self, file: FileName) -> Option<RepairFile> {
-        let FileName::Repair { blocks: count, .. } = file else { return None };
-        let reads: Vec<_> = (0..count.into()).map(|index| self.disk().read(file, index, 1)).collect();
+        let FileName::Repair { blocks: count, .. } = file else {
+            return None;
+        };
+        let reads: Vec<_> = (0..count.into())
+            .map(|index| self.disk().read(file, index, 1))
+            .collect();
         let is_readable = reads.iter().all(Result::is_ok);
-        let saved = reads.into_iter().filter_map(|bytes| Block::verify(bytes.ok()?).ok());
-        let saved: Vec<Block> = saved.filter(|block| block.ledger() == self.ledger()).collect();
+        let saved = reads
+            .into_iter()
+            .filter_map(|bytes| Block::verify(bytes.ok()?).ok());
+        let saved: Vec<Block> = saved
+            .filter(|block| block.ledger() == self.ledger())
+            .collect();
         // A sound block in its place is the same one, or one that the replica has yet to judge.
         let is_unsound = |block: &&Block| self.survey(block.address(), 1)[0].is_err();
         let unfinished = saved.iter().filter(is_unsound).cloned().collect();
-        Some(RepairFile { saved, unfinished, is_readable })
+        Some(RepairFile {
+            saved,
+            unfinished,
+            is_readable,
+        })
     }
 
-    /// Flushes a copy of some blocks to a new file, and gives its name. A full disk goes without, as its repair must
-    /// not wait for room.
+    /// Flushes a copy of some blocks to a new file, and gives its name. A full disk goes without,
+    /// as its repair must not wait for room.
     fn save(&self, blocks: &[Block]) -> io::Result<Option<FileName>> {
-        let Some(first) = blocks.first() else { return Ok(None) };
+        let Some(first) = blocks.first() else {
+            return Ok(None);
+        };
         let count = u16::try_from(blocks.len()).map_err(io::Error::other)?;
-        let file = FileName::Repair { first: first.hash().short(), blocks: count };
-        // An earlier try may have saved them and then spoiled their places, so that this file is all there is.
+        let file = FileName::Repair {
+            first: first.hash().short(),
+            blocks: count,
+        };
+        // An earlier try may have saved them and then spoiled their places, so that this file is
+        // all there is.
         let bytes: Vec<Bytes> = blocks.iter().map(|block| block.bytes().clone()).collect();
-        let is_saved = self.disk().read(file, 0, bytes.len()).is_ok_and(|found| found == bytes.concat());
-        let written = if is_saved { Ok(()) } else { self.disk().write(file, 0, &bytes) };
+        let is_saved = self
+            .disk()
+            .read(file, 0, bytes.len())
+            .is_ok_and(|found| found == bytes.concat());
+        let written = if is_saved {
+            Ok(())
+        } else {
+            self.disk().write(file, 0, &bytes)
+        };
         match written.and_then(|()| self.disk().flush(file)) {
             Ok(()) => Ok(Some(file)),
             Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(Some(file)),
@@ -115,7 +152,8 @@ impl Store {
         }
     }
 
-    /// The bytes in each block's place, or `None` where they cannot be read. Neighbours are read together.
+    /// The bytes in each block's place, or `None` where they cannot be read. Neighbours are read
+    /// together.
     fn read_places(&self, blocks: &[Block]) -> Vec<Option<Bytes>> {
         let mut found = Vec::with_capacity(blocks.len());
         for mut run in blocks.chunk_by(|a, b| is_next(a.address(), b.address())) {

@@ -1,8 +1,8 @@
 //! Putting a log block together from copies that are all damaged.
 //!
 //! Every replica lays a block out in the same way, so each entry is looked for at one offset in all
-//! the copies, and taken from any in which its checksum holds. The header is made anew. Checksums only
-//! guide the search: the result is kept if it has the expected hash, and for no other reason.
+//! the copies, and taken from any in which its checksum holds. The header is made anew. Checksums
+//! only guide the search: the result is kept if it has the expected hash, and for no other reason.
 
 use std::ops::Range;
 
@@ -14,63 +14,104 @@ use crate::entry::{Frame, chain_start};
 use crate::{Address, Block, BlockRef, LedgerId, LogBlock};
 
 /// `parents` are guesses at the hash of the block before, tried along with what the copies claim.
-pub fn splice(ledger: LedgerId, wanted: BlockRef, copies: &[Bytes], parents: &[Hash]) -> Option<Block> {
-    let claimed = copies.iter().filter_map(|copy| Header::claimed(copy)).map(|header| header.parent);
+pub fn splice(
+    ledger: LedgerId,
+    wanted: BlockRef,
+    copies: &[Bytes],
+    parents: &[Hash],
+) -> Option<Block> {
+    let claimed = copies
+        .iter()
+        .filter_map(|copy| Header::claimed(copy))
+        .map(|header| header.parent);
     let mut parents: Vec<Hash> = claimed.chain(parents.iter().copied()).collect();
     parents.sort();
     parents.dedup();
     bodies(ledger, wanted.address.index(), copies)
         .iter()
-        .flat_map(|body| parents.iter().map(|&parent| Block::seal(ledger, wanted.address, parent, body)))
+        .flat_map(|body| {
+            parents
+                .iter()
+                .map(|&parent| Block::seal(ledger, wanted.address, parent, body))
+        })
         .find(|block| block.hash() == wanted.hash)
 }
 
-/// The last entry that splicing these copies can reach. If it fails, the next is the one that is lost.
+/// The last entry that splicing these copies can reach. If it fails, the next is the one that is
+/// lost.
 pub(crate) fn intact_through(ledger: LedgerId, index: u64, copies: &[Bytes]) -> Option<Position> {
     let bodies = bodies(ledger, index, copies);
-    let blocks = bodies.iter().map(|body| Block::seal(ledger, Address::Log(index), Hash::ZERO, body));
-    blocks.filter_map(LogBlock::parse).map(|block| block.last()).max()
+    let blocks = bodies
+        .iter()
+        .map(|body| Block::seal(ledger, Address::Log(index), Hash::ZERO, body));
+    blocks
+        .filter_map(LogBlock::parse)
+        .map(|block| block.last())
+        .max()
 }
 
 /// Where an entry's own bytes are, or were, in one damaged copy of its block.
-pub fn find_entry(ledger: LedgerId, index: u64, copy: &[u8], position: Position) -> Option<Range<usize>> {
+pub fn find_entry(
+    ledger: LedgerId,
+    index: u64,
+    copy: &[u8],
+    position: Position,
+) -> Option<Range<usize>> {
     let body = copy.get(HEADER_SIZE..)?;
     let padding = body.iter().rposition(|&byte| byte != 0)? + 1;
     let chained_at = |offset: usize| {
-        let before = body.get(..offset)?.last_chunk().map(|&checksum| u32::from_le_bytes(checksum));
+        let before = body
+            .get(..offset)?
+            .last_chunk()
+            .map(|&checksum| u32::from_le_bytes(checksum));
         Frame::at(body, offset)?.follows(before.unwrap_or(chain_start(ledger, index)))
     };
-    // An entry after a ruined one has nothing to be chained to, but the next is still chained to it,
-    // or else only padding follows.
+    // An entry after a ruined one has nothing to be chained to, but the next is still chained to
+    // it, or else only padding follows.
     let span_of = |position: Position| {
         let tagged = |offset| Frame::at(body, offset).filter(|frame| frame.is_tagged(position));
         let mut spans =
             (0..body.len()).filter_map(|offset| Some(offset..offset + tagged(offset)?.bytes.len()));
-        spans.find(|span| chained_at(span.start).or(chained_at(span.end)).is_some() || span.end == padding)
+        spans.find(|span| {
+            chained_at(span.start).or(chained_at(span.end)).is_some() || span.end == padding
+        })
     };
-    let between = || match (span_of(Position(position.0.checked_sub(1)?)), span_of(position + 1)) {
+    let between = || match (
+        span_of(Position(position.0.checked_sub(1)?)),
+        span_of(position + 1),
+    ) {
         (None, None) => None,
-        (before, after) => Some(before.map_or(0, |span| span.end)..after.map_or(padding, |span| span.start)),
+        (before, after) => {
+            Some(before.map_or(0, |span| span.end)..after.map_or(padding, |span| span.start))
+        }
     };
-    let span = span_of(position).or_else(between).filter(|span| !span.is_empty())?;
+    let span = span_of(position)
+        .or_else(between)
+        .filter(|span| !span.is_empty())?;
     Some(HEADER_SIZE + span.start..HEADER_SIZE + span.end)
 }
 
-/// The longest row of intact entries from each intact first entry. There can be several, because one
-/// replica may hold an abandoned view's block in this place.
+/// The longest row of intact entries from each intact first entry. There can be several, because
+/// one replica may hold an abandoned view's block in this place.
 pub(crate) fn bodies(ledger: LedgerId, index: u64, copies: &[Bytes]) -> Vec<Vec<u8>> {
-    let copies: Vec<&[u8]> =
-        copies.iter().filter_map(|copy| copy.get(HEADER_SIZE..crate::BLOCK_SIZE)).collect();
+    let copies: Vec<&[u8]> = copies
+        .iter()
+        .filter_map(|copy| copy.get(HEADER_SIZE..crate::BLOCK_SIZE))
+        .collect();
     let entry_in = |copy: &[u8], body: &mut Vec<u8>, chain: u32| {
         let frame = Frame::at(copy, body.len())?;
-        frame.follows(chain).inspect(|_| body.extend_from_slice(frame.bytes))
+        frame
+            .follows(chain)
+            .inspect(|_| body.extend_from_slice(frame.bytes))
     };
     let mut bodies = Vec::new();
     for first in &copies {
         let mut body = Vec::new();
         let mut chain = entry_in(first, &mut body, chain_start(ledger, index));
         while let Some(last) = chain {
-            chain = copies.iter().find_map(|copy| entry_in(copy, &mut body, last));
+            chain = copies
+                .iter()
+                .find_map(|copy| entry_in(copy, &mut body, last));
         }
         if !body.is_empty() && !bodies.contains(&body) {
             bodies.push(body);

@@ -9,21 +9,23 @@ use parking_lot::Mutex;
 
 use crate::cache::Cache;
 use crate::{
-    Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, DurableWrite, Extent, Flaw, Floor, Geometry,
-    LedgerId, VolumeKind, VolumeName,
+    Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, DurableWrite, Extent, Flaw, Floor,
+    Geometry, LedgerId, TableKind, TableName,
 };
 
 /// The most blocks in one call to the disk.
 const STRIDE: usize = 256;
-/// The most scattered blocks that one reader asks of the disk at once. More would queue ahead of the log's flushes.
+/// The most scattered blocks that one reader asks of the disk at once. More would queue ahead of
+/// the log's flushes.
 const PARALLEL_READS: usize = 8;
-/// Volumes' leaves get one part in so many of the cache, and their directories as much. The log gets the rest.
+/// Tables' leaves get one part in so many of the cache, and their directories as much. The log gets
+/// the rest.
 const CACHE_PARTS: usize = 6;
 
 /// Somewhere other than the local disk that blocks can be read from, such as the archive.
 pub trait BlockSource: Send + Sync {
-    /// Returns, for each name, the block with exactly that address and hash. [`Flaw::Unreachable`] means that the
-    /// source did not answer, and any other flaw that it has no intact copy.
+    /// Returns, for each name, the block with exactly that address and hash. [`Flaw::Unreachable`]
+    /// means that the source did not answer, and any other flaw that it has no intact copy.
     fn fetch(&self, names: &[BlockRef]) -> Vec<Result<Block, Flaw>>;
 }
 
@@ -37,11 +39,12 @@ struct Shared {
     fallback: Option<Arc<dyn BlockSource>>,
     ledger: LedgerId,
     geometry: Geometry,
-    /// Each kind of block has its own cache. The log streams through in seconds, and leaves faster still under a
-    /// load of statements, so either would evict the few blocks that every reader needs.
+    /// Each kind of block has its own cache. The log streams through in seconds, and leaves faster
+    /// still under a load of statements, so either would evict the few blocks that every reader
+    /// needs.
     log: Cache,
     leaves: Cache,
-    /// Blocks that lead to other blocks: the trees of volumes, and the tables of chapters.
+    /// Blocks that lead to other blocks: the trees of tables, and the tables of segments.
     directories: Cache,
     /// The newest runs of the index, as they were written.
     fresh_runs: Cache,
@@ -50,15 +53,26 @@ struct Shared {
 }
 
 impl Store {
-    pub fn new(disk: Arc<dyn Disk>, ledger: LedgerId, geometry: Geometry, cache_blocks: usize) -> Self {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        ledger: LedgerId,
+        geometry: Geometry,
+        cache_blocks: usize,
+    ) -> Self {
         Self::with_fallback(disk, None, ledger, geometry, cache_blocks)
     }
 
-    /// A store on the same disk, with caches of its own, that asks `source` for any named block that the disk does
-    /// not have intact. It does not write such blocks back. Its reads may wait for the network, so nothing that a
-    /// payment waits for may use it.
+    /// A store on the same disk, with caches of its own, that asks `source` for any named block
+    /// that the disk does not have intact. It does not write such blocks back. Its reads may wait
+    /// for the network, so nothing that a payment waits for may use it.
     pub fn read_through(&self, source: Arc<dyn BlockSource>, cache_blocks: usize) -> Self {
-        Self::with_fallback(self.0.disk.clone(), Some(source), self.0.ledger, self.0.geometry, cache_blocks)
+        Self::with_fallback(
+            self.0.disk.clone(),
+            Some(source),
+            self.0.ledger,
+            self.0.geometry,
+            cache_blocks,
+        )
     }
 
     fn with_fallback(
@@ -83,7 +97,8 @@ impl Store {
         }))
     }
 
-    /// A store on the same disk for a replica that has just learned its ledger ID. Its cache starts empty.
+    /// A store on the same disk for a replica that has just learned its ledger ID. Its cache starts
+    /// empty.
     pub fn for_ledger(&self, ledger: LedgerId, cache_blocks: usize) -> Self {
         Self::new(self.0.disk.clone(), ledger, self.0.geometry, cache_blocks)
     }
@@ -117,8 +132,16 @@ impl Store {
 
     /// The bytes of the blocks that are in its caches.
     pub fn cached_bytes(&self) -> u64 {
-        let caches = [&self.0.log, &self.0.leaves, &self.0.directories, &self.0.fresh_runs];
-        caches.iter().map(|cache| (cache.blocks() * BLOCK_SIZE) as u64).sum()
+        let caches = [
+            &self.0.log,
+            &self.0.leaves,
+            &self.0.directories,
+            &self.0.fresh_runs,
+        ];
+        caches
+            .iter()
+            .map(|cache| (cache.blocks() * BLOCK_SIZE) as u64)
+            .sum()
     }
 
     /// How many bytes it has been asked to write, since it was opened.
@@ -137,7 +160,7 @@ impl Store {
         Ok(block)
     }
 
-    /// [`read`](Self::read), for a block of a volume that leads to other blocks.
+    /// [`read`](Self::read), for a block of a table that leads to other blocks.
     pub(crate) fn read_directory(&self, name: BlockRef) -> Result<Block, Damage> {
         if let Some(block) = self.cached(name) {
             return Ok(block);
@@ -148,13 +171,17 @@ impl Store {
         Ok(block)
     }
 
-    /// Reads blocks that are far apart, several at once. They stay only in the operating system's cache.
+    /// Reads blocks that are far apart, several at once. They stay only in the operating system's
+    /// cache.
     pub fn read_scattered(&self, names: &[BlockRef]) -> Result<Vec<Block>, Damage> {
         let mut blocks = Vec::with_capacity(names.len());
         for names in names.chunks(PARALLEL_READS) {
             let found = self.read_each_with(names, |missing| {
                 missing.iter().for_each(|name| self.prefetch(name.address));
-                let buffered = missing.iter().map(|&name| self.read_buffered(name)).collect();
+                let buffered = missing
+                    .iter()
+                    .map(|&name| self.read_buffered(name))
+                    .collect();
                 fill_gaps(missing, buffered, |failed| self.check(failed))
             });
             for block in found {
@@ -172,13 +199,16 @@ impl Store {
 
     /// Only a read of the medium can show damage.
     fn read_prefetched(&self, name: BlockRef) -> Result<Block, Damage> {
-        self.read_buffered(name).map_or_else(|| self.check(&[name]).remove(0), Ok)
+        self.read_buffered(name)
+            .map_or_else(|| self.check(&[name]).remove(0), Ok)
     }
 
     /// The block, if the operating system's cache gives exactly the right one.
     fn read_buffered(&self, name: BlockRef) -> Option<Block> {
         let (file, offset) = self.0.geometry.place(name.address);
-        let buffered = self.verify(name.address, self.0.disk.read_buffered(file, offset)?).ok()?;
+        let buffered = self
+            .verify(name.address, self.0.disk.read_buffered(file, offset)?)
+            .ok()?;
         (buffered.hash() == name.hash).then_some(buffered)
     }
 
@@ -192,7 +222,11 @@ impl Store {
         names: &[BlockRef],
         read_missing: impl FnOnce(&[BlockRef]) -> Vec<Result<Block, Damage>>,
     ) -> Vec<Result<Block, Damage>> {
-        fill_gaps(names, names.iter().map(|&name| self.cached(name)).collect(), read_missing)
+        fill_gaps(
+            names,
+            names.iter().map(|&name| self.cached(name)).collect(),
+            read_missing,
+        )
     }
 
     /// [`read_each`](Self::read_each), for callers that need them all.
@@ -200,37 +234,58 @@ impl Store {
         self.read_each(names).into_iter().collect()
     }
 
-    /// [`read_scattered`](Self::read_scattered), for blocks that other readers will want soon. It keeps them in the cache.
+    /// [`read_scattered`](Self::read_scattered), for blocks that other readers will want soon. It
+    /// keeps them in the cache.
     pub fn read_scattered_and_cache(&self, names: &[BlockRef]) -> Result<Vec<Block>, Damage> {
         let blocks = self.read_scattered(names)?;
-        for block in blocks.iter().filter(|block| self.cached(block.name()).is_none()) {
+        for block in blocks
+            .iter()
+            .filter(|block| self.cached(block.name()).is_none())
+        {
             self.cache_for(block.address()).insert(block.detached());
         }
         Ok(blocks)
     }
 
-    /// The whole batches at the start of a row of log blocks, and the damage that cut them short, if any did.
+    /// The whole batches at the start of a row of log blocks, and the damage that cut them short,
+    /// if any did.
     pub fn read_batches(&self, names: &[BlockRef]) -> (Vec<Batch>, Option<Damage>) {
         let found = self.read_each(names);
         let damage = found.iter().find_map(|block| block.as_ref().err().copied());
-        (Batch::split(found.into_iter().map_while(Result::ok)), damage)
+        (
+            Batch::split(found.into_iter().map_while(Result::ok)),
+            damage,
+        )
     }
 
     /// Reads from the disk itself, whatever the cache holds.
     pub fn check(&self, names: &[BlockRef]) -> Vec<Result<Block, Damage>> {
         let mut results = Vec::with_capacity(names.len());
         for run in names.chunk_by(|a, b| is_next(a.address, b.address)) {
-            results.extend(run.iter().zip(self.survey(run[0].address, run.len())).map(|(&name, found)| {
-                let right =
-                    found.and_then(|block| if block.name() == name { Ok(block) } else { Err(Flaw::Stale) });
-                right.map_err(|flaw| Damage { block: name, flaw })
-            }));
+            results.extend(run.iter().zip(self.survey(run[0].address, run.len())).map(
+                |(&name, found)| {
+                    let right = found.and_then(|block| {
+                        if block.name() == name {
+                            Ok(block)
+                        } else {
+                            Err(Flaw::Stale)
+                        }
+                    });
+                    right.map_err(|flaw| Damage { block: name, flaw })
+                },
+            ));
         }
         match &self.0.fallback {
-            Some(source) => fill_gaps(names, results.into_iter().map(Result::ok).collect(), |missing| {
-                let fetched = source.fetch(missing).into_iter().zip(missing);
-                fetched.map(|(found, &block)| found.map_err(|flaw| Damage { block, flaw })).collect()
-            }),
+            Some(source) => fill_gaps(
+                names,
+                results.into_iter().map(Result::ok).collect(),
+                |missing| {
+                    let fetched = source.fetch(missing).into_iter().zip(missing);
+                    fetched
+                        .map(|(found, &block)| found.map_err(|flaw| Damage { block, flaw }))
+                        .collect()
+                },
+            ),
             None => results,
         }
     }
@@ -238,18 +293,28 @@ impl Store {
     /// [`check`](Self::check), for blocks that a killed process may have written and never flushed.
     pub fn check_durable(&self, names: &[BlockRef]) -> Vec<Result<Block, Damage>> {
         let (mut results, mut flushed) = (self.check(names), None);
-        for (result, &block) in results.iter_mut().zip(names).filter(|(result, _)| result.is_ok()) {
+        for (result, &block) in results
+            .iter_mut()
+            .zip(names)
+            .filter(|(result, _)| result.is_ok())
+        {
             let file = self.0.geometry.place(block.address).0;
             flushed.take_if(|&mut (other, _)| other != file);
-            if !flushed.get_or_insert_with(|| (file, self.0.disk.flush(file).is_ok())).1 {
-                *result = Err(Damage { block, flaw: Flaw::Unreadable });
+            if !flushed
+                .get_or_insert_with(|| (file, self.0.disk.flush(file).is_ok()))
+                .1
+            {
+                *result = Err(Damage {
+                    block,
+                    flaw: Flaw::Unreadable,
+                });
             }
         }
         results
     }
 
-    /// Reads whatever is at some consecutive addresses. The blocks are sound and in their own places,
-    /// but nothing has vouched for them.
+    /// Reads whatever is at some consecutive addresses. The blocks are sound and in their own
+    /// places, but nothing has vouched for them.
     pub fn survey(&self, first: Address, count: usize) -> Vec<Result<Block, Flaw>> {
         let mut found = Vec::with_capacity(count);
         while found.len() < count {
@@ -276,13 +341,20 @@ impl Store {
         let bytes = self.0.disk.read(file, offset, count);
         let nth_block = |nth: usize| {
             let address = first.at(first.index().saturating_add(nth as u64));
-            let block = bytes.as_ref().map_err(|_| Flaw::Unreadable).and_then(|bytes| {
-                let span = nth * BLOCK_SIZE..(nth + 1) * BLOCK_SIZE;
-                self.verify(address, bytes.slice_ref(bytes.get(span).ok_or(Flaw::Absent)?))
-            });
+            let block = bytes
+                .as_ref()
+                .map_err(|_| Flaw::Unreadable)
+                .and_then(|bytes| {
+                    let span = nth * BLOCK_SIZE..(nth + 1) * BLOCK_SIZE;
+                    self.verify(
+                        address,
+                        bytes.slice_ref(bytes.get(span).ok_or(Flaw::Absent)?),
+                    )
+                });
             match block {
                 Ok(_) | Err(Flaw::Absent) => block,
-                // The read may have been at fault, or only a neighbour, so ask again for this one alone.
+                // The read may have been at fault, or only a neighbour, so ask again for this one
+                // alone.
                 Err(_) => {
                     let bytes = self.0.disk.read(file, offset + nth as u64, 1);
                     self.verify(address, bytes.map_err(|_| Flaw::Unreadable)?)
@@ -293,14 +365,19 @@ impl Store {
     }
 
     /// The bytes in a block's place, whatever they are, for splicing.
-    pub fn remains(&self, address: Address) -> Option<Bytes> {
+    pub fn damaged_copies(&self, address: Address) -> Option<Bytes> {
         let (file, offset) = self.0.geometry.place(address);
         Some(padded(&self.0.disk.read(file, offset, 1).ok()?))
     }
 
-    /// The [`remains`](Self::remains) of a log block and of the `reach` blocks before it, by index. If
-    /// those are more than `most`, only the earliest.
-    pub fn remains_before(&self, index: u64, reach: u64, most: u64) -> impl Iterator<Item = (u64, Bytes)> {
+    /// The [`damaged_copies`](Self::damaged_copies) of a log block and of the `reach` blocks before
+    /// it, by index. If those are more than `most`, only the earliest.
+    pub fn damaged_copy_before(
+        &self,
+        index: u64,
+        reach: u64,
+        most: u64,
+    ) -> impl Iterator<Item = (u64, Bytes)> {
         let (mut next, mut found) = (index.saturating_sub(reach), Vec::new());
         let end = index.saturating_add(1).min(next.saturating_add(most));
         while next < end {
@@ -311,7 +388,7 @@ impl Store {
                 let copy = match &row {
                     Some(row) => padded(row.get(nth as usize * BLOCK_SIZE..).unwrap_or_default()),
                     // One unreadable sector must not hide its neighbours.
-                    None => self.remains(Address::Log(next + nth))?,
+                    None => self.damaged_copies(Address::Log(next + nth))?,
                 };
                 Some((next + nth, copy))
             }));
@@ -327,36 +404,56 @@ impl Store {
     }
 
     pub(crate) fn flush_blocks(&self, blocks: &[Block]) -> io::Result<()> {
-        let mut files: Vec<_> = blocks.iter().map(|block| self.0.geometry.place(block.address()).0).collect();
+        let mut files: Vec<_> = blocks
+            .iter()
+            .map(|block| self.0.geometry.place(block.address()).0)
+            .collect();
         files.dedup();
-        files.into_iter().try_for_each(|file| self.0.disk.flush(file))?;
-        for block in blocks.iter().filter(|block| self.is_in_short_run(block.address())) {
+        files
+            .into_iter()
+            .try_for_each(|file| self.0.disk.flush(file))?;
+        for block in blocks
+            .iter()
+            .filter(|block| self.is_in_short_run(block.address()))
+        {
             self.0.fresh_runs.insert(block.clone());
         }
         Ok(())
     }
 
-    /// Flushes the files of some log blocks, which an earlier process may have written and not flushed.
+    /// Flushes the files of some log blocks, which an earlier process may have written and not
+    /// flushed.
     pub fn flush_log(&self, indexes: impl Iterator<Item = u64>) -> io::Result<()> {
-        let mut files: Vec<_> = indexes.map(|index| self.0.geometry.place(Address::Log(index)).0).collect();
+        let mut files: Vec<_> = indexes
+            .map(|index| self.0.geometry.place(Address::Log(index)).0)
+            .collect();
         files.dedup();
-        files.into_iter().try_for_each(|segment| self.0.disk.flush(segment))
+        files
+            .into_iter()
+            .try_for_each(|log_file| self.0.disk.flush(log_file))
     }
 
     pub(crate) fn write_unflushed(&self, blocks: &[Block]) -> io::Result<()> {
         self.plan_write(blocks).write_unflushed(self.disk())
     }
 
-    /// Says where some blocks go, for the caller to write them. They count as [written](Self::written_bytes).
+    /// Says where some blocks go, for the caller to write them. They count as
+    /// [written](Self::written_bytes).
     pub fn plan_write(&self, blocks: &[Block]) -> DurableWrite {
-        self.0.written.fetch_add((blocks.len() * BLOCK_SIZE) as u64, Ordering::Relaxed);
+        self.0
+            .written
+            .fetch_add((blocks.len() * BLOCK_SIZE) as u64, Ordering::Relaxed);
         let mut extents = Vec::new();
         for mut run in blocks.chunk_by(|a, b| is_next(a.address(), b.address())) {
             while let Some(first) = run.first() {
                 let (file, first_block) = self.0.geometry.place(first.address());
                 let (now, later) = run.split_at(run.len().min(self.stride_from(first.address())));
                 let blocks = now.iter().map(|block| block.bytes().clone()).collect();
-                extents.push(Extent { file, first_block, blocks });
+                extents.push(Extent {
+                    file,
+                    first_block,
+                    blocks,
+                });
                 run = later;
             }
         }
@@ -364,12 +461,18 @@ impl Store {
     }
 
     pub fn cached(&self, name: BlockRef) -> Option<Block> {
-        let fresh = || self.is_in_short_run(name.address).then(|| self.0.fresh_runs.get(name.hash))?;
+        let fresh = || {
+            self.is_in_short_run(name.address)
+                .then(|| self.0.fresh_runs.get(name.hash))?
+        };
         let found = match name.address {
             Address::Log(_) => self.0.log.get(name.hash),
-            Address::Volume(..) => {
-                self.0.directories.get(name.hash).or_else(|| self.0.leaves.get(name.hash)).or_else(fresh)
-            }
+            Address::Table(..) => self
+                .0
+                .directories
+                .get(name.hash)
+                .or_else(|| self.0.leaves.get(name.hash))
+                .or_else(fresh),
         };
         found.filter(|block| block.name() == name)
     }
@@ -378,13 +481,21 @@ impl Store {
     fn cache_for(&self, address: Address) -> &Cache {
         match address {
             Address::Log(_) => &self.0.log,
-            Address::Volume(..) => &self.0.leaves,
+            Address::Table(..) => &self.0.leaves,
         }
     }
 
     /// Longer runs are made of IDs that are no longer new.
     fn is_in_short_run(&self, address: Address) -> bool {
-        let Address::Volume(VolumeName { kind: VolumeKind::Run, first, end }, _) = address else {
+        let Address::Table(
+            TableName {
+                kind: TableKind::Run,
+                first,
+                end,
+            },
+            _,
+        ) = address
+        else {
             return false;
         };
         end.saturating_sub(first) <= self.0.geometry.merge_width.into()
@@ -413,10 +524,10 @@ impl Store {
 
     /// How many blocks one call may cover without leaving the file.
     pub(crate) fn stride_from(&self, address: Address) -> usize {
-        let segment = u64::from(self.0.geometry.segment_blocks);
+        let log_file = u64::from(self.0.geometry.log_file_blocks);
         match address {
-            Address::Log(index) => STRIDE.min((segment - index % segment) as usize),
-            Address::Volume(..) => STRIDE,
+            Address::Log(index) => STRIDE.min((log_file - index % log_file) as usize),
+            Address::Table(..) => STRIDE,
         }
     }
 }
@@ -427,10 +538,17 @@ fn fill_gaps(
     found: Vec<Option<Block>>,
     read_missing: impl FnOnce(&[BlockRef]) -> Vec<Result<Block, Damage>>,
 ) -> Vec<Result<Block, Damage>> {
-    let missing: Vec<BlockRef> =
-        names.iter().zip(&found).filter(|(_, block)| block.is_none()).map(|(&name, _)| name).collect();
+    let missing: Vec<BlockRef> = names
+        .iter()
+        .zip(&found)
+        .filter(|(_, block)| block.is_none())
+        .map(|(&name, _)| name)
+        .collect();
     let mut read = read_missing(&missing).into_iter();
-    found.into_iter().filter_map(|block| block.map(Ok).or_else(|| read.next())).collect()
+    found
+        .into_iter()
+        .filter_map(|block| block.map(Ok).or_else(|| read.next()))
+        .collect()
 }
 
 /// The first block of these bytes, with zeros for whatever is missing.
@@ -441,5 +559,8 @@ fn padded(bytes: &[u8]) -> Bytes {
 }
 
 pub(crate) fn is_next(first: Address, second: Address) -> bool {
-    first.index().checked_add(1).is_some_and(|next| first.at(next) == second)
+    first
+        .index()
+        .checked_add(1)
+        .is_some_and(|next| first.at(next) == second)
 }

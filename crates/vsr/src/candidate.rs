@@ -1,16 +1,17 @@
 //! One attempt at a view change, by the view's owner.
 //!
-//! It gathers promises until they hold a trusted set (rule 6), fetches the best log that they report
-//! (rule 8), and then asks everyone whom it counted whether they still say the same (rule 7). Nothing
-//! on this replica's disk changes but its promise, so an attempt can be dropped at any point.
+//! It gathers promises until they hold a trusted set (rule 6), fetches the best log that they
+//! report (rule 8), and then asks everyone whom it counted whether they still say the same (rule
+//! 7). Nothing on this replica's disk changes but its promise, so an attempt can be dropped at any
+//! point.
 
 use std::collections::BTreeMap;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
-use crate::seat::{Repeater, Seat};
-use crate::watch::too_far;
-use crate::{BootId, Effect, Local, Message, Reason, Report};
+use crate::common::{Common, RetryTimer};
+use crate::election_timer::too_far;
+use crate::{BootId, Effect, LogState, Message, Reason, Report};
 
 pub(crate) struct Candidate {
     pub view: View,
@@ -23,7 +24,7 @@ pub(crate) struct Candidate {
     stage: Stage,
     /// When the stage began.
     since: Instant,
-    repeater: Repeater,
+    retry_timer: RetryTimer,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -37,7 +38,7 @@ enum Stage {
     },
 }
 
-pub(crate) enum Verdict {
+pub(crate) enum ViewChangeResult {
     Undecided,
     Failed(Reason),
     Elected(Election),
@@ -53,142 +54,186 @@ pub(crate) struct Election {
 }
 
 impl Candidate {
-    pub fn stand(seat: &mut Seat) -> Self {
-        let view = seat.quorums.next_view(seat.seen.max(seat.oath.view), seat.me);
-        seat.swear(view);
+    pub fn campaign(common: &mut Common) -> Self {
+        let view = common
+            .quorums
+            .next_view(common.seen.max(common.hard_state.view), common.me);
+        common.set_view(view);
         Self {
             view,
-            began: seat.now,
+            began: common.now,
             reports: BTreeMap::new(),
-            last_promise_at: seat.now,
+            last_promise_at: common.now,
             unobtainable: Vec::new(),
             stage: Stage::Gathering,
-            since: seat.now,
-            repeater: Repeater::default(),
+            since: common.now,
+            retry_timer: RetryTimer::default(),
         }
     }
 
-    pub fn on_promise(&mut self, seat: &Seat, from: ReplicaId, report: Report) {
+    pub fn on_do_view_change(&mut self, common: &Common, from: ReplicaId, report: Report) {
         if !matches!(self.stage, Stage::Rechecking { .. }) && !self.reports.contains_key(&from) {
             self.reports.insert(from, report);
-            self.last_promise_at = seat.now;
+            self.last_promise_at = common.now;
         }
     }
 
     /// False if the replica has changed its story, which ends the attempt.
-    pub fn on_rechecked(&mut self, from: ReplicaId, report: Report) -> bool {
-        let Stage::Rechecking { pending, .. } = &mut self.stage else { return true };
+    pub fn on_confirm_view_change_ok(&mut self, from: ReplicaId, report: Report) -> bool {
+        let Stage::Rechecking { pending, .. } = &mut self.stage else {
+            return true;
+        };
         *pending = pending.without(from);
         self.reports.get(&from).is_none_or(|first| *first == report)
     }
 
-    pub fn on_fetched(&mut self, seat: &mut Seat, head: Head, intact: bool) {
+    pub fn on_fetched(&mut self, common: &mut Common, head: Head, intact: bool) {
         if self.stage != Stage::Fetching(head) {
             return;
         }
         if !intact {
             self.unobtainable.push(head);
-            let holders = self.reports.iter().filter(|(_, report)| report.head == head);
-            seat.effects.extend(holders.map(|(&holder, _)| Effect::SetAside(holder)));
-            self.enter(seat, Stage::Gathering);
-        } else if self.choose(seat) == Some(head) {
-            let pending = self.reports.keys().copied().collect::<ReplicaSet>().without(seat.me);
-            self.enter(seat, Stage::Rechecking { start: head, pending });
-            self.repeater = Repeater::default();
+            let holders = self
+                .reports
+                .iter()
+                .filter(|(_, report)| report.head == head);
+            common
+                .effects
+                .extend(holders.map(|(&holder, _)| Effect::SetAside(holder)));
+            self.enter(common, Stage::Gathering);
+        } else if self.choose(common) == Some(head) {
+            let pending = self
+                .reports
+                .keys()
+                .copied()
+                .collect::<ReplicaSet>()
+                .without(common.me);
+            self.enter(
+                common,
+                Stage::Rechecking {
+                    start: head,
+                    pending,
+                },
+            );
+            self.retry_timer = RetryTimer::default();
         } else {
-            self.enter(seat, Stage::Gathering);
+            self.enter(common, Stage::Gathering);
         }
     }
 
-    pub fn poll(&mut self, seat: &mut Seat, local: &Local) -> Verdict {
-        if let Some(report) = seat.report(local) {
-            self.on_promise(seat, seat.me, report);
+    pub fn poll(&mut self, common: &mut Common, log_state: &LogState) -> ViewChangeResult {
+        if let Some(report) = common.report(log_state) {
+            self.on_do_view_change(common, common.me, report);
         }
-        if too_far(seat, local, self.commit()) {
-            return Verdict::Failed(Reason::TooFarBehind);
+        if too_far(common, log_state, self.commit()) {
+            return ViewChangeResult::Failed(Reason::TooFarBehind);
         }
-        match (self.stage, self.choose(seat)) {
+        match (self.stage, self.choose(common)) {
             (Stage::Rechecking { start, pending }, _) if pending.is_empty() => {
-                return self.conclude(seat, local, start);
+                return self.conclude(common, log_state, start);
             }
             (Stage::Gathering, Some(best)) => {
-                seat.effects.push(Effect::Fetch(best));
-                self.enter(seat, Stage::Fetching(best));
+                common.effects.push(Effect::Fetch(best));
+                self.enter(common, Stage::Fetching(best));
             }
             _ => {}
         }
-        if seat.now >= self.gives_up_at(seat) {
-            return Verdict::Failed(match self.stage {
+        if common.now >= self.gives_up_at(common) {
+            return ViewChangeResult::Failed(match self.stage {
                 Stage::Gathering => Reason::TooFewPromises,
                 Stage::Fetching(_) => Reason::FetchTimeout,
                 Stage::Rechecking { .. } => Reason::ConfirmTimeout,
             });
         }
-        if self.repeater.fires(seat) {
+        if self.retry_timer.fires(common) {
             // Those who have answered hear it again too, and so know that the attempt goes on.
-            let (asker, view) = (seat.boot, self.view);
-            let pending =
-                if let Stage::Rechecking { pending, .. } = self.stage { pending } else { ReplicaSet::NONE };
-            seat.broadcast(pending, Message::Recheck { asker, view });
-            seat.broadcast(seat.peers().minus(pending), Message::Propose { asker, view });
+            let (asker, view) = (common.boot, self.view);
+            let pending = if let Stage::Rechecking { pending, .. } = self.stage {
+                pending
+            } else {
+                ReplicaSet::NONE
+            };
+            common.broadcast(pending, Message::ConfirmViewChange { asker, view });
+            common.broadcast(
+                common.peers().minus(pending),
+                Message::StartViewChange { asker, view },
+            );
         }
-        Verdict::Undecided
+        ViewChangeResult::Undecided
     }
 
     /// What each replica that has promised holds for committed.
     pub fn commits(&self) -> impl Iterator<Item = (ReplicaId, Head)> {
-        self.reports.iter().map(|(&replica, report)| (replica, report.commit))
+        self.reports
+            .iter()
+            .map(|(&replica, report)| (replica, report.commit))
     }
 
     pub fn deadline(&self) -> Instant {
-        self.repeater.next()
+        self.retry_timer.next()
     }
 
     /// Rules 6 and 8: the best log still in the running, if those who report one are a trusted set.
-    fn choose(&self, seat: &Seat) -> Option<Head> {
-        let standing = self.reports.values().filter(|report| !self.unobtainable.contains(&report.head));
-        let all_heard = self.reports.len() == seat.quorums.everyone().len();
-        let grace_over = all_heard || seat.now >= self.began + seat.timing.grace;
-        let best = standing.clone().max_by_key(|report| report.rank())?;
-        let trusted = seat.quorums.trust(standing.map(|report| report.standing_beside(best)), grace_over);
-        // Within the contract a trusted set always covers what is committed. Beyond it, stop rather than guess.
-        (self.has_majority(seat) && trusted && best.head.blocks >= self.commit().blocks).then_some(best.head)
+    fn choose(&self, common: &Common) -> Option<Head> {
+        let trust_level = self
+            .reports
+            .values()
+            .filter(|report| !self.unobtainable.contains(&report.head));
+        let all_heard = self.reports.len() == common.quorums.everyone().len();
+        let grace_over = all_heard || common.now >= self.began + common.timing.grace;
+        let best = trust_level.clone().max_by_key(|report| report.rank())?;
+        let trusted = common.quorums.trust(
+            trust_level.map(|report| report.trust_level_beside(best)),
+            grace_over,
+        );
+        // Within the contract a trusted set always covers what is committed. Beyond it, stop rather
+        // than guess.
+        (self.has_majority(common) && trusted && best.head.blocks >= self.commit().blocks)
+            .then_some(best.head)
     }
 
-    fn conclude(&self, seat: &Seat, local: &Local, start: Head) -> Verdict {
-        if seat.report(local) != self.reports.get(&seat.me).copied() {
-            return Verdict::Failed(Reason::ReportChanged);
+    fn conclude(&self, common: &Common, log_state: &LogState, start: Head) -> ViewChangeResult {
+        if common.report(log_state) != self.reports.get(&common.me).copied() {
+            return ViewChangeResult::Failed(Reason::ReportChanged);
         }
-        Verdict::Elected(Election {
+        ViewChangeResult::Elected(Election {
             start,
             commit: self.commit(),
             counted: self.reports.values().map(|report| report.boot).collect(),
-            cold_start: !seat.quorums.trust(self.reports.values().map(|report| report.standing), false),
+            cold_start: !common.quorums.trust(
+                self.reports.values().map(|report| report.trust_level),
+                false,
+            ),
         })
     }
 
-    fn has_majority(&self, seat: &Seat) -> bool {
-        self.reports.len() >= seat.quorums.majority() && self.reports.contains_key(&seat.me)
+    fn has_majority(&self, common: &Common) -> bool {
+        self.reports.len() >= common.quorums.majority() && self.reports.contains_key(&common.me)
     }
 
     fn commit(&self) -> Head {
-        self.reports.values().map(|report| report.commit).fold(Head::GENESIS, Head::max)
+        self.reports
+            .values()
+            .map(|report| report.commit)
+            .fold(Head::GENESIS, Head::max)
     }
 
-    fn gives_up_at(&self, seat: &Seat) -> Instant {
+    fn gives_up_at(&self, common: &Common) -> Instant {
         match self.stage {
-            Stage::Gathering if self.has_majority(seat) => {
-                self.since.max(self.began + seat.timing.grace) + seat.patience()
+            Stage::Gathering if self.has_majority(common) => {
+                self.since.max(self.began + common.timing.grace) + common.patience()
             }
-            Stage::Gathering => self.since + seat.patience(),
-            Stage::Rechecking { .. } => self.since + seat.patience() + (self.last_promise_at - self.began),
+            Stage::Gathering => self.since + common.patience(),
+            Stage::Rechecking { .. } => {
+                self.since + common.patience() + (self.last_promise_at - self.began)
+            }
             // A fetch ends by itself, unless this replica's own disk hangs.
-            Stage::Fetching(_) => self.since + seat.patience_for(16),
+            Stage::Fetching(_) => self.since + common.timeout_for(16),
         }
     }
 
-    fn enter(&mut self, seat: &Seat, stage: Stage) {
+    fn enter(&mut self, common: &Common, stage: Stage) {
         self.stage = stage;
-        self.since = seat.now;
+        self.since = common.now;
     }
 }

@@ -1,8 +1,8 @@
 //! What replicas say to one another about views. Blocks travel in the owner's own messages.
 //!
 //! Rule 4: every reply names the boot of the replica that asked, so that nothing said to an earlier
-//! life can be taken for an answer. A view serves the same end for its primary, which leads it in one
-//! boot only.
+//! life can be taken for an answer. A view serves the same end for its primary, which leads it in
+//! one boot only.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, View};
@@ -15,10 +15,11 @@ pub struct BootId(pub u64);
 
 /// How far a replica's word can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Standing {
+pub enum TrustLevel {
     /// Its disk was blank. It may have acknowledged anything, and knows nothing of it.
     Empty,
-    /// Rule 14: a suspect that may have acknowledged more than its head, but no more than this many blocks.
+    /// Rule 14: a suspect that may have acknowledged more than its head, but no more than this many
+    /// blocks.
     Unsure { ceiling: u64 },
     /// It has restarted, and its disk may be older than it was.
     Suspect,
@@ -26,11 +27,12 @@ pub enum Standing {
     Confirmed,
 }
 
-/// What a replica tells a candidate. The head is reported whether or not its blocks are still intact.
+/// What a replica tells a candidate. The head is reported whether or not its blocks are still
+/// intact.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     pub boot: BootId,
-    pub standing: Standing,
+    pub trust_level: TrustLevel,
     pub log_view: View,
     pub head: Head,
     pub commit: Head,
@@ -43,9 +45,11 @@ impl Report {
     }
 
     /// Rule 14: a head that has been lost does not matter if it could not have outranked the best.
-    pub(crate) fn standing_beside(&self, best: &Self) -> Standing {
-        match self.standing {
-            Standing::Unsure { ceiling } if (self.log_view, ceiling) <= best.rank() => Standing::Suspect,
+    pub(crate) fn trust_level_beside(&self, best: &Self) -> TrustLevel {
+        match self.trust_level {
+            TrustLevel::Unsure { ceiling } if (self.log_view, ceiling) <= best.rank() => {
+                TrustLevel::Suspect
+            }
             other => other,
         }
     }
@@ -63,11 +67,8 @@ pub enum Progress {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// The pre-vote: "have you lost your primary too?" It binds nobody.
-    Canvass {
-        asker: BootId,
-        sent: u64,
-    },
-    Support {
+    PreVote { asker: BootId, sent: u64 },
+    PreVoteOk {
         asker: BootId,
         sent: u64,
         view: View,
@@ -75,69 +76,54 @@ pub enum Message {
     },
 
     /// Round one.
-    Propose {
-        asker: BootId,
-        view: View,
-    },
-    Promise {
+    StartViewChange { asker: BootId, view: View },
+    DoViewChange {
         asker: BootId,
         view: View,
         report: Report,
     },
     /// Round two.
-    Recheck {
-        asker: BootId,
-        view: View,
-    },
-    Rechecked {
+    ConfirmViewChange { asker: BootId, view: View },
+    ConfirmViewChangeOk {
         asker: BootId,
         view: View,
         report: Report,
     },
     /// "I cannot help with `view`, having seen `seen`."
-    Refuse {
-        view: View,
-        seen: View,
-    },
+    Refuse { view: View, seen: View },
 
     /// A heartbeat. It repeats all that is needed to join the view, and so is also VSR's StartView.
-    Lead {
+    Heartbeat {
         view: View,
         start: Head,
         counted: Vec<BootId>,
         head: Head,
         commit: Head,
         round: u64,
-        /// The primary has not heard from a majority within the suspicion timeout, so the backups may replace it.
+        /// The primary has not heard from a majority within the suspicion timeout, so the backups
+        /// may replace it.
         isolated: bool,
     },
     /// `received` is how many blocks of the view's log the backup has, durable or not.
-    Follow {
+    PrepareOk {
         view: View,
         received: u64,
         progress: Progress,
     },
     /// The view's owner has given it up, so nobody need wait for a timeout.
-    Resign {
-        view: View,
-    },
+    Resign { view: View },
 
     /// Rule 11.
-    Poll {
-        asker: BootId,
-    },
-    Polled {
+    Recovery { asker: BootId },
+    RecoveryResponse {
         asker: BootId,
         view: View,
         leading: Option<Head>,
     },
 
     /// Rule 12: "what must I have applied to answer the reads that came before this?"
-    AskRead {
-        asker: BootId,
-        read: ReadId,
-    },
-    GrantRead {
+    ReadIndex { asker: BootId, read: ReadId },
+    ReadIndexOk {
         asker: BootId,
         read: ReadId,
         view: View,
@@ -145,48 +131,52 @@ pub enum Message {
     },
 
     /// The ack of a confirmed replica, for backups that are far from the primary to count.
-    Ack {
-        view: View,
-        head: Head,
-    },
+    Ack { view: View, head: Head },
 }
 
 impl Message {
     pub fn kind(&self) -> &'static str {
         match self {
-            Self::Canvass { .. } => "canvass",
-            Self::Support { .. } => "support",
-            Self::Propose { .. } => "propose",
-            Self::Promise { .. } => "promise",
-            Self::Recheck { .. } => "recheck",
-            Self::Rechecked { .. } => "rechecked",
+            Self::PreVote { .. } => "pre-vote",
+            Self::PreVoteOk { .. } => "pre-vote-ok",
+            Self::StartViewChange { .. } => "start-view-change",
+            Self::DoViewChange { .. } => "do-view-change",
+            Self::ConfirmViewChange { .. } => "confirm-view-change",
+            Self::ConfirmViewChangeOk { .. } => "confirm-view-change-ok",
             Self::Refuse { .. } => "refuse",
-            Self::Lead { .. } => "lead",
-            Self::Follow { .. } => "follow",
+            Self::Heartbeat { .. } => "heartbeat",
+            Self::PrepareOk { .. } => "prepare-ok",
             Self::Resign { .. } => "resign",
-            Self::Poll { .. } => "poll",
-            Self::Polled { .. } => "polled",
-            Self::AskRead { .. } => "ask-read",
-            Self::GrantRead { .. } => "grant-read",
+            Self::Recovery { .. } => "recovery",
+            Self::RecoveryResponse { .. } => "recovery-response",
+            Self::ReadIndex { .. } => "read-index",
+            Self::ReadIndexOk { .. } => "read-index-ok",
             Self::Ack { .. } => "ack",
         }
     }
 
-    /// What its sender holds for committed, if it says. The owner compares that with its own log (rule 17).
+    /// What its sender holds for committed, if it says. The owner compares that with its own log
+    /// (rule 17).
     pub fn commit(&self) -> Option<Head> {
         match *self {
-            Self::Support { commit, .. } | Self::Lead { commit, .. } | Self::GrantRead { commit, .. } => {
-                Some(commit)
+            Self::PreVoteOk { commit, .. }
+            | Self::Heartbeat { commit, .. }
+            | Self::ReadIndexOk { commit, .. } => Some(commit),
+            Self::DoViewChange { report, .. } | Self::ConfirmViewChangeOk { report, .. } => {
+                Some(report.commit)
             }
-            Self::Promise { report, .. } | Self::Rechecked { report, .. } => Some(report.commit),
             _ => None,
         }
     }
 
-    /// The head that it acknowledges, if any. Acks are counted by length, so the owner must check its hash first.
+    /// The head that it acknowledges, if any. Acks are counted by length, so the owner must check
+    /// its hash first.
     pub fn ack(&self) -> Option<Head> {
         match *self {
-            Self::Follow { progress: Progress::Confirmed { ack, .. }, .. } => ack,
+            Self::PrepareOk {
+                progress: Progress::Confirmed { ack, .. },
+                ..
+            } => ack,
             Self::Ack { head, .. } => Some(head),
             _ => None,
         }
@@ -195,11 +185,11 @@ impl Message {
     /// For a reply, the boot that it is meant for.
     pub(crate) fn addressee(&self) -> Option<BootId> {
         match *self {
-            Self::Support { asker, .. }
-            | Self::Promise { asker, .. }
-            | Self::Rechecked { asker, .. }
-            | Self::Polled { asker, .. }
-            | Self::GrantRead { asker, .. } => Some(asker),
+            Self::PreVoteOk { asker, .. }
+            | Self::DoViewChange { asker, .. }
+            | Self::ConfirmViewChangeOk { asker, .. }
+            | Self::RecoveryResponse { asker, .. }
+            | Self::ReadIndexOk { asker, .. } => Some(asker),
             _ => None,
         }
     }

@@ -5,19 +5,19 @@ use std::time::Duration;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::backup::Backup;
-use crate::candidate::{Candidate, Verdict};
+use crate::candidate::{Candidate, ViewChangeResult};
+use crate::common::Common;
+use crate::election_timer::ElectionTimer;
 use crate::primary::Primary;
-use crate::reads::Reads;
-use crate::seat::Seat;
+use crate::read_index::ReadIndexRequests;
 use crate::voter::Voter;
-use crate::watch::Watch;
-use crate::{BootId, Effect, Local, Message, Oath, Quorums, ReadId, Reason, Timing};
+use crate::{BootId, Effect, HardState, LogState, Message, Quorums, ReadId, Reason, Timing};
 
 pub struct Node {
-    seat: Seat,
+    common: Common,
     role: Role,
-    watch: Watch,
-    reads: Reads,
+    election_timer: ElectionTimer,
+    reads: ReadIndexRequests,
     /// The owner's clock when we last looked.
     ticked_at: Instant,
     retired: bool,
@@ -36,7 +36,7 @@ enum Role {
 
 /// The role, as the owner needs to know it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Office {
+pub enum RoleInfo {
     None,
     Candidate,
     /// `goal` is the end of the primary's log, as last heard.
@@ -59,76 +59,80 @@ impl Node {
         quorums: Quorums,
         timing: Timing,
         boot: BootId,
-        oath: Oath,
+        hard_state: HardState,
         now: Instant,
     ) -> Self {
-        let (seen, effects) = (oath.view, Vec::new());
-        let seat = Seat {
+        let (seen, effects) = (hard_state.view, Vec::new());
+        let common = Common {
             me,
             boot,
             quorums,
             timing,
             now,
-            oath,
+            hard_state,
             confirmed: false,
             seen,
-            setbacks: 0,
-            slack: Duration::ZERO,
+            failed_view_changes: 0,
+            extra_timeout: Duration::ZERO,
             suspicion_timeout: None,
             effects,
         };
-        let watch = Watch::lapsed(&seat);
+        let election_timer = ElectionTimer::expired(&common);
         Self {
-            seat,
+            common,
             role: Role::Idle,
-            watch,
-            reads: Reads::default(),
+            election_timer,
+            reads: ReadIndexRequests::default(),
             ticked_at: now,
             retired: false,
             was_remote: false,
         }
     }
 
-    /// What the record should say.
-    pub fn oath(&self) -> Oath {
-        self.seat.oath
+    /// What the superblock should say.
+    pub fn hard_state(&self) -> HardState {
+        self.common.hard_state
     }
 
-    /// Call when a replica that belonged to no cluster has joined one. It is `empty` unless it helped to found
-    /// it. Turns to stand for election are counted from now.
+    /// Call when a replica that belonged to no cluster has joined one. It is `empty` unless it
+    /// helped to found it. Turns to stand for election are counted from now.
     pub fn join(&mut self, empty: bool) {
-        self.seat.oath.empty |= empty;
-        self.watch = Watch::lapsed(&self.seat);
+        self.common.hard_state.empty |= empty;
+        self.election_timer = ElectionTimer::expired(&self.common);
     }
 
     /// How far this replica's word counts.
-    pub fn standing(&self) -> crate::Standing {
-        self.seat.standing()
+    pub fn trust_level(&self) -> crate::TrustLevel {
+        self.common.trust_level()
     }
 
     pub fn is_confirmed(&self) -> bool {
-        self.seat.confirmed
+        self.common.confirmed
     }
 
-    pub fn office(&self) -> Office {
+    pub fn role_info(&self) -> RoleInfo {
         match &self.role {
-            Role::Idle | Role::Voter(_) => Office::None,
-            Role::Candidate(_) => Office::Candidate,
-            Role::Backup(Backup { view, goal, .. }) => {
-                Office::Backup { view: *view, primary: self.seat.quorums.owner(*view), goal: *goal }
-            }
-            Role::Primary(primary) => Office::Primary {
+            Role::Idle | Role::Voter(_) => RoleInfo::None,
+            Role::Candidate(_) => RoleInfo::Candidate,
+            Role::Backup(Backup { view, goal, .. }) => RoleInfo::Backup {
+                view: *view,
+                primary: self.common.quorums.owner(*view),
+                goal: *goal,
+            },
+            Role::Primary(primary) => RoleInfo::Primary {
                 view: primary.view,
                 start: primary.start,
-                established: primary.established && self.seat.confirmed,
+                established: primary.established && self.common.confirmed,
             },
         }
     }
 
     /// The view whose primary, we or another, is believed to be at work.
-    pub fn working_view(&self) -> Option<View> {
+    pub fn active_view(&self) -> Option<View> {
         match &self.role {
-            Role::Backup(backup) if !self.watch.has_lapsed(&self.seat) => Some(backup.view),
+            Role::Backup(backup) if !self.election_timer.has_expired(&self.common) => {
+                Some(backup.view)
+            }
             Role::Primary(primary) => Some(primary.view),
             _ => None,
         }
@@ -137,30 +141,34 @@ impl Node {
     /// For a primary, the backups that last had at least this many blocks.
     pub fn audience(&self, blocks: u64) -> ReplicaSet {
         match &self.role {
-            Role::Primary(primary) => primary.audience(&self.seat, blocks),
+            Role::Primary(primary) => primary.audience(&self.common, blocks),
             _ => ReplicaSet::NONE,
         }
     }
 
-    /// For a primary, whether its backups are counting acks, and so learn of a commit before it could tell them.
+    /// For a primary, whether its backups are counting acks, and so learn of a commit before it
+    /// could tell them.
     pub fn backups_count(&self) -> bool {
-        matches!(&self.role, Role::Primary(primary) if primary.distance.is_far(&self.seat))
+        matches!(&self.role, Role::Primary(primary) if primary.quorum_rtt.is_far(&self.common))
     }
 
     /// For a primary, the time in which a majority last answered a heartbeat.
     pub fn round_trip(&self) -> Option<Duration> {
-        let Role::Primary(primary) = &self.role else { return None };
-        primary.distance.round_trip
+        let Role::Primary(primary) = &self.role else {
+            return None;
+        };
+        primary.quorum_rtt.round_trip
     }
 
-    /// For a primary, whether it has long been more than a timeout away from a majority. If it was last time
-    /// too, and the lead has come back to it, then nobody is nearer.
+    /// For a primary, whether it has long been more than a timeout away from a majority. If it was
+    /// last time too, and the lead has come back to it, then nobody is nearer.
     pub fn is_remote(&self) -> bool {
         !self.was_remote
-            && matches!(&self.role, Role::Primary(primary) if primary.distance.is_remote(&self.seat))
+            && matches!(&self.role, Role::Primary(primary) if primary.quorum_rtt.is_remote(&self.common))
     }
 
-    /// Call when a read arrives, and answer it once [`read_point`](Self::read_point) has been applied.
+    /// Call when a read arrives, and answer it once [`read_point`](Self::read_point) has been
+    /// applied.
     pub fn begin_read(&mut self) -> ReadId {
         self.reads.begin()
     }
@@ -170,22 +178,26 @@ impl Node {
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
-        std::mem::take(&mut self.seat.effects)
+        std::mem::take(&mut self.common.effects)
     }
 
     /// Call before anything else, whenever time has passed.
     pub fn tick(&mut self, now: Instant) {
-        self.seat.now = self.seat.now + (now - self.ticked_at).min(self.seat.timing.heartbeat * 2);
+        self.common.now =
+            self.common.now + (now - self.ticked_at).min(self.common.timing.heartbeat * 2);
         self.ticked_at = self.ticked_at.max(now);
     }
 
-    pub fn receive(&mut self, from: ReplicaId, message: Message, local: &Local) {
+    pub fn receive(&mut self, from: ReplicaId, message: Message, log_state: &LogState) {
         // Rule 4.
-        if message.addressee().is_some_and(|boot| boot != self.seat.boot) {
+        if message
+            .addressee()
+            .is_some_and(|boot| boot != self.common.boot)
+        {
             return;
         }
-        if let Some(message) = self.receive_in_view_change(from, message, local) {
-            self.receive_in_view(from, message, local);
+        if let Some(message) = self.receive_in_view_change(from, message, log_state) {
+            self.receive_in_view(from, message, log_state);
         }
     }
 
@@ -194,33 +206,51 @@ impl Node {
         &mut self,
         from: ReplicaId,
         message: Message,
-        local: &Local,
+        log_state: &LogState,
     ) -> Option<Message> {
-        let (quorums, seat) = (self.seat.quorums, &mut self.seat);
+        let (quorums, common) = (self.common.quorums, &mut self.common);
         match (message, &mut self.role) {
-            (Message::Canvass { asker, sent }, Role::Idle | Role::Voter(_) | Role::Backup(_))
-                if self.watch.would_support(seat) =>
+            (Message::PreVote { asker, sent }, Role::Idle | Role::Voter(_) | Role::Backup(_))
+                if self.election_timer.would_grant_pre_vote(common) =>
             {
-                seat.send(from, Message::Support { asker, sent, view: seat.oath.view, commit: local.commit });
+                common.send(
+                    from,
+                    Message::PreVoteOk {
+                        asker,
+                        sent,
+                        view: common.hard_state.view,
+                        commit: log_state.commit,
+                    },
+                );
             }
-            (Message::Support { sent, view, commit, .. }, Role::Idle | Role::Voter(_) | Role::Backup(_)) => {
-                self.watch.on_support(seat, from, Instant(sent), view, commit);
+            (
+                Message::PreVoteOk {
+                    sent, view, commit, ..
+                },
+                Role::Idle | Role::Voter(_) | Role::Backup(_),
+            ) => {
+                self.election_timer
+                    .on_pre_vote_ok(common, from, Instant(sent), view, commit);
             }
-            (Message::Propose { asker, view }, _) if quorums.owner(view) == from => {
-                self.on_propose(view, asker)
+            (Message::StartViewChange { asker, view }, _) if quorums.owner(view) == from => {
+                self.on_start_view_change(view, asker)
             }
-            (Message::Promise { view, report, .. }, Role::Candidate(candidate)) if view == candidate.view => {
-                candidate.on_promise(seat, from, report);
-            }
-            (Message::Recheck { asker, view }, Role::Voter(voter)) if voter.is_for(view, asker) => {
-                self.watch.hear_leader(seat);
-                voter.recheck(seat, local);
-            }
-            (Message::Recheck { view, .. }, _) => self.refuse(view),
-            (Message::Rechecked { view, report, .. }, Role::Candidate(candidate))
+            (Message::DoViewChange { view, report, .. }, Role::Candidate(candidate))
                 if view == candidate.view =>
             {
-                let unchanged = candidate.on_rechecked(from, report);
+                candidate.on_do_view_change(common, from, report);
+            }
+            (Message::ConfirmViewChange { asker, view }, Role::Voter(voter))
+                if voter.is_for(view, asker) =>
+            {
+                self.election_timer.hear_leader(common);
+                voter.confirm_view_change(common, log_state);
+            }
+            (Message::ConfirmViewChange { view, .. }, _) => self.refuse(view),
+            (Message::ConfirmViewChangeOk { view, report, .. }, Role::Candidate(candidate))
+                if view == candidate.view =>
+            {
+                let unchanged = candidate.on_confirm_view_change_ok(from, report);
                 if !unchanged {
                     self.resign(Reason::ReportChanged);
                 }
@@ -232,40 +262,73 @@ impl Node {
     }
 
     /// Heartbeats, acks, polls and reads.
-    fn receive_in_view(&mut self, from: ReplicaId, message: Message, local: &Local) {
-        let (quorums, seat) = (self.seat.quorums, &mut self.seat);
+    fn receive_in_view(&mut self, from: ReplicaId, message: Message, log_state: &LogState) {
+        let (quorums, common) = (self.common.quorums, &mut self.common);
         match (message, &mut self.role) {
-            (Message::Lead { view, start, counted, head, commit, round, isolated }, _)
-                if quorums.owner(view) == from =>
-            {
+            (
+                Message::Heartbeat {
+                    view,
+                    start,
+                    counted,
+                    head,
+                    commit,
+                    round,
+                    isolated,
+                },
+                _,
+            ) if quorums.owner(view) == from => {
                 self.follow(view, start, &counted);
                 if let Role::Backup(backup) = &mut self.role
                     && backup.view == view
                 {
-                    self.watch.hear_heartbeat(&self.seat, isolated);
-                    backup.on_lead(&mut self.seat, head, commit, round);
+                    self.election_timer.hear_heartbeat(&self.common, isolated);
+                    backup.on_heartbeat(&mut self.common, head, commit, round);
                 }
             }
-            (Message::Follow { view, received, progress }, Role::Primary(primary))
-                if view == primary.view =>
-            {
-                primary.on_follow(seat, from, received, progress);
+            (
+                Message::PrepareOk {
+                    view,
+                    received,
+                    progress,
+                },
+                Role::Primary(primary),
+            ) if view == primary.view => {
+                primary.on_prepare_ok(common, from, received, progress);
             }
             (Message::Ack { view, head }, Role::Backup(backup)) if view == backup.view => {
-                backup.on_ack(seat, from, head);
+                backup.on_ack(common, from, head);
             }
-            (Message::Resign { view }, _) if view == seat.oath.view => self.watch.lose_leader(seat),
+            (Message::Resign { view }, _) if view == common.hard_state.view => {
+                self.election_timer.lose_leader(common)
+            }
             // Rule 1: a suspect answers no polls.
-            (Message::Poll { asker }, role) if seat.confirmed => {
-                let leading =
-                    if let Role::Primary(primary) = role { Some(primary.head(local)) } else { None };
-                seat.send(from, Message::Polled { asker, view: seat.oath.view, leading });
+            (Message::Recovery { asker }, role) if common.confirmed => {
+                let leading = if let Role::Primary(primary) = role {
+                    Some(primary.head(log_state))
+                } else {
+                    None
+                };
+                common.send(
+                    from,
+                    Message::RecoveryResponse {
+                        asker,
+                        view: common.hard_state.view,
+                        leading,
+                    },
+                );
             }
-            (Message::Polled { view, leading, .. }, Role::Backup(backup)) => {
-                backup.on_polled(from, view, leading)
+            (Message::RecoveryResponse { view, leading, .. }, Role::Backup(backup)) => {
+                backup.on_recovery_response(from, view, leading)
             }
-            (Message::AskRead { asker, read }, Role::Primary(primary)) => primary.on_read(from, asker, read),
-            (Message::GrantRead { read, view, commit, .. }, _) => {
+            (Message::ReadIndex { asker, read }, Role::Primary(primary)) => {
+                primary.on_read(from, asker, read)
+            }
+            (
+                Message::ReadIndexOk {
+                    read, view, commit, ..
+                },
+                _,
+            ) => {
                 self.reads.on_grant(read, commit);
                 self.hear_commit(view, commit);
             }
@@ -275,80 +338,89 @@ impl Node {
 
     /// Blocks have come from a view's primary. Gives whether they are for the view being followed.
     pub fn hear_prepare(&mut self, view: View, head: Head, commit: Head) -> bool {
-        let Role::Backup(backup) = &mut self.role else { return false };
+        let Role::Backup(backup) = &mut self.role else {
+            return false;
+        };
         if backup.view != view {
             return false;
         }
         backup.goal = backup.goal.max(head);
-        self.watch.hear_primary(&self.seat);
+        self.election_timer.hear_primary(&self.common);
         self.hear_commit(view, commit);
         true
     }
 
-    /// For a candidate, what each peer that it counts holds for committed. Logs are chosen by length, so the
-    /// owner must check that the fetched one has these hashes (rule 17).
+    /// For a candidate, what each peer that it counts holds for committed. Logs are chosen by
+    /// length, so the owner must check that the fetched one has these hashes (rule 17).
     pub fn voters_commits(&self) -> Vec<(ReplicaId, Head)> {
-        let Role::Candidate(candidate) = &self.role else { return Vec::new() };
-        candidate.commits().filter(|&(voter, _)| voter != self.seat.me).collect()
+        let Role::Candidate(candidate) = &self.role else {
+            return Vec::new();
+        };
+        candidate
+            .commits()
+            .filter(|&(voter, _)| voter != self.common.me)
+            .collect()
     }
 
     /// The answer to an [`Effect::Fetch`].
     pub fn fetched(&mut self, head: Head, intact: bool) {
         if let Role::Candidate(candidate) = &mut self.role {
-            candidate.on_fetched(&mut self.seat, head, intact);
+            candidate.on_fetched(&mut self.common, head, intact);
         }
     }
 
     /// A hint that a peer is gone.
     pub fn disconnected(&mut self, peer: ReplicaId) {
-        if self.seat.quorums.owner(self.seat.oath.view) == peer {
-            self.watch.lose_leader(&self.seat);
+        if self.common.quorums.owner(self.common.hard_state.view) == peer {
+            self.election_timer.lose_leader(&self.common);
         }
     }
 
     /// Gives up leading or standing, and tells the others so.
     pub fn resign(&mut self, reason: Reason) {
-        let view = self.seat.oath.view;
+        let view = self.common.hard_state.view;
         match &self.role {
             Role::Primary(primary) => {
-                self.was_remote = primary.distance.is_remote(&self.seat);
-                self.seat.effects.push(Effect::Resigned { view, reason });
+                self.was_remote = primary.quorum_rtt.is_remote(&self.common);
+                self.common.effects.push(Effect::Resigned { view, reason });
             }
-            Role::Candidate(_) => self.seat.effects.push(Effect::Withdrew { view, reason }),
+            Role::Candidate(_) => self.common.effects.push(Effect::Withdrew { view, reason }),
             _ => return,
         }
-        self.seat.setbacks = self.seat.setbacks.saturating_add(1);
-        self.seat.broadcast(self.seat.peers(), Message::Resign { view });
+        self.common.failed_view_changes = self.common.failed_view_changes.saturating_add(1);
+        self.common
+            .broadcast(self.common.peers(), Message::Resign { view });
         self.role = Role::Idle;
-        self.watch = Watch::lapsed(&self.seat);
+        self.election_timer = ElectionTimer::expired(&self.common);
     }
 
     /// For a candidate: ends the attempt, and leaves the next to others.
     pub fn give_up(&mut self, reason: Reason) {
         if let Role::Candidate(_) = self.role {
             self.resign(reason);
-            self.watch.stand_back(&self.seat);
+            self.election_timer.defer_campaign(&self.common);
         }
     }
 
     /// How long one step of a view change may take. It grows with each that comes to nothing.
     pub fn patience(&self) -> Duration {
-        self.seat.patience()
+        self.common.patience()
     }
 
     /// How much longer than the timeout a peer may be silent.
-    pub fn slack(&self) -> Duration {
-        self.seat.slack
+    pub fn extra_timeout(&self) -> Duration {
+        self.common.extra_timeout
     }
 
-    pub fn set_slack(&mut self, slack: Duration) {
-        self.seat.slack = slack;
+    pub fn set_extra_timeout(&mut self, extra_timeout: Duration) {
+        self.common.extra_timeout = extra_timeout;
     }
 
-    /// Sets a silence, shorter than the timeout, after which a backup takes part in a pre-vote, and a primary that
-    /// hears no majority asks its backups to. A backup still follows its primary until the timeout, or until it promises.
+    /// Sets a silence, shorter than the timeout, after which a backup takes part in a pre-vote, and
+    /// a primary that hears no majority asks its backups to. A backup still follows its primary
+    /// until the timeout, or until it promises.
     pub fn set_suspicion_timeout(&mut self, timeout: Option<Duration>) {
-        self.seat.suspicion_timeout = timeout;
+        self.common.suspicion_timeout = timeout;
     }
 
     /// Resigns, and never stands again.
@@ -358,102 +430,141 @@ impl Node {
     }
 
     /// Does what can be done now, and says by when to call again.
-    pub fn poll(&mut self, local: &Local) -> Instant {
+    pub fn poll(&mut self, log_state: &LogState) -> Instant {
         let leads = matches!(self.role, Role::Candidate(_) | Role::Primary(_));
-        if !leads && !self.retired && self.watch.should_stand(&mut self.seat, local) {
-            self.role = Role::Candidate(Candidate::stand(&mut self.seat));
-        }
-        if let Some(view) = self.working_view()
-            && let Some(read) = self.reads.question(&self.seat, view)
+        if !leads
+            && !self.retired
+            && self
+                .election_timer
+                .should_campaign(&mut self.common, log_state)
         {
-            self.seat.send(self.seat.quorums.owner(view), Message::AskRead { asker: self.seat.boot, read });
+            self.role = Role::Candidate(Candidate::campaign(&mut self.common));
         }
-        self.poll_role(local);
-        self.ticked_at + (self.deadline(local) - self.seat.now).min(self.seat.timing.heartbeat)
+        if let Some(view) = self.active_view()
+            && let Some(read) = self.reads.question(&self.common, view)
+        {
+            self.common.send(
+                self.common.quorums.owner(view),
+                Message::ReadIndex {
+                    asker: self.common.boot,
+                    read,
+                },
+            );
+        }
+        self.poll_role(log_state);
+        self.ticked_at
+            + (self.deadline(log_state) - self.common.now).min(self.common.timing.heartbeat)
     }
 
-    fn poll_role(&mut self, local: &Local) {
-        let seat = &mut self.seat;
+    fn poll_role(&mut self, log_state: &LogState) {
+        let common = &mut self.common;
         match &mut self.role {
             Role::Idle => {}
-            Role::Voter(voter) => voter.poll(seat, local),
-            Role::Backup(backup) => backup.poll(seat, local),
-            Role::Candidate(candidate) => match candidate.poll(seat, local) {
-                Verdict::Undecided => {}
-                Verdict::Failed(reason) => self.give_up(reason),
-                Verdict::Elected(election) => {
-                    self.role = Role::Primary(Box::new(Primary::take_office(seat, candidate.view, election)));
-                    self.poll_role(local);
+            Role::Voter(voter) => voter.poll(common, log_state),
+            Role::Backup(backup) => backup.poll(common, log_state),
+            Role::Candidate(candidate) => match candidate.poll(common, log_state) {
+                ViewChangeResult::Undecided => {}
+                ViewChangeResult::Failed(reason) => self.give_up(reason),
+                ViewChangeResult::Elected(election) => {
+                    self.role = Role::Primary(Box::new(Primary::become_primary(
+                        common,
+                        candidate.view,
+                        election,
+                    )));
+                    self.poll_role(log_state);
                 }
             },
             Role::Primary(primary) => {
-                if let Err(reason) = primary.poll(seat, local) {
+                if let Err(reason) = primary.poll(common, log_state) {
                     self.resign(reason);
                 }
             }
         }
     }
 
-    fn deadline(&self, local: &Local) -> Instant {
+    fn deadline(&self, log_state: &LogState) -> Instant {
         let own = match &self.role {
             Role::Candidate(candidate) => candidate.deadline(),
-            Role::Primary(primary) => primary.deadline(&self.seat),
+            Role::Primary(primary) => primary.deadline(&self.common),
             _ if self.retired => Instant(u64::MAX),
-            _ => self.watch.deadline(&self.seat, local),
+            _ => self.election_timer.deadline(&self.common, log_state),
         };
-        self.working_view().and(self.reads.deadline(&self.seat)).map_or(own, |reads| reads.min(own))
+        self.active_view()
+            .and(self.reads.deadline(&self.common))
+            .map_or(own, |reads| reads.min(own))
     }
 
-    fn on_propose(&mut self, view: View, asker: BootId) {
+    fn on_start_view_change(&mut self, view: View, asker: BootId) {
         match &mut self.role {
             Role::Voter(voter) if voter.is_for(view, asker) => voter.asked_again(),
-            // A backup of this very view refuses too. Its primary takes that for an echo of the view change,
-            // but an owner that has been rolled back, and is standing for the view again, must hear it.
+            // A backup of this very view refuses too. Its primary takes that for an echo of the
+            // view change, but an owner that has been rolled back, and is standing for the view
+            // again, must hear it.
             _ => {
-                let Some(voter) = Voter::promise(&mut self.seat, view, asker) else {
+                let Some(voter) = Voter::promise(&mut self.common, view, asker) else {
                     return self.refuse(view);
                 };
                 self.take_role(Role::Voter(voter));
             }
         }
-        self.watch.hear_leader(&self.seat);
+        self.election_timer.hear_leader(&self.common);
     }
 
     /// Rule 9: follow any started view that is not below our own, but start following it only once.
     fn follow(&mut self, view: View, start: Head, counted: &[BootId]) {
-        if view < self.seat.oath.view {
+        if view < self.common.hard_state.view {
             self.refuse(view);
         } else if !matches!(&self.role, Role::Backup(backup) if backup.view == view) {
-            let backup = Backup::follow(&mut self.seat, view, start, counted);
+            let backup = Backup::follow(&mut self.common, view, start, counted);
             self.take_role(Role::Backup(backup));
         }
     }
 
     fn take_role(&mut self, role: Role) {
         let reason = Reason::LaterView;
-        self.seat.effects.extend(match std::mem::replace(&mut self.role, role) {
-            Role::Primary(primary) => Some(Effect::Resigned { view: primary.view, reason }),
-            Role::Candidate(candidate) => Some(Effect::Withdrew { view: candidate.view, reason }),
-            Role::Idle | Role::Voter(_) | Role::Backup(_) => None,
-        });
+        self.common
+            .effects
+            .extend(match std::mem::replace(&mut self.role, role) {
+                Role::Primary(primary) => Some(Effect::Resigned {
+                    view: primary.view,
+                    reason,
+                }),
+                Role::Candidate(candidate) => Some(Effect::Withdrew {
+                    view: candidate.view,
+                    reason,
+                }),
+                Role::Idle | Role::Voter(_) | Role::Backup(_) => None,
+            });
     }
 
     fn refuse(&mut self, view: View) {
-        self.seat.send(self.seat.quorums.owner(view), Message::Refuse { view, seen: self.seat.oath.view });
+        self.common.send(
+            self.common.quorums.owner(view),
+            Message::Refuse {
+                view,
+                seen: self.common.hard_state.view,
+            },
+        );
     }
 
-    /// A refusal ends an attempt (rule 6). It ends a started view only if the refuser has seen a later
-    /// one, for then it could never follow this one.
+    /// A refusal ends an attempt (rule 6). It ends a started view only if the refuser has seen a
+    /// later one, for then it could never follow this one.
     fn on_refuse(&mut self, view: View, seen: View) {
-        self.seat.seen = self.seat.seen.max(seen);
-        if view == self.seat.oath.view && (seen > view || matches!(self.role, Role::Candidate(_))) {
-            self.resign(if seen > view { Reason::LaterView } else { Reason::Refused });
+        self.common.seen = self.common.seen.max(seen);
+        if view == self.common.hard_state.view
+            && (seen > view || matches!(self.role, Role::Candidate(_)))
+        {
+            self.resign(if seen > view {
+                Reason::LaterView
+            } else {
+                Reason::Refused
+            });
         }
     }
 
     fn hear_commit(&mut self, view: View, commit: Head) {
         if matches!(&self.role, Role::Backup(backup) if backup.view == view) {
-            self.seat.effects.push(Effect::Commit(commit));
+            self.common.effects.push(Effect::Commit(commit));
         }
     }
 }

@@ -7,13 +7,13 @@ use std::collections::VecDeque;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
+use crate::ack_tracker::{AckTracker, QuorumRtt};
 use crate::candidate::Election;
-use crate::seat::Seat;
-use crate::tally::{Distance, Tally};
-use crate::{BootId, Effect, Local, Message, Progress, ReadId, Reason};
+use crate::common::Common;
+use crate::{BootId, Effect, LogState, Message, Progress, ReadId, Reason};
 
-/// How many timeouts the log may stand uncommitted, with the backups in touch, before the primary goes.
-/// Their disks are the likely cause, which a new view would only add to.
+/// How many timeouts the log may stand uncommitted, with the backups in touch, before the primary
+/// goes. Their disks are the likely cause, which a new view would only add to.
 const STALL: u32 = 6;
 /// Beyond this many waiting reads, the oldest are dropped. Their askers ask again.
 const WAITING_READS: usize = 4096;
@@ -24,9 +24,10 @@ pub(crate) struct Primary {
     pub commit: Head,
     counted: Vec<BootId>,
     peers: [Peer; ReplicaId::LIMIT as usize],
-    tally: Tally,
-    pub distance: Distance,
-    /// Our own last ack to the backups. One of them may have committed this far without our knowing.
+    ack_tracker: AckTracker,
+    pub quorum_rtt: QuorumRtt,
+    /// Our own last ack to the backups. One of them may have committed this far without our
+    /// knowing.
     shared: Head,
     /// Every heartbeat begins a round.
     round: u64,
@@ -48,7 +49,7 @@ struct Peer {
     counts: bool,
     /// The latest round that it has answered, whether confirmed or not.
     answered: u64,
-    vouched: u64,
+    acked_round: u64,
     /// The most blocks that any boot of it has acked. Unlike the tally, this is never forgotten.
     acked: u64,
 }
@@ -64,16 +65,28 @@ struct WaitingRead {
 }
 
 impl Primary {
-    pub fn take_office(seat: &mut Seat, view: View, election: Election) -> Self {
-        let Election { start, commit, counted, cold_start } = election;
-        seat.copy(view, start);
-        seat.effects.extend([Effect::Commit(commit), Effect::Leading { view, start, cold_start }]);
+    pub fn become_primary(common: &mut Common, view: View, election: Election) -> Self {
+        let Election {
+            start,
+            commit,
+            counted,
+            cold_start,
+        } = election;
+        common.copy(view, start);
+        common.effects.extend([
+            Effect::Commit(commit),
+            Effect::Leading {
+                view,
+                start,
+                cold_start,
+            },
+        ]);
         let peer = Peer {
-            heard_at: seat.now,
+            heard_at: common.now,
             received: start.blocks,
             counts: true,
             answered: 0,
-            vouched: 0,
+            acked_round: 0,
             acked: 0,
         };
         Self {
@@ -82,39 +95,46 @@ impl Primary {
             commit,
             counted,
             peers: [peer; ReplicaId::LIMIT as usize],
-            tally: Tally::default(),
-            distance: Distance::new(seat),
+            ack_tracker: AckTracker::default(),
+            quorum_rtt: QuorumRtt::new(common),
             shared: Head::GENESIS,
             round: 0,
-            round_began: seat.now,
+            round_began: common.now,
             isolated: false,
             reads: VecDeque::new(),
-            progressed_at: seat.now,
+            progressed_at: common.now,
             established: false,
         }
     }
 
-    pub fn on_follow(&mut self, seat: &Seat, from: ReplicaId, received: u64, progress: Progress) {
+    pub fn on_prepare_ok(
+        &mut self,
+        common: &Common,
+        from: ReplicaId,
+        received: u64,
+        progress: Progress,
+    ) {
         let peer = &mut self.peers[from.index()];
-        // A backup that is still copying what is committed may be the one that the next commit needs.
+        // A backup that is still copying what is committed may be the one that the next commit
+        // needs.
         if received > peer.received && peer.received < self.commit.blocks {
-            self.progressed_at = seat.now;
+            self.progressed_at = common.now;
         }
-        peer.heard_at = seat.now;
+        peer.heard_at = common.now;
         peer.received = received;
         match progress {
             Progress::Suspect { boot, round } => {
                 peer.counts = self.counted.contains(&boot);
                 peer.answered = peer.answered.max(round);
-                self.tally.forget(from);
+                self.ack_tracker.forget(from);
             }
             Progress::Confirmed { round, ack } => {
                 peer.counts = true;
                 peer.answered = peer.answered.max(round);
-                peer.vouched = peer.vouched.max(round);
+                peer.acked_round = peer.acked_round.max(round);
                 if let Some(ack) = ack {
                     peer.acked = peer.acked.max(ack.blocks);
-                    self.tally.note(from, ack);
+                    self.ack_tracker.note(from, ack);
                 }
             }
         }
@@ -134,146 +154,227 @@ impl Primary {
     }
 
     /// Gives the reason to resign, if there is one.
-    pub fn poll(&mut self, seat: &mut Seat, local: &Local) -> Result<(), Reason> {
-        seat.install(self.view, self.start, local);
-        seat.confirm(self.view, self.start, local);
-        self.count_acks(seat, local);
-        let head = self.head(local);
+    pub fn poll(&mut self, common: &mut Common, log_state: &LogState) -> Result<(), Reason> {
+        common.install(self.view, self.start, log_state);
+        common.confirm(self.view, self.start, log_state);
+        self.count_acks(common, log_state);
+        let head = self.head(log_state);
         // With nothing to commit, a view is still of no use if it could not vouch for a read.
-        let confirmed = self.in_touch(seat).filter(|&(id, _)| self.tally.of(id).is_some()).count() + 1;
-        let is_idle = self.established && seat.confirmed && head == self.commit;
-        let holds_up_a_read = self.reads.front().is_some_and(|read| read.blocks > self.commit.blocks);
-        // A halt excuses no view that has yet to be installed: another primary may be able to give its log.
-        if local.halted && self.established && !holds_up_a_read
-            || is_idle && confirmed >= seat.quorums.witnesses()
+        let confirmed = self
+            .in_touch(common)
+            .filter(|&(id, _)| self.ack_tracker.of(id).is_some())
+            .count()
+            + 1;
+        let is_idle = self.established && common.confirmed && head == self.commit;
+        let holds_up_a_read = self
+            .reads
+            .front()
+            .is_some_and(|read| read.blocks > self.commit.blocks);
+        // A halt excuses no view that has yet to be installed: another primary may be able to give
+        // its log.
+        if log_state.halted && self.established && !holds_up_a_read
+            || is_idle && confirmed >= common.quorums.witnesses()
         {
-            self.progressed_at = seat.now;
+            self.progressed_at = common.now;
         }
-        // Before the heartbeat, which could overtake a resignation and make the backups wait on us again.
-        self.judge(seat)?;
-        let isolated = self.is_isolated(seat);
-        if self.round == 0 || seat.now >= self.deadline(seat) || isolated != self.isolated {
+        // Before the heartbeat, which could overtake a resignation and make the backups wait on us
+        // again.
+        self.judge(common)?;
+        let isolated = self.is_isolated(common);
+        if self.round == 0 || common.now >= self.deadline(common) || isolated != self.isolated {
             self.isolated = isolated;
             self.round += 1;
-            self.round_began = seat.now;
-            self.distance.on_round(seat, self.round);
-            let Self { view, start, commit, round, .. } = *self;
+            self.round_began = common.now;
+            self.quorum_rtt.on_round(common, self.round);
+            let Self {
+                view,
+                start,
+                commit,
+                round,
+                ..
+            } = *self;
             let counted = self.counted.clone();
-            seat.broadcast(
-                seat.peers(),
-                Message::Lead { view, start, counted, head, commit, round, isolated },
+            common.broadcast(
+                common.peers(),
+                Message::Heartbeat {
+                    view,
+                    start,
+                    counted,
+                    head,
+                    commit,
+                    round,
+                    isolated,
+                },
             );
         }
-        self.share_ack(seat);
-        self.grant_reads(seat, local);
+        self.share_ack(common);
+        self.grant_reads(common, log_state);
         Ok(())
     }
 
-    pub fn deadline(&self, seat: &Seat) -> Instant {
-        let reads_wait = self.reads.back().is_some_and(|read| read.round > self.round);
-        self.round_began + if reads_wait { seat.timing.read_gap } else { seat.timing.heartbeat }
+    pub fn deadline(&self, common: &Common) -> Instant {
+        let reads_wait = self
+            .reads
+            .back()
+            .is_some_and(|read| read.round > self.round);
+        self.round_began
+            + if reads_wait {
+                common.timing.read_gap
+            } else {
+                common.timing.heartbeat
+            }
     }
 
-    pub fn head(&self, local: &Local) -> Head {
-        local.matched_in(self.view).map_or(self.start, |matched| matched.head.max(self.start))
+    pub fn head(&self, log_state: &LogState) -> Head {
+        log_state
+            .matched_in(self.view)
+            .map_or(self.start, |matched| matched.head.max(self.start))
     }
 
-    /// The backups that last had at least this many blocks, and so could use the next batch. One that
-    /// is silent for a moment is not left out, or it would come back needing to pull.
-    pub fn audience(&self, seat: &Seat, blocks: u64) -> ReplicaSet {
-        seat.peers().iter().filter(|peer| self.peers[peer.index()].received >= blocks).collect()
+    /// The backups that last had at least this many blocks, and so could use the next batch. One
+    /// that is silent for a moment is not left out, or it would come back needing to pull.
+    pub fn audience(&self, common: &Common, blocks: u64) -> ReplicaSet {
+        common
+            .peers()
+            .iter()
+            .filter(|peer| self.peers[peer.index()].received >= blocks)
+            .collect()
     }
 
     /// Rule 12: a majority of acks, all from confirmed replicas that have installed this view.
-    fn count_acks(&mut self, seat: &mut Seat, local: &Local) {
-        if let Some(own) = local.held_in(self.view).filter(|_| seat.confirmed) {
-            self.tally.note(seat.me, own);
+    fn count_acks(&mut self, common: &mut Common, log_state: &LogState) {
+        if let Some(own) = log_state.held_in(self.view).filter(|_| common.confirmed) {
+            self.ack_tracker.note(common.me, own);
         }
-        let Some(head) = self.tally.agreed(seat) else { return };
-        if head.blocks >= self.start.blocks && (!self.established || head.blocks > self.commit.blocks) {
+        let Some(head) = self.ack_tracker.agreed(common) else {
+            return;
+        };
+        if head.blocks >= self.start.blocks
+            && (!self.established || head.blocks > self.commit.blocks)
+        {
             self.established = true;
             self.commit = self.commit.max(head);
-            self.progressed_at = seat.now;
-            seat.setbacks = 0;
-            seat.effects.push(Effect::Commit(head));
+            self.progressed_at = common.now;
+            common.failed_view_changes = 0;
+            common.effects.push(Effect::Commit(head));
         }
     }
 
-    fn share_ack(&mut self, seat: &mut Seat) {
-        let vouchers = |round| self.peers.iter().filter(|peer| peer.vouched >= round).count();
-        self.distance.observe(seat, |round| vouchers(round) + 1 >= seat.quorums.majority());
+    fn share_ack(&mut self, common: &mut Common) {
+        let vouchers = |round| {
+            self.peers
+                .iter()
+                .filter(|peer| peer.acked_round >= round)
+                .count()
+        };
+        self.quorum_rtt.observe(common, |round| {
+            vouchers(round) + 1 >= common.quorums.majority()
+        });
         let is_news = |own: &Head| own.blocks > self.shared.blocks.max(self.commit.blocks);
-        if let Some(head) = self.tally.of(seat.me).filter(is_news)
+        if let Some(head) = self.ack_tracker.of(common.me).filter(is_news)
             && self.established
-            && self.distance.is_far(seat)
+            && self.quorum_rtt.is_far(common)
         {
             self.shared = head;
-            seat.broadcast(seat.peers(), Message::Ack { view: self.view, head });
+            common.broadcast(
+                common.peers(),
+                Message::Ack {
+                    view: self.view,
+                    head,
+                },
+            );
         }
     }
 
     /// Rule 12: if enough confirmed replicas were still in this view after a read arrived, no later
-    /// view had committed anything by then, so our commit point covers every acknowledged write, once
-    /// it has caught up with any that a backup can have counted.
-    fn grant_reads(&mut self, seat: &mut Seat, local: &Local) {
-        while let Some(&WaitingRead { from, asker, read, round, blocks }) = self.reads.front() {
-            if !self.established || !seat.confirmed || !self.has_read_quorum(seat, round) {
+    /// view had committed anything by then, so our commit point covers every acknowledged write,
+    /// once it has caught up with any that a backup can have counted.
+    fn grant_reads(&mut self, common: &mut Common, log_state: &LogState) {
+        while let Some(&WaitingRead {
+            from,
+            asker,
+            read,
+            round,
+            blocks,
+        }) = self.reads.front()
+        {
+            if !self.established || !common.confirmed || !self.has_read_quorum(common, round) {
                 return;
             }
-            if self.commit.blocks < blocks && self.may_be_outrun(seat, round) {
+            if self.commit.blocks < blocks && self.may_be_outrun(common, round) {
                 return;
             }
-            if local.halted {
-                self.progressed_at = seat.now;
+            if log_state.halted {
+                self.progressed_at = common.now;
             }
-            seat.send(from, Message::GrantRead { asker, read, view: self.view, commit: self.commit });
+            common.send(
+                from,
+                Message::ReadIndexOk {
+                    asker,
+                    read,
+                    view: self.view,
+                    commit: self.commit,
+                },
+            );
             self.reads.pop_front();
         }
     }
 
-    /// Whether enough replicas have answered a round of heartbeats to show that no later view had started.
+    /// Whether enough replicas have answered a round of heartbeats to show that no later view had
+    /// started.
     ///
-    /// Three confirmed replicas of six would do if each replica were one process. But they may share only one replica
-    /// with the majority of a later view, and a clone of that one could be in both. So a majority must answer.
-    fn has_read_quorum(&self, seat: &Seat, round: u64) -> bool {
-        let backups = || seat.peers().iter().map(|peer| &self.peers[peer.index()]);
-        let confirmed = 1 + backups().filter(|peer| peer.vouched >= round).count();
+    /// Three confirmed replicas of six would do if each replica were one process. But they may
+    /// share only one replica with the majority of a later view, and a clone of that one could be
+    /// in both. So a majority must answer.
+    fn has_read_quorum(&self, common: &Common, round: u64) -> bool {
+        let backups = || common.peers().iter().map(|peer| &self.peers[peer.index()]);
+        let confirmed = 1 + backups().filter(|peer| peer.acked_round >= round).count();
         let answered = 1 + backups().filter(|peer| peer.answered >= round).count();
-        confirmed >= seat.quorums.witnesses() && answered >= seat.quorums.majority()
+        confirmed >= common.quorums.witnesses() && answered >= common.quorums.majority()
     }
 
-    /// Whether a majority can have acked more than we know to be committed, by the time that a round began.
-    /// Not if enough have answered it with no such ack, as those with full disks would for ever.
-    fn may_be_outrun(&self, seat: &Seat, round: u64) -> bool {
-        let short = |peer: &&Peer| peer.vouched >= round && peer.acked <= self.commit.blocks;
-        self.peers.iter().filter(short).count() < seat.quorums.witnesses()
+    /// Whether a majority can have acked more than we know to be committed, by the time that a
+    /// round began. Not if enough have answered it with no such ack, as those with full disks would
+    /// for ever.
+    fn may_be_outrun(&self, common: &Common, round: u64) -> bool {
+        let short = |peer: &&Peer| peer.acked_round >= round && peer.acked <= self.commit.blocks;
+        self.peers.iter().filter(short).count() < common.quorums.witnesses()
     }
 
-    fn judge(&self, seat: &Seat) -> Result<(), Reason> {
-        if self.in_touch(seat).count() + 1 < seat.quorums.majority() {
+    fn judge(&self, common: &Common) -> Result<(), Reason> {
+        if self.in_touch(common).count() + 1 < common.quorums.majority() {
             Err(Reason::QuorumLost)
-        } else if self.in_touch(seat).filter(|(_, peer)| peer.counts).count() + 1 < seat.quorums.witnesses() {
+        } else if self
+            .in_touch(common)
+            .filter(|(_, peer)| peer.counts)
+            .count()
+            + 1
+            < common.quorums.witnesses()
+        {
             Err(Reason::TooFewConfirmed)
-        } else if seat.now - self.progressed_at > seat.patience_for(STALL) {
+        } else if common.now - self.progressed_at > common.timeout_for(STALL) {
             Err(Reason::NoProgress)
         } else {
             Ok(())
         }
     }
 
-    /// Whether a majority has been silent for the suspicion timeout. That is too little to resign on: if every link
-    /// has just become slow, a view change would cost more than the wait. The backups' pre-vote decides, as it
-    /// finishes before the next heartbeat only if their own links are quick.
-    fn is_isolated(&self, seat: &Seat) -> bool {
-        seat.suspicion_timeout.is_some_and(|timeout| {
-            let heard = self.in_touch(seat).filter(|(_, peer)| seat.now - peer.heard_at < timeout);
-            heard.count() + 1 < seat.quorums.majority()
+    /// Whether a majority has been silent for the suspicion timeout. That is too little to resign
+    /// on: if every link has just become slow, a view change would cost more than the wait. The
+    /// backups' pre-vote decides, as it finishes before the next heartbeat only if their own links
+    /// are quick.
+    fn is_isolated(&self, common: &Common) -> bool {
+        common.suspicion_timeout.is_some_and(|timeout| {
+            let heard = self
+                .in_touch(common)
+                .filter(|(_, peer)| common.now - peer.heard_at < timeout);
+            heard.count() + 1 < common.quorums.majority()
         })
     }
 
-    fn in_touch(&self, seat: &Seat) -> impl Iterator<Item = (ReplicaId, Peer)> {
-        let (now, patience) = (seat.now, seat.patience());
-        let peers = seat.peers().iter().map(|id| (id, self.peers[id.index()]));
+    fn in_touch(&self, common: &Common) -> impl Iterator<Item = (ReplicaId, Peer)> {
+        let (now, patience) = (common.now, common.patience());
+        let peers = common.peers().iter().map(|id| (id, self.peers[id.index()]));
         peers.filter(move |(_, peer)| now - peer.heard_at < patience)
     }
 }

@@ -2,7 +2,7 @@
 
 use mendlog_base::{ReplicaId, ReplicaSet, View};
 
-use crate::Standing;
+use crate::TrustLevel;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Quorums {
@@ -33,9 +33,19 @@ impl Quorums {
     ///
     /// A confirmed replica has forgotten nothing. A suspect may have, so it takes more of them, and
     /// only once better witnesses have had time to speak. An empty replica knows nothing at all.
-    pub fn trust(self, standings: impl Iterator<Item = Standing> + Clone, grace_over: bool) -> bool {
-        let confirmed = standings.clone().filter(|&standing| standing == Standing::Confirmed).count();
-        let non_empty = confirmed + standings.filter(|&standing| standing == Standing::Suspect).count();
+    pub fn trust(
+        self,
+        trust_levels: impl Iterator<Item = TrustLevel> + Clone,
+        grace_over: bool,
+    ) -> bool {
+        let confirmed = trust_levels
+            .clone()
+            .filter(|&trust_level| trust_level == TrustLevel::Confirmed)
+            .count();
+        let non_empty = confirmed
+            + trust_levels
+                .filter(|&trust_level| trust_level == TrustLevel::Suspect)
+                .count();
         confirmed >= self.witnesses() || grace_over && non_empty >= self.majority()
     }
 
@@ -45,7 +55,10 @@ impl Quorums {
 
     /// The lowest view above `view` that a replica owns.
     pub(crate) fn next_view(self, view: View, owner: ReplicaId) -> View {
-        View(view.0.saturating_add(1 + u64::from(self.turn(self.owner(view), owner))))
+        View(
+            view.0
+                .saturating_add(1 + u64::from(self.turn(self.owner(view), owner))),
+        )
     }
 
     /// How many replicas come between `last` and `replica`, going round. `last` itself comes last.
@@ -57,27 +70,39 @@ impl Quorums {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use Standing::{Confirmed, Empty, Suspect};
+    use TrustLevel::{Confirmed, Empty, Suspect};
 
     #[test]
     fn every_set_of_witnesses_meets_every_majority() {
-        let sizes = [1, 3, 5, 6].map(Quorums::of).map(|quorums| (quorums.majority(), quorums.witnesses()));
+        let sizes = [1, 3, 5, 6]
+            .map(Quorums::of)
+            .map(|quorums| (quorums.majority(), quorums.witnesses()));
         assert_eq!(sizes, [(1, 1), (2, 2), (3, 3), (4, 3)]);
     }
 
     #[test]
     fn a_trusted_set_is_three_confirmed_or_after_the_grace_four_that_are_not_empty() {
-        let trust =
-            |standings: &[Standing], grace_over| Quorums::of(6).trust(standings.iter().copied(), grace_over);
+        let trust = |trust_levels: &[TrustLevel], grace_over| {
+            Quorums::of(6).trust(trust_levels.iter().copied(), grace_over)
+        };
         assert!(trust(&[Confirmed, Confirmed, Confirmed], false));
-        assert!(!trust(&[Confirmed, Confirmed, Suspect, Suspect, Suspect], false));
+        assert!(!trust(
+            &[Confirmed, Confirmed, Suspect, Suspect, Suspect],
+            false
+        ));
         assert!(trust(&[Suspect, Suspect, Suspect, Confirmed], true));
-        assert!(!trust(&[Suspect, Confirmed, Confirmed, Empty, Empty, Empty], true));
+        assert!(!trust(
+            &[Suspect, Confirmed, Confirmed, Empty, Empty, Empty],
+            true
+        ));
     }
 
     #[test]
     fn a_replica_stands_for_the_next_view_that_it_owns() {
         let next = |view, owner| Quorums::of(6).next_view(View(view), ReplicaId(owner)).0;
-        assert_eq!([next(0, 0), next(0, 1), next(7, 1), next(7, 0), next(7, 2)], [6, 1, 13, 12, 8]);
+        assert_eq!(
+            [next(0, 0), next(0, 1), next(7, 1), next(7, 0), next(7, 2)],
+            [6, 1, 13, 12, 8]
+        );
     }
 }

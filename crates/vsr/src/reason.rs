@@ -1,5 +1,5 @@
-//! Why a primary resigned or a candidate gave up. Every such decision names one of these, which the owner
-//! counts and logs, so that an operator can tell what caused each view change.
+//! Why a primary resigned or a candidate gave up. Every such decision names one of these, which the
+//! owner counts and logs, so that an operator can tell what caused each view change.
 
 use std::fmt;
 
@@ -69,20 +69,39 @@ impl Reason {
     fn label_and_text(self) -> (&'static str, &'static str) {
         match self {
             Self::QuorumLost => ("quorum_lost", "too few replicas are in touch"),
-            Self::TooFewConfirmed => {
-                ("too_few_confirmed", "too few confirmed replicas are left to confirm the rest")
-            }
+            Self::TooFewConfirmed => (
+                "too_few_confirmed",
+                "too few confirmed replicas are left to confirm the rest",
+            ),
             Self::NoProgress => ("no_progress", "nothing is being committed"),
             Self::LaterView => ("later_view", "a later view has begun"),
             Self::Shutdown => ("shutdown", "it was told to stop"),
-            Self::DiskFull => ("disk_full", "it is short of disk space, and another replica is not"),
-            Self::Lagging => ("lagging", "its state machine is behind, and another replica's is not"),
+            Self::DiskFull => (
+                "disk_full",
+                "it is short of disk space, and another replica is not",
+            ),
+            Self::Lagging => (
+                "lagging",
+                "its state machine is behind, and another replica's is not",
+            ),
             Self::PoorLinks => ("poor_links", "its links are slow or lossy"),
-            Self::Slow => ("slow", "its disk or state machine is slower than another replica's"),
+            Self::Slow => (
+                "slow",
+                "its disk or state machine is slower than another replica's",
+            ),
             Self::Refused => ("refused", "a replica refused the view"),
-            Self::TooFewPromises => ("too_few_promises", "too few trusted replicas promised in time"),
-            Self::FetchTimeout => ("fetch_timeout", "the chosen log could not be fetched in time"),
-            Self::ConfirmTimeout => ("confirm_timeout", "a replica did not confirm its promise in time"),
+            Self::TooFewPromises => (
+                "too_few_promises",
+                "too few trusted replicas promised in time",
+            ),
+            Self::FetchTimeout => (
+                "fetch_timeout",
+                "the chosen log could not be fetched in time",
+            ),
+            Self::ConfirmTimeout => (
+                "confirm_timeout",
+                "a replica did not confirm its promise in time",
+            ),
             Self::ReportChanged => ("report_changed", "a replica changed its report"),
             Self::TooFarBehind => ("too_far_behind", "its log is too far behind the others'"),
             Self::ForkedLog => ("forked_log", "a replica has committed a different log"),
@@ -108,6 +127,8 @@ impl ReasonCounts {
 
     /// Every reason with its count, including those that are zero.
     pub fn iter(&self) -> impl Iterator<Item = (Reason, u64)> {
-        Reason::ALL.into_iter().map(|reason| (reason, self.0[reason as usize]))
+        Reason::ALL
+            .into_iter()
+            .map(|reason| (reason, self.0[reason as usize]))
     }
 }

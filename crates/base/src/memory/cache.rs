@@ -2,8 +2,9 @@
 
 /// Cache lines that will soon be needed.
 ///
-/// A prefetch that misses the TLB holds the processor up until the page tables have been walked, and walks overlap
-/// only if their instructions are close together. So addresses are worked out first, and fetched in one burst.
+/// A prefetch that misses the TLB holds the processor up until the page tables have been walked,
+/// and walks overlap only if their instructions are close together. So addresses are worked out
+/// first, and fetched in one burst.
 pub struct Burst {
     addresses: [*const i8; Self::SIZE],
     len: usize,
@@ -15,7 +16,10 @@ impl Burst {
     /// Starts fetching all that `gather` adds.
     #[inline(always)]
     pub fn of(gather: impl FnOnce(&mut Self)) {
-        let mut burst = Self { addresses: [std::ptr::null(); _], len: 0 };
+        let mut burst = Self {
+            addresses: [std::ptr::null(); _],
+            len: 0,
+        };
         gather(&mut burst);
         burst.fetch();
     }
@@ -31,7 +35,10 @@ impl Burst {
 
     #[inline(never)]
     fn fetch(&mut self) {
-        self.addresses[..std::mem::take(&mut self.len)].iter().copied().for_each(prefetch_address);
+        self.addresses[..std::mem::take(&mut self.len)]
+            .iter()
+            .copied()
+            .for_each(prefetch_address);
     }
 }
 
@@ -44,7 +51,8 @@ pub fn prefetch<T>(value: &T) {
 #[inline(always)]
 fn prefetch_address(address: *const i8) {
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: Every x86-64 processor has the instruction, and it has no effect that a program can see.
+    // SAFETY: Every x86-64 processor has the instruction, and it has no effect that a program can
+    // see.
     unsafe {
         std::arch::x86_64::_mm_prefetch(address, std::arch::x86_64::_MM_HINT_T0);
     }

@@ -13,10 +13,14 @@ pub fn prefer_huge_pages<T>(memory: &mut [MaybeUninit<T>]) {
     let skipped = start.align_offset(HUGE_PAGE);
     let length = size_of_val(memory).saturating_sub(skipped) / HUGE_PAGE * HUGE_PAGE;
     if length > 0 {
-        // SAFETY: The range lies within `memory`, and this advice leaves its contents alone. A kernel without
-        // huge pages refuses, which is fine.
+        // SAFETY: The range lies within `memory`, and this advice leaves its contents alone. A
+        // kernel without huge pages refuses, which is fine.
         let _ = unsafe {
-            rustix::mm::madvise(start.add(skipped).cast(), length, rustix::mm::Advice::LinuxHugepage)
+            rustix::mm::madvise(
+                start.add(skipped).cast(),
+                length,
+                rustix::mm::Advice::LinuxHugepage,
+            )
         };
     }
 }
@@ -26,21 +30,25 @@ static COLD: Mutex<VecDeque<usize>> = Mutex::new(VecDeque::new());
 static MORE_COLD: Condvar = Condvar::new();
 static WARMING: AtomicBool = AtomicBool::new(false);
 
-/// Says that the huge pages which begin in `memory` will soon be written. Does nothing unless some thread is in
-/// [`warm_forever`].
+/// Says that the huge pages which begin in `memory` will soon be written. Does nothing unless some
+/// thread is in [`warm_forever`].
 pub fn will_write<T>(memory: &[MaybeUninit<T>]) {
     if WARMING.load(Ordering::Relaxed) {
         let range = memory.as_ptr_range();
-        let pages = (range.start.addr().next_multiple_of(HUGE_PAGE)..range.end.addr()).step_by(HUGE_PAGE);
-        COLD.lock().unwrap_or_else(PoisonError::into_inner).extend(pages);
+        let pages =
+            (range.start.addr().next_multiple_of(HUGE_PAGE)..range.end.addr()).step_by(HUGE_PAGE);
+        COLD.lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .extend(pages);
         MORE_COLD.notify_all();
     }
 }
 
 /// Lends this thread to having the system supply memory just before it is needed.
 ///
-/// On a virtual machine, the first write to a huge page can take five milliseconds while the host finds memory for
-/// it. A growing table would stop payments for that long, and a large ledger take three times as long to load.
+/// On a virtual machine, the first write to a huge page can take five milliseconds while the host
+/// finds memory for it. A growing table would stop payments for that long, and a large ledger take
+/// three times as long to load.
 pub fn warm_forever() -> ! {
     WARMING.store(true, Ordering::Relaxed);
     loop {
@@ -52,9 +60,14 @@ pub fn warm_forever() -> ! {
 }
 
 fn populate(page: usize) {
-    // SAFETY: This advice neither reads nor writes what is at the address, so it does no harm even if the memory
-    // has been freed meanwhile, or is in use. If nothing is mapped there, or the kernel is too old, it is refused.
+    // SAFETY: This advice neither reads nor writes what is at the address, so it does no harm even
+    // if the memory has been freed meanwhile, or is in use. If nothing is mapped there, or the
+    // kernel is too old, it is refused.
     let _ = unsafe {
-        rustix::mm::madvise(std::ptr::without_provenance_mut(page), 1, rustix::mm::Advice::LinuxPopulateWrite)
+        rustix::mm::madvise(
+            std::ptr::without_provenance_mut(page),
+            1,
+            rustix::mm::Advice::LinuxPopulateWrite,
+        )
     };
 }

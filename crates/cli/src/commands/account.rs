@@ -75,7 +75,8 @@ struct Opened {
 }
 
 pub(super) fn parse_bank(text: &str) -> Result<u32, &'static str> {
-    text.parse().map_err(|_| "a bank is named by a whole number, from 1")
+    text.parse()
+        .map_err(|_| "a bank is named by a whole number, from 1")
 }
 
 pub async fn run(args: Args) -> Result {
@@ -86,16 +87,28 @@ pub async fn run(args: Args) -> Result {
 }
 
 async fn create(args: Create) -> Result {
-    let account =
-        |&id| Account::new(id, args.bank, &args.currency).with_overdraft_limit(args.overdraft_limit);
+    let account = |&id| {
+        Account::new(id, args.bank, &args.currency).with_overdraft_limit(args.overdraft_limit)
+    };
     let accounts: Vec<_> = args.ids.iter().map(account).collect();
     accounts.iter().try_for_each(Account::check)?;
     let verdicts = Account::write(&args.cluster.client()?, &accounts).await?;
 
-    let results = accounts.into_iter().zip(verdicts).map(|(account, verdict)| Opened { account, verdict });
+    let results = accounts
+        .into_iter()
+        .zip(verdicts)
+        .map(|(account, verdict)| Opened { account, verdict });
     let results: Vec<_> = results.collect();
-    args.format.print(&results, |all| all.iter().map(Opened::sentence).collect::<Vec<_>>().join("\n"))?;
-    match results.iter().find(|result| result.verdict.outcome != Outcome::Accepted) {
+    args.format.print(&results, |all| {
+        all.iter()
+            .map(Opened::sentence)
+            .collect::<Vec<_>>()
+            .join("\n")
+    })?;
+    match results
+        .iter()
+        .find(|result| result.verdict.outcome != Outcome::Accepted)
+    {
         None => Ok(()),
         Some(refused) => Err(Error::new("not every account was opened")
             .help(format!(
@@ -110,7 +123,9 @@ impl Opened {
     fn sentence(&self) -> String {
         let id = self.account.id;
         match (self.verdict.outcome, self.verdict.position) {
-            (Outcome::Accepted, Some(position)) => format!("opened account {id} at position {position}"),
+            (Outcome::Accepted, Some(position)) => {
+                format!("opened account {id} at position {position}")
+            }
             (Outcome::Accepted, None) => format!("account {id} is already open"),
             (refusal, _) => format!("refused account {id}: {refusal}"),
         }
@@ -120,6 +135,9 @@ impl Opened {
 async fn show(args: Show) -> Result {
     let states = args.cluster.client()?.accounts(&args.ids).await?;
     args.format.print(&states, output::accounts)?;
-    let missing = args.ids.iter().filter(|&&id| states.iter().all(|state| state.account.id != id));
+    let missing = args
+        .ids
+        .iter()
+        .filter(|&&id| states.iter().all(|state| state.account.id != id));
     Error::if_any_missing("account", missing)
 }

@@ -10,8 +10,8 @@ use mendlog_base::ReplicaId;
 use mendlog_ledger::BankId;
 use mendlog_server::{Claim, Identity};
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose, SanType,
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, SanType,
 };
 use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::PemObject;
@@ -20,7 +20,8 @@ use crate::data::cluster_name;
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::{print, table};
 
-/// Not the library's default, P-384: it makes a handshake so dear that banks dialling together time out.
+/// Not the library's default, P-384: it makes a handshake so dear that banks dialling together time
+/// out.
 const ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 
 const CA_LIFE: Duration = Duration::from_secs(3653 * 24 * 3600);
@@ -33,8 +34,8 @@ const SECRET: u32 = 0o600;
 
 /// Make a CA, and certificates for the replicas, the banks and the operator; or issue more
 ///
-/// It writes ca.pem and ca.key, and a .pem and a .key for each replica-I, each bank-N and operator. Whoever
-/// has ca.key can be anyone, so keep it off the replicas.
+/// It writes ca.pem and ca.key, and a .pem and a .key for each replica-I, each bank-N and operator.
+/// Whoever has ca.key can be anyone, so keep it off the replicas.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -52,7 +53,8 @@ pub struct Args {
     #[arg(long, value_name = "N", required_unless_present = "issue")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(ReplicaId::LIMIT)))]
     replicas: Option<u8>,
-    /// The names and IP addresses by which clients dial replicas. Each replica's certificate has them all
+    /// The names and IP addresses by which clients dial replicas. Each replica's certificate has
+    /// them all
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = host)]
     hosts: Vec<String>,
     /// The banks' numbers, or ranges of them such as 1-900
@@ -76,53 +78,89 @@ fn banks(text: &str) -> Result<RangeInclusive<u32>, &'static str> {
 
 fn host(text: &str) -> Result<String, &'static str> {
     let name = rustls_pki_types::ServerName::try_from(text.strip_prefix("*.").unwrap_or(text));
-    name.map(|_| text.into()).map_err(|_| "it must be a DNS name or an IP address, without a port")
+    name.map(|_| text.into())
+        .map_err(|_| "it must be a DNS name or an IP address, without a port")
 }
 
 fn life(text: &str) -> Result<Duration, String> {
     let life = humantime::parse_duration(text).map_err(|error| error.to_string())?;
-    if life > CA_LIFE { Err("it must be at most 10years".into()) } else { Ok(life) }
+    if life > CA_LIFE {
+        Err("it must be at most 10years".into())
+    } else {
+        Ok(life)
+    }
 }
 
 pub fn run(args: Args) -> Result {
     let holders = args.holders();
-    if args.hosts.is_empty() && holders.iter().any(|holder| matches!(holder, Identity::Replica(_))) {
+    if args.hosts.is_empty()
+        && holders
+            .iter()
+            .any(|holder| matches!(holder, Identity::Replica(_)))
+    {
         return Err(Error::new("a replica's certificate needs --hosts")
-            .help("give the names or IP addresses that clients dial, as in --hosts ledger-0,10.0.1.5")
+            .help(
+                "give the names or IP addresses that clients dial, as in --hosts ledger-0,10.0.1.5",
+            )
             .exit(Exit::Usage));
     }
     args.check_cluster()?;
-    let ca = if args.issue.is_empty() { args.found_ca()? } else { args.open_ca()? };
+    let ca = if args.issue.is_empty() {
+        args.found_ca()?
+    } else {
+        args.open_ca()?
+    };
     let mut rows = Vec::new();
     for holder in holders {
         let path = args.dir.join(format!("{holder}.pem"));
-        let old =
-            CertificateDer::from_pem_file(&path).ok().and_then(|old| Claim::read(&old, &args.cluster).ok());
+        let old = CertificateDer::from_pem_file(&path)
+            .ok()
+            .and_then(|old| Claim::read(&old, &args.cluster).ok());
         let new = args.issue(&ca, holder, &path)?;
         let expires = humantime::format_rfc3339_seconds(new.expires).to_string();
         let replaces = old.map_or("-".into(), |old| old.serial.to_string());
-        rows.push([path.display().to_string(), new.serial.to_string(), expires, replaces]);
+        rows.push([
+            path.display().to_string(),
+            new.serial.to_string(),
+            expires,
+            replaces,
+        ]);
     }
     print(table(["FILE", "CERTIFICATE", "EXPIRES", "REPLACES"], rows))
 }
 
 impl Args {
     fn holders(&self) -> Vec<Identity> {
-        let Some(replicas) = self.replicas else { return self.issue.clone() };
+        let Some(replicas) = self.replicas else {
+            return self.issue.clone();
+        };
         let replicas = (0..replicas).map(ReplicaId).map(Identity::Replica);
-        let banks = self.banks.iter().cloned().flatten().map(BankId).map(Identity::Bank);
+        let banks = self
+            .banks
+            .iter()
+            .cloned()
+            .flatten()
+            .map(BankId)
+            .map(Identity::Bank);
         replicas.chain(banks).chain([Identity::Operator]).collect()
     }
 
     /// A slip in the name would replace a good certificate with one that no replica takes.
     fn check_cluster(&self) -> Result {
         let path = self.dir.join(format!("{}.pem", Identity::Operator));
-        let Ok(earlier) = CertificateDer::from_pem_file(&path) else { return Ok(()) };
-        Claim::read(&earlier, &self.cluster).map(drop).map_err(|why| {
-            Error::new(format!("{} does not go with --cluster: {why}", path.display()))
+        let Ok(earlier) = CertificateDer::from_pem_file(&path) else {
+            return Ok(());
+        };
+        Claim::read(&earlier, &self.cluster)
+            .map(drop)
+            .map_err(|why| {
+                Error::new(format!(
+                    "{} does not go with --cluster: {why}",
+                    path.display()
+                ))
                 .help("check --cluster; another cluster needs a --dir of its own")
                 .exit(Exit::Usage)
-        })
+            })
     }
 
     fn found_ca(&self) -> Result<Issuer<'static, KeyPair>> {
@@ -133,9 +171,13 @@ impl Args {
             ));
         }
         fs::create_dir_all(&self.dir).context(format!("cannot make {}", self.dir.display()))?;
-        // While one CA takes over from another, both are trusted, and some TLS libraries tell them by name.
+        // While one CA takes over from another, both are trusted, and some TLS libraries tell them
+        // by name.
         let name = format!("mendlog CA {:08x}", rand::random::<u32>());
-        let (key, mut params) = (KeyPair::generate_for(ALGORITHM)?, self.params(&name, Vec::new(), CA_LIFE)?);
+        let (key, mut params) = (
+            KeyPair::generate_for(ALGORITHM)?,
+            self.params(&name, Vec::new(), CA_LIFE)?,
+        );
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         save(&path, &params.self_signed(&key)?.pem(), &key)?;
@@ -145,24 +187,42 @@ impl Args {
     fn open_ca(&self) -> Result<Issuer<'static, KeyPair>> {
         let open = || -> Result<_> {
             let key = KeyPair::from_pem(&fs::read_to_string(self.dir.join("ca.key"))?)?;
-            Ok(Issuer::from_ca_cert_pem(&fs::read_to_string(self.dir.join("ca.pem"))?, key)?)
+            Ok(Issuer::from_ca_cert_pem(
+                &fs::read_to_string(self.dir.join("ca.pem"))?,
+                key,
+            )?)
         };
         open()
-            .context(format!("cannot use ca.pem and ca.key in {}", self.dir.display()))
-            .map_err(|error| error.help("--issue needs the directory in which `mendlog certs` made the CA"))
+            .context(format!(
+                "cannot use ca.pem and ca.key in {}",
+                self.dir.display()
+            ))
+            .map_err(|error| {
+                error.help("--issue needs the directory in which `mendlog certs` made the CA")
+            })
     }
 
     fn issue(&self, ca: &Issuer<KeyPair>, holder: Identity, path: &Path) -> Result<Claim> {
         let serves = matches!(holder, Identity::Replica(_));
-        let hosts = if serves { self.hosts.clone() } else { Vec::new() };
-        let (key, mut params) =
-            (KeyPair::generate_for(ALGORITHM)?, self.params(&holder.to_string(), hosts, self.valid_for)?);
-        params.subject_alt_names.push(SanType::URI(holder.uri(&self.cluster).try_into()?));
+        let hosts = if serves {
+            self.hosts.clone()
+        } else {
+            Vec::new()
+        };
+        let (key, mut params) = (
+            KeyPair::generate_for(ALGORITHM)?,
+            self.params(&holder.to_string(), hosts, self.valid_for)?,
+        );
+        params
+            .subject_alt_names
+            .push(SanType::URI(holder.uri(&self.cluster).try_into()?));
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        params.extended_key_usages.extend(serves.then_some(ExtendedKeyUsagePurpose::ServerAuth));
+        params
+            .extended_key_usages
+            .extend(serves.then_some(ExtendedKeyUsagePurpose::ServerAuth));
         let certificate = params.signed_by(&key, ca)?;
         save(path, &certificate.pem(), &key)?;
         Claim::read(certificate.der(), &self.cluster).map_err(Error::new)
@@ -173,7 +233,9 @@ impl Args {
         params.not_before = (now - BACKDATE).into();
         params.not_after = (now + life).into();
         params.distinguished_name = DistinguishedName::new();
-        params.distinguished_name.push(DnType::OrganizationName, self.cluster.as_str());
+        params
+            .distinguished_name
+            .push(DnType::OrganizationName, self.cluster.as_str());
         params.distinguished_name.push(DnType::CommonName, name);
         Ok(params)
     }
@@ -189,7 +251,9 @@ fn replace(path: &Path, text: &str, mode: u32) -> Result {
     let write = || -> Result {
         let permissions = std::os::unix::fs::PermissionsExt::from_mode(mode);
         let directory = path.parent().expect("it was joined to a directory");
-        let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+        let mut file = tempfile::Builder::new()
+            .permissions(permissions)
+            .tempfile_in(directory)?;
         file.write_all(text.as_bytes())?;
         Ok(file.persist(path)?.sync_all()?)
     };

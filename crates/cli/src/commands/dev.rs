@@ -34,14 +34,17 @@ pub struct Args {
     /// Where to keep their data and logs
     #[arg(long, value_name = "DIR", default_value = "mendlog-data")]
     data: PathBuf,
-    /// Where the first listens for clients. The rest take the next ports, peers those 100 higher, and
-    /// consoles those 200 higher
+    /// Where the first listens for clients. The rest take the next ports, peers those 100 higher,
+    /// and consoles those 200 higher
     #[arg(long, value_name = "IP:PORT", default_value = DEFAULT_LISTEN, value_parser = listen)]
     listen: SocketAddr,
 }
 
 fn listen(text: &str) -> Result<SocketAddr, &'static str> {
-    let address = text.parse::<SocketAddr>().ok().filter(|address| address.port() > 0);
+    let address = text
+        .parse::<SocketAddr>()
+        .ok()
+        .filter(|address| address.port() > 0);
     address.ok_or("it must be an IP address and a port from 1, such as 127.0.0.1:8400")
 }
 
@@ -54,7 +57,10 @@ pub async fn run(args: Args) -> Result {
     };
     cluster.stop_all().await;
     result?;
-    print(format!("\nStopped. The data is kept in {}.", args.data.display()))
+    print(format!(
+        "\nStopped. The data is kept in {}.",
+        args.data.display()
+    ))
 }
 
 impl Args {
@@ -63,14 +69,27 @@ impl Args {
         // Written once all are formatted. From then on, an empty directory is a lost disk.
         let founded = self.data.join("replicas");
         let last_time = match fs::read_to_string(&founded) {
-            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => None,
-            text => text.context(format!("cannot read {}", founded.display()))?.trim().parse().ok(),
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
+            {
+                None
+            }
+            text => text
+                .context(format!("cannot read {}", founded.display()))?
+                .trim()
+                .parse()
+                .ok(),
         };
         let replicas = self.replicas.or(last_time).unwrap_or(DEFAULT_REPLICAS);
-        let afresh =
-            format!("delete {} to start afresh, or give --data another directory", self.data.display());
+        let afresh = format!(
+            "delete {} to start afresh, or give --data another directory",
+            self.data.display()
+        );
         if let Some(last_time) = last_time.filter(|&last_time| last_time != replicas) {
-            let error = format!("{} holds a cluster of {last_time}, not {replicas}", self.data.display());
+            let error = format!(
+                "{} holds a cluster of {last_time}, not {replicas}",
+                self.data.display()
+            );
             return Err(Error::new(error).help(afresh));
         }
         let ports = (0..replicas.into()).map(|replica| {
@@ -82,19 +101,27 @@ impl Args {
         });
         let cluster = LocalCluster::new("dev", self.data.clone(), ports.collect::<Result<_>>()?)?;
         if last_time.is_none() {
-            cluster.format().map_err(|error| error.help("or give --data another directory"))?;
+            cluster
+                .format()
+                .map_err(|error| error.help("or give --data another directory"))?;
             fs::write(&founded, format!("{replicas}\n"))
                 .context(format!("cannot write {}", founded.display()))?;
         } else if !(0..replicas.into()).any(|replica| cluster.data(replica).exists()) {
-            let error = format!("{} has lost the directories of all its replicas", self.data.display());
+            let error = format!(
+                "{} has lost the directories of all its replicas",
+                self.data.display()
+            );
             return Err(Error::new(error).help(afresh));
         }
         Ok(cluster)
     }
 
     fn port(&self, above: u16) -> Result<SocketAddr> {
-        let port =
-            self.listen.port().checked_add(above).ok_or_else(|| Error::new("--listen's port is too high"))?;
+        let port = self
+            .listen
+            .port()
+            .checked_add(above)
+            .ok_or_else(|| Error::new("--listen's port is too high"))?;
         let address = SocketAddr::new(self.listen.ip(), port);
         TcpListener::bind(address).map_err(|error| {
             Error::new(format!("cannot listen on {address}: {error}")).help(match error.kind() {
@@ -113,15 +140,24 @@ async fn serve(args: &Args, cluster: &mut LocalCluster) -> Result {
     print(welcome(args, cluster))?;
     loop {
         let replica = cluster.next_exit().await;
-        print(format!("Replica {replica} stopped. Starting it again in {RESTART_AFTER:?}."))?;
+        print(format!(
+            "Replica {replica} stopped. Starting it again in {RESTART_AFTER:?}."
+        ))?;
         tokio::time::sleep(RESTART_AFTER).await;
         cluster.start(replica)?;
-        print(format!("Replica {replica} is now process {}.", cluster.process(replica).unwrap_or_default()))?;
+        print(format!(
+            "Replica {replica} is now process {}.",
+            cluster.process(replica).unwrap_or_default()
+        ))?;
     }
 }
 
 fn welcome(args: &Args, cluster: &LocalCluster) -> String {
-    let addresses: Vec<_> = cluster.replicas().iter().map(|replica| replica.address()).collect();
+    let addresses: Vec<_> = cluster
+        .replicas()
+        .iter()
+        .map(|replica| replica.address())
+        .collect();
     let rows = addresses.iter().enumerate().map(|(replica, address)| {
         let process = cluster.process(replica).unwrap_or_default();
         [

@@ -6,8 +6,9 @@ use crate::output::print;
 
 /// Make the data directory of one founding member of a new cluster
 ///
-/// A cluster is founded by formatting and starting all of its replicas, and then gets a random identity.
-/// Never format again: to replace a disk, start the replica on an empty directory, and it rebuilds from its peers.
+/// A cluster is founded by formatting and starting all of its replicas, and then gets a random
+/// identity. Never format again: to replace a disk, start the replica on an empty directory, and it
+/// rebuilds from its peers.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -22,7 +23,12 @@ pub struct Args {
 
 pub fn run(Args { member, replicas }: Args) -> Result {
     member.format(&member.cluster(replicas, "--replicas")?)?;
-    let Member { data, cluster, replica, .. } = member;
+    let Member {
+        data,
+        cluster,
+        replica,
+        ..
+    } = member;
     print(format!(
         "Formatted {} for replica {replica} of {cluster:?}, a cluster of {replicas}.",
         data.display()

@@ -26,5 +26,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result {
     let Movement { from, to, amount } = args.movement;
     let client = args.sending.cluster.client()?;
-    args.sending.send(&client, Transfer::hold(from, to, amount, args.timeout)).await
+    args.sending
+        .send(&client, Transfer::hold(from, to, amount, args.timeout))
+        .await
 }

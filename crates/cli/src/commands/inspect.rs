@@ -14,8 +14,8 @@ use crate::output::Format;
 
 /// Show where an entry's own bytes are in a stopped replica's log
 ///
-/// It changes nothing. It exits with 1 if this replica does not hold the entry, and with 2 if a file that
-/// might cannot be read.
+/// It changes nothing. It exits with 1 if this replica does not hold the entry, and with 2 if a
+/// file that might cannot be read.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -31,15 +31,36 @@ pub struct Args {
     format: Format,
 }
 
-pub fn run(Args { data, position, format }: Args) -> Result {
-    let disk = FileDisk::peek(&data).map_err(|error| data::unusable(&data, error).exit(Exit::Usage))?;
+pub fn run(
+    Args {
+        data,
+        position,
+        format,
+    }: Args,
+) -> Result {
+    let disk =
+        FileDisk::peek(&data).map_err(|error| data::unusable(&data, error).exit(Exit::Usage))?;
     let place = mendlog_replica::inspect(Arc::new(disk), Position(position));
-    let Some(Place { file, offset, length }) = place.map_err(|error| data::unreadable(&data, error))? else {
-        return Err(Error::new(format!("{} does not hold position {position}", data.display()))
-            .help("another replica may; `mendlog status` shows how far each has got"));
+    let Some(Place {
+        file,
+        offset,
+        length,
+    }) = place.map_err(|error| data::unreadable(&data, error))?
+    else {
+        return Err(Error::new(format!(
+            "{} does not hold position {position}",
+            data.display()
+        ))
+        .help("another replica may; `mendlog status` shows how far each has got"));
     };
     let file = file.to_string();
-    format.print_one(&json!({"position": position, "file": file, "offset": offset, "length": length}), || {
-        format!("Position {position} is {length} bytes at offset {offset} of {}.", data.join(&file).display())
-    })
+    format.print_one(
+        &json!({"position": position, "file": file, "offset": offset, "length": length}),
+        || {
+            format!(
+                "Position {position} is {length} bytes at offset {offset} of {}.",
+                data.join(&file).display()
+            )
+        },
+    )
 }

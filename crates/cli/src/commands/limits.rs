@@ -106,18 +106,31 @@ struct Applied {
 fn parse_value(text: &str) -> Result<Value, &'static str> {
     match text {
         "default" => Ok(Value(None)),
-        number => number.parse().map(Some).map(Value).map_err(|_| "a limit is a whole number, or `default`"),
+        number => number
+            .parse()
+            .map(Some)
+            .map(Value)
+            .map_err(|_| "a limit is a whole number, or `default`"),
     }
 }
 
 pub async fn run(args: Args) -> Result {
     match args.action {
-        Action::Show(args) => args.format.print(&args.cluster.client()?.limits(args.bank).await?, table),
+        Action::Show(args) => args
+            .format
+            .print(&args.cluster.client()?.limits(args.bank).await?, table),
         Action::Set(args) => set(args).await,
     }
 }
 
-async fn set(Set { target, values, format, cluster }: Set) -> Result {
+async fn set(
+    Set {
+        target,
+        values,
+        format,
+        cluster,
+    }: Set,
+) -> Result {
     let named = [
         (Limit::OpenHolds, values.open_holds),
         (Limit::ReservedHolds, values.reserved_holds),
@@ -126,14 +139,27 @@ async fn set(Set { target, values, format, cluster }: Set) -> Result {
         (Limit::NewClientsPerHour, values.new_clients_per_hour),
     ];
     let control = |(limit, value): (Limit, Option<Value>)| {
-        value.map(|Value(value)| Control::SetLimit { bank: target.bank, limit, value })
+        value.map(|Value(value)| Control::SetLimit {
+            bank: target.bank,
+            limit,
+            value,
+        })
     };
     let controls: Vec<Control> = named.into_iter().filter_map(control).collect();
-    let first = cluster.client()?.apply_controls(controls.clone()).await?.all_accepted()?;
+    let first = cluster
+        .client()?
+        .apply_controls(controls.clone())
+        .await?
+        .all_accepted()?;
 
-    let applied = controls.into_iter().zip(first..).map(|(control, position)| Applied { control, position });
+    let applied = controls
+        .into_iter()
+        .zip(first..)
+        .map(|(control, position)| Applied { control, position });
     let line = |it: &Applied| format!("set {} at position {}", describe(&it.control), it.position);
-    format.print(&applied.collect::<Vec<_>>(), |all| all.iter().map(line).collect::<Vec<_>>().join("\n"))
+    format.print(&applied.collect::<Vec<_>>(), |all| {
+        all.iter().map(line).collect::<Vec<_>>().join("\n")
+    })
 }
 
 /// What a control does, in a few words.
@@ -153,24 +179,41 @@ fn table(banks: &[BankLimits]) -> String {
             None => String::new(),
         };
         [
-            bank.bank.map_or("default".to_owned(), |bank| bank.to_string()),
-            // For the defaults, that is of all banks, so it belongs under the table and not beside one bank's limit.
-            bank.bank.map_or(String::new(), |_| bank.open_holds.to_string()),
+            bank.bank
+                .map_or("default".to_owned(), |bank| bank.to_string()),
+            // For the defaults, that is of all banks, so it belongs under the table and not beside
+            // one bank's limit.
+            bank.bank
+                .map_or(String::new(), |_| bank.open_holds.to_string()),
             cell(Limit::OpenHolds),
             cell(Limit::ReservedHolds),
             cell(Limit::TransfersPerSecond),
             cell(Limit::NewClientsPerHour),
         ]
     });
-    let headings = [">BANK", ">OPEN HOLDS", ">HOLD LIMIT", ">RESERVED", ">TRANSFERS/S", ">NEW CLIENTS/H"];
+    let headings = [
+        ">BANK",
+        ">OPEN HOLDS",
+        ">HOLD LIMIT",
+        ">RESERVED",
+        ">TRANSFERS/S",
+        ">NEW CLIENTS/H",
+    ];
     let mut text = output::table(headings, rows);
-    if banks.iter().flat_map(|bank| &bank.limits).any(|it| it.is_set && it.limit != Limit::TotalOpenHolds) {
+    if banks
+        .iter()
+        .flat_map(|bank| &bank.limits)
+        .any(|it| it.is_set && it.limit != Limit::TotalOpenHolds)
+    {
         text += "\n* set by the operator";
     }
     if let Some(defaults) = banks.iter().find(|it| it.bank.is_none())
         && let Some(total) = defaults.get(Limit::TotalOpenHolds)
     {
-        text += &format!("\nall banks together have {} holds open, of at most {total}", defaults.open_holds);
+        text += &format!(
+            "\nall banks together have {} holds open, of at most {total}",
+            defaults.open_holds
+        );
     }
     text
 }

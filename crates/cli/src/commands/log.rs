@@ -28,7 +28,8 @@ pub struct Args {
     /// Print only this bank's feed, as the bank sees it. A bank's own certificate gives that anyway
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     bank: Option<u32>,
-    /// Also say how far the log has been read, when that is past the last entry. Resume from there with --after
+    /// Also say how far the log has been read, when that is past the last entry. Resume from there
+    /// with --after
     #[arg(long)]
     progress: bool,
     #[command(flatten)]
@@ -60,21 +61,33 @@ pub async fn run(args: Args) -> Result {
             Ok(None) => return Ok(()),
             Ok(Some(entries)) => {
                 if let Some(last) = entries.last() {
-                    args.format.print(&entries, |all| all.iter().map(line).collect::<Vec<_>>().join("\n"))?;
+                    args.format.print(&entries, |all| {
+                        all.iter().map(line).collect::<Vec<_>>().join("\n")
+                    })?;
                     printed = last.position;
                 }
                 if args.progress && feed.position() > printed {
                     printed = feed.position();
                     let text = || format!("{printed:>8}  (read through here)");
-                    args.format.print_one(&Progress { through_position: printed }, text)?;
+                    args.format.print_one(
+                        &Progress {
+                            through_position: printed,
+                        },
+                        text,
+                    )?;
                 }
             }
             Err(error @ mendlog_client::Error::Unavailable(_)) if args.follow => {
-                eprintln!("warning: {error}; still trying, after position {}", feed.position());
+                eprintln!(
+                    "warning: {error}; still trying, after position {}",
+                    feed.position()
+                );
             }
             Err(error) if feed.position() == args.after => return Err(error.into()),
             Err(error) => {
-                return Err(Error::from(error).help(format!("go on with --after {}", feed.position())));
+                return Err(
+                    Error::from(error).help(format!("go on with --after {}", feed.position()))
+                );
             }
         }
     }
@@ -84,19 +97,44 @@ pub async fn run(args: Args) -> Result {
 fn line(entry: &Entry) -> String {
     let what = match &entry.operation {
         None => "(a place kept by a retry)".to_owned(),
-        Some(Operation::Account(Account { id, bank, currency, overdraft_limit })) => {
-            format!("open    account {id} of bank {bank} in {currency}, overdraft limit {overdraft_limit}")
+        Some(Operation::Account(Account {
+            id,
+            bank,
+            currency,
+            overdraft_limit,
+        })) => {
+            format!(
+                "open    account {id} of bank {bank} in {currency}, overdraft limit {overdraft_limit}"
+            )
         }
         Some(Operation::Transfer(transfer)) => describe(transfer),
-        Some(Operation::Control(control)) => format!("set     {}", super::limits::describe(control)),
+        Some(Operation::Control(control)) => {
+            format!("set     {}", super::limits::describe(control))
+        }
     };
-    let refusal = entry.outcome.filter(|&outcome| outcome != Outcome::Accepted);
-    let refusal = refusal.map(|outcome| format!("  REFUSED: {outcome}")).unwrap_or_default();
-    format!("{:>8}  {}  {what}{refusal}", entry.position, output::time(entry.time))
+    let refusal = entry
+        .outcome
+        .filter(|&outcome| outcome != Outcome::Accepted);
+    let refusal = refusal
+        .map(|outcome| format!("  REFUSED: {outcome}"))
+        .unwrap_or_default();
+    format!(
+        "{:>8}  {}  {what}{refusal}",
+        entry.position,
+        output::time(entry.time)
+    )
 }
 
 fn describe(transfer: &Transfer) -> String {
-    let Transfer { id, kind, debit, credit, amount, reference, .. } = transfer;
+    let Transfer {
+        id,
+        kind,
+        debit,
+        credit,
+        amount,
+        reference,
+        ..
+    } = transfer;
     let mut text = format!("{:8}{amount} from {debit} to {credit}", output::kind(*kind));
     if !id.is_nil() {
         text += &format!("  {id}");

@@ -29,9 +29,19 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result {
-    let entries = args.sender.look_up(&args.cluster.client()?, &args.ids).await?;
-    args.format.print(&entries, |all| all.iter().filter_map(card).collect::<Vec<_>>().join("\n\n"))?;
-    let found = |id: Uuid| entries.iter().filter_map(Entry::transfer).any(|transfer| transfer.id == id);
+    let entries = args
+        .sender
+        .look_up(&args.cluster.client()?, &args.ids)
+        .await?;
+    args.format.print(&entries, |all| {
+        all.iter().filter_map(card).collect::<Vec<_>>().join("\n\n")
+    })?;
+    let found = |id: Uuid| {
+        entries
+            .iter()
+            .filter_map(Entry::transfer)
+            .any(|transfer| transfer.id == id)
+    };
     Error::if_any_missing("transfer", args.ids.iter().filter(|&&id| !found(id)))
 }
 
@@ -40,7 +50,9 @@ fn card(entry: &Entry) -> Option<String> {
     let name = output::kind(transfer.kind);
     let kind = match transfer.kind {
         TransferKind::Hold { timeout_seconds } => format!("{name} for {timeout_seconds} s"),
-        other => other.hold_id().map_or(name.to_owned(), |hold| format!("{name} of hold {hold}")),
+        other => other
+            .hold_id()
+            .map_or(name.to_owned(), |hold| format!("{name} of hold {hold}")),
     };
     let outcome = match entry.outcome? {
         Outcome::Accepted => "accepted".to_owned(),
@@ -48,17 +60,32 @@ fn card(entry: &Entry) -> Option<String> {
     };
     let lines = [
         ("id", transfer.id.to_string()),
-        ("kind", if transfer.linked { format!("{kind}, linked to the next") } else { kind }),
+        (
+            "kind",
+            if transfer.linked {
+                format!("{kind}, linked to the next")
+            } else {
+                kind
+            },
+        ),
         ("from", transfer.debit.to_string()),
         ("to", transfer.credit.to_string()),
         ("amount", transfer.amount.to_string()),
         ("reference", output::reference(transfer)),
-        ("sent by", entry.sender_bank.map(|bank| format!("bank {bank}")).unwrap_or_default()),
+        (
+            "sent by",
+            entry
+                .sender_bank
+                .map(|bank| format!("bank {bank}"))
+                .unwrap_or_default(),
+        ),
         ("outcome", outcome),
         ("position", entry.position.to_string()),
         ("time", output::time(entry.time)),
     ];
-    let lines =
-        lines.iter().filter(|line| !line.1.is_empty()).map(|(name, value)| format!("{name:11}{value}"));
+    let lines = lines
+        .iter()
+        .filter(|line| !line.1.is_empty())
+        .map(|(name, value)| format!("{name:11}{value}"));
     Some(lines.collect::<Vec<_>>().join("\n"))
 }

@@ -85,7 +85,9 @@ impl Command {
 
 /// Runs a command that talks to a cluster. One thread is plenty for that.
 fn block_on(command: impl Future<Output = Result>) -> Result {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(command);
     // A name look-up that hangs must not outlast the command's deadline.
     runtime.shutdown_background();

@@ -21,5 +21,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result {
     let Movement { from, to, amount } = args.movement;
     let client = args.sending.cluster.client()?;
-    args.sending.send(&client, Transfer::new(from, to, amount)).await
+    args.sending
+        .send(&client, Transfer::new(from, to, amount))
+        .await
 }

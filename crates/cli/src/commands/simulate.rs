@@ -1,7 +1,7 @@
 //! `mendlog simulate`: many whole clusters, on every core, on disks that lie.
 //!
-//! Each cluster is a function of its seed and runs on one thread. Results are only ever added up, so
-//! the digest and the tables are the same on any number of cores.
+//! Each cluster is a function of its seed and runs on one thread. Results are only ever added up,
+//! so the digest and the tables are the same on any number of cores.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::builder::TypedValueParser;
-use mendlog_sim::{Run, Tally, Trace};
+use mendlog_sim::{Coverage, Run, Trace};
 use serde_json::json;
 
 use crate::error::{Error, Result};
@@ -33,7 +33,8 @@ pub struct Args {
     /// Replicas in each cluster
     #[arg(long, default_value = "6", value_name = "R", value_parser = cluster_sizes())]
     replicas: u8,
-    /// Wreck each cluster beyond the promises instead, and check what `mendlog recover` says and does
+    /// Wreck each cluster beyond the promises instead, and check what `mendlog recover` says and
+    /// does
     #[arg(long)]
     disasters: bool,
     /// How many clusters to run at once [default: one for each core]
@@ -48,7 +49,8 @@ pub struct Args {
 }
 
 fn cluster_sizes() -> impl TypedValueParser<Value = u8> {
-    clap::builder::PossibleValuesParser::new(["1", "3", "5", "6"]).try_map(|size| size.parse::<u8>())
+    clap::builder::PossibleValuesParser::new(["1", "3", "5", "6"])
+        .try_map(|size| size.parse::<u8>())
 }
 
 /// Failures beyond these are counted, and their seeds listed, but not told.
@@ -57,7 +59,7 @@ const FAILURES_TOLD: usize = 10;
 #[derive(Default)]
 struct Totals {
     digest: u64,
-    tally: Tally,
+    coverage: Coverage,
     entries: u64,
     simulated: Duration,
     /// Summed over the threads.
@@ -74,26 +76,37 @@ struct Totals {
 }
 
 pub fn run(args: Args) -> Result {
-    let first = args.seed.unwrap_or_else(|| u64::from(rand::random::<u32>()) * 1_000_000);
+    let first = args
+        .seed
+        .unwrap_or_else(|| u64::from(rand::random::<u32>()) * 1_000_000);
     let began = Instant::now();
     let totals = run_all(&args, first);
     if args.json {
         output::print(to_json(&args, first, &totals))?;
     } else {
-        output::print(tables(&totals.tally))?;
+        output::print(tables(&totals.coverage))?;
         output::print(summary(&args, first, &totals, began.elapsed()))?;
     }
     for (seed, why) in totals.failures.iter().take(FAILURES_TOLD) {
         eprintln!("\nseed {seed} failed: {why}");
     }
-    let Some(seed) = totals.failures.keys().next() else { return Ok(()) };
-    let error = Error::new(format!("{} of {} clusters failed", totals.failures.len(), args.clusters));
+    let Some(seed) = totals.failures.keys().next() else {
+        return Ok(());
+    };
+    let error = Error::new(format!(
+        "{} of {} clusters failed",
+        totals.failures.len(),
+        args.clusters
+    ));
     Err(error.help(format!("replay one with: {}", replay(&args, *seed))))
 }
 
 fn replay(args: &Args, seed: u64) -> String {
     let kind = if args.disasters { " --disasters" } else { "" };
-    format!("mendlog simulate{kind} --clusters 1 --seed {seed} --replicas {} --trace", args.replicas)
+    format!(
+        "mendlog simulate{kind} --clusters 1 --seed {seed} --replicas {} --trace",
+        args.replicas
+    )
 }
 
 thread_local! {
@@ -103,27 +116,46 @@ thread_local! {
 
 fn run_all(args: &Args, first: u64) -> Totals {
     let trace = [Trace::Off, Trace::Story, Trace::Everything][usize::from(args.trace.min(2))];
-    let cores = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let cores = args
+        .threads
+        .or(std::thread::available_parallelism().ok())
+        .map_or(1, NonZero::get);
     let (threads, bar) = match trace {
         Trace::Off => (cores, output::progress("simulating", args.clusters)),
         _ => (1, indicatif::ProgressBar::hidden()),
     };
-    let simulate = if args.disasters { mendlog_sim::simulate_disaster } else { mendlog_sim::simulate };
+    let simulate = if args.disasters {
+        mendlog_sim::simulate_disaster
+    } else {
+        mendlog_sim::simulate
+    };
     let (next, totals) = (AtomicU64::new(0), Mutex::new(Totals::default()));
     let work = || {
         let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-        for seed in numbers.take_while(|&nth| nth < args.clusters).map(|nth| first.wrapping_add(nth)) {
+        for seed in numbers
+            .take_while(|&nth| nth < args.clusters)
+            .map(|nth| first.wrapping_add(nth))
+        {
             let began = Instant::now();
             let run = std::panic::catch_unwind(|| simulate(seed, args.replicas, trace));
             let run = run.map_err(|_| FAILURE.take());
-            totals.lock().expect("adding up cannot panic").add(seed, run, began.elapsed());
+            totals
+                .lock()
+                .expect("adding up cannot panic")
+                .add(seed, run, began.elapsed());
             bar.inc(1);
         }
     };
     let abort = std::panic::take_hook();
     std::panic::set_hook(Box::new(|panic| {
-        let place = panic.location().map(ToString::to_string).unwrap_or_default();
-        FAILURE.set(format!("{}\n  at {place}", panic.payload_as_str().unwrap_or("a panic")));
+        let place = panic
+            .location()
+            .map(ToString::to_string)
+            .unwrap_or_default();
+        FAILURE.set(format!(
+            "{}\n  at {place}",
+            panic.payload_as_str().unwrap_or("a panic")
+        ));
     }));
     std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
     std::panic::set_hook(abort);
@@ -142,7 +174,7 @@ impl Totals {
             }
         };
         self.digest = self.digest.wrapping_add(run.digest);
-        self.tally.add(&run.tally);
+        self.coverage.add(&run.coverage);
         self.entries += run.entries;
         self.simulated += run.simulated;
         self.busy += took;
@@ -158,21 +190,36 @@ impl Totals {
     }
 }
 
-fn tables(tally: &Tally) -> String {
+fn tables(coverage: &Coverage) -> String {
     let cells = |(name, count): (&str, u64)| [name.replace('_', " "), count.to_string()];
-    let (mut faults, mut marks) = (tally.faults().map(cells), tally.marks().map(cells));
+    let (mut faults, mut marks) = (coverage.faults().map(cells), coverage.marks().map(cells));
     let rows = std::iter::from_fn(|| match (faults.next(), marks.next()) {
         (None, None) => None,
         (fault, mark) => {
-            let ([fault, injected], [mark, reached]) = (fault.unwrap_or_default(), mark.unwrap_or_default());
+            let ([fault, injected], [mark, reached]) =
+                (fault.unwrap_or_default(), mark.unwrap_or_default());
             Some([fault, injected, mark, reached])
         }
     });
-    output::table(["injected", ">times", "detected, repaired, reached", ">times"], rows)
+    output::table(
+        [
+            "injected",
+            ">times",
+            "detected, repaired, reached",
+            ">times",
+        ],
+        rows,
+    )
 }
 
 fn summary(args: &Args, first: u64, totals: &Totals, took: Duration) -> String {
-    let Totals { entries, slowest_recovery: (slowest, slowest_seed), digest, idle, .. } = totals;
+    let Totals {
+        entries,
+        slowest_recovery: (slowest, slowest_seed),
+        digest,
+        idle,
+        ..
+    } = totals;
     let failed = totals.failures.len() as u64;
     let mut text = format!(
         "\n{} clusters of {} from seed {first}: {} kept every promise, {failed} failed\n\
@@ -189,16 +236,21 @@ fn summary(args: &Args, first: u64, totals: &Totals, took: Duration) -> String {
         totals.speed(),
     );
     if *idle > 0 {
-        text += &format!("\n{idle} committed nothing while faults were being dealt, and so prove little");
+        text += &format!(
+            "\n{idle} committed nothing while faults were being dealt, and so prove little"
+        );
     }
     text
 }
 
 fn to_json(args: &Args, first: u64, totals: &Totals) -> serde_json::Value {
     let failures = totals.failures.iter();
-    let failures =
-        failures.map(|(&seed, why)| json!({ "seed": seed, "why": why, "replay": replay(args, seed) }));
-    let outcomes = totals.tally.outcomes().map(|(outcome, count)| (format!("{outcome:?}"), count));
+    let failures = failures
+        .map(|(&seed, why)| json!({ "seed": seed, "why": why, "replay": replay(args, seed) }));
+    let outcomes = totals
+        .coverage
+        .outcomes()
+        .map(|(outcome, count)| (format!("{outcome:?}"), count));
     json!({
         "clusters": args.clusters,
         "replicas": args.replicas,
@@ -210,8 +262,8 @@ fn to_json(args: &Args, first: u64, totals: &Totals) -> serde_json::Value {
         "shipped_timeouts": totals.shipped_timeouts,
         "digest": format!("{:016x}", totals.digest),
         "entries": totals.entries,
-        "faults": totals.tally.faults().collect::<BTreeMap<_, _>>(),
-        "marks": totals.tally.marks().collect::<BTreeMap<_, _>>(),
+        "faults": totals.coverage.faults().collect::<BTreeMap<_, _>>(),
+        "marks": totals.coverage.marks().collect::<BTreeMap<_, _>>(),
         "outcomes": outcomes.collect::<BTreeMap<_, _>>(),
         "simulated_seconds": totals.simulated.as_secs_f64(),
         "slowest_recovery_seconds": totals.slowest_recovery.0.as_secs_f64(),

@@ -14,7 +14,8 @@ use crate::tuning::TuningFlags;
 
 /// Run one replica in the foreground, until SIGTERM or SIGINT
 ///
-/// On an empty or absent directory it rebuilds from its peers. It never founds a cluster: see `format`.
+/// On an empty or absent directory it rebuilds from its peers. It never founds a cluster: see
+/// `format`.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -26,7 +27,13 @@ pub struct Args {
     #[command(flatten)]
     member: Member,
     /// Where each replica listens for its peers, in order, this one included
-    #[arg(long, value_name = "HOST:PORT,...", env = "MENDLOG_PEERS", value_delimiter = ',', required = true)]
+    #[arg(
+        long,
+        value_name = "HOST:PORT,...",
+        env = "MENDLOG_PEERS",
+        value_delimiter = ',',
+        required = true
+    )]
     #[arg(value_parser = address)]
     peers: Vec<String>,
     /// Where to listen for peers [default: this replica's item of --peers]
@@ -58,7 +65,8 @@ struct SecurityFlags {
     /// Its private key
     #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_KEY")]
     tls_key: Option<PathBuf>,
-    /// Who is refused despite a good certificate, one to a line: bank-17, or serial=HEX for one certificate
+    /// Who is refused despite a good certificate, one to a line: bank-17, or serial=HEX for one
+    /// certificate
     #[arg(long, value_name = "FILE", env = "MENDLOG_SHUT_OUT")]
     shut_out: Option<PathBuf>,
     /// Turn TLS and authorization off: anyone who can reach a port can move anyone's money
@@ -70,12 +78,16 @@ pub async fn run(args: Args) -> Result {
     let _log = args.logging.start();
     let options = args.options()?;
     if args.tuning.roam {
-        tracing::warn!("--roam has no effect, because threads are no longer kept to a few cores; remove it");
+        tracing::warn!(
+            "--roam has no effect, because threads are no longer kept to a few cores; remove it"
+        );
     }
     let cluster = options.config.cluster.clone();
     let stop = signals::stop()?;
 
-    let server = Server::start(options).await.map_err(|error| explain(&args, &cluster, error))?;
+    let server = Server::start(options)
+        .await
+        .map_err(|error| explain(&args, &cluster, error))?;
     let (version, listen) = (env!("CARGO_PKG_VERSION"), server.address());
     let (replica, http, tls) = (args.member.replica, args.http, !args.security.insecure);
     let (boot_id, io) = (server.boot_id(), server.io().to_string());
@@ -95,15 +107,29 @@ pub async fn run(args: Args) -> Result {
 
 impl Args {
     fn options(&self) -> Result<Options> {
-        let (cluster, me) = (self.member.cluster(self.peers.len(), "--peers")?, self.member.id());
-        let peer_listen = self.peer_listen.as_ref().unwrap_or(&self.peers[me.index()]).clone();
+        let (cluster, me) = (
+            self.member.cluster(self.peers.len(), "--peers")?,
+            self.member.id(),
+        );
+        let peer_listen = self
+            .peer_listen
+            .as_ref()
+            .unwrap_or(&self.peers[me.index()])
+            .clone();
         if peer_listen == self.listen && !peer_listen.ends_with(":0") {
-            return Err(Error::new(format!("{peer_listen} is given both for peers and for clients"))
-                .help("each needs a port of its own, such as 7500 in --peers and 7400 in --listen")
-                .exit(Exit::Usage));
+            return Err(Error::new(format!(
+                "{peer_listen} is given both for peers and for clients"
+            ))
+            .help("each needs a port of its own, such as 7500 in --peers and 7400 in --listen")
+            .exit(Exit::Usage));
         }
         Ok(Options {
-            config: Config { cluster, me, tuning: self.tuning.tuning(), archive: Default::default() },
+            config: Config {
+                cluster,
+                me,
+                tuning: self.tuning.tuning(),
+                archive: Default::default(),
+            },
             data: self.member.data.clone(),
             peers: self.peers.clone(),
             peer_listen,
@@ -118,10 +144,16 @@ impl Args {
 
 impl SecurityFlags {
     fn open(&self, member: &Member) -> Result<Security> {
-        let Self { tls_ca, tls_cert, tls_key, shut_out, insecure } = self.clone();
+        let Self {
+            tls_ca,
+            tls_cert,
+            tls_key,
+            shut_out,
+            insecure,
+        } = self.clone();
         let error = match (tls_ca, tls_cert, tls_key, insecure) {
             (Some(ca), Some(cert), Some(key), false) => {
-                let files = TlsFiles { ca, cert, key, shut_out };
+                let files = TlsFiles { ca, cert, key, deny_list: shut_out };
                 return Security::tls(files, &member.cluster, member.id()).map_err(|error| {
                     Error::new(&error)
                         .hint(&error.to_string())
@@ -151,7 +183,9 @@ fn explain(args: &Args, cluster: &Cluster, error: StartError) -> Error {
     match error {
         StartError::Directory(error) => data::unusable(&member.data, error),
         StartError::Open(error) => member.explain(cluster, error),
-        StartError::Listen { whom, ref source, .. } => {
+        StartError::Listen {
+            whom, ref source, ..
+        } => {
             let flag = match whom {
                 "clients" => "--listen",
                 "peers" if args.peer_listen.is_some() => "--peer-listen",
@@ -159,8 +193,12 @@ fn explain(args: &Args, cluster: &Cluster, error: StartError) -> Error {
                 _ => "--http",
             };
             let help = match source.kind() {
-                ErrorKind::AddrInUse => format!("stop whatever is using that port, or give {flag} another"),
-                _ => format!("give {flag} an address of this machine, or 0.0.0.0:PORT for all of them"),
+                ErrorKind::AddrInUse => {
+                    format!("stop whatever is using that port, or give {flag} another")
+                }
+                _ => format!(
+                    "give {flag} an address of this machine, or 0.0.0.0:PORT for all of them"
+                ),
             };
             Error::new(error).help(help)
         }

@@ -31,27 +31,55 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result {
-    let page = args.cluster.client()?.statement(args.account, args.before, args.limit).await?;
+    let page = args
+        .cluster
+        .client()?
+        .statement(args.account, args.before, args.limit)
+        .await?;
     args.format.print_one(&page, || text(&page))?;
-    if let Some(oldest) = page.entries.get(args.limit as usize - 1).filter(|_| !args.format.json) {
+    if let Some(oldest) = page
+        .entries
+        .get(args.limit as usize - 1)
+        .filter(|_| !args.format.json)
+    {
         eprintln!("for older transfers, add --before {}", oldest.position);
     }
     Ok(())
 }
 
 fn text(page: &Statement) -> String {
-    let rows = page.entries.iter().filter_map(|entry| row(page.account.account.id, entry));
+    let rows = page
+        .entries
+        .iter()
+        .filter_map(|entry| row(page.account.account.id, entry));
     let transfers = match page.entries.is_empty() {
         true => "no transfers".to_owned(),
-        false => output::table([">POSITION", "TIME", "KIND", ">WITH", ">AMOUNT", "ID", "REFERENCE"], rows),
+        false => output::table(
+            [
+                ">POSITION",
+                "TIME",
+                "KIND",
+                ">WITH",
+                ">AMOUNT",
+                "ID",
+                "REFERENCE",
+            ],
+            rows,
+        ),
     };
-    format!("{}\n\n{transfers}", output::accounts(std::slice::from_ref(&page.account)))
+    format!(
+        "{}\n\n{transfers}",
+        output::accounts(std::slice::from_ref(&page.account))
+    )
 }
 
 fn row(account: AccountId, entry: &Entry) -> Option<[String; 7]> {
     let transfer = entry.transfer()?;
-    let (sign, other) =
-        if transfer.debit == account { ('-', transfer.credit) } else { ('+', transfer.debit) };
+    let (sign, other) = if transfer.debit == account {
+        ('-', transfer.credit)
+    } else {
+        ('+', transfer.debit)
+    };
     let amount = match transfer.kind {
         TransferKind::Immediate | TransferKind::Post { .. } => format!("{sign}{}", transfer.amount),
         _ => format!("({sign}{})", transfer.amount),
@@ -62,7 +90,11 @@ fn row(account: AccountId, entry: &Entry) -> Option<[String; 7]> {
         output::kind(transfer.kind).to_owned(),
         other.to_string(),
         amount,
-        if transfer.id.is_nil() { String::new() } else { transfer.id.to_string() },
+        if transfer.id.is_nil() {
+            String::new()
+        } else {
+            transfer.id.to_string()
+        },
         output::reference(transfer),
     ])
 }

@@ -48,14 +48,25 @@ pub async fn run(args: Args) -> Result {
     args.format.print(&reports, describe)?;
     let mut statuses = reports.iter().flat_map(|report| &report.status).peekable();
     let error = if statuses.peek().is_none() {
-        let said: String = reports.iter().filter_map(|report| report.error.as_deref()).collect();
+        let said: String = reports
+            .iter()
+            .filter_map(|report| report.error.as_deref())
+            .collect();
         Error::new("no replica answered")
             .hint(&said)
             .help("check --addresses, or start a local cluster with `mendlog dev`")
     } else if !statuses.any(|status| status.role == Role::ROLE_PRIMARY) {
-        let help = match reports.iter().flat_map(|report| &report.status).any(|it| !it.trouble.is_empty()) {
-            true => "they say why above; docs/operations.md has more, under \"When writes are refused\"",
-            false => "if --addresses gives all of them, they are choosing one: ask again in a moment",
+        let help = match reports
+            .iter()
+            .flat_map(|report| &report.status)
+            .any(|it| !it.trouble.is_empty())
+        {
+            true => {
+                "they say why above; docs/operations.md has more, under \"When writes are refused\""
+            }
+            false => {
+                "if --addresses gives all of them, they are choosing one: ask again in a moment"
+            }
         };
         Error::new("none of these replicas is the primary").help(help)
     } else {
@@ -84,8 +95,11 @@ pub async fn ask(replicas: &[Replica]) -> Vec<Report> {
 
 /// The default addresses are six, but `mendlog dev` may be running fewer.
 fn drop_surplus(reports: &mut Vec<Report>) {
-    if let Some(replicas) =
-        reports.iter().flat_map(|report| &report.status).map(|status| status.replicas).max()
+    if let Some(replicas) = reports
+        .iter()
+        .flat_map(|report| &report.status)
+        .map(|status| status.replicas)
+        .max()
     {
         while reports.len() > replicas as usize
             && reports.last().is_some_and(|report| report.status.is_none())
@@ -97,15 +111,20 @@ fn drop_surplus(reports: &mut Vec<Report>) {
 
 fn describe(reports: &[Report]) -> String {
     let headings = [
-        "ADDRESS", ">REPLICA", "ROLE", ">VIEW", ">COMMIT", ">APPLIED", ">DAMAGED", ">MISSING", ">MENDED",
-        ">STORED", ">FREE",
+        "ADDRESS", ">REPLICA", "ROLE", ">VIEW", ">COMMIT", ">APPLIED", ">DAMAGED", ">MISSING",
+        ">MENDED", ">STORED", ">FREE",
     ];
     let remarks = reports.iter().flat_map(|report| match &report.status {
         Some(status) => remarks(status),
         None => report.error.iter().cloned().collect(),
     });
     let table = table(headings, reports.iter().map(row));
-    [table].into_iter().chain(remarks).chain(mismatches(reports)).collect::<Vec<_>>().join("\n")
+    [table]
+        .into_iter()
+        .chain(remarks)
+        .chain(mismatches(reports))
+        .collect::<Vec<_>>()
+        .join("\n")
 }
 
 /// A line for each sign that the replicas do not all hold the same ledger. Empty in good health.
@@ -115,7 +134,10 @@ pub fn mismatches(reports: &[Report]) -> Vec<String> {
     let mut foreign = BTreeMap::<u32, BTreeSet<u32>>::new();
     let mut diverged = BTreeMap::<u32, BTreeSet<u32>>::new();
     for status in statuses.filter(|status| !status.founding.is_empty()) {
-        members.entry(&status.founding).or_default().insert(status.replica);
+        members
+            .entry(&status.founding)
+            .or_default()
+            .insert(status.replica);
         for &peer in &status.diverged_replicas {
             diverged.entry(peer).or_default().insert(status.replica);
         }
@@ -125,15 +147,25 @@ pub fn mismatches(reports: &[Report]) -> Vec<String> {
     }
     let mut lines = Vec::new();
     if members.len() > 1 {
-        let groups =
-            members.iter().map(|(founding, replicas)| format!("{replicas:?} are of founding {founding}"));
+        let groups = members
+            .iter()
+            .map(|(founding, replicas)| format!("{replicas:?} are of founding {founding}"));
         let groups = groups.collect::<Vec<_>>().join(", and ");
-        lines.push(format!("the replicas hold different ledgers under one name: {groups}"));
+        lines.push(format!(
+            "the replicas hold different ledgers under one name: {groups}"
+        ));
     }
     // Each side ignores the other, but only the smaller is worth a line.
-    let size_of_side =
-        |replica| members.values().find(|side| side.contains(replica)).map_or(0, BTreeSet::len);
-    for (peer, others) in foreign.iter().filter(|(peer, others)| size_of_side(peer) <= others.len()) {
+    let size_of_side = |replica| {
+        members
+            .values()
+            .find(|side| side.contains(replica))
+            .map_or(0, BTreeSet::len)
+    };
+    for (peer, others) in foreign
+        .iter()
+        .filter(|(peer, others)| size_of_side(peer) <= others.len())
+    {
         lines.push(format!(
             "replica {peer}: replicas {others:?} ignore it, as its disk is of another founding"
         ));
@@ -144,7 +176,9 @@ pub fn mismatches(reports: &[Report]) -> Vec<String> {
         ));
     }
     if !lines.is_empty() {
-        lines.push(format!("erase no disk; docs/operations.md says what to do, under {MISMATCH_SECTION:?}"));
+        lines.push(format!(
+            "erase no disk; docs/operations.md says what to do, under {MISMATCH_SECTION:?}"
+        ));
     }
     lines
 }
@@ -179,9 +213,16 @@ fn row(report: &Report) -> [String; 11] {
 
 fn remarks(status: &GetStatusResponse) -> Vec<String> {
     let catch_up = status.catch_up.as_option().map(|catch_up| {
-        let left = catch_up.seconds_left.map(|left| humantime::format_duration(Duration::from_secs(left)));
-        let left = left.map(|left| format!(", about {left} left")).unwrap_or_default();
-        format!("catching up, {:.0}% done{left}", (100.0 * catch_up.progress).floor())
+        let left = catch_up
+            .seconds_left
+            .map(|left| humantime::format_duration(Duration::from_secs(left)));
+        let left = left
+            .map(|left| format!(", about {left} left"))
+            .unwrap_or_default();
+        format!(
+            "catching up, {:.0}% done{left}",
+            (100.0 * catch_up.progress).floor()
+        )
     });
     let trouble = Some(status.trouble.clone()).filter(|trouble| !trouble.is_empty());
     catch_up

@@ -13,8 +13,9 @@ use crate::output::{Format, table};
 
 /// Check all that a stopped replica stores, and list the damage
 ///
-/// It changes nothing. It exits with 0 if there is no damage, 1 if there is some, and 2 if the directory
-/// or a file in it cannot be opened. For a running replica, use `mendlog scrub`, which also mends what it finds.
+/// It changes nothing. It exits with 0 if there is no damage, 1 if there is some, and 2 if the
+/// directory or a file in it cannot be opened. For a running replica, use `mendlog scrub`, which
+/// also mends what it finds.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -30,11 +31,14 @@ pub struct Args {
 pub fn run(Args { data, format }: Args) -> Result {
     let disk = FileDisk::open_stopped(&data).map_err(|error| match error {
         DirectoryError::InUse => Error::new(format!("cannot use {}: {error}", data.display()))
-            .help("stop the replica first, or have it check itself as it runs, with `mendlog scrub`"),
+            .help(
+                "stop the replica first, or have it check itself as it runs, with `mendlog scrub`",
+            ),
         _ => data::unusable(&data, error),
     });
     let disk = disk.map_err(|error| error.exit(Exit::Usage))?;
-    let found = mendlog_replica::verify(Arc::new(disk)).map_err(|error| data::unreadable(&data, error))?;
+    let found =
+        mendlog_replica::verify(Arc::new(disk)).map_err(|error| data::unreadable(&data, error))?;
 
     let damage = found
         .damage
@@ -55,13 +59,25 @@ pub fn run(Args { data, format }: Args) -> Result {
         .help("start the replica and run `mendlog scrub`, and it will mend itself from its peers"))
 }
 
-fn describe(Verification { founding, checked_blocks, missing_blocks, damage }: &Verification) -> String {
+fn describe(
+    Verification {
+        founding,
+        checked_blocks,
+        missing_blocks,
+        damage,
+    }: &Verification,
+) -> String {
     let mut lines = Vec::new();
     if !damage.is_empty() {
-        let rows = damage.iter().map(|at| [at.file.to_string(), at.offset.to_string(), at.what.clone()]);
+        let rows = damage
+            .iter()
+            .map(|at| [at.file.to_string(), at.offset.to_string(), at.what.clone()]);
         lines.push(table(["FILE", ">OFFSET", "DAMAGE"], rows));
     }
-    lines.push(format!("Checked {checked_blocks} blocks: {} damaged.", damage.len()));
+    lines.push(format!(
+        "Checked {checked_blocks} blocks: {} damaged.",
+        damage.len()
+    ));
     lines.push(match founding {
         Some(founding) => {
             format!("It belongs to founding {founding}, which must be the same on every replica.")
@@ -69,7 +85,9 @@ fn describe(Verification { founding, checked_blocks, missing_blocks, damage }: &
         None => "It has not yet joined a founding, and holds no ledger.".into(),
     });
     if *missing_blocks > 0 {
-        lines.push(format!("It has yet to fetch {missing_blocks} more, which is a gap and not damage."));
+        lines.push(format!(
+            "It has yet to fetch {missing_blocks} more, which is a gap and not damage."
+        ));
     }
     lines.join("\n")
 }

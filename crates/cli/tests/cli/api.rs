@@ -12,19 +12,32 @@ use crate::load::open_accounts;
 /// The answer or the error, as JSON.
 fn post(cluster: &Cluster, method: &str, request: &Value) -> Result<Value, String> {
     let mut curl = Command::new("curl");
-    curl.args(["--header", "content-type: application/json", "--data-binary", "@-"]);
+    curl.args([
+        "--header",
+        "content-type: application/json",
+        "--data-binary",
+        "@-",
+    ]);
     curl.arg(format!("http://{}/{method}", cluster.address(0)));
     let (_, body) = curl::fetch(&mut curl, request.to_string().as_bytes())?;
     Ok(serde_json::from_slice(&body).unwrap())
 }
 
 fn ledger(cluster: &Cluster, method: &str, request: Value) -> Value {
-    post(cluster, &format!("mendlog.v1.LedgerService/{method}"), &request).unwrap()
+    post(
+        cluster,
+        &format!("mendlog.v1.LedgerService/{method}"),
+        &request,
+    )
+    .unwrap()
 }
 
 #[track_caller]
 fn assert_refused(error: Value, code: &str, beginning: &str) {
-    assert!(error["code"] == code && error["message"].as_str().unwrap().starts_with(beginning), "{error}");
+    assert!(
+        error["code"] == code && error["message"].as_str().unwrap().starts_with(beginning),
+        "{error}"
+    );
 }
 
 #[tokio::test]
@@ -61,15 +74,31 @@ async fn a_malformed_request_is_told_its_field_and_uses_up_nothing() {
         assert_refused(error, "invalid_argument", &format!("transfers[1].{field} "));
     }
     let misspelt = pay(vec![with("knid", json!("TRANSFER_KIND_HOLD"))]);
-    assert_refused(misspelt, "invalid_argument", "failed to decode JSON: unknown field `knid`");
-    assert_refused(pay(vec![good.clone(); 10_001]), "invalid_argument", "transfers ");
-    assert_refused(pay(vec![with("reference", json!("x".repeat(4 << 20)))]), "resource_exhausted", "");
+    assert_refused(
+        misspelt,
+        "invalid_argument",
+        "failed to decode JSON: unknown field `knid`",
+    );
+    assert_refused(
+        pay(vec![good.clone(); 10_001]),
+        "invalid_argument",
+        "transfers ",
+    );
+    assert_refused(
+        pay(vec![with("reference", json!("x".repeat(4 << 20)))]),
+        "resource_exhausted",
+        "",
+    );
     assert_refused(
         ledger(&cluster, "GetTransfers", json!({"ids": [id, "x"]})),
         "invalid_argument",
         "ids[1] ",
     );
-    assert_refused(ledger(&cluster, "GetStatement", json!({"account": 99})), "not_found", "there is no");
+    assert_refused(
+        ledger(&cluster, "GetStatement", json!({"account": 99})),
+        "not_found",
+        "there is no",
+    );
 
     assert_eq!(pay(vec![good.clone()])["firstPosition"], "14");
     assert_refused(pay(vec![with("amount", json!(6))]), "already_exists", "");
@@ -80,15 +109,30 @@ async fn the_log_is_read_from_anywhere_and_up_to_any_limit_across_pages() {
     let cluster = Cluster::of(1).await;
     let client = cluster.client();
     open_accounts(&client).await;
-    let transfers = (0..10_000).map(|_| Transfer::new(AccountId(1), AccountId(2), 1)).collect();
-    client.submit(transfers).await.unwrap().all_accepted().unwrap();
+    let transfers = (0..10_000)
+        .map(|_| Transfer::new(AccountId(1), AccountId(2), 1))
+        .collect();
+    client
+        .submit(transfers)
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
 
-    for (after, limit, last) in [(0, 1, 1), (5, 5000, 5005), (4000, 20_000, 10_013), (20_000, 9, 20_000)] {
+    for (after, limit, last) in [
+        (0, 1, 1),
+        (5, 5000, 5005),
+        (4000, 20_000, 10_013),
+        (20_000, 9, 20_000),
+    ] {
         let (mut feed, mut positions) = (client.read_log(after).limit(limit), Vec::new());
         while let Some(page) = feed.next().await.unwrap() {
             positions.extend(page.iter().map(|entry| entry.position));
         }
-        assert!(positions.into_iter().eq(after + 1..=last), "after {after}, limit {limit}");
+        assert!(
+            positions.into_iter().eq(after + 1..=last),
+            "after {after}, limit {limit}"
+        );
     }
 }
 
@@ -96,26 +140,49 @@ async fn the_log_is_read_from_anywhere_and_up_to_any_limit_across_pages() {
 async fn answers_that_are_left_unread_use_up_their_callers_ration_until_they_are_let_go() {
     let cluster = Cluster::of(1).await;
     open_accounts(&cluster.client()).await;
-    let socket = tokio::net::TcpStream::connect(cluster.address(0)).await.unwrap();
+    let socket = tokio::net::TcpStream::connect(cluster.address(0))
+        .await
+        .unwrap();
     socket.set_nodelay(true).unwrap();
     let (calls, connection) = h2::client::handshake(socket).await.unwrap();
     tokio::spawn(connection);
-    let url = format!("http://{}/mendlog.v1.LedgerService/GetAccounts", cluster.address(0));
+    let url = format!(
+        "http://{}/mendlog.v1.LedgerService/GetAccounts",
+        cluster.address(0)
+    );
     let ask_for_much = async || {
-        let head = http::Request::post(&url).header("content-type", "application/json").body(()).unwrap();
-        let (answer, mut body) = calls.clone().ready().await.unwrap().send_request(head, false).unwrap();
-        body.send_data(json!({"ids": vec![1; 10_000]}).to_string().into(), true).unwrap();
+        let head = http::Request::post(&url)
+            .header("content-type", "application/json")
+            .body(())
+            .unwrap();
+        let (answer, mut body) = calls
+            .clone()
+            .ready()
+            .await
+            .unwrap()
+            .send_request(head, false)
+            .unwrap();
+        body.send_data(json!({"ids": vec![1; 10_000]}).to_string().into(), true)
+            .unwrap();
         answer.await.unwrap()
     };
 
     // Each is most of a megabyte, and a caller may hold 64.
     let mut unread = vec![ask_for_much().await];
     while unread.last().unwrap().status().is_success() {
-        assert!(unread.len() < 100, "the replica holds any number of answers");
+        assert!(
+            unread.len() < 100,
+            "the replica holds any number of answers"
+        );
         unread.push(ask_for_much().await);
     }
-    assert_eq!(unread.last().unwrap().status(), http::StatusCode::TOO_MANY_REQUESTS);
-    assert!(ledger(&cluster, "GetAccounts", json!({"ids": vec![1; 10_000]}))["accounts"].is_array());
+    assert_eq!(
+        unread.last().unwrap().status(),
+        http::StatusCode::TOO_MANY_REQUESTS
+    );
+    assert!(
+        ledger(&cluster, "GetAccounts", json!({"ids": vec![1; 10_000]}))["accounts"].is_array()
+    );
 
     drop(unread);
     eventually(async || {
@@ -131,7 +198,11 @@ async fn the_health_service_follows_the_quorum() {
     let becomes = async |cluster: &Cluster, wanted: &str| {
         eventually(async || {
             let answer = post(cluster, "grpc.health.v1.Health/Check", &json!({}))?;
-            if answer["status"] == wanted { Ok(()) } else { Err(answer.to_string()) }
+            if answer["status"] == wanted {
+                Ok(())
+            } else {
+                Err(answer.to_string())
+            }
         })
         .await;
     };
@@ -139,5 +210,9 @@ async fn the_health_service_follows_the_quorum() {
     becomes(&cluster, "SERVING").await;
     cluster.kill([1, 2]);
     becomes(&cluster, "NOT_SERVING").await;
-    assert_refused(ledger(&cluster, "GetAccounts", json!({"ids": [1]})), "unavailable", "");
+    assert_refused(
+        ledger(&cluster, "GetAccounts", json!({"ids": [1]})),
+        "unavailable",
+        "",
+    );
 }

@@ -12,19 +12,25 @@ use crate::payments::json_of;
 
 /// A run of four seconds on accounts 1 to 50, once its transfers have begun.
 async fn under_way(cluster: &Cluster) -> Child {
-    let line =
-        "bench --rate 500 --duration 4s --clients 6 --accounts 50 --first-account 1 --holds 0.3 --json";
+    let line = "bench --rate 500 --duration 4s --clients 6 --accounts 50 --first-account 1 --holds 0.3 --json";
     started(cluster, line).await
 }
 
 /// A run that uses account 1, once its transfers have begun.
 async fn started(cluster: &Cluster, line: &str) -> Child {
-    let bench = cluster.command().args(line.split(' ')).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    let bench = cluster
+        .command()
+        .args(line.split(' '))
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn();
     let client = cluster.client();
-    eventually(async || match client.statement(AccountId(1), None, 1).await {
-        Ok(page) if !page.entries.is_empty() => Ok(()),
-        page => Err(format!("{page:?}")),
-    })
+    eventually(
+        async || match client.statement(AccountId(1), None, 1).await {
+            Ok(page) if !page.entries.is_empty() => Ok(()),
+            page => Err(format!("{page:?}")),
+        },
+    )
     .await;
     bench.unwrap()
 }
@@ -33,7 +39,10 @@ async fn started(cluster: &Cluster, line: &str) -> Child {
 fn finish(bench: Child) -> (Option<i32>, Value) {
     let output = bench.wait_with_output().unwrap();
     eprintln!("{}", String::from_utf8_lossy(&output.stderr));
-    (output.status.code(), serde_json::from_slice(&output.stdout).unwrap())
+    (
+        output.status.code(),
+        serde_json::from_slice(&output.stdout).unwrap(),
+    )
 }
 
 #[tokio::test]
@@ -41,21 +50,32 @@ async fn a_closed_loop_counts_just_what_is_in_the_log_and_can_use_its_accounts_a
     let cluster = Cluster::of(1).await;
     let line = "bench --duration 300ms --batch 20 --clients 3 --accounts 100 --first-account 1";
 
-    let answered: u64 = [1, 2].map(|_| json_of(&cluster, line)["answered"].as_u64().unwrap()).iter().sum();
+    let answered: u64 = [1, 2]
+        .map(|_| json_of(&cluster, line)["answered"].as_u64().unwrap())
+        .iter()
+        .sum();
 
     assert!(answered > 0);
-    assert_eq!(cluster.run("log").assert_ok().matches("  pay ").count() as u64, answered);
+    assert_eq!(
+        cluster.run("log").assert_ok().matches("  pay ").count() as u64,
+        answered
+    );
 }
 
 #[tokio::test]
-async fn a_stream_with_more_under_way_than_a_replica_takes_at_once_has_each_answered_and_logged_once() {
+async fn a_stream_with_more_under_way_than_a_replica_takes_at_once_has_each_answered_and_logged_once()
+ {
     let cluster = Cluster::of(1).await;
-    let line = "bench --duration 200ms --clients 1 --in-flight 6000 --accounts 100 --first-account 1";
+    let line =
+        "bench --duration 200ms --clients 1 --in-flight 6000 --accounts 100 --first-account 1";
 
     let answered = json_of(&cluster, line)["answered"].as_u64().unwrap();
 
     assert!(answered >= 6000);
-    assert_eq!(cluster.run("log").assert_ok().matches("  pay ").count() as u64, answered);
+    assert_eq!(
+        cluster.run("log").assert_ok().matches("  pay ").count() as u64,
+        answered
+    );
 }
 
 #[tokio::test]
@@ -64,7 +84,9 @@ async fn a_stall_is_charged_to_all_that_fell_due_in_it_and_a_fail_over_loses_not
     let primary = cluster.settle().await;
     let bench = under_way(&cluster).await;
 
-    cluster.all().for_each(|replica| cluster.signal(replica, Signal::STOP));
+    cluster
+        .all()
+        .for_each(|replica| cluster.signal(replica, Signal::STOP));
     tokio::time::sleep(Duration::from_millis(1200)).await;
     cluster.kill([primary]);
     cluster
@@ -73,8 +95,14 @@ async fn a_stall_is_charged_to_all_that_fell_due_in_it_and_a_fail_over_loses_not
         .for_each(|replica| cluster.signal(replica, Signal::CONT));
 
     let (code, report) = finish(bench);
-    assert!(code == Some(0) && report["checked"] == true && report["failed"] == 0, "{report}");
-    assert!(report["longest_pause_ms"].as_f64() > Some(1000.0), "{report}");
+    assert!(
+        code == Some(0) && report["checked"] == true && report["failed"] == 0,
+        "{report}"
+    );
+    assert!(
+        report["longest_pause_ms"].as_f64() > Some(1000.0),
+        "{report}"
+    );
     // A loop that waited for answers would have had six slow requests. This has hundreds.
     assert!(report["wait_ms"]["p90"].as_f64() > Some(400.0), "{report}");
 }
@@ -84,7 +112,11 @@ async fn one_transfer_that_it_was_not_told_of_fails_the_run() {
     let cluster = Cluster::of(1).await;
     let bench = under_way(&cluster).await;
 
-    cluster.client().pay(Transfer::new(AccountId(1), AccountId(2), 1)).await.unwrap();
+    cluster
+        .client()
+        .pay(Transfer::new(AccountId(1), AccountId(2), 1))
+        .await
+        .unwrap();
 
     let (code, report) = finish(bench);
     assert!(code == Some(1) && report["wrong"] == 2, "{report}");
@@ -93,12 +125,15 @@ async fn one_transfer_that_it_was_not_told_of_fails_the_run() {
 #[tokio::test]
 async fn an_entry_in_a_feed_that_was_never_acknowledged_fails_the_run() {
     let cluster = Cluster::of(1).await;
-    let line =
-        "bench --rate 200 --duration 2s --clients 2 --accounts 50 --first-account 1 --followers 5 --json";
+    let line = "bench --rate 200 --duration 2s --clients 2 --accounts 50 --first-account 1 --followers 5 --json";
     let bench = started(&cluster, line).await;
 
     // It is refused, so the balances do not show it. Only the feeds of banks 1 and 2 do.
-    cluster.client().pay(Transfer::new(AccountId(1), AccountId(2), i64::MAX as u64)).await.unwrap_err();
+    cluster
+        .client()
+        .pay(Transfer::new(AccountId(1), AccountId(2), i64::MAX as u64))
+        .await
+        .unwrap_err();
 
     let (code, report) = finish(bench);
     assert!(code == Some(1) && report["wrong"] == 2, "{report}");

@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use mendlog_client::{AccountId, Client, Error, Transfer};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection, StreamOwned};
+use rustls::{
+    ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection, StreamOwned,
+};
 use serde_json::json;
 
 use crate::cluster::{Cluster, NAME, PATIENCE, Ran, eventually, host};
@@ -25,14 +27,19 @@ fn ring() -> Arc<rustls::crypto::CryptoProvider> {
 
 fn keys(cluster: &Cluster, holder: &str) -> (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>) {
     let [_, cert, key] = cluster.files_of(holder);
-    (vec![CertificateDer::from_pem_file(cert).unwrap()], PrivateKeyDer::from_pem_file(key).unwrap())
+    (
+        vec![CertificateDer::from_pem_file(cert).unwrap()],
+        PrivateKeyDer::from_pem_file(key).unwrap(),
+    )
 }
 
 /// A TLS connection that has made its handshake, and nothing more.
 fn dial(cluster: &Cluster, holder: &str, address: &str) -> Wire {
     let (mut roots, (chain, key)) = (RootCertStore::empty(), keys(cluster, holder));
     roots.add_parsable_certificates(
-        CertificateDer::pem_file_iter(&cluster.files_of(holder)[0]).unwrap().flatten(),
+        CertificateDer::pem_file_iter(&cluster.files_of(holder)[0])
+            .unwrap()
+            .flatten(),
     );
     let config = ClientConfig::builder_with_provider(ring())
         .with_safe_default_protocol_versions()
@@ -40,7 +47,8 @@ fn dial(cluster: &Cluster, holder: &str, address: &str) -> Wire {
         .with_root_certificates(roots)
         .with_client_auth_cert(chain, key)
         .unwrap();
-    let connection = ClientConnection::new(Arc::new(config), std::net::IpAddr::from(host()).into()).unwrap();
+    let connection =
+        ClientConnection::new(Arc::new(config), std::net::IpAddr::from(host()).into()).unwrap();
     let mut wire = StreamOwned::new(connection, TcpStream::connect(address).unwrap());
     wire.sock.set_read_timeout(Some(PATIENCE)).unwrap();
     wire.conn.complete_io(&mut wire.sock).unwrap();
@@ -49,34 +57,60 @@ fn dial(cluster: &Cluster, holder: &str, address: &str) -> Wire {
 
 /// Asks for the status over HTTP/1.1, which leaves the connection open.
 fn assert_served(wire: &mut Wire) {
-    let head =
-        "POST /mendlog.v1.ReplicaService/GetStatus HTTP/1.1\r\nhost: x\r\ncontent-type: application/json";
+    let head = "POST /mendlog.v1.ReplicaService/GetStatus HTTP/1.1\r\nhost: x\r\ncontent-type: application/json";
     write!(wire, "{head}\r\ncontent-length: 2\r\n\r\n{{}}").unwrap();
     let mut answer = [0; 4096];
     let length = wire.read(&mut answer).unwrap();
-    assert!(answer[..length].starts_with(b"HTTP/1.1 200"), "{}", String::from_utf8_lossy(&answer[..length]));
+    assert!(
+        answer[..length].starts_with(b"HTTP/1.1 200"),
+        "{}",
+        String::from_utf8_lossy(&answer[..length])
+    );
 }
 
 fn assert_closed(mut wire: Wire) {
     let ended = io::copy(&mut wire, &mut io::sink());
-    assert!(!ended.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock), "it was left open");
+    assert!(
+        !ended.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock),
+        "it was left open"
+    );
 }
 
 async fn assert_logs(cluster: &Cluster, replica: usize, words: &str) {
-    eventually(async || cluster.log(replica).contains(words).then_some(()).ok_or(format!("no {words:?}")))
-        .await;
+    eventually(async || {
+        cluster
+            .log(replica)
+            .contains(words)
+            .then_some(())
+            .ok_or(format!("no {words:?}"))
+    })
+    .await;
 }
 
 async fn pay(client: &Client, bank: u64) -> Result<u64, Error> {
-    client.pay(Transfer::new(AccountId(bank), AccountId(3), 1)).await
+    client
+        .pay(Transfer::new(AccountId(bank), AccountId(3), 1))
+        .await
 }
 
 /// Dials replica 0 as a peer would, says that it is `claim`, and sends a frame that is no message.
 fn pose_as_peer(cluster: &Cluster, holder: &str, claim: u8) {
-    let id = mendlog_replica::Cluster { name: NAME.into(), replicas: 3, geometry: Default::default() }.id();
+    let id = mendlog_replica::Cluster {
+        name: NAME.into(),
+        replicas: 3,
+        geometry: Default::default(),
+    }
+    .id();
     let mut wire = dial(cluster, holder, &cluster.peer_address(0));
-    let hello = [&b"mendlog\x07"[..], &id.0.to_le_bytes(), &[claim, 0, 0], &[0]].concat();
-    wire.write_all(&[&hello[..], &[0, 0, 0, 2, 0, 0]].concat()).ok();
+    let hello = [
+        &b"mendlog\x07"[..],
+        &id.0.to_le_bytes(),
+        &[claim, 0, 0],
+        &[0],
+    ]
+    .concat();
+    wire.write_all(&[&hello[..], &[0, 0, 0, 2, 0, 0]].concat())
+        .ok();
     assert_closed(wire);
 }
 
@@ -91,18 +125,28 @@ async fn only_a_replicas_own_certificate_lets_anyone_speak_as_it() {
     let mut cluster = Cluster::certified(3);
     cluster.certs("--dir foreign --replicas 3");
     // Only the true replica gets as far as having its frame read.
-    let read = mendlog_replica::Message::decode(mendlog_store::ClusterId(0), &[]).unwrap_err().to_string();
+    let read = mendlog_replica::Message::decode(mendlog_store::ClusterId(0), &[])
+        .unwrap_err()
+        .to_string();
     for (holder, logged) in refusals.into_iter().chain([("certs/replica-1", &*read)]) {
         assert!(!cluster.log(0).contains(&read));
         // A fresh process each time, as one would soon stop logging such things.
         cluster.kill([0]).start([0]);
-        eventually(async || cluster.replica(0).status().await.map_err(|error| error.to_string())).await;
+        eventually(async || {
+            cluster
+                .replica(0)
+                .status()
+                .await
+                .map_err(|error| error.to_string())
+        })
+        .await;
         pose_as_peer(&cluster, holder, 1);
         assert_logs(&cluster, 0, logged).await;
     }
 
     cluster.copy("certs/replica-2", "certs/replica-1");
-    Ran::of(&mut cluster.start_command(1)).assert_fails(1, "replica-2's certificate, and this is replica-1");
+    Ran::of(&mut cluster.start_command(1))
+        .assert_fails(1, "replica-2's certificate, and this is replica-1");
 }
 
 #[test]
@@ -125,7 +169,12 @@ fn a_replica_says_nothing_to_an_impostor_at_its_peers_address() {
             .read_exact(&mut [0])
             .is_ok()
     };
-    for impostor in ["certs/bank-1", "certs/operator", "certs/replica-2", "foreign/replica-1"] {
+    for impostor in [
+        "certs/bank-1",
+        "certs/operator",
+        "certs/replica-2",
+        "foreign/replica-1",
+    ] {
         assert!(!hears_hello(impostor), "{impostor}");
     }
     assert!((0..10).any(|_| hears_hello("certs/replica-1")));
@@ -149,7 +198,10 @@ async fn a_bank_is_shut_out_and_let_back_in_while_the_others_stay_connected() {
     assert_logs(&cluster, 0, "whose certificate is shut out").await;
     assert_closed(open);
     assert!(matches!(feed.next().await, Err(Error::Denied(_))));
-    assert!(matches!(suspect.account(AccountId(1)).await, Err(Error::Denied(_))));
+    assert!(matches!(
+        suspect.account(AccountId(1)).await,
+        Err(Error::Denied(_))
+    ));
     assert_served(&mut bystander);
     pay(&other, 2).await.unwrap();
 
@@ -171,7 +223,11 @@ async fn a_connection_does_not_outlive_its_certificate() {
 #[tokio::test]
 async fn a_botched_renewal_changes_nothing_and_does_not_delay_shutting_out() {
     let cluster = Cluster::secure(1).await;
-    fs::copy(cluster.root().join("certs/bank-1.key"), cluster.root().join("certs/replica-0.key")).unwrap();
+    fs::copy(
+        cluster.root().join("certs/bank-1.key"),
+        cluster.root().join("certs/replica-0.key"),
+    )
+    .unwrap();
     assert_logs(&cluster, 0, "does not go with").await;
     let mut wire = dial(&cluster, "certs/bank-2", &cluster.address(0));
     assert_served(&mut wire);
@@ -190,17 +246,30 @@ async fn the_ca_and_every_certificate_are_replaced_under_load_without_a_restart(
     let taken_up = async |cluster: &Cluster, times| {
         let changes = |replica| cluster.log(replica).matches("CertificatesChanged").count();
         eventually(async || {
-            cluster.all().all(|it| changes(it) >= times).then_some(()).ok_or("not yet".into())
+            cluster
+                .all()
+                .all(|it| changes(it) >= times)
+                .then_some(())
+                .ok_or("not yet".into())
         })
         .await
     };
 
-    fs::write(&trusted, [fs::read(&trusted).unwrap(), fs::read(&next).unwrap()].concat()).unwrap();
+    fs::write(
+        &trusted,
+        [fs::read(&trusted).unwrap(), fs::read(&next).unwrap()].concat(),
+    )
+    .unwrap();
     taken_up(&cluster, 1).await;
     cluster.options = cluster.options_of("next/operator");
     let load = Load::start(&cluster).await;
 
-    cluster.all().for_each(|it| cluster.copy(&format!("next/replica-{it}"), &format!("certs/replica-{it}")));
+    cluster.all().for_each(|it| {
+        cluster.copy(
+            &format!("next/replica-{it}"),
+            &format!("certs/replica-{it}"),
+        )
+    });
     taken_up(&cluster, 2).await;
     let mut laggard = dial(&cluster, "certs/bank-1", &cluster.address(0));
     assert_served(&mut laggard);
@@ -209,7 +278,11 @@ async fn the_ca_and_every_certificate_are_replaced_under_load_without_a_restart(
     taken_up(&cluster, 3).await;
     assert_logs(&cluster, 0, "no longer trusted").await;
     assert_closed(laggard);
-    assert!(cluster.curl("certs/bank-1", "ReplicaService/GetStatus", &json!({})).is_err());
+    assert!(
+        cluster
+            .curl("certs/bank-1", "ReplicaService/GetStatus", &json!({}))
+            .is_err()
+    );
     load.assert_goes_on().await;
     load.assert_nothing_lost(&mut cluster).await;
 }
@@ -219,12 +292,19 @@ async fn idle_connections_with_or_without_a_certificate_crowd_out_neither_banks_
     let mut cluster = Cluster::certified(3);
     cluster.open_files = Some(300);
     cluster.start([0]);
-    eventually(async || cluster.replica(0).status().await.map_err(|error| error.to_string())).await;
+    eventually(async || {
+        cluster
+            .replica(0)
+            .status()
+            .await
+            .map_err(|error| error.to_string())
+    })
+    .await;
     let mut modest = dial(&cluster, "certs/bank-1", &cluster.address(0));
     assert_served(&mut modest);
 
-    // A replica closes an HTTP/1 connection that has been idle for 20 s, and on a busy machine the dialing can take
-    // longer than that. Otherwise the connection stays idle throughout.
+    // A replica closes an HTTP/1 connection that has been idle for 20 s, and on a busy machine the
+    // dialing can take longer than that. Otherwise the connection stays idle throughout.
     let mut last_call = Instant::now();
     let mut _greedy = Vec::new();
     for _ in 0..300 {
@@ -239,7 +319,12 @@ async fn idle_connections_with_or_without_a_certificate_crowd_out_neither_banks_
         socket.write_all(&[0x16, 3, 1]).map(|()| socket).unwrap()
     };
     let ports = [cluster.address(0), cluster.peer_address(0)];
-    let _strangers: Vec<_> = ports.iter().cycle().take(600).map(half_a_handshake).collect();
+    let _strangers: Vec<_> = ports
+        .iter()
+        .cycle()
+        .take(600)
+        .map(half_a_handshake)
+        .collect();
 
     assert_served(&mut modest);
     assert_served(&mut dial(&cluster, "certs/bank-3", &cluster.address(0)));
@@ -259,13 +344,29 @@ async fn all_six_are_restarted_in_turn_under_load() {
 #[tokio::test]
 async fn the_documented_recipe_for_ones_own_ca_works() {
     let mut cluster = Cluster::certified(1);
-    let recipe = include_str!("../../../../docs/security.md").split("## Using your own CA").nth(1).unwrap();
-    let recipe = recipe.split("```sh").nth(1).unwrap().split("```").next().unwrap();
-    let recipe = recipe.replace("harrowgate", NAME).replace("10.0.1.5", &host().to_string());
-    let own_ca = "rm *; openssl req -x509 -newkey rsa:2048 -nodes -keyout ca.key -out ca.pem -subj /CN=ours";
+    let recipe = include_str!("../../../../docs/security.md")
+        .split("## Using your own CA")
+        .nth(1)
+        .unwrap();
+    let recipe = recipe
+        .split("```sh")
+        .nth(1)
+        .unwrap()
+        .split("```")
+        .next()
+        .unwrap();
+    let recipe = recipe
+        .replace("harrowgate", NAME)
+        .replace("10.0.1.5", &host().to_string());
+    let own_ca =
+        "rm *; openssl req -x509 -newkey rsa:2048 -nodes -keyout ca.key -out ca.pem -subj /CN=ours";
     let script = format!("{own_ca}\n{recipe}");
-    Ran::of(Command::new("bash").args(["-ec", &script]).current_dir(cluster.root().join("certs")))
-        .assert_ok();
+    Ran::of(
+        Command::new("bash")
+            .args(["-ec", &script])
+            .current_dir(cluster.root().join("certs")),
+    )
+    .assert_ok();
 
     cluster.options = cluster.options_of("certs/operator");
     cluster.start([0]).settle().await;

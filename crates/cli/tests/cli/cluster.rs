@@ -1,7 +1,8 @@
 //! Clusters of real processes, for all the tests in this binary.
 //!
-//! Each test process has a loopback address of its own, made from its ID, and each cluster a range of ports
-//! on it. So nothing can take a port while its replica is down, even with other copies of the tests running.
+//! Each test process has a loopback address of its own, made from its ID, and each cluster a range
+//! of ports on it. So nothing can take a port while its replica is down, even with other copies of
+//! the tests running.
 
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
@@ -28,20 +29,26 @@ pub fn host() -> Ipv4Addr {
     Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 0).to_bits() + std::process::id())
 }
 
-/// A port on [`host`] that no other test will use. Nor will any use the nine after it, or those ten plus 50, 100,
-/// 150, 200 or 250. `mendlog dev` takes ports that far apart, so five callers share each block of 300.
+/// A port on [`host`] that no other test will use. Nor will any use the nine after it, or those ten
+/// plus 50, 100, 150, 200 or 250. `mendlog dev` takes ports that far apart, so five callers share
+/// each block of 300.
 pub fn ports() -> u16 {
     static CALLS: AtomicU16 = AtomicU16::new(0);
     let call = u32::from(CALLS.fetch_add(1, Ordering::Relaxed));
     let block = 10_000 + call / 5 * 300;
-    assert!(block + 300 <= u16::MAX.into(), "the tests have used up their ports");
+    assert!(
+        block + 300 <= u16::MAX.into(),
+        "the tests have used up their ports"
+    );
     (block + call % 5 * 10) as u16
 }
 
 /// The binary, deaf to the developer's own settings, and bound to die with the test's thread.
 pub fn mendlog() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_mendlog"));
-    for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("MENDLOG_")) {
+    for (name, _) in
+        std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("MENDLOG_"))
+    {
         command.env_remove(name);
     }
     // SAFETY: between fork and exec this makes one system call, and neither allocates nor locks.
@@ -62,7 +69,11 @@ impl Ran {
     pub fn of(command: &mut Command) -> Self {
         let output = command.output().unwrap();
         let text = |bytes| String::from_utf8(bytes).unwrap();
-        Self { code: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
+        Self {
+            code: output.status.code(),
+            stdout: text(output.stdout),
+            stderr: text(output.stderr),
+        }
     }
 
     /// Gives its standard output.
@@ -74,7 +85,10 @@ impl Ran {
 
     #[track_caller]
     pub fn assert_fails(self, code: i32, saying: &str) -> Self {
-        assert!(self.code == Some(code) && self.stderr.contains(saying), "not {code}, {saying:?}: {self:#?}");
+        assert!(
+            self.code == Some(code) && self.stderr.contains(saying),
+            "not {code}, {saying:?}: {self:#?}"
+        );
         self
     }
 }
@@ -99,7 +113,8 @@ pub struct Cluster {
     root: TempDir,
     ports: u16,
     children: Vec<Option<Child>>,
-    /// What a replica is started with besides its place in the cluster: `--insecure`, unless changed.
+    /// What a replica is started with besides its place in the cluster: `--insecure`, unless
+    /// changed.
     pub flags: Box<dyn Fn(usize) -> Vec<String>>,
     /// What its clients are made with.
     pub options: Options,
@@ -116,18 +131,26 @@ impl Cluster {
     }
 
     pub fn formatted(replicas: usize) -> Self {
-        let parent = std::env::var_os("TEST_CLUSTERS_DIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
+        let parent =
+            std::env::var_os("TEST_CLUSTERS_DIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
         let cluster = Self {
             root: TempDir::new_in(parent).unwrap(),
             ports: ports(),
             children: (0..replicas).map(|_| None).collect(),
             flags: Box::new(|_| vec!["--insecure".into()]),
-            options: Options { deadline: PATIENCE, ..Options::default() },
+            options: Options {
+                deadline: PATIENCE,
+                ..Options::default()
+            },
             open_files: None,
         };
         for replica in cluster.all() {
-            Ran::of(cluster.member("format", replica).args(["--replicas", &replicas.to_string()]))
-                .assert_ok();
+            Ran::of(
+                cluster
+                    .member("format", replica)
+                    .args(["--replicas", &replicas.to_string()]),
+            )
+            .assert_ok();
         }
         cluster
     }
@@ -181,7 +204,9 @@ impl Cluster {
     /// The binary, pointed at this cluster.
     pub fn command(&self) -> Command {
         let mut command = mendlog();
-        command.env("MENDLOG_ADDRESSES", self.addresses().join(",")).env("MENDLOG_DEADLINE", "60s");
+        command
+            .env("MENDLOG_ADDRESSES", self.addresses().join(","))
+            .env("MENDLOG_DEADLINE", "60s");
         command.current_dir(self.root());
         command
     }
@@ -201,10 +226,20 @@ impl Cluster {
     pub fn start_command(&self, replica: usize) -> Command {
         let peers: Vec<_> = self.all().map(|peer| self.peer_address(peer)).collect();
         let mut command = self.member("start", replica);
-        command.args(["--peers", &peers.join(","), "--listen", &self.address(replica)]);
-        command.args(["--http", &self.http_address(replica)]).args((self.flags)(replica));
+        command.args([
+            "--peers",
+            &peers.join(","),
+            "--listen",
+            &self.address(replica),
+        ]);
+        command
+            .args(["--http", &self.http_address(replica)])
+            .args((self.flags)(replica));
         if let limit @ Some(_) = self.open_files {
-            let limit = Rlimit { current: limit, maximum: limit };
+            let limit = Rlimit {
+                current: limit,
+                maximum: limit,
+            };
             // SAFETY: as in `mendlog`.
             unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
         }
@@ -213,10 +248,19 @@ impl Cluster {
 
     pub fn start(&mut self, replicas: impl IntoIterator<Item = usize>) -> &mut Self {
         for replica in replicas {
-            let log =
-                File::options().create(true).append(true).open(self.data(replica).with_extension("log"));
-            let child = self.start_command(replica).stderr(log.unwrap()).spawn().unwrap();
-            assert!(self.children[replica].replace(child).is_none(), "replica {replica} was running");
+            let log = File::options()
+                .create(true)
+                .append(true)
+                .open(self.data(replica).with_extension("log"));
+            let child = self
+                .start_command(replica)
+                .stderr(log.unwrap())
+                .spawn()
+                .unwrap();
+            assert!(
+                self.children[replica].replace(child).is_none(),
+                "replica {replica} was running"
+            );
         }
         self
     }
@@ -226,7 +270,10 @@ impl Cluster {
     }
 
     pub fn signal(&self, replica: usize, which: Signal) {
-        signal(self.children[replica].as_ref().expect("it is running"), which);
+        signal(
+            self.children[replica].as_ref().expect("it is running"),
+            which,
+        );
     }
 
     /// SIGKILL, to all of them at once.
@@ -244,9 +291,15 @@ impl Cluster {
 
     fn end(&mut self, replicas: impl IntoIterator<Item = usize>, how: Signal) -> Vec<ExitStatus> {
         self.assert_alive();
-        let mut children: Vec<_> = replicas.into_iter().filter_map(|at| self.children[at].take()).collect();
+        let mut children: Vec<_> = replicas
+            .into_iter()
+            .filter_map(|at| self.children[at].take())
+            .collect();
         children.iter().for_each(|child| signal(child, how));
-        children.iter_mut().map(|child| child.wait().unwrap()).collect()
+        children
+            .iter_mut()
+            .map(|child| child.wait().unwrap())
+            .collect()
     }
 
     fn assert_alive(&mut self) {
@@ -257,7 +310,10 @@ impl Cluster {
     }
 
     fn running(&self) -> Vec<Replica> {
-        self.all().filter(|&at| self.children[at].is_some()).map(|at| self.replica(at)).collect()
+        self.all()
+            .filter(|&at| self.children[at].is_some())
+            .map(|at| self.replica(at))
+            .collect()
     }
 
     /// Waits until all that are running are whole and follow one primary, and gives that one.
@@ -266,32 +322,52 @@ impl Cluster {
         eventually(async || {
             self.assert_alive();
             let statuses = join_all(replicas.iter().map(Replica::status)).await;
-            let statuses: Vec<_> =
-                statuses.into_iter().collect::<Result<_, _>>().map_err(|e| e.to_string())?;
+            let statuses: Vec<_> = statuses
+                .into_iter()
+                .collect::<Result<_, _>>()
+                .map_err(|e| e.to_string())?;
             let whole = |status: &GetStatusResponse| {
                 (status.role == Role::ROLE_PRIMARY || status.role == Role::ROLE_BACKUP)
-                    && (status.view, status.damaged_blocks, status.missing_blocks) == (statuses[0].view, 0, 0)
+                    && (status.view, status.damaged_blocks, status.missing_blocks)
+                        == (statuses[0].view, 0, 0)
                     && status.trouble.is_empty()
             };
-            let primary = statuses.iter().find(|status| status.role == Role::ROLE_PRIMARY);
+            let primary = statuses
+                .iter()
+                .find(|status| status.role == Role::ROLE_PRIMARY);
             let primary = primary.filter(|_| statuses.iter().all(whole));
-            primary.map(|status| status.replica as usize).ok_or_else(|| format!("{statuses:#?}"))
+            primary
+                .map(|status| status.replica as usize)
+                .ok_or_else(|| format!("{statuses:#?}"))
         })
         .await
     }
 
-    /// With no writes under way: all that are running reach one position, and have one state hash there.
+    /// With no writes under way: all that are running reach one position, and have one state hash
+    /// there.
     pub async fn assert_converges(&mut self) {
         self.settle().await;
         let replicas = self.running();
         let hashes = eventually(async || {
             let hashes = join_all(replicas.iter().map(Replica::state_hash)).await;
-            let hashes: Vec<_> = hashes.into_iter().collect::<Result<_, _>>().map_err(|e| e.to_string())?;
-            let level = hashes.iter().all(|hash| hash.position == hashes[0].position);
-            if level { Ok(hashes) } else { Err(format!("{hashes:#?}")) }
+            let hashes: Vec<_> = hashes
+                .into_iter()
+                .collect::<Result<_, _>>()
+                .map_err(|e| e.to_string())?;
+            let level = hashes
+                .iter()
+                .all(|hash| hash.position == hashes[0].position);
+            if level {
+                Ok(hashes)
+            } else {
+                Err(format!("{hashes:#?}"))
+            }
         })
         .await;
-        assert!(hashes.iter().all(|hash| hash.hash == hashes[0].hash), "{hashes:#?}");
+        assert!(
+            hashes.iter().all(|hash| hash.hash == hashes[0].hash),
+            "{hashes:#?}"
+        );
     }
 }
 
@@ -302,7 +378,8 @@ impl Drop for Cluster {
             child.wait().ok();
         }
         if std::thread::panicking() {
-            self.all().for_each(|replica| eprintln!("--- replica {replica}\n{}", self.log(replica)));
+            self.all()
+                .for_each(|replica| eprintln!("--- replica {replica}\n{}", self.log(replica)));
         }
     }
 }

@@ -17,7 +17,10 @@ pub fn fetch(command: &mut Command, input: &[u8]) -> Result<(u16, Vec<u8>), Stri
         "--write-out",
         "%{http_code}",
     ]);
-    let command = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let command = command
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
     let mut curl = command.spawn().expect("curl is installed");
     curl.stdin.take().unwrap().write_all(input).unwrap();
     let mut output = curl.wait_with_output().unwrap();
@@ -25,24 +28,41 @@ pub fn fetch(command: &mut Command, input: &[u8]) -> Result<(u16, Vec<u8>), Stri
         return Err(String::from_utf8_lossy(&output.stderr).into());
     }
     let status = output.stdout.split_off(output.stdout.len() - 3);
-    Ok((String::from_utf8(status).unwrap().parse().unwrap(), output.stdout))
+    Ok((
+        String::from_utf8(status).unwrap().parse().unwrap(),
+        output.stdout,
+    ))
 }
 
 pub fn get(url: &str) -> Result<(u16, String), String> {
-    fetch(Command::new("curl").arg(url), &[]).map(|(status, body)| (status, String::from_utf8(body).unwrap()))
+    fetch(Command::new("curl").arg(url), &[])
+        .map(|(status, body)| (status, String::from_utf8(body).unwrap()))
 }
 
-/// Makes one call, with one request. It gives the first answer, or the error's code, or what `curl` said.
+/// Makes one call, with one request. It gives the first answer, or the error's code, or what `curl`
+/// said.
 pub fn call(mut curl: Command, url: &str, request: &Value) -> Result<Value, String> {
-    let (streams, request) =
-        (url.ends_with("StreamTransfers") || url.ends_with("ReadLog"), request.to_string());
+    let (streams, request) = (
+        url.ends_with("StreamTransfers") || url.ends_with("ReadLog"),
+        request.to_string(),
+    );
     let (kind, envelope) = match streams {
-        true => ("connect+json", [&[0], &(request.len() as u32).to_be_bytes()[..]].concat()),
+        true => (
+            "connect+json",
+            [&[0], &(request.len() as u32).to_be_bytes()[..]].concat(),
+        ),
         false => ("json", Vec::new()),
     };
-    curl.args(["--header", &format!("content-type: application/{kind}"), "--data-binary", "@-", url]);
+    curl.args([
+        "--header",
+        &format!("content-type: application/{kind}"),
+        "--data-binary",
+        "@-",
+        url,
+    ]);
     let (_, body) = fetch(&mut curl, &[&envelope, request.as_bytes()].concat())?;
-    let mut messages = serde_json::Deserializer::from_slice(&body[envelope.len()..]).into_iter::<Value>();
+    let mut messages =
+        serde_json::Deserializer::from_slice(&body[envelope.len()..]).into_iter::<Value>();
     let first = messages.next().unwrap().unwrap();
     match first["code"].as_str().or(first["error"]["code"].as_str()) {
         Some(code) => Err(code.into()),

@@ -1,4 +1,5 @@
-//! Real processes start on directories that cannot be read, or whose record has sectors from elsewhere.
+//! Real processes start on directories that cannot be read, or whose record has sectors from
+//! elsewhere.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, symlink};
@@ -13,7 +14,13 @@ use crate::load::open_accounts;
 /// Commits a payment.
 async fn pay(cluster: &Cluster) -> Transfer {
     let payment = Transfer::new(AccountId(1), AccountId(2), 1);
-    cluster.client().submit(vec![payment.clone()]).await.unwrap().all_accepted().unwrap();
+    cluster
+        .client()
+        .submit(vec![payment.clone()])
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
     payment
 }
 
@@ -56,16 +63,37 @@ async fn replicas_that_cannot_open_their_files_at_a_start_wait_and_lose_nothing(
     cluster.start(cluster.all());
     for replica in [0, 1] {
         eventually(async || {
-            let status = cluster.replica(replica).status().await.map_err(|error| error.to_string())?;
-            assert!(!cluster.log(replica).contains("\"Empty\""), "it took its disk for an empty one");
-            if status.trouble.contains("cannot open record") { Ok(()) } else { Err(status.trouble) }
+            let status = cluster
+                .replica(replica)
+                .status()
+                .await
+                .map_err(|error| error.to_string())?;
+            assert!(
+                !cluster.log(replica).contains("\"Empty\""),
+                "it took its disk for an empty one"
+            );
+            if status.trouble.contains("cannot open record") {
+                Ok(())
+            } else {
+                Err(status.trouble)
+            }
         })
         .await;
     }
-    looped.into_iter().chain(dangling).for_each(Hidden::put_back);
+    looped
+        .into_iter()
+        .chain(dangling)
+        .for_each(Hidden::put_back);
 
     cluster.assert_converges().await;
-    assert!(cluster.client().transfer(payment.id).await.unwrap().is_some());
+    assert!(
+        cluster
+            .client()
+            .transfer(payment.id)
+            .await
+            .unwrap()
+            .is_some()
+    );
 }
 
 #[tokio::test]
@@ -77,7 +105,9 @@ async fn the_offline_tools_say_that_a_file_cannot_be_opened_and_not_that_it_is_d
     for file in ["record", "log-00000000"] {
         let hidden = Hidden::new(&cluster, 0, file);
         for line in ["verify --data 0", "inspect --data 0 --position 1"] {
-            cluster.run(line).assert_fails(2, &format!("cannot open {file}"));
+            cluster
+                .run(line)
+                .assert_fails(2, &format!("cannot open {file}"));
         }
         cluster
             .run("format --data 0 --cluster test --replica 0 --replicas 1")
@@ -97,14 +127,21 @@ async fn something_else_with_a_files_name_is_not_taken_for_a_damaged_file() {
 
     for target in [cluster.root(), Path::new("/dev/null"), &pipe] {
         let hidden = Hidden::behind_link(&cluster, 0, "log-00000000", target);
-        cluster.run("verify --data 0").assert_fails(2, "cannot open log-00000000: it is not a regular file");
+        cluster
+            .run("verify --data 0")
+            .assert_fails(2, "cannot open log-00000000: it is not a regular file");
         hidden.put_back();
     }
 }
 
 fn copy_first_sector(from: &Path, to: &Path) {
     let sector = &fs::read(from.join("record")).unwrap()[..512];
-    File::options().write(true).open(to.join("record")).unwrap().write_all_at(sector, 0).unwrap();
+    File::options()
+        .write(true)
+        .open(to.join("record"))
+        .unwrap()
+        .write_all_at(sector, 0)
+        .unwrap();
 }
 
 #[tokio::test]
@@ -116,7 +153,11 @@ async fn a_stray_sector_of_a_peers_record_is_mended_but_a_peers_directory_is_ref
         pay(&cluster).await;
     }
     cluster.kill([1]);
-    let (own, peers, aside) = (cluster.data(2), cluster.data(1), cluster.root().join("aside"));
+    let (own, peers, aside) = (
+        cluster.data(2),
+        cluster.data(1),
+        cluster.root().join("aside"),
+    );
 
     // The peer's directory, with one sector of ours in it.
     fs::rename(&own, &aside).unwrap();

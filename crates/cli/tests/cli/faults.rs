@@ -1,7 +1,8 @@
-//! Real processes are killed, frozen, wiped and damaged under load, and nothing acknowledged is lost.
+//! Real processes are killed, frozen, wiped and damaged under load, and nothing acknowledged is
+//! lost.
 //!
-//! The simulator searches the protocol far more widely. These show that the real sockets, files and signals
-//! give it the world that it expects.
+//! The simulator searches the protocol far more widely. These show that the real sockets, files and
+//! signals give it the world that it expects.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -56,21 +57,37 @@ async fn a_frozen_primary_is_replaced_and_gives_no_stale_answer_when_it_wakes() 
     let mut cluster = Cluster::of(3).await;
     let load = Load::start(&cluster).await;
     let primary = cluster.settle().await;
-    let (reader, payment) = (cluster.client_of(primary), Transfer::new(AccountId(1), AccountId(2), 1));
+    let (reader, payment) = (
+        cluster.client_of(primary),
+        Transfer::new(AccountId(1), AccountId(2), 1),
+    );
     assert_eq!(reader.transfer(payment.id).await.unwrap(), None);
 
     cluster.signal(primary, Signal::STOP);
     load.assert_goes_on().await;
     let newcomer = mendlog_client::Account::new(AccountId(99), 1, "GBP");
-    cluster.client().create_accounts(vec![newcomer]).await.unwrap().all_accepted().unwrap();
+    cluster
+        .client()
+        .create_accounts(vec![newcomer])
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
     cluster.signal(primary, Signal::CONT);
 
     assert!(reader.account(AccountId(99)).await.unwrap().is_some());
 
-    // That primary found news of the next view in its sockets when it woke. This one must wake to the read alone.
+    // That primary found news of the next view in its sockets when it woke. This one must wake to
+    // the read alone.
     let primary = cluster.settle().await;
-    let backups: Vec<_> = cluster.all().filter(|&replica| replica != primary).collect();
-    let patient = Options { patience: PATIENCE, ..cluster.options.clone() };
+    let backups: Vec<_> = cluster
+        .all()
+        .filter(|&replica| replica != primary)
+        .collect();
+    let patient = Options {
+        patience: PATIENCE,
+        ..cluster.options.clone()
+    };
     let reader = Client::new([cluster.address(primary)], patient).unwrap();
     assert_eq!(reader.account(AccountId(100)).await.unwrap(), None);
 
@@ -78,37 +95,56 @@ async fn a_frozen_primary_is_replaced_and_gives_no_stale_answer_when_it_wakes() 
     cluster.signal(primary, Signal::STOP);
     cluster.kill(backups.clone()).start(backups.clone());
     let newcomer = mendlog_client::Account::new(AccountId(100), 1, "GBP");
-    cluster.client_of(backups[0]).create_accounts(vec![newcomer]).await.unwrap().all_accepted().unwrap();
-    backups.iter().for_each(|&backup| cluster.signal(backup, Signal::STOP));
+    cluster
+        .client_of(backups[0])
+        .create_accounts(vec![newcomer])
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
+    backups
+        .iter()
+        .for_each(|&backup| cluster.signal(backup, Signal::STOP));
 
     let wake_in_turn = async {
         tokio::time::sleep(Duration::from_millis(100)).await;
         cluster.signal(primary, Signal::CONT);
         tokio::time::sleep(Duration::from_millis(300)).await;
-        backups.iter().for_each(|&backup| cluster.signal(backup, Signal::CONT));
+        backups
+            .iter()
+            .for_each(|&backup| cluster.signal(backup, Signal::CONT));
     };
     let (answer, ()) = tokio::join!(reader.account(AccountId(100)), wake_in_turn);
-    assert!(answer.unwrap().is_some(), "the replaced primary answered from its own stale state");
+    assert!(
+        answer.unwrap().is_some(),
+        "the replaced primary answered from its own stale state"
+    );
     load.assert_nothing_lost(&mut cluster).await;
 }
 
-/// Replies name the boot that asked. If an ID came twice, a replica could take a reply to its earlier self
-/// for a reply to its present one, which is how an old disk comes to count.
+/// Replies name the boot that asked. If an ID came twice, a replica could take a reply to its
+/// earlier self for a reply to its present one, which is how an old disk comes to count.
 #[tokio::test]
 async fn every_start_has_a_new_boot_id_even_from_the_same_copy_of_the_disk() {
     let mut cluster = Cluster::of(1).await;
     cluster.stop([0]);
-    let files = fs::read_dir(cluster.data(0)).unwrap().map(|entry| entry.unwrap().path());
+    let files = fs::read_dir(cluster.data(0))
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
     let copy: Vec<_> = files.map(|path| (fs::read(&path).unwrap(), path)).collect();
 
     for _ in 0..2 {
-        copy.iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
+        copy.iter()
+            .for_each(|(contents, path)| fs::write(path, contents).unwrap());
         cluster.start([0]).settle().await;
         cluster.stop([0]);
     }
 
     let log = cluster.log(0);
-    let boot_ids: BTreeSet<_> = log.split_whitespace().filter(|word| word.starts_with("boot_id=")).collect();
+    let boot_ids: BTreeSet<_> = log
+        .split_whitespace()
+        .filter(|word| word.starts_with("boot_id="))
+        .collect();
     assert_eq!(boot_ids.len(), 3, "{boot_ids:?}");
 }
 
@@ -134,14 +170,24 @@ async fn a_wiped_replica_rebuilds_and_can_then_be_relied_on() {
 
 /// The file and offset of an entry's first byte.
 fn locate(cluster: &Cluster, replica: usize, position: u64) -> (PathBuf, u64) {
-    let place = cluster.run(&format!("inspect --data {replica} --position {position} --json")).assert_ok();
+    let place = cluster
+        .run(&format!(
+            "inspect --data {replica} --position {position} --json"
+        ))
+        .assert_ok();
     let place: serde_json::Value = serde_json::from_str(&place).unwrap();
-    (cluster.data(replica).join(place["file"].as_str().unwrap()), place["offset"].as_u64().unwrap())
+    (
+        cluster.data(replica).join(place["file"].as_str().unwrap()),
+        place["offset"].as_u64().unwrap(),
+    )
 }
 
 /// Doing it twice undoes it.
 fn flip_bit((path, offset): &(PathBuf, u64)) {
-    let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
+    let (file, mut byte) = (
+        File::options().read(true).write(true).open(path).unwrap(),
+        [0],
+    );
     file.read_exact_at(&mut byte, *offset).unwrap();
     file.write_all_at(&[byte[0] ^ 1], *offset).unwrap();
 }
@@ -149,9 +195,15 @@ fn flip_bit((path, offset): &(PathBuf, u64)) {
 /// A stopped cluster of three, and where each holds one payment from the middle of its log.
 async fn stopped_with_history() -> (Cluster, Vec<(PathBuf, u64)>) {
     let mut cluster = Cluster::of(3).await;
-    Load::start(&cluster).await.assert_nothing_lost(&mut cluster).await;
+    Load::start(&cluster)
+        .await
+        .assert_nothing_lost(&mut cluster)
+        .await;
     cluster.stop(cluster.all());
-    let places = cluster.all().map(|replica| locate(&cluster, replica, 50)).collect();
+    let places = cluster
+        .all()
+        .map(|replica| locate(&cluster, replica, 50))
+        .collect();
     (cluster, places)
 }
 
@@ -178,12 +230,22 @@ async fn a_scrub_mends_an_entry_from_the_one_intact_copy_and_fetches_little_else
 async fn with_no_intact_copy_the_status_says_so_until_one_is_put_back() {
     let (mut cluster, places) = stopped_with_history().await;
     places.iter().for_each(flip_bit);
-    let report = cluster.run("verify --data 0").assert_fails(1, "is damaged").stdout;
-    assert!(report.contains(places[0].0.file_name().unwrap().to_str().unwrap()), "{report}");
+    let report = cluster
+        .run("verify --data 0")
+        .assert_fails(1, "is damaged")
+        .stdout;
+    assert!(
+        report.contains(places[0].0.file_name().unwrap().to_str().unwrap()),
+        "{report}"
+    );
 
     cluster.start(cluster.all());
     eventually(async || {
-        let status = cluster.replica(0).status().await.map_err(|error| error.to_string())?;
+        let status = cluster
+            .replica(0)
+            .status()
+            .await
+            .map_err(|error| error.to_string())?;
         if status.damaged_blocks > 0 && !status.trouble.is_empty() {
             Ok(())
         } else {
@@ -193,7 +255,11 @@ async fn with_no_intact_copy_the_status_says_so_until_one_is_put_back() {
     .await;
 
     flip_bit(&places[2]);
-    cluster.client().pay(Transfer::new(AccountId(1), AccountId(2), 1)).await.unwrap();
+    cluster
+        .client()
+        .pay(Transfer::new(AccountId(1), AccountId(2), 1))
+        .await
+        .unwrap();
     cluster.assert_converges().await;
 }
 
@@ -214,13 +280,29 @@ async fn a_log_file_that_is_deleted_under_a_running_replica_is_fetched_again() {
 async fn garbage_and_silence_on_every_port_keep_neither_banks_nor_peers_out() {
     let mut cluster = Cluster::formatted(3);
     cluster.start([0]);
-    eventually(async || cluster.replica(0).status().await.map_err(|error| error.to_string())).await;
+    eventually(async || {
+        cluster
+            .replica(0)
+            .status()
+            .await
+            .map_err(|error| error.to_string())
+    })
+    .await;
 
-    let noise: Vec<u8> = (0..20_000_u32).map(|n| (n.wrapping_mul(0x9e37_79b9) >> 24) as u8).collect();
+    let noise: Vec<u8> = (0..20_000_u32)
+        .map(|n| (n.wrapping_mul(0x9e37_79b9) >> 24) as u8)
+        .collect();
     let http2 = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &noise[..]].concat();
     let mut held_open = Vec::new();
     for address in [cluster.address(0), cluster.peer_address(0)] {
-        let samples = [&noise[..], &noise[..3], &[0xff; 4096], &[0; 4096], b"mendlog\x07", &http2];
+        let samples = [
+            &noise[..],
+            &noise[..3],
+            &[0xff; 4096],
+            &[0; 4096],
+            b"mendlog\x07",
+            &http2,
+        ];
         for sample in samples.into_iter().chain([&[][..]; 300]) {
             let mut socket = TcpStream::connect(&address).unwrap();
             socket.write_all(sample).ok();
@@ -241,9 +323,13 @@ async fn senseless_frames_after_a_good_hello_harm_nobody() {
     cluster.start(cluster.all()).settle().await;
     cluster.stop([2]).settle().await;
     let greet = |cluster_id: &[u8]| {
-        let (mut socket, mut answer) =
-            (TcpStream::connect(cluster.peer_address(0)).unwrap(), [0; HELLO_SIZE]);
-        socket.write_all(&[b"mendlog\x07", cluster_id, &[2, 0, 0]].concat()).unwrap();
+        let (mut socket, mut answer) = (
+            TcpStream::connect(cluster.peer_address(0)).unwrap(),
+            [0; HELLO_SIZE],
+        );
+        socket
+            .write_all(&[b"mendlog\x07", cluster_id, &[2, 0, 0]].concat())
+            .unwrap();
         socket.read_exact(&mut answer).unwrap();
         (socket, answer)
     };
@@ -251,18 +337,31 @@ async fn senseless_frames_after_a_good_hello_harm_nobody() {
 
     // Frames of every kind, with every body, and then one that is too long and must end the link.
     let most = u64::MAX;
-    let vitals = format!(r#"{{"lag":{most},"scrub_progress":-1e308,"waits":[[{most},{most}],[0,{most}]]}}"#);
-    let bodies = [&b""[..], &[0; 9], &[0xff; 5000], &[b'['; 5000], vitals.as_bytes()];
-    let frames = (0..4).flat_map(|kind| bodies.map(|body| [&[kind], body].concat())).chain([Vec::new()]);
+    let vitals =
+        format!(r#"{{"lag":{most},"scrub_progress":-1e308,"waits":[[{most},{most}],[0,{most}]]}}"#);
+    let bodies = [
+        &b""[..],
+        &[0; 9],
+        &[0xff; 5000],
+        &[b'['; 5000],
+        vitals.as_bytes(),
+    ];
+    let frames = (0..4)
+        .flat_map(|kind| bodies.map(|body| [&[kind], body].concat()))
+        .chain([Vec::new()]);
     for frame in frames {
         let (mut socket, _) = greet(&answer[8..16]);
         let length = (frame.len() as u32).to_be_bytes();
-        socket.write_all(&[&[0], &length[..], &frame, &[0xff; 4]].concat()).unwrap();
+        socket
+            .write_all(&[&[0], &length[..], &frame, &[0xff; 4]].concat())
+            .unwrap();
         socket.read_to_end(&mut Vec::new()).ok();
     }
     // Vitals are added up once a second.
     tokio::time::sleep(Duration::from_millis(1200)).await;
 
     open_accounts(&cluster.client_of(0)).await;
-    assert!(cluster.log(0).contains("frame size too big") || cluster.log(0).contains("not a message"));
+    assert!(
+        cluster.log(0).contains("frame size too big") || cluster.log(0).contains("not a message")
+    );
 }

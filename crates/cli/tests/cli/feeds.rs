@@ -1,4 +1,5 @@
-//! Following a feed on real replicas: progress, another bank's feed, stalled consumers and cut-off replicas.
+//! Following a feed on real replicas: progress, another bank's feed, stalled consumers and cut-off
+//! replicas.
 
 use std::time::Duration;
 
@@ -20,7 +21,11 @@ async fn read_through(feed: &mut Feed, end: u64) -> Vec<u64> {
     let mut positions = Vec::new();
     let read = async {
         while feed.position() < end {
-            let entries = feed.next_or_progress().await.unwrap().expect("the feed ended");
+            let entries = feed
+                .next_or_progress()
+                .await
+                .unwrap()
+                .expect("the feed ended");
             positions.extend(entries.iter().map(|entry| entry.position));
         }
     };
@@ -34,9 +39,13 @@ fn metric(cluster: &Cluster, name: &str, label: &str) -> f64 {
 
 /// Runs a command line with a holder's certificate, and gives each line of its JSON.
 fn run_as(cluster: &Cluster, holder: &str, line: &str) -> Vec<Value> {
-    let tls = format!("--tls-ca certs/ca.pem --tls-cert certs/{holder}.pem --tls-key certs/{holder}.key");
+    let tls =
+        format!("--tls-ca certs/ca.pem --tls-cert certs/{holder}.pem --tls-key certs/{holder}.key");
     let output = cluster.run(&format!("{line} --json {tls}")).assert_ok();
-    output.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    output
+        .lines()
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect()
 }
 
 #[tokio::test]
@@ -60,13 +69,28 @@ async fn an_idle_bank_is_told_how_far_the_log_has_been_read() {
 async fn the_operator_may_read_any_banks_feed_and_a_bank_only_its_own() {
     let cluster = Cluster::secure(1).await;
     let bank = cluster.client_as("certs/bank-1");
-    let _ = bank.submit(vec![payment(1, 2), payment(1, 3), payment(1, 2)]).await.unwrap();
+    let _ = bank
+        .submit(vec![payment(1, 2), payment(1, 3), payment(1, 2)])
+        .await
+        .unwrap();
 
     let seen_by_bank = run_as(&cluster, "bank-2", "log");
-    assert_eq!(seen_by_bank.iter().map(|entry| &entry["position"]).collect::<Vec<_>>(), [2, 4, 6]);
+    assert_eq!(
+        seen_by_bank
+            .iter()
+            .map(|entry| &entry["position"])
+            .collect::<Vec<_>>(),
+        [2, 4, 6]
+    );
     assert_eq!(run_as(&cluster, "operator", "log --bank 2"), seen_by_bank);
-    assert_eq!(run_as(&cluster, "bank-2", "log --bank 2 --limit 2"), seen_by_bank[..2]);
-    assert!(matches!(bank.read_log(0).of_bank(2).next().await, Err(Error::Denied(_))));
+    assert_eq!(
+        run_as(&cluster, "bank-2", "log --bank 2 --limit 2"),
+        seen_by_bank[..2]
+    );
+    assert!(matches!(
+        bank.read_log(0).of_bank(2).next().await,
+        Err(Error::Denied(_))
+    ));
 }
 
 #[tokio::test]
@@ -82,20 +106,32 @@ async fn a_stalled_follower_falls_back_to_history_and_rejoins_while_another_goes
     let start = stalled.position();
     read_through(&mut prompt, start).await;
 
-    // More than the tail and HTTP/2's window hold together: 131,072 entries, and 4 MiB at over 100 bytes each.
+    // More than the tail and HTTP/2's window hold together: 131,072 entries, and 4 MiB at over 100
+    // bytes each.
     let long_payment = |_| payment(1, 2).with_reference("x".repeat(35));
     for _ in 0..20 {
-        let _ = operator.submit((0..10_000).map(long_payment).collect()).await.unwrap();
+        let _ = operator
+            .submit((0..10_000).map(long_payment).collect())
+            .await
+            .unwrap();
     }
     let last = operator.pay(payment(3, 2)).await.unwrap();
     assert_eq!(read_through(&mut prompt, last).await, [last]);
 
-    assert!(read_through(&mut stalled, last).await.into_iter().eq(start + 1..=last));
+    assert!(
+        read_through(&mut stalled, last)
+            .await
+            .into_iter()
+            .eq(start + 1..=last)
+    );
     assert!(metric(&cluster, "feed_fallbacks_total", "") >= 1.0);
     let from_tail = metric(&cluster, "feed_entries_total", "tail");
     let next = operator.pay(payment(1, 2)).await.unwrap();
     assert_eq!(read_through(&mut stalled, next).await, [next]);
-    assert_eq!(metric(&cluster, "feed_entries_total", "tail"), from_tail + 1.0);
+    assert_eq!(
+        metric(&cluster, "feed_entries_total", "tail"),
+        from_tail + 1.0
+    );
 }
 
 #[tokio::test]
@@ -106,16 +142,22 @@ async fn a_replica_that_loses_its_quorum_ends_its_feeds_and_they_resume_when_it_
     read_through(&mut feed, 3).await;
 
     // The feed is not being read, so only the replica itself can notice.
-    [1, 2].into_iter().for_each(|replica| cluster.signal(replica, Signal::STOP));
+    [1, 2]
+        .into_iter()
+        .for_each(|replica| cluster.signal(replica, Signal::STOP));
     eventually(async || match metric(&cluster, "feed_followers", "") {
         0.0 => Ok(()),
         _ => Err("the feed is still open".to_owned()),
     })
     .await;
     let page = get(&cluster, "/metrics").unwrap().1;
-    let mut cut_offs = page.lines().filter(|line| line.starts_with("mendlog_feed_cut_offs_total"));
+    let mut cut_offs = page
+        .lines()
+        .filter(|line| line.starts_with("mendlog_feed_cut_offs_total"));
     assert!(cut_offs.any(|line| !line.ends_with(" 0")), "{page}");
-    [1, 2].into_iter().for_each(|replica| cluster.signal(replica, Signal::CONT));
+    [1, 2]
+        .into_iter()
+        .for_each(|replica| cluster.signal(replica, Signal::CONT));
 
     let paid = cluster.client().pay(payment(1, 2)).await.unwrap();
     assert_eq!(read_through(&mut feed, paid).await, [paid]);
@@ -129,10 +171,18 @@ async fn a_bank_may_follow_only_so_many_times_and_that_shuts_out_nobody_else() {
     let mut feeds: Vec<Feed> = (0..32).map(|_| greedy.read_log(0).follow()).collect();
     join_all(feeds.iter_mut().map(|feed| read_through(feed, 3))).await;
 
-    let refused = greedy.with_deadline(Duration::from_secs(1)).read_log(0).follow().next().await;
+    let refused = greedy
+        .with_deadline(Duration::from_secs(1))
+        .read_log(0)
+        .follow()
+        .next()
+        .await;
     assert!(matches!(refused, Err(Error::Unavailable(_))), "{refused:?}");
     assert!(metric(&cluster, "refusals_total", "open_feeds") >= 1.0);
-    assert_eq!(read_through(&mut cluster.client().read_log(0).of_bank(1).follow(), 3).await, [1]);
+    assert_eq!(
+        read_through(&mut cluster.client().read_log(0).of_bank(1).follow(), 3).await,
+        [1]
+    );
     feeds.pop();
     assert_eq!(read_through(&mut greedy.read_log(0).follow(), 3).await, [1]);
 }
@@ -145,7 +195,12 @@ async fn the_benchmarks_banks_get_exactly_their_entries_and_settle_every_hold() 
 
     let report = &run_as(&cluster, "operator", line)[0];
 
-    assert!(report["checked"] == true && report["answered"].as_u64() > Some(0), "{report}");
+    assert!(
+        report["checked"] == true && report["answered"].as_u64() > Some(0),
+        "{report}"
+    );
     assert_eq!(report["feeds"]["settled"], report["answered"]);
-    assert!(report["feeds"]["entries"].as_u64().unwrap() > 2 * report["answered"].as_u64().unwrap());
+    assert!(
+        report["feeds"]["entries"].as_u64().unwrap() > 2 * report["answered"].as_u64().unwrap()
+    );
 }

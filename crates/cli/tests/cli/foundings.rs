@@ -10,7 +10,9 @@ use crate::mistakes::contents;
 async fn rehearse() -> Cluster {
     let mut rehearsal = Cluster::of(3).await;
     open_accounts(&rehearsal.client()).await;
-    rehearsal.run("pay --from 1 --to 2 --amount 7 --reference REHEARSAL").assert_ok();
+    rehearsal
+        .run("pay --from 1 --to 2 --amount 7 --reference REHEARSAL")
+        .assert_ok();
     rehearsal.stop(0..3);
     rehearsal
 }
@@ -19,7 +21,9 @@ async fn rehearse() -> Cluster {
 async fn a_disk_from_a_rehearsal_is_refused_and_left_as_it_was() {
     let (rehearsal, mut cluster) = tokio::join!(rehearse(), Cluster::of(3));
     open_accounts(&cluster.client()).await;
-    cluster.run("pay --from 1 --to 2 --amount 9 --reference REAL").assert_ok();
+    cluster
+        .run("pay --from 1 --to 2 --amount 9 --reference REAL")
+        .assert_ok();
     cluster.stop([2]).settle().await;
     fs::remove_dir_all(cluster.data(2)).unwrap();
     fs::rename(rehearsal.data(2), cluster.data(2)).unwrap();
@@ -32,17 +36,34 @@ async fn a_disk_from_a_rehearsal_is_refused_and_left_as_it_was() {
 
     let founding = cluster.replica(0).status().await.unwrap().founding;
     let verified = cluster.run("verify --data 2").assert_ok();
-    assert!(verified.contains("It belongs to founding") && !verified.contains(&founding), "{verified}");
+    assert!(
+        verified.contains("It belongs to founding") && !verified.contains(&founding),
+        "{verified}"
+    );
     let status = cluster.run("status").assert_ok();
-    assert!(status.contains("replica 2: replicas {0, 1} ignore it"), "{status}");
-    cluster.run("scrub").assert_fails(1, "not every disk holds the same ledger");
-    assert!(cluster.log(0).contains("replica 2 is ignored"), "{}", cluster.log(0));
+    assert!(
+        status.contains("replica 2: replicas {0, 1} ignore it"),
+        "{status}"
+    );
+    cluster
+        .run("scrub")
+        .assert_fails(1, "not every disk holds the same ledger");
+    assert!(
+        cluster.log(0).contains("replica 2 is ignored"),
+        "{}",
+        cluster.log(0)
+    );
 
     fs::remove_dir_all(cluster.data(2)).unwrap();
     cluster.start([2]).settle().await;
-    assert_eq!(cluster.replica(2).status().await.unwrap().founding, founding);
+    assert_eq!(
+        cluster.replica(2).status().await.unwrap().founding,
+        founding
+    );
     cluster.run("scrub").assert_ok();
-    let log = cluster.run(&format!("log --addresses {}", cluster.address(2))).assert_ok();
+    let log = cluster
+        .run(&format!("log --addresses {}", cluster.address(2)))
+        .assert_ok();
     assert!(log.contains("REAL") && !log.contains("REHEARSAL"), "{log}");
 }
 
@@ -50,7 +71,9 @@ async fn a_disk_from_a_rehearsal_is_refused_and_left_as_it_was() {
 async fn a_majority_that_is_formatted_by_mistake_waits_for_its_disks() {
     let mut cluster = Cluster::of(3).await;
     open_accounts(&cluster.client()).await;
-    cluster.run("pay --from 1 --to 2 --amount 9 --reference REAL").assert_ok();
+    cluster
+        .run("pay --from 1 --to 2 --amount 9 --reference REAL")
+        .assert_ok();
     cluster.settle().await;
     cluster.stop([0, 1]);
     let aside = |replica: usize| cluster.root().join(format!("aside-{replica}"));
@@ -58,15 +81,25 @@ async fn a_majority_that_is_formatted_by_mistake_waits_for_its_disks() {
     for replica in [0, 1] {
         fs::rename(cluster.data(replica), aside(replica)).unwrap();
         cluster
-            .run(&format!("format --data {replica} --cluster {NAME} --replica {replica} --replicas 3"))
+            .run(&format!(
+                "format --data {replica} --cluster {NAME} --replica {replica} --replicas 3"
+            ))
             .assert_ok();
     }
 
     cluster.start([0, 1]);
     for replica in cluster.all() {
         eventually(async || {
-            let status = cluster.replica(replica).status().await.map_err(|error| error.to_string())?;
-            status.trouble.contains("replicas {2} hold a ledger").then_some(()).ok_or(status.trouble)
+            let status = cluster
+                .replica(replica)
+                .status()
+                .await
+                .map_err(|error| error.to_string())?;
+            status
+                .trouble
+                .contains("replicas {2} hold a ledger")
+                .then_some(())
+                .ok_or(status.trouble)
         })
         .await;
     }
@@ -76,6 +109,8 @@ async fn a_majority_that_is_formatted_by_mistake_waits_for_its_disks() {
     fs::remove_dir_all(cluster.data(0)).unwrap();
     fs::rename(own_disk, cluster.data(0)).unwrap();
     cluster.start([0]).settle().await;
-    let log = cluster.run(&format!("log --addresses {}", cluster.address(1))).assert_ok();
+    let log = cluster
+        .run(&format!("log --addresses {}", cluster.address(1)))
+        .assert_ok();
     assert!(log.contains("REAL"), "{log}");
 }

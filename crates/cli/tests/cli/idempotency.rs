@@ -1,4 +1,5 @@
-//! Payments that are sent again under their stored IDs, by a new process, after the first one was killed.
+//! Payments that are sent again under their stored IDs, by a new process, after the first one was
+//! killed.
 
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -21,7 +22,8 @@ fn stored(id: u128, amount: u64) -> Transfer {
     Transfer::new(AccountId(1), AccountId(2), amount).with_id(Uuid::from_u128(id))
 }
 
-/// A payment, a hold that is posted, one that is voided, a refusal and a chain, with IDs that any process can remake.
+/// A payment, a hold that is posted, one that is voided, a refusal and a chain, with IDs that any
+/// process can remake.
 fn job(number: u128) -> Vec<Transfer> {
     let id = |nth: u128| number * 10 + nth;
     let hold = |nth, amount| {
@@ -43,8 +45,14 @@ fn job(number: u128) -> Vec<Transfer> {
 #[tokio::test]
 async fn after_a_client_is_killed_each_stored_payment_runs_once_and_gets_its_first_outcome() {
     if let Ok(addresses) = std::env::var(DOOMED_CLIENT) {
-        let client =
-            Client::new(addresses.split(','), Options { deadline: PATIENCE, ..Options::default() }).unwrap();
+        let client = Client::new(
+            addresses.split(','),
+            Options {
+                deadline: PATIENCE,
+                ..Options::default()
+            },
+        )
+        .unwrap();
         for number in 0..JOBS_BEFORE_DEATH {
             drop(client.submit(job(number)).await);
         }
@@ -60,7 +68,13 @@ async fn after_a_client_is_killed_each_stored_payment_runs_once_and_gets_its_fir
         .spawn()
         .unwrap();
     let begun = async || client.account(AccountId(2)).await.unwrap().unwrap().balance > 0;
-    eventually(async || begun().await.then_some(()).ok_or("nothing is paid yet".to_owned())).await;
+    eventually(async || {
+        begun()
+            .await
+            .then_some(())
+            .ok_or("nothing is paid yet".to_owned())
+    })
+    .await;
     doomed.kill().unwrap();
     doomed.wait().unwrap();
 
@@ -69,10 +83,22 @@ async fn after_a_client_is_killed_each_stored_payment_runs_once_and_gets_its_fir
         let receipts: Vec<Receipt> = answer.unwrap().iter().collect();
         let ids: Vec<Uuid> = job(number).iter().map(|transfer| transfer.id).collect();
         let owners = client.transfers(&ids).await.unwrap();
-        let first = owners.iter().map(|entry| (entry.position, entry.outcome.unwrap()));
-        assert!(first.eq(receipts.iter().map(|receipt| (receipt.position, receipt.outcome))), "{receipts:?}");
+        let first = owners
+            .iter()
+            .map(|entry| (entry.position, entry.outcome.unwrap()));
+        assert!(
+            first.eq(receipts
+                .iter()
+                .map(|receipt| (receipt.position, receipt.outcome))),
+            "{receipts:?}"
+        );
         if number == 0 || number >= JOBS_BEFORE_DEATH {
-            assert!(receipts.iter().all(|receipt| receipt.earlier == (number == 0)), "{receipts:?}");
+            assert!(
+                receipts
+                    .iter()
+                    .all(|receipt| receipt.earlier == (number == 0)),
+                "{receipts:?}"
+            );
         }
     }
     let payee = client.account(AccountId(2)).await.unwrap().unwrap();
@@ -84,24 +110,55 @@ async fn a_different_payment_or_chain_under_a_used_id_is_a_conflict_and_not_a_re
     let cluster = with_accounts(1).await;
     let client = cluster.client();
     let position = client.pay(stored(1, 100)).await.unwrap();
-    let chain =
-        client.submit(vec![stored(2, 1).linked(), stored(3, 2)]).await.unwrap().all_accepted().unwrap();
-    let refusal = client.submit(vec![stored(4, 1 << 40)]).await.unwrap().iter().next().unwrap();
+    let chain = client
+        .submit(vec![stored(2, 1).linked(), stored(3, 2)])
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
+    let refusal = client
+        .submit(vec![stored(4, 1 << 40)])
+        .await
+        .unwrap()
+        .iter()
+        .next()
+        .unwrap();
 
     let client = cluster.client();
     assert_eq!(client.pay(stored(1, 100)).await.unwrap(), position);
-    let again = client.submit(vec![stored(2, 1).linked(), stored(3, 2)]).await.unwrap();
+    let again = client
+        .submit(vec![stored(2, 1).linked(), stored(3, 2)])
+        .await
+        .unwrap();
     assert_eq!(again.all_accepted().unwrap(), chain);
     let again = client.pay(stored(4, 1 << 40)).await;
-    assert!(matches!(again, Err(Error::Refused(receipt)) if receipt == Receipt { earlier: true, ..refusal }));
+    assert!(
+        matches!(again, Err(Error::Refused(receipt)) if receipt == Receipt { earlier: true, ..refusal })
+    );
 
-    for other in [stored(1, 101), stored(1, 100).with_reference("changed"), stored(4, 1)] {
+    for other in [
+        stored(1, 101),
+        stored(1, 100).with_reference("changed"),
+        stored(4, 1),
+    ] {
         assert!(matches!(client.pay(other).await, Err(Error::IdConflict(_))));
     }
-    let changed = client.submit(vec![stored(2, 1).linked(), stored(5, 2)]).await.unwrap();
-    assert_eq!(changed.outcomes, [Outcome::DuplicateId, Outcome::ChainFailed]);
-    let beside_a_refusal = client.submit(vec![stored(6, 1 << 40), stored(1, 101)]).await.unwrap();
-    assert!(matches!(beside_a_refusal.all_accepted(), Err(Error::IdConflict(_))));
+    let changed = client
+        .submit(vec![stored(2, 1).linked(), stored(5, 2)])
+        .await
+        .unwrap();
+    assert_eq!(
+        changed.outcomes,
+        [Outcome::DuplicateId, Outcome::ChainFailed]
+    );
+    let beside_a_refusal = client
+        .submit(vec![stored(6, 1 << 40), stored(1, 101)])
+        .await
+        .unwrap();
+    assert!(matches!(
+        beside_a_refusal.all_accepted(),
+        Err(Error::IdConflict(_))
+    ));
     assert_eq!(balance(&cluster, 2), 103);
 }
 
@@ -112,12 +169,25 @@ async fn resolving_a_payment_that_was_sent_again_gives_its_first_outcome() {
     let position = client.pay(stored(1, 100)).await.unwrap();
 
     cluster.kill(1..3);
-    let unanswered = client.with_deadline(Duration::from_secs(1)).pay(stored(1, 100)).await;
+    let unanswered = client
+        .with_deadline(Duration::from_secs(1))
+        .pay(stored(1, 100))
+        .await;
     cluster.start(1..3);
 
-    let Err(Error::Unknown(write)) = unanswered else { panic!("{unanswered:?}") };
+    let Err(Error::Unknown(write)) = unanswered else {
+        panic!("{unanswered:?}")
+    };
     for resolver in [client, cluster.client()] {
-        assert_eq!(resolver.resolve(&write).await.unwrap().all_accepted().unwrap(), position);
+        assert_eq!(
+            resolver
+                .resolve(&write)
+                .await
+                .unwrap()
+                .all_accepted()
+                .unwrap(),
+            position
+        );
     }
 }
 
@@ -130,7 +200,9 @@ async fn an_import_tells_a_changed_line_from_a_refused_one() {
         cluster.run("import pay.csv")
     };
     import(60).assert_ok();
-    import(61).assert_fails(6, "line 2: conflict").assert_fails(6, "may have moved money");
+    import(61)
+        .assert_fails(6, "line 2: conflict")
+        .assert_fails(6, "may have moved money");
     assert_eq!(balance(&cluster, 2), 60);
 }
 
@@ -143,13 +215,24 @@ async fn a_bank_gets_its_own_first_outcome_whoever_else_used_the_id() {
     // Its entry names none of its own accounts, and it must still be able to look it up.
     for earlier in [false, true] {
         let refused = stranger.pay(stored(1, 100)).await;
-        let first = stranger.transfer(Uuid::from_u128(1)).await.unwrap().unwrap();
-        let refusal = Receipt { position: first.position, outcome: Outcome::NotPermitted, earlier };
+        let first = stranger
+            .transfer(Uuid::from_u128(1))
+            .await
+            .unwrap()
+            .unwrap();
+        let refusal = Receipt {
+            position: first.position,
+            outcome: Outcome::NotPermitted,
+            earlier,
+        };
         assert!(matches!(refused, Err(Error::Refused(it)) if it == refusal));
     }
     assert_eq!(payer.pay(stored(1, 100)).await.unwrap(), position);
 
     // A payment made to it is not its own, however alike the two are.
     let payee = cluster.client_as("certs/bank-2");
-    assert_eq!(payee.resubmit(&[stored(1, 100)]).await.unwrap()[0].outcome, Outcome::NotPermitted);
+    assert_eq!(
+        payee.resubmit(&[stored(1, 100)]).await.unwrap()[0].outcome,
+        Outcome::NotPermitted
+    );
 }

@@ -17,52 +17,112 @@ async fn an_import_that_is_killed_with_the_primary_is_finished_by_running_it_aga
     const LINES: i64 = 100_000;
     let mut cluster = with_accounts(3).await;
     let mut file = "from,to,amount,linked\n".to_owned();
-    // Chains of three, so that they straddle the steps; and lines that repeat, each of which must be paid.
+    // Chains of three, so that they straddle the steps; and lines that repeat, each of which must
+    // be paid.
     for line in 1..=LINES {
-        writeln!(file, "1,2,{},{}", line % 10 + 1, line % 3 != 0 && line < LINES).unwrap();
+        writeln!(
+            file,
+            "1,2,{},{}",
+            line % 10 + 1,
+            line % 3 != 0 && line < LINES
+        )
+        .unwrap();
     }
     write(&cluster, "pay.csv", &file);
     let (total, primary, client) = (LINES / 10 * 55, cluster.settle().await, cluster.client());
 
-    let mut import = cluster.command().args(["import", "pay.csv", "--name", "may"]).spawn().unwrap();
-    let begun = async || client.account(AccountId(2)).await.unwrap().is_some_and(|state| state.balance > 0);
-    eventually(async || begun().await.then_some(()).ok_or("nothing is paid yet".to_owned())).await;
+    let mut import = cluster
+        .command()
+        .args(["import", "pay.csv", "--name", "may"])
+        .spawn()
+        .unwrap();
+    let begun = async || {
+        client
+            .account(AccountId(2))
+            .await
+            .unwrap()
+            .is_some_and(|state| state.balance > 0)
+    };
+    eventually(async || {
+        begun()
+            .await
+            .then_some(())
+            .ok_or("nothing is paid yet".to_owned())
+    })
+    .await;
     cluster.kill([primary]);
     import.kill().unwrap();
     import.wait().unwrap();
-    assert!(balance(&cluster, 2) < total, "it finished before it could be interrupted");
+    assert!(
+        balance(&cluster, 2) < total,
+        "it finished before it could be interrupted"
+    );
 
     let second = json_of(&cluster, "import pay.csv --name may");
-    let [now, earlier] = ["accepted", "accepted_earlier"].map(|count| second[count].as_i64().unwrap());
+    let [now, earlier] =
+        ["accepted", "accepted_earlier"].map(|count| second[count].as_i64().unwrap());
     assert!(now > 0 && earlier > 0 && now + earlier == LINES, "{second}");
     assert_eq!(balance(&cluster, 2), total);
 
     let end = || json_of(&cluster, "statement 2 --limit 1")["position"].take();
     let end_before = end();
-    assert_eq!(json_of(&cluster, "import pay.csv --name may")["accepted_earlier"], LINES);
-    assert_eq!(end(), end_before, "a run with nothing to do wrote to the log");
+    assert_eq!(
+        json_of(&cluster, "import pay.csv --name may")["accepted_earlier"],
+        LINES
+    );
+    assert_eq!(
+        end(),
+        end_before,
+        "a run with nothing to do wrote to the log"
+    );
 }
 
 #[tokio::test]
 async fn malformed_lines_stop_everything_and_refused_lines_only_themselves() {
     let cluster = Cluster::of(1).await;
-    write(&cluster, "accounts.csv", "id,bank,currency,overdraft_limit\n1,1,GBP,100\n2,2,GBP,\n3,2,GBP,\n");
+    write(
+        &cluster,
+        "accounts.csv",
+        "id,bank,currency,overdraft_limit\n1,1,GBP,100\n2,2,GBP,\n3,2,GBP,\n",
+    );
     cluster.run("import accounts.csv").assert_ok();
 
-    write(&cluster, "pay.csv", "from,to,amount\n1,2,60\n1,2,x\n1,9,5\n2,3,10\n");
-    cluster.run("import pay.csv --name may").assert_fails(2, "line 3: amount \"x\"");
+    write(
+        &cluster,
+        "pay.csv",
+        "from,to,amount\n1,2,60\n1,2,x\n1,9,5\n2,3,10\n",
+    );
+    cluster
+        .run("import pay.csv --name may")
+        .assert_fails(2, "line 3: amount \"x\"");
     assert_eq!(balance(&cluster, 2), 0);
 
-    write(&cluster, "pay.csv", "from,to,amount\n1,2,60\n1,2,50\n1,9,5\n2,3,10\n");
+    write(
+        &cluster,
+        "pay.csv",
+        "from,to,amount\n1,2,60\n1,2,50\n1,9,5\n2,3,10\n",
+    );
     for _ in 0..2 {
-        let ran = cluster.run("import pay.csv --name may").assert_fails(3, "2 of 4 lines were refused");
+        let ran = cluster
+            .run("import pay.csv --name may")
+            .assert_fails(3, "2 of 4 lines were refused");
         ran.assert_fails(3, "line 3: refused: insufficient funds")
             .assert_fails(3, "line 4: refused: no such");
-        assert_eq!([1, 2, 3].map(|account| balance(&cluster, account)), [-60, 50, 10]);
+        assert_eq!(
+            [1, 2, 3].map(|account| balance(&cluster, account)),
+            [-60, 50, 10]
+        );
     }
 
     // Mending the refused lines pays those alone.
-    write(&cluster, "pay.csv", "from,to,amount\n1,2,60\n1,2,30\n1,3,5\n2,3,10\n");
+    write(
+        &cluster,
+        "pay.csv",
+        "from,to,amount\n1,2,60\n1,2,30\n1,3,5\n2,3,10\n",
+    );
     cluster.run("import pay.csv --name may").assert_ok();
-    assert_eq!([1, 2, 3].map(|account| balance(&cluster, account)), [-95, 80, 15]);
+    assert_eq!(
+        [1, 2, 3].map(|account| balance(&cluster, account)),
+        [-95, 80, 15]
+    );
 }

@@ -31,15 +31,23 @@ struct Progress {
 
 /// Opens accounts 1 to 13, each with a large overdraft.
 pub async fn open_accounts(client: &Client) {
-    let accounts = (1..=SHOP.0).map(|id| Account::new(AccountId(id), 1, "GBP").with_overdraft_limit(1 << 50));
-    client.create_accounts(accounts.collect()).await.unwrap().all_accepted().unwrap();
+    let accounts =
+        (1..=SHOP.0).map(|id| Account::new(AccountId(id), 1, "GBP").with_overdraft_limit(1 << 50));
+    client
+        .create_accounts(accounts.collect())
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
 }
 
 impl Load {
     pub async fn start(cluster: &Cluster) -> Self {
         open_accounts(&cluster.client()).await;
         let progress = Arc::new(Progress::default());
-        let payers = (1..=PAYERS).map(|payer| pay(cluster.client(), payer, progress.clone())).collect();
+        let payers = (1..=PAYERS)
+            .map(|payer| pay(cluster.client(), payer, progress.clone()))
+            .collect();
         let load = Self { payers, progress };
         load.assert_goes_on().await;
         load
@@ -55,12 +63,17 @@ impl Load {
         .await;
     }
 
-    /// Ends the load. The log must then hold exactly what was acknowledged, and the replicas must agree.
+    /// Ends the load. The log must then hold exactly what was acknowledged, and the replicas must
+    /// agree.
     pub async fn assert_nothing_lost(self, cluster: &mut Cluster) {
         self.progress.ending.store(true, Relaxed);
         let mut paid = Paid::new();
         for (position, transfer) in self.payers.join_all().await.into_iter().flatten() {
-            assert_eq!(paid.insert(position, transfer), None, "position {position} was given twice");
+            assert_eq!(
+                paid.insert(position, transfer),
+                None,
+                "position {position} was given twice"
+            );
         }
 
         let (client, mut logged) = (cluster.client(), Paid::new());
@@ -71,11 +84,21 @@ impl Load {
                 logged.insert(entry.position, entry.transfer().unwrap().clone());
             }
         }
-        assert_eq!(paid.iter().find(|&(position, transfer)| logged.get(position) != Some(transfer)), None);
+        assert_eq!(
+            paid.iter()
+                .find(|&(position, transfer)| logged.get(position) != Some(transfer)),
+            None
+        );
         assert_eq!(logged.len(), paid.len());
 
-        let takings = paid.values().map(|transfer| transfer.amount as i64).sum::<i64>();
-        assert_eq!(client.account(SHOP).await.unwrap().unwrap().balance, takings);
+        let takings = paid
+            .values()
+            .map(|transfer| transfer.amount as i64)
+            .sum::<i64>();
+        assert_eq!(
+            client.account(SHOP).await.unwrap().unwrap().balance,
+            takings
+        );
         cluster.assert_converges().await;
     }
 }
@@ -96,10 +119,18 @@ async fn pay(client: Client, payer: u64, progress: Arc<Progress>) -> Paid {
     while !progress.ending.load(Relaxed) {
         // One payer's requests span several blocks.
         let count = if payer == 1 { 200 } else { 1 };
-        let transfers: Vec<_> =
-            (1..=count).map(|n| Transfer::new(AccountId(payer), SHOP, payer * n)).collect();
-        let first = client.submit(transfers.clone()).await.unwrap().first_position;
-        assert!(paid.last_key_value().is_none_or(|(&last, _)| last < first), "the log went backward");
+        let transfers: Vec<_> = (1..=count)
+            .map(|n| Transfer::new(AccountId(payer), SHOP, payer * n))
+            .collect();
+        let first = client
+            .submit(transfers.clone())
+            .await
+            .unwrap()
+            .first_position;
+        assert!(
+            paid.last_key_value().is_none_or(|(&last, _)| last < first),
+            "the log went backward"
+        );
         paid.extend((first..).zip(transfers));
         progress.acknowledged.fetch_add(1, Relaxed);
         tokio::time::sleep(Duration::from_millis(count.clamp(2, 20))).await;

@@ -12,9 +12,16 @@ use crate::cluster::{Ran, eventually, host, mendlog, ports, signal};
 
 /// Starts `dev`, and gives what it printed on the way to being ready.
 pub fn dev(directory: &Path, flags: &[&str]) -> (Child, String) {
-    let mut child =
-        mendlog().current_dir(directory).arg("dev").args(flags).stdout(Stdio::piped()).spawn().unwrap();
-    let lines = BufReader::new(child.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+    let mut child = mendlog()
+        .current_dir(directory)
+        .arg("dev")
+        .args(flags)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let lines = BufReader::new(child.stdout.as_mut().unwrap())
+        .lines()
+        .map(Result::unwrap);
     let welcome: Vec<_> = lines.take_while(|line| !line.contains("Ctrl-C")).collect();
     (child, welcome.join("\n"))
 }
@@ -24,34 +31,71 @@ async fn what_dev_suggests_works_and_its_data_outlasts_it() {
     let (directory, listen) = (TempDir::new().unwrap(), format!("{}:{}", host(), ports()));
     let (mut first, welcome) = dev(directory.path(), &["--replicas", "3", "--listen", &listen]);
 
-    let suggested =
-        welcome.lines().filter(|line| line.starts_with("  mendlog") || line.starts_with("  export"));
-    let script = suggested.collect::<Vec<_>>().join("\n").replace("  mendlog", env!("CARGO_BIN_EXE_mendlog"));
+    let suggested = welcome
+        .lines()
+        .filter(|line| line.starts_with("  mendlog") || line.starts_with("  export"));
+    let script = suggested
+        .collect::<Vec<_>>()
+        .join("\n")
+        .replace("  mendlog", env!("CARGO_BIN_EXE_mendlog"));
     let said = Ran::of(Command::new("sh").args(["-ec", &script])).assert_ok();
-    assert_eq!((said.matches("primary").count(), said.matches("backup").count()), (1, 2), "{said}");
+    assert_eq!(
+        (
+            said.matches("primary").count(),
+            said.matches("backup").count()
+        ),
+        (1, 2),
+        "{said}"
+    );
 
-    let again = || Ran::of(mendlog().current_dir(&directory).args(["dev", "--listen", &listen]));
+    let again = || {
+        Ran::of(
+            mendlog()
+                .current_dir(&directory)
+                .args(["dev", "--listen", &listen]),
+        )
+    };
     again().assert_fails(1, "already running");
     signal(&first, Signal::INT);
     assert!(first.wait().unwrap().success());
-    Ran::of(mendlog().current_dir(&directory).args(["dev", "--replicas", "1"]))
-        .assert_fails(1, "cluster of 3");
+    Ran::of(
+        mendlog()
+            .current_dir(&directory)
+            .args(["dev", "--replicas", "1"]),
+    )
+    .assert_fails(1, "cluster of 3");
 
     let (mut second, _) = dev(directory.path(), &["--listen", &listen]);
-    let account = Ran::of(mendlog().args(["account", "show", "2", "--addresses", &listen])).assert_ok();
+    let account =
+        Ran::of(mendlog().args(["account", "show", "2", "--addresses", &listen])).assert_ok();
     assert!(account.contains("2500"), "{account}");
 
     // Even with no chance to stop them, it leaves no replicas behind.
     second.kill().unwrap();
     second.wait().unwrap();
-    eventually(async || TcpStream::connect(&listen).err().ok_or("a replica still listens".into())).await;
-    Ran::of(mendlog().args(["status", "--addresses", &listen])).assert_fails(5, "no replica answered");
+    eventually(async || {
+        TcpStream::connect(&listen)
+            .err()
+            .ok_or("a replica still listens".into())
+    })
+    .await;
+    Ran::of(mendlog().args(["status", "--addresses", &listen]))
+        .assert_fails(5, "no replica answered");
 
     for replica in 0..3 {
-        std::fs::remove_dir_all(directory.path().join(format!("mendlog-data/replica-{replica}"))).unwrap();
+        std::fs::remove_dir_all(
+            directory
+                .path()
+                .join(format!("mendlog-data/replica-{replica}")),
+        )
+        .unwrap();
     }
-    Ran::of(mendlog().current_dir(&directory).args(["dev", "--listen", &format!("{}:{}", host(), ports())]))
-        .assert_fails(1, "help: delete mendlog-data");
+    Ran::of(mendlog().current_dir(&directory).args([
+        "dev",
+        "--listen",
+        &format!("{}:{}", host(), ports()),
+    ]))
+    .assert_fails(1, "help: delete mendlog-data");
 }
 
 #[test]

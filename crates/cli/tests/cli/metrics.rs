@@ -1,4 +1,5 @@
-//! The metrics of disks, queues, links and memory move when they should, and a refusal reaches the caller with its reason.
+//! The metrics of disks, queues, links and memory move when they should, and a refusal reaches the
+//! caller with its reason.
 
 use std::time::Duration;
 
@@ -11,25 +12,39 @@ use crate::curl;
 use crate::operating::sample;
 
 fn scrape(cluster: &Cluster, replica: usize) -> String {
-    curl::get(&format!("http://{}/metrics", cluster.http_address(replica))).unwrap().1
+    curl::get(&format!("http://{}/metrics", cluster.http_address(replica)))
+        .unwrap()
+        .1
 }
 
 /// Waits until each of the metrics, given by name and label, has been seen above its floor.
-async fn until_above(cluster: &Cluster, replica: usize, floors: &[(&str, &str, f64)], work: impl AsyncFn()) {
+async fn until_above(
+    cluster: &Cluster,
+    replica: usize,
+    floors: &[(&str, &str, f64)],
+    work: impl AsyncFn(),
+) {
     let mut left = floors.to_vec();
     eventually(async || {
         work().await;
         let page = scrape(cluster, replica);
         left.retain(|&(metric, label, floor)| {
-            !page.contains(&format!("\nmendlog_{metric}{{")) || sample(&page, metric, label) <= floor
+            !page.contains(&format!("\nmendlog_{metric}{{"))
+                || sample(&page, metric, label) <= floor
         });
-        if left.is_empty() { Ok(()) } else { Err(format!("{left:?}")) }
+        if left.is_empty() {
+            Ok(())
+        } else {
+            Err(format!("{left:?}"))
+        }
     })
     .await;
 }
 
 fn accounts(count: u64) -> Vec<Account> {
-    (1..=count).map(|id| Account::new(AccountId(id), 1, "GBP").with_overdraft_limit(1 << 40)).collect()
+    (1..=count)
+        .map(|id| Account::new(AccountId(id), 1, "GBP").with_overdraft_limit(1 << 40))
+        .collect()
 }
 
 #[tokio::test]
@@ -42,7 +57,12 @@ async fn work_shows_in_the_metrics_of_the_disk_the_queues_and_memory() {
     assert_eq!(sample(&idle, "memory_bytes", "feed_tail"), 0.0);
     assert_eq!(sample(&idle, "clock_in_doubt", ""), 0.0);
 
-    client.create_accounts(accounts(5000)).await.unwrap().all_accepted().unwrap();
+    client
+        .create_accounts(accounts(5000))
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
     let mut feed = client.read_log(0).follow();
     let feed = tokio::spawn(async move { while feed.next().await.is_ok() {} });
     let was = |metric, label| (metric, label, sample(&idle, metric, label));
@@ -69,17 +89,30 @@ async fn work_shows_in_the_metrics_of_the_disk_the_queues_and_memory() {
     until_above(&cluster, primary, &floors, async || {
         let hold = Transfer::hold(AccountId(1), AccountId(2), 1, Duration::from_secs(600));
         client.pay(hold).await.unwrap();
-        let batch = || (0..10_000).map(|_| Transfer::new(AccountId(1), AccountId(2), 1)).collect();
-        assert!(join_all((0..4).map(|_| client.submit(batch()))).await.iter().all(Result::is_ok));
+        let batch = || {
+            (0..10_000)
+                .map(|_| Transfer::new(AccountId(1), AccountId(2), 1))
+                .collect()
+        };
+        assert!(
+            join_all((0..4).map(|_| client.submit(batch())))
+                .await
+                .iter()
+                .all(Result::is_ok)
+        );
     })
     .await;
 
     feed.abort();
     eventually(async || {
         let page = scrape(&cluster, primary);
-        let mut depths = page.lines().filter(|line| line.starts_with("mendlog_queue_depth{"));
+        let mut depths = page
+            .lines()
+            .filter(|line| line.starts_with("mendlog_queue_depth{"));
         assert_eq!(depths.clone().count(), 12);
-        depths.find(|line| !line.ends_with(" 0.0")).map_or(Ok(()), |line| Err(line.to_owned()))
+        depths
+            .find(|line| !line.ends_with(" 0.0"))
+            .map_or(Ok(()), |line| Err(line.to_owned()))
     })
     .await;
 }
@@ -90,14 +123,28 @@ async fn a_frozen_peer_shows_in_its_own_outbox() {
     let primary = cluster.settle().await;
     let frozen = (primary + 1) % 3;
     let label = format!(r#"peer="{frozen}",link="live""#);
-    let before = sample(&scrape(&cluster, primary), "peer_outbox_dropped_bytes_total", &label);
+    let before = sample(
+        &scrape(&cluster, primary),
+        "peer_outbox_dropped_bytes_total",
+        &label,
+    );
     let client = cluster.client_of(primary);
-    client.create_accounts(accounts(2)).await.unwrap().all_accepted().unwrap();
+    client
+        .create_accounts(accounts(2))
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
 
     cluster.signal(frozen, Signal::STOP);
-    let floors = [("peer_outbox_bytes", &*label, 0.0), ("peer_outbox_dropped_bytes_total", &*label, before)];
+    let floors = [
+        ("peer_outbox_bytes", &*label, 0.0),
+        ("peer_outbox_dropped_bytes_total", &*label, before),
+    ];
     until_above(&cluster, primary, &floors, async || {
-        let batch = (0..5000).map(|_| Transfer::new(AccountId(1), AccountId(2), 1)).collect();
+        let batch = (0..5000)
+            .map(|_| Transfer::new(AccountId(1), AccountId(2), 1))
+            .collect();
         client.submit(batch).await.unwrap().all_accepted().unwrap();
     })
     .await;
@@ -110,11 +157,22 @@ async fn without_a_quorum_pay_gives_the_replicas_reason() {
     cluster.kill([1, 2]);
     eventually(async || {
         let trouble = cluster.replica(0).status().await.unwrap().trouble;
-        if trouble.contains(reason) { Ok(()) } else { Err(trouble) }
+        if trouble.contains(reason) {
+            Ok(())
+        } else {
+            Err(trouble)
+        }
     })
     .await;
 
-    let paid = Ran::of(cluster.command().args("pay --from 1 --to 2 --amount 5 --deadline 3s".split(' ')));
+    let paid = Ran::of(
+        cluster
+            .command()
+            .args("pay --from 1 --to 2 --amount 5 --deadline 3s".split(' ')),
+    );
 
-    assert!(paid.code != Some(0) && paid.stderr.contains(reason), "{paid:#?}");
+    assert!(
+        paid.code != Some(0) && paid.stderr.contains(reason),
+        "{paid:#?}"
+    );
 }

@@ -15,8 +15,17 @@ pub fn get(cluster: &Cluster, path: &str) -> Result<(u16, String), String> {
 
 /// The value of the first line that is of a metric and has a label.
 pub fn sample(page: &str, metric: &str, label: &str) -> f64 {
-    let mut lines = page.lines().filter(|line| line.starts_with(&format!("mendlog_{metric}{{")));
-    lines.find(|line| line.contains(label)).expect(metric).rsplit(' ').next().unwrap().parse().unwrap()
+    let mut lines = page
+        .lines()
+        .filter(|line| line.starts_with(&format!("mendlog_{metric}{{")));
+    lines
+        .find(|line| line.contains(label))
+        .expect(metric)
+        .rsplit(' ')
+        .next()
+        .unwrap()
+        .parse()
+        .unwrap()
 }
 
 #[tokio::test]
@@ -29,21 +38,36 @@ async fn a_replica_without_a_quorum_is_live_but_not_ready_and_says_why() {
     })
     .await;
     assert_eq!(get(&cluster, "/livez").unwrap().0, 200);
-    assert_eq!(sample(&get(&cluster, "/metrics").unwrap().1, "ready", ""), 0.0);
+    assert_eq!(
+        sample(&get(&cluster, "/metrics").unwrap().1, "ready", ""),
+        0.0
+    );
 
     cluster.start([1, 2]).settle().await;
     assert_eq!(get(&cluster, "/readyz").unwrap().0, 200);
-    assert_eq!(get(&cluster, "/mendlog.v1.LedgerService/GetAccounts").unwrap().0, 404);
+    assert_eq!(
+        get(&cluster, "/mendlog.v1.LedgerService/GetAccounts")
+            .unwrap()
+            .0,
+        404
+    );
 }
 
 #[tokio::test]
 async fn the_metrics_count_what_happened_and_have_all_that_the_alerts_ask_for() {
     let cluster = Cluster::secure(1).await;
-    let (bank, payment) =
-        (cluster.client_as("certs/bank-1"), || Transfer::new(AccountId(1), AccountId(2), 1));
+    let (bank, payment) = (cluster.client_as("certs/bank-1"), || {
+        Transfer::new(AccountId(1), AccountId(2), 1)
+    });
     let theft = Transfer::new(AccountId(2), AccountId(1), 1);
-    bank.submit(vec![payment(), payment(), theft]).await.unwrap().all_accepted().unwrap_err();
-    cluster.curl("", "ReplicaService/GetStatus", &serde_json::json!({})).unwrap_err();
+    bank.submit(vec![payment(), payment(), theft])
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap_err();
+    cluster
+        .curl("", "ReplicaService/GetStatus", &serde_json::json!({}))
+        .unwrap_err();
 
     let page = eventually(async || match get(&cluster, "/metrics")?.1 {
         page if sample(&page, "refused_connections_total", "") == 1.0 => Ok(page),
@@ -53,16 +77,32 @@ async fn the_metrics_count_what_happened_and_have_all_that_the_alerts_ask_for() 
     assert_eq!(sample(&page, "acknowledged_entries_total", "accepted"), 5.0);
     assert_eq!(sample(&page, "acknowledged_entries_total", "refused"), 1.0);
     assert_eq!(sample(&page, "call_duration_seconds_count", "write"), 2.0);
-    assert_eq!(sample(&page, "commit_position", r#"cluster="test",replica="0""#), 6.0);
+    assert_eq!(
+        sample(&page, "commit_position", r#"cluster="test",replica="0""#),
+        6.0
+    );
     assert_eq!(sample(&page, "role", "primary"), 1.0);
-    assert_eq!(sample(&page, "bank_accepted_entries_total", r#"bank="1""#), 2.0);
-    assert_eq!(sample(&page, "bank_refused_entries_total", r#"bank="1""#), 1.0);
+    assert_eq!(
+        sample(&page, "bank_accepted_entries_total", r#"bank="1""#),
+        2.0
+    );
+    assert_eq!(
+        sample(&page, "bank_refused_entries_total", r#"bank="1""#),
+        1.0
+    );
     assert_eq!(sample(&page, "bank_connections", r#"bank="1""#), 1.0);
-    assert_eq!(sample(&page, "refusals_total", r#"bank="none",reason="client_handshake""#), 1.0);
+    assert_eq!(
+        sample(
+            &page,
+            "refusals_total",
+            r#"bank="none",reason="client_handshake""#
+        ),
+        1.0
+    );
 
     // The forecast is there once the log has been seen to grow.
-    let words =
-        include_str!("../../../../deploy/alerts.yml").split(|c: char| !c.is_alphanumeric() && c != '_');
+    let words = include_str!("../../../../deploy/alerts.yml")
+        .split(|c: char| !c.is_alphanumeric() && c != '_');
     let wanted: BTreeSet<_> = words.filter(|word| word.starts_with("mendlog_")).collect();
     assert!(wanted.len() > 10);
     eventually(async || {
@@ -87,16 +127,36 @@ async fn a_flag_beats_the_environment_which_beats_the_file() {
     let run = |line: &str, environment: &[(&str, &str)]| {
         let mut command = cluster.command();
         Ran::of(
-            command.env_remove("MENDLOG_ADDRESSES").envs(environment.iter().copied()).args(line.split(' ')),
+            command
+                .env_remove("MENDLOG_ADDRESSES")
+                .envs(environment.iter().copied())
+                .args(line.split(' ')),
         )
     };
-    let environment = [("MENDLOG_CONFIG", "my.toml"), ("MENDLOG_ACCOUNT_CREATE_BANK", "8")];
+    let environment = [
+        ("MENDLOG_CONFIG", "my.toml"),
+        ("MENDLOG_ACCOUNT_CREATE_BANK", "8"),
+    ];
 
-    assert!(run("account create 1 --config my.toml", &[]).assert_ok().starts_with('{'));
+    assert!(
+        run("account create 1 --config my.toml", &[])
+            .assert_ok()
+            .starts_with('{')
+    );
     run("account create 2", &environment).assert_ok();
     run("account create 3 --bank 9", &environment).assert_ok();
-    let accounts = cluster.client().accounts(&[1, 2, 3].map(AccountId)).await.unwrap();
-    assert_eq!(accounts.iter().map(|state| state.account.bank).collect::<Vec<_>>(), [7, 8, 9]);
+    let accounts = cluster
+        .client()
+        .accounts(&[1, 2, 3].map(AccountId))
+        .await
+        .unwrap();
+    assert_eq!(
+        accounts
+            .iter()
+            .map(|state| state.account.bank)
+            .collect::<Vec<_>>(),
+        [7, 8, 9]
+    );
 
     fs::write(cluster.root().join("my.toml"), "tls-cart = \"x\"").unwrap();
     run("status --config my.toml", &[])
@@ -108,16 +168,31 @@ async fn the_sample_configuration_starts_a_replica_whose_log_is_json_and_quiet()
     let mut cluster = Cluster::certified(1);
     let root = cluster.root().display().to_string();
     let sample = include_str!("../../../../deploy/replica.toml");
-    let sample = sample.replace("/etc/mendlog/tls", &format!("{root}/certs")).replace("/etc/mendlog", &root);
+    let sample = sample
+        .replace("/etc/mendlog/tls", &format!("{root}/certs"))
+        .replace("/etc/mendlog", &root);
     fs::write(cluster.root().join("replica.toml"), sample).unwrap();
-    cluster.flags =
-        Box::new(move |_| vec![format!("--config={root}/replica.toml"), "--peer-listen=127.0.0.1:0".into()]);
+    cluster.flags = Box::new(move |_| {
+        vec![
+            format!("--config={root}/replica.toml"),
+            "--peer-listen=127.0.0.1:0".into(),
+        ]
+    });
 
     cluster.start([0]).settle().await;
-    crate::load::Load::start(&cluster).await.assert_nothing_lost(&mut cluster).await;
+    crate::load::Load::start(&cluster)
+        .await
+        .assert_nothing_lost(&mut cluster)
+        .await;
     let log = cluster.stop([0]).log(0);
-    let lines: Vec<serde_json::Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
-    assert!((2..=5).contains(&lines.len()) && lines.iter().all(|line| line["level"] == "INFO"), "{log}");
+    let lines: Vec<serde_json::Value> = log
+        .lines()
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect();
+    assert!(
+        (2..=5).contains(&lines.len()) && lines.iter().all(|line| line["level"] == "INFO"),
+        "{log}"
+    );
 }
 
 #[test]
@@ -126,13 +201,26 @@ fn certs_keeps_keys_secret_and_never_overwrites_a_ca() {
     let ca = fs::read(cluster.root().join("certs/ca.key")).unwrap();
     for holder in ["ca", "replica-0", "bank-3", "operator"] {
         let key = cluster.root().join(format!("certs/{holder}.key"));
-        assert_eq!(fs::metadata(key).unwrap().permissions().mode() & 0o077, 0, "{holder}");
+        assert_eq!(
+            fs::metadata(key).unwrap().permissions().mode() & 0o077,
+            0,
+            "{holder}"
+        );
     }
 
-    cluster.run("certs --dir certs --cluster test --replicas 1 --hosts a").assert_fails(1, "use --issue");
-    cluster.run("certs --dir certs --cluster test --issue replica-0").assert_fails(2, "needs --hosts");
-    cluster.run("certs --dir absent --cluster test --issue bank-4").assert_fails(1, "cannot use ca.pem");
-    cluster.run("certs --dir certs --cluster tset --issue bank-1").assert_fails(2, "check --cluster");
+    cluster
+        .run("certs --dir certs --cluster test --replicas 1 --hosts a")
+        .assert_fails(1, "use --issue");
+    cluster
+        .run("certs --dir certs --cluster test --issue replica-0")
+        .assert_fails(2, "needs --hosts");
+    cluster
+        .run("certs --dir absent --cluster test --issue bank-4")
+        .assert_fails(1, "cannot use ca.pem");
+    cluster
+        .run("certs --dir certs --cluster tset --issue bank-1")
+        .assert_fails(2, "check --cluster");
     assert_eq!(fs::read(cluster.root().join("certs/ca.key")).unwrap(), ca);
-    Ran::of(cluster.start_command(0).arg("--insecure")).assert_fails(2, "cannot go with certificates");
+    Ran::of(cluster.start_command(0).arg("--insecure"))
+        .assert_fails(2, "cannot go with certificates");
 }

@@ -1,4 +1,5 @@
-//! The everyday commands: what they print, how they exit, and that running one again never pays twice.
+//! The everyday commands: what they print, how they exit, and that running one again never pays
+//! twice.
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
@@ -12,8 +13,12 @@ use crate::cluster::{Cluster, Ran, mendlog};
 /// Account 1 may be overdrawn by a thousand million, and accounts 2 and 3 not at all.
 pub async fn with_accounts(replicas: usize) -> Cluster {
     let cluster = Cluster::of(replicas).await;
-    cluster.run("account create 1 --bank 1 --currency GBP --overdraft-limit 1000000000").assert_ok();
-    cluster.run("account create 2 3 --bank 2 --currency GBP").assert_ok();
+    cluster
+        .run("account create 1 --bank 1 --currency GBP --overdraft-limit 1000000000")
+        .assert_ok();
+    cluster
+        .run("account create 2 3 --bank 2 --currency GBP")
+        .assert_ok();
     cluster
 }
 
@@ -23,28 +28,49 @@ pub fn json_of(cluster: &Cluster, line: &str) -> Value {
 }
 
 pub fn balance(cluster: &Cluster, account: u64) -> i64 {
-    json_of(cluster, &format!("account show {account}"))["balance"].as_i64().unwrap()
+    json_of(cluster, &format!("account show {account}"))["balance"]
+        .as_i64()
+        .unwrap()
 }
 
 #[tokio::test]
 async fn holds_are_posted_and_voided_and_a_statement_pages_through_them() {
     let cluster = with_accounts(1).await;
-    let hold = |amount| json_of(&cluster, &format!("hold --from 1 --to 2 --amount {amount}"))["id"].take();
+    let hold =
+        |amount| json_of(&cluster, &format!("hold --from 1 --to 2 --amount {amount}"))["id"].take();
     let [kept, dropped] = [hold(70), hold(30)].map(|id| id.as_str().unwrap().to_owned());
     assert_eq!(json_of(&cluster, "account show 1")["held"], 100);
 
-    cluster.run(&format!("post {kept} --amount 71")).assert_fails(3, "do not fit the hold");
+    cluster
+        .run(&format!("post {kept} --amount 71"))
+        .assert_fails(3, "do not fit the hold");
     cluster.run(&format!("post {kept}")).assert_ok();
     cluster.run(&format!("void {dropped}")).assert_ok();
-    cluster.run(&format!("post {dropped}")).assert_fails(3, "the hold is not open");
+    cluster
+        .run(&format!("post {dropped}"))
+        .assert_fails(3, "the hold is not open");
 
     let newest = json_of(&cluster, "statement 1 --limit 3");
-    assert_eq!((&newest["account"]["balance"], &newest["account"]["held"]), (&json!(-70), &json!(0)));
-    let kinds = newest["entries"].as_array().unwrap().iter().map(|entry| &entry["transfer"]["kind"]);
+    assert_eq!(
+        (&newest["account"]["balance"], &newest["account"]["held"]),
+        (&json!(-70), &json!(0))
+    );
+    let kinds = newest["entries"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|entry| &entry["transfer"]["kind"]);
     assert_eq!(kinds.collect::<Vec<_>>(), ["void", "post", "hold"]);
-    let older =
-        cluster.run(&format!("statement 1 --before {}", newest["entries"][2]["position"])).assert_ok();
-    assert!(older.contains(&kept) && older.contains("(-70)") && !older.contains(&dropped), "{older}");
+    let older = cluster
+        .run(&format!(
+            "statement 1 --before {}",
+            newest["entries"][2]["position"]
+        ))
+        .assert_ok();
+    assert!(
+        older.contains(&kept) && older.contains("(-70)") && !older.contains(&dropped),
+        "{older}"
+    );
 }
 
 #[tokio::test]
@@ -52,16 +78,34 @@ async fn each_kind_of_failure_has_its_own_exit_code() {
     let cluster = with_accounts(1).await;
     let id = Uuid::new_v4();
 
-    cluster.run("pay --from 1 --to 1 --amount 5").assert_fails(2, "must differ");
-    cluster.run("pay --from 1 --to 2 --amount 12.50").assert_fails(2, "minor units");
-    cluster.run("account show 1 --addresses nowhere").assert_fails(2, "host:port");
-    cluster.run("pay --from 2 --to 3 --amount 5").assert_fails(3, "insufficient funds");
-    cluster.run("account create 2 --bank 9 --currency EUR").assert_fails(3, "not every account");
-    cluster.run("account show 1 8 9").assert_fails(4, "there is no account 8, 9");
+    cluster
+        .run("pay --from 1 --to 1 --amount 5")
+        .assert_fails(2, "must differ");
+    cluster
+        .run("pay --from 1 --to 2 --amount 12.50")
+        .assert_fails(2, "minor units");
+    cluster
+        .run("account show 1 --addresses nowhere")
+        .assert_fails(2, "host:port");
+    cluster
+        .run("pay --from 2 --to 3 --amount 5")
+        .assert_fails(3, "insufficient funds");
+    cluster
+        .run("account create 2 --bank 9 --currency EUR")
+        .assert_fails(3, "not every account");
+    cluster
+        .run("account show 1 8 9")
+        .assert_fails(4, "there is no account 8, 9");
     cluster.run("statement 9").assert_fails(4, "9");
-    cluster.run(&format!("lookup {id}")).assert_fails(4, "there is no transfer");
-    cluster.run(&format!("void {id}")).assert_fails(4, "there is no hold");
-    cluster.run("account show 1 --addresses 127.0.0.1:1 --deadline 200ms").assert_fails(5, "127.0.0.1:1");
+    cluster
+        .run(&format!("lookup {id}"))
+        .assert_fails(4, "there is no transfer");
+    cluster
+        .run(&format!("void {id}"))
+        .assert_fails(4, "there is no hold");
+    cluster
+        .run("account show 1 --addresses 127.0.0.1:1 --deadline 200ms")
+        .assert_fails(5, "127.0.0.1:1");
     assert!(json_of(&cluster, "scrub")["checked_blocks"].as_u64() > Some(0));
 }
 
@@ -70,10 +114,18 @@ async fn a_payment_run_again_under_its_id_is_reported_and_not_repeated() {
     let cluster = with_accounts(1).await;
     let pay = format!("pay --from 1 --to 2 --id {} --amount", Uuid::new_v4());
 
-    let (first, again) = (json_of(&cluster, &format!("{pay} 5")), json_of(&cluster, &format!("{pay} 5")));
+    let (first, again) = (
+        json_of(&cluster, &format!("{pay} 5")),
+        json_of(&cluster, &format!("{pay} 5")),
+    );
 
-    assert_eq!((&again["position"], &again["earlier"]), (&first["position"], &json!(true)));
-    cluster.run(&format!("{pay} 6")).assert_fails(6, "the ID is already used");
+    assert_eq!(
+        (&again["position"], &again["earlier"]),
+        (&first["position"], &json!(true))
+    );
+    cluster
+        .run(&format!("{pay} 6"))
+        .assert_fails(6, "the ID is already used");
     assert_eq!(balance(&cluster, 2), 5);
 }
 
@@ -83,7 +135,9 @@ async fn without_a_quorum_a_payment_fails_in_time_and_can_be_finished_later() {
     let pay = format!("pay --from 1 --to 2 --amount 5 --id {}", Uuid::new_v4());
 
     (1..3).for_each(|replica| cluster.signal(replica, Signal::STOP));
-    cluster.run(&format!("{pay} --deadline 1s")).assert_fails(5, "help:");
+    cluster
+        .run(&format!("{pay} --deadline 1s"))
+        .assert_fails(5, "help:");
     (1..3).for_each(|replica| cluster.signal(replica, Signal::CONT));
 
     cluster.run(&pay).assert_ok();
@@ -98,15 +152,22 @@ async fn another_banks_reference_cannot_drive_the_terminal() {
 
     for line in ["statement 2", "log", &format!("lookup {}", transfer.id)] {
         let said = cluster.run(line).assert_ok();
-        assert!(said.contains("\\nforged") && !said.contains('\x1b'), "{said}");
+        assert!(
+            said.contains("\\nforged") && !said.contains('\x1b'),
+            "{said}"
+        );
     }
 }
 
 #[tokio::test]
 async fn a_followed_log_has_no_gap_or_repeat_while_each_replica_in_turn_is_frozen_and_killed() {
     let mut cluster = with_accounts(3).await;
-    let mut follower =
-        cluster.command().args(["log", "--follow", "--json"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut follower = cluster
+        .command()
+        .args(["log", "--follow", "--json"])
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
     let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
     let mut seen = 0;
     let mut pay_and_see_it = |cluster: &Cluster| {

@@ -30,7 +30,8 @@ fn every_call() -> Vec<String> {
 }
 
 fn payment(client: Uuid, from: u64, to: u64) -> Value {
-    let transfer = json!({"id": Uuid::new_v4(), "debitAccount": from, "creditAccount": to, "amount": 5});
+    let transfer =
+        json!({"id": Uuid::new_v4(), "debitAccount": from, "creditAccount": to, "amount": 5});
     json!({"clientId": client, "requestNumber": 1, "transfers": [transfer]})
 }
 
@@ -63,7 +64,11 @@ async fn each_identity_may_make_its_own_calls_and_no_others() {
             .map(|who| cluster.curl(&format!("certs/{who}"), &call, &request(&call)));
         assert!(operator.is_ok(), "{call}: {operator:?}");
         if OPERATORS_ALONE.contains(&&*call) {
-            assert_eq!([owner, other], [(); 2].map(|()| Err("permission_denied".into())), "{call}");
+            assert_eq!(
+                [owner, other],
+                [(); 2].map(|()| Err("permission_denied".into())),
+                "{call}"
+            );
             continue;
         }
         let (owner, other) = (owner.expect(&call), other.unwrap_or_else(Value::from));
@@ -75,10 +80,19 @@ async fn each_identity_may_make_its_own_calls_and_no_others() {
                 );
             }
             "GetAccounts" => {
-                assert!(owner["accounts"][0].is_object() && other["accounts"][0].is_null(), "{other}")
+                assert!(
+                    owner["accounts"][0].is_object() && other["accounts"][0].is_null(),
+                    "{other}"
+                )
             }
-            "GetStatement" => assert!(owner["entries"][0].is_object() && other == "not_found", "{other}"),
-            "GetLimits" => assert!(owner["banks"][0]["bank"] == 1 && other == "permission_denied", "{other}"),
+            "GetStatement" => assert!(
+                owner["entries"][0].is_object() && other == "not_found",
+                "{other}"
+            ),
+            "GetLimits" => assert!(
+                owner["banks"][0]["bank"] == 1 && other == "permission_denied",
+                "{other}"
+            ),
             _ => assert!(other.is_object(), "{call}: {other}"),
         }
     }
@@ -90,17 +104,25 @@ async fn without_a_good_certificate_no_call_gets_through() {
     let issue = |flags: &str, keep_in: &str| {
         let issued = cluster.certs(&format!("--dir certs --issue operator {flags}"));
         cluster.copy("certs/operator", keep_in);
-        issued.split_whitespace().find(|word| word.starts_with("serial=")).unwrap().to_owned()
+        issued
+            .split_whitespace()
+            .find(|word| word.starts_with("serial="))
+            .unwrap()
+            .to_owned()
     };
     issue("--valid-for 0s", "expired");
     cluster.shut_out(&format!("bank-1\n{}\n", issue("", "stolen")));
     cluster.certs("--dir foreign --replicas 1");
     cluster.copy("certs/ca", "same-ca/ca");
-    cluster.run("certs --dir same-ca --cluster other --issue operator").assert_ok();
+    cluster
+        .run("certs --dir same-ca --cluster other --issue operator")
+        .assert_ok();
     cluster.copy("same-ca/operator", "other-cluster");
     issue("", "good");
     eventually(async || {
-        match ["expired", "stolen"].map(|who| cluster.curl(who, "ReplicaService/GetStatus", &json!({}))) {
+        match ["expired", "stolen"]
+            .map(|who| cluster.curl(who, "ReplicaService/GetStatus", &json!({})))
+        {
             [Err(_), Err(_)] => Ok(()),
             answers => Err(format!("{answers:?}")),
         }
@@ -111,35 +133,61 @@ async fn without_a_good_certificate_no_call_gets_through() {
         ("", "certificate required", "sent no certificates"),
         ("expired", "certificate expired", "expired"),
         ("foreign/operator", "unknown ca", "UnknownIssuer"),
-        ("other-cluster", "certificate unknown", "not in the cluster \"test\""),
+        (
+            "other-cluster",
+            "certificate unknown",
+            "not in the cluster \"test\"",
+        ),
         ("certs/bank-1", "certificate unknown", "bank-1 (serial="),
         ("stolen", "certificate unknown", "operator (serial="),
-        ("certs/replica-0", "certificate unknown", "replica-0's, which has no business"),
+        (
+            "certs/replica-0",
+            "certificate unknown",
+            "replica-0's, which has no business",
+        ),
     ] {
         for call in every_call() {
-            let said =
-                cluster.curl(holder, &call, &request(&call)).expect_err(&format!("{holder} made {call}"));
-            // A TLS 1.3 client may be writing when it is refused, and then says only that it failed.
+            let said = cluster
+                .curl(holder, &call, &request(&call))
+                .expect_err(&format!("{holder} made {call}"));
+            // A TLS 1.3 client may be writing when it is refused, and then says only that it
+            // failed.
             assert!(
                 said.starts_with("curl: (") && (said.contains(alert) || !said.contains("alert")),
                 "{said}"
             );
         }
-        eventually(async || cluster.log(0).contains(logged).then_some(()).ok_or(format!("no {logged:?}")))
-            .await;
+        eventually(async || {
+            cluster
+                .log(0)
+                .contains(logged)
+                .then_some(())
+                .ok_or(format!("no {logged:?}"))
+        })
+        .await;
         if !holder.is_empty() {
             let denied = cluster.client_as(holder).account(AccountId(1)).await;
-            assert!(matches!(denied, Err(Error::Denied(_))), "{holder}: {denied:?}");
+            assert!(
+                matches!(denied, Err(Error::Denied(_))),
+                "{holder}: {denied:?}"
+            );
         }
     }
     for call in every_call() {
         let in_plain = format!("http://{}/mendlog.v1.{call}", cluster.address(0));
         assert!(
-            curl::call(Command::new("curl"), &in_plain, &request(&call)).unwrap_err().starts_with("curl: (")
+            curl::call(Command::new("curl"), &in_plain, &request(&call))
+                .unwrap_err()
+                .starts_with("curl: (")
         );
     }
-    let status = cluster.curl("good", "ReplicaService/GetStatus", &json!({})).unwrap();
-    assert_eq!(status["durablePosition"], "3", "only the three accounts are in the log");
+    let status = cluster
+        .curl("good", "ReplicaService/GetStatus", &json!({}))
+        .unwrap();
+    assert_eq!(
+        status["durablePosition"], "3",
+        "only the three accounts are in the log"
+    );
 }
 
 async fn feed(client: &Client) -> Vec<u64> {
@@ -153,30 +201,61 @@ async fn feed(client: &Client) -> Vec<u64> {
 #[tokio::test]
 async fn a_bank_moves_and_sees_only_what_is_its_own() {
     let cluster = Cluster::secure(3).await;
-    let [payer, payee, stranger] = [1, 2, 3].map(|bank| cluster.client_as(&format!("certs/bank-{bank}")));
+    let [payer, payee, stranger] =
+        [1, 2, 3].map(|bank| cluster.client_as(&format!("certs/bank-{bank}")));
     let hold = Transfer::hold(AccountId(1), AccountId(2), 70, Duration::from_secs(600));
-    let outcome = async |bank: &Client, transfer| bank.submit(vec![transfer]).await.unwrap().outcomes[0];
+    let outcome =
+        async |bank: &Client, transfer| bank.submit(vec![transfer]).await.unwrap().outcomes[0];
 
     assert_eq!(outcome(&payer, hold.clone()).await, Outcome::Accepted);
-    assert_eq!(outcome(&payee, Transfer::new(AccountId(1), AccountId(2), 1)).await, Outcome::NotPermitted);
+    assert_eq!(
+        outcome(&payee, Transfer::new(AccountId(1), AccountId(2), 1)).await,
+        Outcome::NotPermitted
+    );
     assert_eq!(outcome(&stranger, hold.void()).await, Outcome::NotPermitted);
-    assert_eq!(outcome(&stranger, hold.post(70)).await, Outcome::NotPermitted);
+    assert_eq!(
+        outcome(&stranger, hold.post(70)).await,
+        Outcome::NotPermitted
+    );
     assert_eq!(outcome(&payee, hold.post(70)).await, Outcome::Accepted);
 
     let all = [1, 2, 3].map(AccountId);
     for (bank, own, sees_hold) in [(&payer, 1, true), (&payee, 2, true), (&stranger, 3, false)] {
         let accounts = bank.accounts(&all).await.unwrap();
-        assert_eq!(accounts.iter().map(|state| state.account.id).collect::<Vec<_>>(), [AccountId(own)]);
+        assert_eq!(
+            accounts
+                .iter()
+                .map(|state| state.account.id)
+                .collect::<Vec<_>>(),
+            [AccountId(own)]
+        );
         assert_eq!(bank.transfer(hold.id).await.unwrap().is_some(), sees_hold);
         let positions = feed(bank).await;
-        assert_eq!(positions.iter().filter(|&&position| position <= 3).collect::<Vec<_>>(), [&own]);
-        assert_eq!([4, 8].map(|position| positions.contains(&position)), [sees_hold; 2]);
+        assert_eq!(
+            positions
+                .iter()
+                .filter(|&&position| position <= 3)
+                .collect::<Vec<_>>(),
+            [&own]
+        );
+        assert_eq!(
+            [4, 8].map(|position| positions.contains(&position)),
+            [sees_hold; 2]
+        );
     }
-    assert!(matches!(stranger.statement(AccountId(1), None, 10).await, Err(Error::NotFound(_))));
+    assert!(matches!(
+        stranger.statement(AccountId(1), None, 10).await,
+        Err(Error::NotFound(_))
+    ));
 
-    let log = cluster.curl("certs/operator", "LedgerService/ReadLog", &json!({})).unwrap();
-    let senders =
-        log["entries"].as_array().unwrap().iter().map(|entry| entry["senderBank"].as_u64().unwrap_or(0));
+    let log = cluster
+        .curl("certs/operator", "LedgerService/ReadLog", &json!({}))
+        .unwrap();
+    let senders = log["entries"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|entry| entry["senderBank"].as_u64().unwrap_or(0));
     assert_eq!(senders.collect::<Vec<_>>(), [0, 0, 0, 1, 2, 3, 3, 2]);
 }
 
@@ -187,21 +266,41 @@ async fn a_large_request_has_no_more_rights_than_a_small_one() {
     let thief = cluster.client_as("certs/bank-3");
 
     for count in [1, 1_000, 10_000] {
-        let theft = (0..count).map(|_| Transfer::new(AccountId(1), AccountId(3), 1)).collect();
+        let theft = (0..count)
+            .map(|_| Transfer::new(AccountId(1), AccountId(3), 1))
+            .collect();
         let outcomes = thief.submit(theft).await.unwrap().outcomes;
-        let refused = outcomes.iter().filter(|&&outcome| outcome == Outcome::NotPermitted).count();
+        let refused = outcomes
+            .iter()
+            .filter(|&&outcome| outcome == Outcome::NotPermitted)
+            .count();
         assert_eq!(refused, count);
     }
-    assert_eq!(cluster.client().account(AccountId(1)).await.unwrap().unwrap().balance, 0);
+    assert_eq!(
+        cluster
+            .client()
+            .account(AccountId(1))
+            .await
+            .unwrap()
+            .unwrap()
+            .balance,
+        0
+    );
 }
 
 #[tokio::test]
 async fn a_bank_can_neither_take_anothers_client_id_nor_fetch_its_answers() {
     let (cluster, shared) = (Cluster::secure(1).await, Uuid::new_v4());
     let send = |bank: u32, request: &Value| {
-        let answer =
-            cluster.curl(&format!("certs/bank-{bank}"), "LedgerService/CreateTransfers", request).unwrap();
-        ["/firstPosition", "/outcomes/0"].map(|at| answer.pointer(at).unwrap().as_str().unwrap().to_owned())
+        let answer = cluster
+            .curl(
+                &format!("certs/bank-{bank}"),
+                "LedgerService/CreateTransfers",
+                request,
+            )
+            .unwrap();
+        ["/firstPosition", "/outcomes/0"]
+            .map(|at| answer.pointer(at).unwrap().as_str().unwrap().to_owned())
     };
     let original = payment(shared, 1, 2);
 

@@ -1,13 +1,14 @@
-//! The real disk layer, alone and under real replicas, on storage that loses whatever was not flushed.
+//! The real disk layer, alone and under real replicas, on storage that loses whatever was not
+//! flushed.
 //!
-//! The simulator replaces the disk layer with its own, and killing a process loses no writes. So these are the
-//! only tests that fail if a flush is missing, or if its error is ignored.
+//! The simulator replaces the disk layer with its own, and killing a process loses no writes. So
+//! these are the only tests that fail if a flush is missing, or if its error is ignored.
 
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use mendlog_server::FileDisk;
-use mendlog_store::{BLOCK_SIZE, Disk, FileName, VolumeKind, VolumeName};
+use mendlog_store::{BLOCK_SIZE, Disk, FileName, TableKind, TableName};
 use tempfile::TempDir;
 
 use crate::cluster::{Cluster, Ran, eventually};
@@ -15,17 +16,27 @@ use crate::load::Load;
 use crate::volatile_storage::VolatileStorage;
 
 /// One of each kind that the disk layer writes in its own way.
-const FILES: [FileName; 4] = [FileName::Segment(0), FileName::Record, FileName::SpareRecord, run(0)];
+const FILES: [FileName; 4] = [
+    FileName::LogFile(0),
+    FileName::Superblock,
+    FileName::SpareSuperblock,
+    run(0),
+];
 
-const fn run(chapter: u32) -> FileName {
-    FileName::Volume(VolumeName { kind: VolumeKind::Run, first: chapter, end: chapter + 1 })
+const fn run(segment: u32) -> FileName {
+    FileName::Table(TableName {
+        kind: TableKind::Run,
+        first: segment,
+        end: segment + 1,
+    })
 }
 
 fn block(byte: u8) -> Bytes {
     vec![byte; BLOCK_SIZE].into()
 }
 
-/// The first byte of each of a file's first blocks, as the disk layer reads them. It is 0 where there is none.
+/// The first byte of each of a file's first blocks, as the disk layer reads them. It is 0 where
+/// there is none.
 fn first_bytes<const BLOCKS: usize>(disk: &FileDisk, file: FileName) -> [u8; BLOCKS] {
     let contents = disk.read(file, 0, BLOCKS).unwrap();
     std::array::from_fn(|index| contents.get(index * BLOCK_SIZE).copied().unwrap_or(0))
@@ -75,14 +86,14 @@ fn a_flush_makes_a_files_name_durable() {
         }
 
         // A process that made a file may have been killed before it flushed the directory.
-        disk.write(FileName::Segment(1), 0, &[block(2)]).unwrap();
+        disk.write(FileName::LogFile(1), 0, &[block(2)]).unwrap();
         drop(disk);
         disk = FileDisk::open(&path).unwrap();
-        disk.flush(FileName::Segment(1)).unwrap();
+        disk.flush(FileName::LogFile(1)).unwrap();
         disk = after_power_cut(storage, disk, &path);
-        assert_eq!(first_bytes(&disk, FileName::Segment(1)), [2]);
+        assert_eq!(first_bytes(&disk, FileName::LogFile(1)), [2]);
 
-        // A new volume gets its name by renaming the file of one that was removed.
+        // A new table gets its name by renaming the file of one that was removed.
         disk.remove(run(0)).unwrap();
         disk.write(run(1), 0, &[block(3)]).unwrap();
         disk.flush(run(1)).unwrap();
@@ -97,15 +108,25 @@ fn a_flush_that_loses_its_writes_is_reported_and_they_can_be_made_again() {
         for file in FILES {
             let (_root, path) = new_path();
             let disk = FileDisk::open(&path).unwrap();
-            let write_durably = |byte| disk.write(file, 0, &[block(byte)]).and_then(|()| disk.flush(file));
+            let write_durably = |byte| {
+                disk.write(file, 0, &[block(byte)])
+                    .and_then(|()| disk.flush(file))
+            };
             write_durably(1).unwrap();
 
             storage.fail_flushes(0);
-            assert!(write_durably(2).is_err(), "a write to {file} was lost, and called durable");
+            assert!(
+                write_durably(2).is_err(),
+                "a write to {file} was lost, and called durable"
+            );
             assert_eq!(first_bytes(&disk, file), [1], "{file}");
 
             write_durably(3).unwrap();
-            assert_eq!(first_bytes(&after_power_cut(storage, disk, &path), file), [3], "{file}");
+            assert_eq!(
+                first_bytes(&after_power_cut(storage, disk, &path), file),
+                [3],
+                "{file}"
+            );
         }
     });
 }
@@ -144,22 +165,37 @@ fn with_replicas(io: Io, test: impl AsyncFnOnce(&VolatileStorage) + Send) {
         if io == Io::Fallback {
             storage.forbid_io_uring();
         }
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .unwrap();
         runtime.block_on(test(storage));
-        assert_eq!(storage.ring_writes() > 0, expects_ring, "the wrong kind of I/O was tested");
+        assert_eq!(
+            storage.ring_writes() > 0,
+            expects_ring,
+            "the wrong kind of I/O was tested"
+        );
     });
 }
 
 /// A kernel that allows io_uring gets as far as finding that the call has no parameters.
 fn machine_has_io_uring() -> bool {
     // SAFETY: the kernel checks the pointer.
-    unsafe { libc::syscall(libc::SYS_io_uring_setup, 1_usize, std::ptr::null_mut::<u8>()) };
+    unsafe {
+        libc::syscall(
+            libc::SYS_io_uring_setup,
+            1_usize,
+            std::ptr::null_mut::<u8>(),
+        )
+    };
     std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
 }
 
 fn cut_power_to_all(storage: &VolatileStorage, cluster: &mut Cluster) {
     cluster.kill(cluster.all());
-    cluster.all().for_each(|replica| storage.cut_power(&cluster.data(replica)));
+    cluster
+        .all()
+        .for_each(|replica| storage.cut_power(&cluster.data(replica)));
 }
 
 #[test]
@@ -204,7 +240,8 @@ fn failing_flushes_and_then_a_power_cut_lose_no_acknowledged_payment_on_io_uring
 }
 
 fn fail_flushes_and_cut_power(io: Io) {
-    /// Seldom enough for payments to get through. It is odd, so that it strikes the log and the record in turn.
+    /// Seldom enough for payments to get through. It is odd, so that it strikes the log and the
+    /// record in turn.
     const FAILURE_PERIOD: u32 = 23;
     const FAILURES: u32 = 10;
 
@@ -241,15 +278,27 @@ fn the_kind_of_io_can_be_chosen_and_a_fallback_is_logged() {
             .assert_fails(1, "io_uring is unavailable");
 
         cluster.start([0]).settle().await;
-        assert!(cluster.log(0).contains("thread, since io_uring is unavailable"), "{}", cluster.log(0));
+        assert!(
+            cluster
+                .log(0)
+                .contains("thread, since io_uring is unavailable"),
+            "{}",
+            cluster.log(0)
+        );
     });
     VolatileStorage::run(|storage| {
         let mut cluster = Cluster::formatted(1);
         cluster.flags = Box::new(|_| ["--insecure", "--io", "thread"].map(String::from).into());
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .unwrap();
         runtime.block_on(async {
             cluster.start([0]).settle().await;
-            Load::start(&cluster).await.assert_nothing_lost(&mut cluster).await;
+            Load::start(&cluster)
+                .await
+                .assert_nothing_lost(&mut cluster)
+                .await;
         });
         assert_eq!(storage.ring_writes(), 0);
     });

@@ -12,18 +12,38 @@ use crate::cluster::{Cluster, Ran, eventually};
 const DISKS: &str = "--data 0 1 2 3 4 5 --replica 0,1,2,3,4,5";
 
 async fn open_accounts(cluster: &Cluster) {
-    let account =
-        |id| Account { id: AccountId(id), bank: 1, currency: "GBP".into(), overdraft_limit: 1 << 40 };
-    cluster.client().create_accounts(vec![account(1), account(2)]).await.unwrap().all_accepted().unwrap();
+    let account = |id| Account {
+        id: AccountId(id),
+        bank: 1,
+        currency: "GBP".into(),
+        overdraft_limit: 1 << 40,
+    };
+    cluster
+        .client()
+        .create_accounts(vec![account(1), account(2)])
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
 }
 
 async fn pay(cluster: &Cluster, count: usize) {
-    let transfers = (0..count).map(|_| Transfer::new(AccountId(1), AccountId(2), 1)).collect();
-    cluster.client().submit(transfers).await.unwrap().all_accepted().unwrap();
+    let transfers = (0..count)
+        .map(|_| Transfer::new(AccountId(1), AccountId(2), 1))
+        .collect();
+    cluster
+        .client()
+        .submit(transfers)
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
 }
 
 fn balance(cluster: &Cluster) -> i64 {
-    first_line(&cluster.run("account show 2 --json").assert_ok())["balance"].as_i64().unwrap()
+    first_line(&cluster.run("account show 2 --json").assert_ok())["balance"]
+        .as_i64()
+        .unwrap()
 }
 
 fn first_line(output: &str) -> Value {
@@ -42,10 +62,17 @@ fn lose_record(cluster: &Cluster, replica: usize) {
 }
 
 /// The hash of every file of these replicas.
-fn files(cluster: &Cluster, replicas: impl IntoIterator<Item = usize>) -> BTreeMap<PathBuf, blake3::Hash> {
-    let entries = replicas.into_iter().flat_map(|replica| fs::read_dir(cluster.data(replica)).unwrap());
+fn files(
+    cluster: &Cluster,
+    replicas: impl IntoIterator<Item = usize>,
+) -> BTreeMap<PathBuf, blake3::Hash> {
+    let entries = replicas
+        .into_iter()
+        .flat_map(|replica| fs::read_dir(cluster.data(replica)).unwrap());
     let paths = entries.map(|entry| entry.unwrap().path());
-    paths.map(|path| (path.clone(), blake3::hash(&fs::read(path).unwrap()))).collect()
+    paths
+        .map(|path| (path.clone(), blake3::hash(&fs::read(path).unwrap())))
+        .collect()
 }
 
 #[tokio::test]
@@ -57,29 +84,59 @@ async fn a_cluster_that_lost_three_records_says_what_to_do_and_is_recovered_with
     cluster.kill(0..6);
     (0..3).for_each(|replica| lose_record(&cluster, replica));
     let replica = cluster.start(0..6).replica(4);
-    eventually(async || match replica.status().await.map_err(|error| error.to_string())?.trouble {
-        trouble if trouble.contains("mendlog recover") => Ok(()),
-        trouble => Err(trouble),
+    eventually(async || {
+        match replica
+            .status()
+            .await
+            .map_err(|error| error.to_string())?
+            .trouble
+        {
+            trouble if trouble.contains("mendlog recover") => Ok(()),
+            trouble => Err(trouble),
+        }
     })
     .await;
-    cluster.run(&format!("recover {DISKS}")).assert_fails(1, "stop every replica");
+    cluster
+        .run(&format!("recover {DISKS}"))
+        .assert_fails(1, "stop every replica");
 
     let before = files(cluster.kill(0..6), 0..6);
     let told = cluster.run(&format!("recover {DISKS}")).assert_ok();
-    assert!(told.contains("PROVEN, IF NO DISK IS OLD") && told.contains("through position 5002"), "{told}");
+    assert!(
+        told.contains("PROVEN, IF NO DISK IS OLD") && told.contains("through position 5002"),
+        "{told}"
+    );
     let plan = first_line(&cluster.run(&format!("recover {DISKS} --json")).assert_ok());
-    assert_eq!((&plan["witnesses"], &plan["kept"]["position"]), (&json!([3, 4, 5]), &json!(5002)));
+    assert_eq!(
+        (&plan["witnesses"], &plan["kept"]["position"]),
+        (&json!([3, 4, 5]), &json!(5002))
+    );
     let token = plan["token"].as_str().unwrap();
-    cluster.run(&format!("recover {DISKS} --confirm 0123456789abcdef")).assert_fails(1, "is not the token");
     cluster
-        .run(&format!("recover --data 2 3 4 5 --replica 2,3,4,5 --confirm {token}"))
+        .run(&format!("recover {DISKS} --confirm 0123456789abcdef"))
         .assert_fails(1, "is not the token");
-    assert!(files(&cluster, 0..6) == before, "a plan that was not confirmed changed something");
+    cluster
+        .run(&format!(
+            "recover --data 2 3 4 5 --replica 2,3,4,5 --confirm {token}"
+        ))
+        .assert_fails(1, "is not the token");
+    assert!(
+        files(&cluster, 0..6) == before,
+        "a plan that was not confirmed changed something"
+    );
 
     assert!(
-        cluster.run(&format!("recover {DISKS} --confirm {token}")).assert_ok().contains("Applied the plan")
+        cluster
+            .run(&format!("recover {DISKS} --confirm {token}"))
+            .assert_ok()
+            .contains("Applied the plan")
     );
-    assert!(cluster.run(&format!("recover {DISKS} --confirm {token}")).assert_ok().contains("already has"));
+    assert!(
+        cluster
+            .run(&format!("recover {DISKS} --confirm {token}"))
+            .assert_ok()
+            .contains("already has")
+    );
     cluster.start(0..6).settle().await;
     pay(&cluster, 1).await;
     assert_eq!(balance(&cluster), 5001);
@@ -87,7 +144,8 @@ async fn a_cluster_that_lost_three_records_says_what_to_do_and_is_recovered_with
 }
 
 #[tokio::test]
-async fn one_disk_is_recovered_machine_by_machine_and_a_longer_log_that_was_left_out_is_kept_apart() {
+async fn one_disk_is_recovered_machine_by_machine_and_a_longer_log_that_was_left_out_is_kept_apart()
+{
     let mut cluster = Cluster::of(6).await;
     open_accounts(&cluster).await;
     pay(&cluster, 100).await;
@@ -96,18 +154,37 @@ async fn one_disk_is_recovered_machine_by_machine_and_a_longer_log_that_was_left
     cluster.assert_converges().await;
     cluster.kill(1..6);
     (1..5).for_each(|replica| wipe(&cluster, replica));
-    cluster.run("format --data 1 --cluster test --replica 1 --replicas 6").assert_ok();
+    cluster
+        .run("format --data 1 --cluster test --replica 1 --replicas 6")
+        .assert_ok();
 
     let member = |replica| format!("recover --data {replica} --cluster test --replica {replica}");
     for replica in 0..4 {
-        cluster.run(&format!("{} --replicas 6 --save {replica}.survey", member(replica))).assert_ok();
+        cluster
+            .run(&format!(
+                "{} --replicas 6 --save {replica}.survey",
+                member(replica)
+            ))
+            .assert_ok();
     }
     let surveys = "--survey 0.survey 1.survey 2.survey 3.survey";
-    let plan = first_line(&cluster.run(&format!("recover {surveys} --json")).assert_ok());
-    assert_eq!((&plan["verdict"], &plan["kept"]["position"]), (&json!("not_proven"), &json!(102)));
+    let plan = first_line(
+        &cluster
+            .run(&format!("recover {surveys} --json"))
+            .assert_ok(),
+    );
+    assert_eq!(
+        (&plan["verdict"], &plan["kept"]["position"]),
+        (&json!("not_proven"), &json!(102))
+    );
     assert_eq!(plan["left_out"], json!([4, 5]));
-    let confirm =
-        |replica| format!("{} {surveys} --confirm {}", member(replica), plan["token"].as_str().unwrap());
+    let confirm = |replica| {
+        format!(
+            "{} {surveys} --confirm {}",
+            member(replica),
+            plan["token"].as_str().unwrap()
+        )
+    };
     (0..4).for_each(|replica| _ = cluster.run(&confirm(replica)).assert_ok());
 
     cluster.start(0..5).settle().await;
@@ -115,14 +192,23 @@ async fn one_disk_is_recovered_machine_by_machine_and_a_longer_log_that_was_left
     let left_out = files(&cluster, [5]);
     Ran::of(&mut cluster.start_command(5)).assert_fails(1, "recovered without this disk");
     assert_eq!(balance(&cluster), 101);
-    assert!(files(&cluster, [5]) == left_out, "the disk that was left out has been written to");
+    assert!(
+        files(&cluster, [5]) == left_out,
+        "the disk that was left out has been written to"
+    );
 
     // With the saved surveys, the operator can still learn what that disk would have added.
-    let fuller = first_line(&cluster.run(&format!("recover --data 5 {surveys} --json")).assert_ok());
+    let fuller = first_line(
+        &cluster
+            .run(&format!("recover --data 5 {surveys} --json"))
+            .assert_ok(),
+    );
     assert_eq!(fuller["kept"]["position"], 112);
     // The old token must not make a witness of a disk that has been wiped again.
     wipe(cluster.kill([3]), 3);
-    cluster.run(&confirm(3)).assert_fails(1, "has changed since it was surveyed");
+    cluster
+        .run(&confirm(3))
+        .assert_fails(1, "has changed since it was surveyed");
 }
 
 #[tokio::test]
@@ -135,10 +221,15 @@ async fn mistaken_directories_and_surveys_are_refused() {
     }
     fs::rename(earlier.data(1), cluster.root().join("earlier")).unwrap();
     fs::create_dir(cluster.root().join("blank")).unwrap();
-    cluster.run("format --data staging --cluster staging --replica 1 --replicas 3").assert_ok();
+    cluster
+        .run("format --data staging --cluster staging --replica 1 --replicas 3")
+        .assert_ok();
     cluster.run("recover --data 0 --save 0.survey").assert_ok();
-    fs::write(cluster.root().join("cut.survey"), &fs::read(cluster.root().join("0.survey")).unwrap()[..99])
-        .unwrap();
+    fs::write(
+        cluster.root().join("cut.survey"),
+        &fs::read(cluster.root().join("0.survey")).unwrap()[..99],
+    )
+    .unwrap();
     // Unlike permissions, this stops the superuser too.
     for file in ["record", "record-spare"] {
         fs::remove_file(cluster.data(2).join(file)).unwrap();
@@ -149,20 +240,39 @@ async fn mistaken_directories_and_surveys_are_refused() {
     for (arguments, code, saying) in [
         ("--data 0 ./0", 2, "are the same directory"),
         ("--survey 0.survey 0.survey", 2, "replica 0 is given twice"),
-        ("--data 0 blank --replica 0,0", 2, "replica 0 is given twice"),
+        (
+            "--data 0 blank --replica 0,0",
+            2,
+            "replica 0 is given twice",
+        ),
         ("--data 0 blank", 2, "no record that says which replica"),
         ("--data 0 1 --replica 1,0", 1, "belongs to replica 0"),
-        ("--data 0 absent --replica 0,1", 1, "check that its disk is mounted"),
+        (
+            "--data 0 absent --replica 0,1",
+            1,
+            "check that its disk is mounted",
+        ),
         ("--data 0 . --replica 0,1", 1, "none of mendlog's files"),
         ("--data 0 staging", 1, "is of \"staging\""),
         ("--data 0 earlier", 1, "different foundings"),
         ("--data 0 2 --replica 0,2", 1, "cannot use 2"),
-        ("--data blank --cluster test --replica 1 --replicas 3", 1, "none of these disks"),
+        (
+            "--data blank --cluster test --replica 1 --replicas 3",
+            1,
+            "none of these disks",
+        ),
         ("--survey cut.survey", 1, "not an intact survey"),
         ("--data 1 --save 0.survey", 1, "cannot write 0.survey"),
     ] {
-        cluster.run(&format!("recover {arguments}")).assert_fails(code, saying);
+        cluster
+            .run(&format!("recover {arguments}"))
+            .assert_fails(code, saying);
     }
-    assert!(cluster.run("recover --data 0").assert_ok().contains("cannot be applied"));
+    assert!(
+        cluster
+            .run("recover --data 0")
+            .assert_ok()
+            .contains("cannot be applied")
+    );
     assert!(files(&cluster, 0..2) == before && !cluster.root().join("absent").exists());
 }

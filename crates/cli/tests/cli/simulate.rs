@@ -6,8 +6,16 @@ use serde_json::Value;
 
 fn simulate(flags: &str) -> String {
     let mut command = Command::new(env!("CARGO_BIN_EXE_mendlog"));
-    let output = command.arg("simulate").args(flags.split(' ')).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let output = command
+        .arg("simulate")
+        .args(flags.split(' '))
+        .output()
+        .unwrap();
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     String::from_utf8(output.stdout).unwrap()
 }
 
@@ -17,17 +25,29 @@ fn report(flags: &str) -> Value {
 
 #[test]
 fn the_digest_follows_the_seeds_and_not_the_number_of_threads() {
-    let [one, three] = [1, 3].map(|threads| report(&format!("--clusters 4 --seed 1 --threads {threads}")));
+    let [one, three] =
+        [1, 3].map(|threads| report(&format!("--clusters 4 --seed 1 --threads {threads}")));
     assert_eq!((&one["clusters"], &one["failed"]), (&4.into(), &0.into()));
-    assert_eq!((&one["digest"], &one["faults"]), (&three["digest"], &three["faults"]));
+    assert_eq!(
+        (&one["digest"], &one["faults"]),
+        (&three["digest"], &three["faults"])
+    );
     assert_ne!(one["digest"], report("--clusters 4 --seed 2")["digest"]);
 }
 
 #[test]
 fn a_trace_tells_the_story_of_the_same_run() {
     let flags = "--clusters 1 --seed 1 --replicas 3";
-    let (digest, told) = (report(flags)["digest"].clone(), simulate(&format!("{flags} --trace")));
-    for words in ["== a calm among", ": leading view", "bit flip", digest.as_str().unwrap()] {
+    let (digest, told) = (
+        report(flags)["digest"].clone(),
+        simulate(&format!("{flags} --trace")),
+    );
+    for words in [
+        "== a calm among",
+        ": leading view",
+        "bit flip",
+        digest.as_str().unwrap(),
+    ] {
         assert!(told.contains(words), "no {words:?} in the trace");
     }
 }

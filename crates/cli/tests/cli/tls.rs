@@ -10,9 +10,11 @@ use serde_json::Value;
 use crate::cluster::{Cluster, NAME, host};
 use crate::curl;
 
-/// A holder is a certificate's path under the cluster's root, without its extension: `certs/bank-1`.
+/// A holder is a certificate's path under the cluster's root, without its extension:
+/// `certs/bank-1`.
 impl Cluster {
-    /// With certificates for banks 1 to 3 in `certs`, and an empty list in `shut-out`. It is not started.
+    /// With certificates for banks 1 to 3 in `certs`, and an empty list in `shut-out`. It is not
+    /// started.
     pub fn certified(replicas: usize) -> Self {
         let mut cluster = Self::formatted(replicas);
         cluster.certs(&format!("--dir certs --replicas {replicas} --banks 1,2-3"));
@@ -20,11 +22,17 @@ impl Cluster {
         let root = cluster.root().display().to_string();
         cluster.flags = Box::new(move |replica| {
             let holder = format!("{root}/certs/replica-{replica}");
-            let files = [format!("{root}/certs/ca.pem"), format!("{holder}.pem"), format!("{holder}.key")];
+            let files = [
+                format!("{root}/certs/ca.pem"),
+                format!("{holder}.pem"),
+                format!("{holder}.key"),
+            ];
             let files = ["tls-ca", "tls-cert", "tls-key", "shut-out"]
                 .iter()
                 .zip(files.into_iter().chain([format!("{root}/shut-out")]));
-            files.map(|(flag, file)| format!("--{flag}={file}")).collect()
+            files
+                .map(|(flag, file)| format!("--{flag}={file}"))
+                .collect()
         });
         cluster.options = cluster.options_of("certs/operator");
         cluster
@@ -34,14 +42,25 @@ impl Cluster {
     pub async fn secure(replicas: usize) -> Self {
         let mut cluster = Self::certified(replicas);
         cluster.start(cluster.all()).settle().await;
-        let accounts = (1..=3)
-            .map(|bank| Account::new(AccountId(bank.into()), bank, "GBP").with_overdraft_limit(1 << 40));
-        cluster.client().create_accounts(accounts.collect()).await.unwrap().all_accepted().unwrap();
+        let accounts = (1..=3).map(|bank| {
+            Account::new(AccountId(bank.into()), bank, "GBP").with_overdraft_limit(1 << 40)
+        });
+        cluster
+            .client()
+            .create_accounts(accounts.collect())
+            .await
+            .unwrap()
+            .all_accepted()
+            .unwrap();
         cluster
     }
 
     pub fn certs(&self, flags: &str) -> String {
-        self.run(&format!("certs --cluster {NAME} --hosts {} {flags}", host())).assert_ok()
+        self.run(&format!(
+            "certs --cluster {NAME} --hosts {} {flags}",
+            host()
+        ))
+        .assert_ok()
     }
 
     pub fn shut_out(&self, list: &str) {
@@ -49,8 +68,12 @@ impl Cluster {
     }
 
     pub fn files_of(&self, holder: &str) -> [PathBuf; 3] {
-        ["certs/ca.pem", &format!("{holder}.pem"), &format!("{holder}.key")]
-            .map(|file| self.root().join(file))
+        [
+            "certs/ca.pem",
+            &format!("{holder}.pem"),
+            &format!("{holder}.key"),
+        ]
+        .map(|file| self.root().join(file))
     }
 
     /// Copies a holder's files, as one does who keeps an old certificate or installs a new one.
@@ -63,20 +86,28 @@ impl Cluster {
 
     pub fn options_of(&self, holder: &str) -> Options {
         let [ca, cert, key] = self.files_of(holder);
-        Options { tls: Some(Tls::from_files(ca, cert, key).unwrap()), ..self.options.clone() }
+        Options {
+            tls: Some(Tls::from_files(ca, cert, key).unwrap()),
+            ..self.options.clone()
+        }
     }
 
     pub fn client_as(&self, holder: &str) -> Client {
         Client::new(self.addresses(), self.options_of(holder)).unwrap()
     }
 
-    /// Makes a call such as `LedgerService/GetAccounts` on replica 0. A holder of "" shows no certificate.
+    /// Makes a call such as `LedgerService/GetAccounts` on replica 0. A holder of "" shows no
+    /// certificate.
     pub fn curl(&self, holder: &str, call: &str, request: &Value) -> Result<Value, String> {
         let ([ca, cert, key], mut curl) = (self.files_of(holder), Command::new("curl"));
         curl.arg("--cacert").arg(ca);
         if !holder.is_empty() {
             curl.arg("--cert").arg(cert).arg("--key").arg(key);
         }
-        curl::call(curl, &format!("https://{}/mendlog.v1.{call}", self.address(0)), request)
+        curl::call(
+            curl,
+            &format!("https://{}/mendlog.v1.{call}", self.address(0)),
+            request,
+        )
     }
 }

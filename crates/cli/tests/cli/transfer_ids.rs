@@ -1,4 +1,5 @@
-//! A hostile bank against another bank's transfer IDs, balances and request counter, on a real cluster.
+//! A hostile bank against another bank's transfer IDs, balances and request counter, on a real
+//! cluster.
 //!
 //! Bank N owns account N. Bank 1 pays bank 2, and bank 3 is hostile.
 
@@ -17,7 +18,12 @@ fn pay(debit: u64, credit: u64, amount: u64) -> Transfer {
 }
 
 fn hold(debit: u64, credit: u64, amount: u64) -> Transfer {
-    Transfer::hold(AccountId(debit), AccountId(credit), amount, Duration::from_secs(600))
+    Transfer::hold(
+        AccountId(debit),
+        AccountId(credit),
+        amount,
+        Duration::from_secs(600),
+    )
 }
 
 async fn outcome(client: &Client, transfer: Transfer) -> Outcome {
@@ -26,7 +32,10 @@ async fn outcome(client: &Client, transfer: Transfer) -> Outcome {
 
 /// The sender and amount of each entry.
 fn summary(entries: Vec<Entry>) -> Vec<(Option<u32>, u64)> {
-    entries.iter().map(|entry| (entry.sender_bank, entry.transfer().unwrap().amount)).collect()
+    entries
+        .iter()
+        .map(|entry| (entry.sender_bank, entry.transfer().unwrap().amount))
+        .collect()
 }
 
 #[tokio::test]
@@ -35,21 +44,65 @@ async fn a_bank_can_neither_spoil_nor_detect_nor_shadow_another_banks_id() {
     let [payer, payee, hostile] = banks(&cluster);
     let [refused_first, paid_first, used_first] = [(); 3].map(|()| Uuid::new_v4());
 
-    assert_eq!(outcome(&hostile, pay(1, 2, 1).with_id(refused_first)).await, Outcome::NotPermitted);
-    assert_eq!(outcome(&hostile, pay(3, 2, 1).with_id(paid_first)).await, Outcome::Accepted);
+    assert_eq!(
+        outcome(&hostile, pay(1, 2, 1).with_id(refused_first)).await,
+        Outcome::NotPermitted
+    );
+    assert_eq!(
+        outcome(&hostile, pay(3, 2, 1).with_id(paid_first)).await,
+        Outcome::Accepted
+    );
     for id in [refused_first, paid_first, used_first] {
-        assert_eq!(outcome(&payer, pay(1, 2, 70).with_id(id)).await, Outcome::Accepted);
-        assert_eq!(summary(payer.transfers(&[id]).await.unwrap()), [(Some(1), 70)]);
+        assert_eq!(
+            outcome(&payer, pay(1, 2, 70).with_id(id)).await,
+            Outcome::Accepted
+        );
+        assert_eq!(
+            summary(payer.transfers(&[id]).await.unwrap()),
+            [(Some(1), 70)]
+        );
     }
     assert_eq!(hostile.transfers(&[used_first]).await.unwrap(), []);
-    assert_eq!(outcome(&hostile, pay(3, 1, 1).with_id(used_first)).await, Outcome::Accepted);
+    assert_eq!(
+        outcome(&hostile, pay(3, 1, 1).with_id(used_first)).await,
+        Outcome::Accepted
+    );
 
-    assert_eq!(summary(payee.transfers(&[refused_first]).await.unwrap()), [(Some(1), 70)]);
-    assert_eq!(summary(payee.transfers(&[paid_first]).await.unwrap()), [(Some(3), 1), (Some(1), 70)]);
-    assert!(matches!(payee.transfer(paid_first).await, Err(Error::Invalid(_))));
-    assert_eq!(summary(payee.transfers_from(Sender::Bank(1), &[paid_first]).await.unwrap()), [(Some(1), 70)]);
-    assert_eq!(payee.transfers_from(Sender::Own, &[paid_first]).await.unwrap(), []);
-    assert_eq!(hostile.transfers_from(Sender::Bank(1), &[paid_first, used_first]).await.unwrap(), []);
+    assert_eq!(
+        summary(payee.transfers(&[refused_first]).await.unwrap()),
+        [(Some(1), 70)]
+    );
+    assert_eq!(
+        summary(payee.transfers(&[paid_first]).await.unwrap()),
+        [(Some(3), 1), (Some(1), 70)]
+    );
+    assert!(matches!(
+        payee.transfer(paid_first).await,
+        Err(Error::Invalid(_))
+    ));
+    assert_eq!(
+        summary(
+            payee
+                .transfers_from(Sender::Bank(1), &[paid_first])
+                .await
+                .unwrap()
+        ),
+        [(Some(1), 70)]
+    );
+    assert_eq!(
+        payee
+            .transfers_from(Sender::Own, &[paid_first])
+            .await
+            .unwrap(),
+        []
+    );
+    assert_eq!(
+        hostile
+            .transfers_from(Sender::Bank(1), &[paid_first, used_first])
+            .await
+            .unwrap(),
+        []
+    );
 }
 
 #[tokio::test]
@@ -57,23 +110,50 @@ async fn the_commands_close_another_senders_hold_and_never_guess_between_two() {
     let cluster = Cluster::secure(1).await;
     let [payer, _, hostile] = banks(&cluster);
     let run_as = |holder: &str, line: String| {
-        let files =
-            format!("--tls-ca certs/ca.pem --tls-cert certs/{holder}.pem --tls-key certs/{holder}.key");
-        Ran::of(cluster.command().args(line.split(' ')).args(files.split(' ')))
+        let files = format!(
+            "--tls-ca certs/ca.pem --tls-cert certs/{holder}.pem --tls-key certs/{holder}.key"
+        );
+        Ran::of(
+            cluster
+                .command()
+                .args(line.split(' '))
+                .args(files.split(' ')),
+        )
     };
     let [plain, contested] = [hold(1, 2, 70), hold(1, 2, 80)];
-    hostile.pay(hold(3, 2, 1).with_id(contested.id)).await.unwrap();
-    payer.submit(vec![plain.clone(), contested.clone()]).await.unwrap().all_accepted().unwrap();
+    hostile
+        .pay(hold(3, 2, 1).with_id(contested.id))
+        .await
+        .unwrap();
+    payer
+        .submit(vec![plain.clone(), contested.clone()])
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
 
-    assert!(run_as("bank-2", format!("post {}", plain.id)).assert_ok().contains("posted 70"));
+    assert!(
+        run_as("bank-2", format!("post {}", plain.id))
+            .assert_ok()
+            .contains("posted 70")
+    );
     for holder in ["bank-2", "operator"] {
         run_as(holder, format!("post {}", contested.id)).assert_fails(2, "--sender");
         let shown = run_as(holder, format!("lookup {}", contested.id)).assert_ok();
-        assert!(shown.contains("bank 1") && shown.contains("bank 3"), "{shown}");
+        assert!(
+            shown.contains("bank 1") && shown.contains("bank 3"),
+            "{shown}"
+        );
     }
-    assert!(run_as("bank-2", format!("post {} --sender 1", contested.id)).assert_ok().contains("posted 80"));
     assert!(
-        run_as("operator", format!("void {} --sender 3", contested.id)).assert_ok().contains("released 1")
+        run_as("bank-2", format!("post {} --sender 1", contested.id))
+            .assert_ok()
+            .contains("posted 80")
+    );
+    assert!(
+        run_as("operator", format!("void {} --sender 3", contested.id))
+            .assert_ok()
+            .contains("released 1")
     );
 }
 
@@ -102,14 +182,26 @@ async fn overflow_tells_a_bank_nothing_about_the_payees_balance() {
     let account = |id, bank| Account::new(AccountId(id), bank, "GBP").with_overdraft_limit(MAX);
     let operator = cluster.client_as("certs/operator");
     let accounts = vec![account(10, 1), account(20, 2), account(30, 3)];
-    operator.create_accounts(accounts).await.unwrap().all_accepted().unwrap();
+    operator
+        .create_accounts(accounts)
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
     operator.pay(pay(10, 20, 1000)).await.unwrap();
 
     // The second transfer always fails, so the probe costs nothing.
     let probe = async |client: &Client, amount| {
-        client.submit(vec![pay(30, 20, amount).linked(), pay(30, 99, 1)]).await.unwrap().outcomes
+        client
+            .submit(vec![pay(30, 20, amount).linked(), pay(30, 99, 1)])
+            .await
+            .unwrap()
+            .outcomes
     };
-    assert_eq!(probe(&hostile, MAX - 1000).await, probe(&hostile, MAX - 999).await);
+    assert_eq!(
+        probe(&hostile, MAX - 1000).await,
+        probe(&hostile, MAX - 999).await
+    );
     assert_eq!(probe(&operator, MAX - 1000).await[0], Outcome::ChainFailed);
     assert_eq!(probe(&operator, MAX - 999).await[0], Outcome::Overflow);
 }
@@ -122,14 +214,33 @@ async fn only_the_sender_and_the_operator_see_a_client_id_and_request_number() {
     let payment = pay(1, 2, 70);
     let position = payer.pay(payment.clone()).await.unwrap();
 
-    for (reader, account, sees_name) in [(&payer, 1, true), (&operator, 2, true), (&payee, 2, false)] {
+    for (reader, account, sees_name) in
+        [(&payer, 1, true), (&operator, 2, true), (&payee, 2, false)]
+    {
         let mut entries = reader.transfers(&[payment.id]).await.unwrap();
-        entries.extend(reader.statement(AccountId(account), None, 1).await.unwrap().entries);
-        entries.push(reader.read_log(position - 1).next().await.unwrap().unwrap().remove(0));
+        entries.extend(
+            reader
+                .statement(AccountId(account), None, 1)
+                .await
+                .unwrap()
+                .entries,
+        );
+        entries.push(
+            reader
+                .read_log(position - 1)
+                .next()
+                .await
+                .unwrap()
+                .unwrap()
+                .remove(0),
+        );
         assert_eq!(entries.len(), 3);
         for entry in entries {
             assert_eq!((entry.position, entry.sender_bank), (position, Some(1)));
-            assert_eq!((!entry.client_id.is_nil(), entry.request_number != 0), (sees_name, sees_name));
+            assert_eq!(
+                (!entry.client_id.is_nil(), entry.request_number != 0),
+                (sees_name, sees_name)
+            );
         }
     }
 }

@@ -1,18 +1,21 @@
-//! A model of storage that loses whatever was not flushed, placed below our code at the system call.
+//! A model of storage that loses whatever was not flushed, placed below our code at the system
+//! call.
 //!
-//! Killing a process loses nothing, because the kernel still has its writes. To test the real disk layer
-//! against a power cut, [`VolatileStorage::run`] puts a thread under a seccomp filter that hands its writes and
-//! flushes to a supervisor. Threads and processes that it starts inherit the filter. No privilege is needed,
-//! and unlike `LD_PRELOAD` this also sees system calls that do not go through the C library.
+//! Killing a process loses nothing, because the kernel still has its writes. To test the real disk
+//! layer against a power cut, [`VolatileStorage::run`] puts a thread under a seccomp filter that
+//! hands its writes and flushes to a supervisor. Threads and processes that it starts inherit the
+//! filter. No privilege is needed, and unlike `LD_PRELOAD` this also sees system calls that do not
+//! go through the C library.
 //!
 //! The real files play the part of the page cache. The supervisor keeps what is on the medium:
 //!
-//! - A file's writes reach the medium when the file is flushed, or at once with `O_DSYNC` or `RWF_DSYNC`.
-//!   `O_DIRECT` alone is not enough, because a device has a cache too.
+//! - A file's writes reach the medium when the file is flushed, or at once with `O_DSYNC` or
+//!   `RWF_DSYNC`. `O_DIRECT` alone is not enough, because a device has a cache too.
 //! - A directory's entries reach the medium when the directory is flushed.
 //! - A flush that fails drops the writes that it covered, and the next flush succeeds, as on Linux.
 //!
-//! Writes on an io_uring follow the same rules, and count from when they are submitted: see [`uring`].
+//! Writes on an io_uring follow the same rules, and count from when they are submitted: see
+//! [`uring`].
 //!
 //! A way of writing that is not modelled here, such as `mmap`, never reaches the medium. So code
 //! that starts to use one fails the tests until the model has been taught about it.
@@ -62,9 +65,14 @@ impl VolatileStorage {
         let (send_listener, listener) = mpsc::channel();
         thread::scope(|scope| {
             let (storage, ended) = (&storage, &ended);
-            scope.spawn(move || listener.recv().map(|listener| storage.supervise(&listener, ended)));
+            scope.spawn(move || {
+                listener
+                    .recv()
+                    .map(|listener| storage.supervise(&listener, ended))
+            });
             let test = scope.spawn(move || {
-                let listener = install_filter().expect("this test needs seccomp notifications (Linux 5.5)");
+                let listener =
+                    install_filter().expect("this test needs seccomp notifications (Linux 5.5)");
                 send_listener.send(listener).unwrap();
                 test(storage);
             });
@@ -79,7 +87,8 @@ impl VolatileStorage {
         self.0.lock().cut_power(directory).unwrap();
     }
 
-    /// Makes the next flush of a file fail, and then every `period`th one. A period of 0 makes only that one fail.
+    /// Makes the next flush of a file fail, and then every `period`th one. A period of 0 makes only
+    /// that one fail.
     pub fn fail_flushes(&self, period: u32) {
         let mut model = self.0.lock();
         model.flushes_before_failure = Some(0);
@@ -106,25 +115,31 @@ impl VolatileStorage {
         self.0.lock().failed_flushes
     }
 
-    /// Inverts a flushed byte on the medium. The page cache keeps the good byte until a read goes around
-    /// the cache with `O_DIRECT`, or the cache is dropped with `POSIX_FADV_DONTNEED`.
+    /// Inverts a flushed byte on the medium. The page cache keeps the good byte until a read goes
+    /// around the cache with `O_DIRECT`, or the cache is dropped with `POSIX_FADV_DONTNEED`.
     pub fn corrupt_medium(&self, path: &Path, offset: usize) {
         let mut model = self.0.lock();
-        let file = model.files.get_mut(&Inode::of(&fs::metadata(path).unwrap())).expect("it was written");
+        let file = model
+            .files
+            .get_mut(&Inode::of(&fs::metadata(path).unwrap()))
+            .expect("it was written");
         file.medium[offset] ^= 0xff;
         file.hidden_by_cache.push(offset);
     }
 
     fn supervise(&self, listener: &OwnedFd, ended: &AtomicBool) {
         while !ended.load(Ordering::Relaxed) {
-            let Some(notification) = receive(listener) else { continue };
+            let Some(notification) = receive(listener) else {
+                continue;
+            };
             let result = self.0.lock().handle(&SystemCall(notification));
             respond(listener, notification.id, result);
         }
     }
 }
 
-/// Identifies a file or directory, whatever its name. The model keeps each open, so that no number is reused.
+/// Identifies a file or directory, whatever its name. The model keeps each open, so that no number
+/// is reused.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Inode {
     device: u64,
@@ -133,14 +148,18 @@ struct Inode {
 
 impl Inode {
     fn of(metadata: &Metadata) -> Self {
-        Self { device: metadata.dev(), number: metadata.ino() }
+        Self {
+            device: metadata.dev(),
+            number: metadata.ino(),
+        }
     }
 }
 
 #[derive(Default)]
 struct Model {
     files: BTreeMap<Inode, FileState>,
-    /// Each directory's entries as of its last flush, with a handle that keeps the inode's number in use.
+    /// Each directory's entries as of its last flush, with a handle that keeps the inode's number
+    /// in use.
     directories: BTreeMap<Inode, BTreeMap<OsString, (Inode, File)>>,
     /// How many more flushes of files succeed before one fails, if any is to fail.
     flushes_before_failure: Option<u32>,
@@ -184,7 +203,9 @@ impl Model {
             libc::SYS_io_uring_enter => return self.submit(call),
             _ => {}
         }
-        let Ok(metadata) = fs::metadata(call.path()) else { return Ok(Handled::ByKernel) };
+        let Ok(metadata) = fs::metadata(call.path()) else {
+            return Ok(Handled::ByKernel);
+        };
         let inode = Inode::of(&metadata);
         match call.number() {
             libc::SYS_fsync | libc::SYS_fdatasync if metadata.is_dir() => {
@@ -211,17 +232,22 @@ impl Model {
 
     /// The supervisor makes the write itself, so that it cannot overlap a flush.
     fn write(&mut self, call: &SystemCall) -> io::Result<Handled> {
-        let Some(write) = call.to_write()? else { return Ok(Handled::ByKernel) };
+        let Some(write) = call.to_write()? else {
+            return Ok(Handled::ByKernel);
+        };
         let length = write.bytes.len();
         self.make_write(&call.path(), write, call.is_synchronous()?)?;
         Ok(Handled::Returns(length))
     }
 
-    /// Makes the writes that are waiting in an io_uring's queue. The kernel then repeats those that succeeded.
+    /// Makes the writes that are waiting in an io_uring's queue. The kernel then repeats those that
+    /// succeeded.
     fn submit(&mut self, call: &SystemCall) -> io::Result<Handled> {
         uring::Queue::of(call)?.for_each_write(|write| {
             self.ring_writes += 1;
-            let Some(bytes) = write.to_write()? else { return Err(io::ErrorKind::InvalidInput.into()) };
+            let Some(bytes) = write.to_write()? else {
+                return Err(io::ErrorKind::InvalidInput.into());
+            };
             self.make_write(&write.path(), bytes, write.is_synchronous()?)
         });
         Ok(Handled::ByKernel)
@@ -236,13 +262,16 @@ impl Model {
         if is_synchronous {
             write.apply_to(&mut file.medium);
         }
-        // Even a synchronous write is kept here, so that a flush does not put an earlier write over it.
+        // Even a synchronous write is kept here, so that a flush does not put an earlier write over
+        // it.
         file.unflushed.push(write);
         Ok(())
     }
 
     fn next_flush_fails(&mut self) -> bool {
-        let Some(left) = self.flushes_before_failure else { return false };
+        let Some(left) = self.flushes_before_failure else {
+            return false;
+        };
         self.flushes_before_failure = left.checked_sub(1).or(self.failure_period.checked_sub(1));
         self.failed_flushes += u32::from(left == 0);
         left == 0
@@ -252,8 +281,12 @@ impl Model {
         let inode = Inode::of(&fs::metadata(path)?);
         if !self.files.contains_key(&inode) {
             let cache = File::options().write(true).open(path)?;
-            let file =
-                FileState { cache, medium: Vec::new(), unflushed: Vec::new(), hidden_by_cache: Vec::new() };
+            let file = FileState {
+                cache,
+                medium: Vec::new(),
+                unflushed: Vec::new(),
+                hidden_by_cache: Vec::new(),
+            };
             self.files.entry(inode).or_insert(file);
         }
         Ok(self.files.get_mut(&inode).expect("it has just been added"))
@@ -263,30 +296,45 @@ impl Model {
         let mut entries = BTreeMap::new();
         for entry in fs::read_dir(path)? {
             let entry = entry?;
-            let open =
-                File::options().read(true).custom_flags(libc::O_PATH | libc::O_NOFOLLOW).open(entry.path());
+            let open = File::options()
+                .read(true)
+                .custom_flags(libc::O_PATH | libc::O_NOFOLLOW)
+                .open(entry.path());
             // Another thread may have removed or renamed it meanwhile.
             if let Ok(handle) = open {
                 entries.insert(entry.file_name(), (Inode::of(&handle.metadata()?), handle));
             }
         }
-        self.directories.insert(Inode::of(&fs::metadata(path)?), entries);
+        self.directories
+            .insert(Inode::of(&fs::metadata(path)?), entries);
         Ok(())
     }
 
     fn cut_power(&mut self, directory: &Path) -> io::Result<()> {
         let parent = Inode::of(&fs::metadata(directory.join(".."))?);
         let name = directory.file_name().expect("it has a name");
-        if !self.directories.get(&parent).is_some_and(|entries| entries.contains_key(name)) {
+        if !self
+            .directories
+            .get(&parent)
+            .is_some_and(|entries| entries.contains_key(name))
+        {
             return fs::remove_dir_all(directory);
         }
         for entry in fs::read_dir(directory)? {
             fs::remove_file(entry?.path())?;
         }
-        let entries = self.directories.remove(&Inode::of(&fs::metadata(directory)?)).unwrap_or_default();
+        let entries = self
+            .directories
+            .remove(&Inode::of(&fs::metadata(directory)?))
+            .unwrap_or_default();
         for (name, (inode, _)) in entries {
-            let medium = self.files.remove(&inode).map(|file| file.medium).unwrap_or_default();
-            // This is a plain `write`, which is not intercepted, so the caller does not wait for its own lock.
+            let medium = self
+                .files
+                .remove(&inode)
+                .map(|file| file.medium)
+                .unwrap_or_default();
+            // This is a plain `write`, which is not intercepted, so the caller does not wait for
+            // its own lock.
             fs::write(directory.join(&name), &medium)?;
             self.file(&directory.join(&name))?.medium = medium;
         }
@@ -299,20 +347,28 @@ impl FileState {
         let writes = std::mem::take(&mut self.unflushed);
         if fails {
             for write in writes {
-                let on_medium = self.medium.iter().copied().skip(write.offset).chain(std::iter::repeat(0));
+                let on_medium = self
+                    .medium
+                    .iter()
+                    .copied()
+                    .skip(write.offset)
+                    .chain(std::iter::repeat(0));
                 let old: Vec<u8> = on_medium.take(write.bytes.len()).collect();
                 self.cache.write_all_at(&old, write.offset as u64)?;
             }
             return Err(io::Error::from_raw_os_error(libc::EIO));
         }
-        writes.iter().for_each(|write| write.apply_to(&mut self.medium));
+        writes
+            .iter()
+            .for_each(|write| write.apply_to(&mut self.medium));
         self.medium.resize(self.cache.metadata()?.len() as usize, 0);
         Ok(())
     }
 
     fn drop_cache(&mut self) -> io::Result<()> {
         for offset in self.hidden_by_cache.drain(..) {
-            self.cache.write_all_at(&[self.medium[offset]], offset as u64)?;
+            self.cache
+                .write_all_at(&[self.medium[offset]], offset as u64)?;
         }
         Ok(())
     }
@@ -326,7 +382,8 @@ impl Write {
     }
 }
 
-/// A call that is waiting for the supervisor. Its first argument is a descriptor, unless it sets up a ring.
+/// A call that is waiting for the supervisor. Its first argument is a descriptor, unless it sets up
+/// a ring.
 struct SystemCall(libc::seccomp_notif);
 
 impl SystemCall {
@@ -344,8 +401,15 @@ impl SystemCall {
     }
 
     fn open_flags(&self) -> io::Result<i32> {
-        let info = fs::read_to_string(format!("/proc/{}/fdinfo/{}", self.0.pid, self.argument(0) as i32))?;
-        let octal = info.lines().find_map(|line| line.strip_prefix("flags:")).unwrap_or_default();
+        let info = fs::read_to_string(format!(
+            "/proc/{}/fdinfo/{}",
+            self.0.pid,
+            self.argument(0) as i32
+        ))?;
+        let octal = info
+            .lines()
+            .find_map(|line| line.strip_prefix("flags:"))
+            .unwrap_or_default();
         i32::from_str_radix(octal.trim(), 8).map_err(io::Error::other)
     }
 
@@ -358,12 +422,18 @@ impl SystemCall {
 
     fn is_synchronous(&self) -> io::Result<bool> {
         let has_flags = [libc::SYS_pwritev2, libc::SYS_io_uring_enter].contains(&self.number());
-        let call_flags = if has_flags { self.argument(5) as i32 } else { 0 };
+        let call_flags = if has_flags {
+            self.argument(5) as i32
+        } else {
+            0
+        };
         // `O_SYNC` includes the bit of `O_DSYNC`.
-        Ok(call_flags & (libc::RWF_DSYNC | libc::RWF_SYNC) != 0 || self.open_flags()? & libc::O_DSYNC != 0)
+        Ok(call_flags & (libc::RWF_DSYNC | libc::RWF_SYNC) != 0
+            || self.open_flags()? & libc::O_DSYNC != 0)
     }
 
-    /// Copies a write's bytes from the caller. `None` if it has no offset, or the descriptor is read-only.
+    /// Copies a write's bytes from the caller. `None` if it has no offset, or the descriptor is
+    /// read-only.
     fn to_write(&self) -> io::Result<Option<Write>> {
         let offset = self.argument(3) as i64;
         if offset < 0 || self.open_flags()? & libc::O_ACCMODE == libc::O_RDONLY {
@@ -378,12 +448,21 @@ impl SystemCall {
         if [libc::SYS_pwrite64, libc::SYS_io_uring_enter].contains(&self.number()) {
             bytes = read(self.argument(1), self.argument(2))?;
         } else {
-            let iovecs = read(self.argument(1), self.argument(2) * size_of::<libc::iovec>() as u64)?;
+            let iovecs = read(
+                self.argument(1),
+                self.argument(2) * size_of::<libc::iovec>() as u64,
+            )?;
             for [address, length] in iovecs.as_chunks().0.as_chunks().0 {
-                bytes.extend(read(u64::from_ne_bytes(*address), u64::from_ne_bytes(*length))?);
+                bytes.extend(read(
+                    u64::from_ne_bytes(*address),
+                    u64::from_ne_bytes(*length),
+                )?);
             }
         }
-        Ok(Some(Write { offset: offset as usize, bytes }))
+        Ok(Some(Write {
+            offset: offset as usize,
+            bytes,
+        }))
     }
 }
 
@@ -396,19 +475,36 @@ fn install_filter() -> io::Result<OwnedFd> {
         k,
     };
     // Load the call's number, and jump to the last instruction if it is one of ours.
-    let mut program = vec![instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0)];
+    let mut program = vec![instruction(
+        libc::BPF_LD | libc::BPF_W | libc::BPF_ABS,
+        0,
+        0,
+    )];
     for (index, &number) in INTERCEPTED.iter().enumerate() {
-        program.push(instruction(libc::BPF_JMP | libc::BPF_JEQ, INTERCEPTED.len() - index, number as u32));
+        program.push(instruction(
+            libc::BPF_JMP | libc::BPF_JEQ,
+            INTERCEPTED.len() - index,
+            number as u32,
+        ));
     }
     program.push(instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW));
     program.push(instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_USER_NOTIF));
-    let filter = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+    let filter = libc::sock_fprog {
+        len: program.len() as u16,
+        filter: program.as_mut_ptr(),
+    };
 
-    // SAFETY: `filter` and `program` outlive the calls, and the descriptor that is returned has no other owner.
+    // SAFETY: `filter` and `program` outlive the calls, and the descriptor that is returned has no
+    // other owner.
     unsafe {
         libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1_u64, 0_u64, 0_u64, 0_u64);
         let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER;
-        match libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &raw const filter) {
+        match libc::syscall(
+            libc::SYS_seccomp,
+            libc::SECCOMP_SET_MODE_FILTER,
+            flags,
+            &raw const filter,
+        ) {
             ..0 => Err(io::Error::last_os_error()),
             listener => Ok(OwnedFd::from_raw_fd(listener as i32)),
         }
@@ -417,27 +513,47 @@ fn install_filter() -> io::Result<OwnedFd> {
 
 /// The next intercepted call. `None` if none comes soon, or its caller has been killed meanwhile.
 fn receive(listener: &OwnedFd) -> Option<libc::seccomp_notif> {
-    let mut poll = libc::pollfd { fd: listener.as_raw_fd(), events: libc::POLLIN, revents: 0 };
-    // SAFETY: both pointers are to live values of the types that the calls expect. A notification is all
-    // integers, and the kernel requires it to be zeroed.
+    let mut poll = libc::pollfd {
+        fd: listener.as_raw_fd(),
+        events: libc::POLLIN,
+        revents: 0,
+    };
+    // SAFETY: both pointers are to live values of the types that the calls expect. A notification
+    // is all integers, and the kernel requires it to be zeroed.
     unsafe {
         let mut notification: libc::seccomp_notif = std::mem::zeroed();
         libc::poll(&raw mut poll, 1, IDLE_MILLISECONDS);
         let received = poll.revents & libc::POLLIN != 0
-            && libc::ioctl(poll.fd, libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut notification) == 0;
+            && libc::ioctl(
+                poll.fd,
+                libc::SECCOMP_IOCTL_NOTIF_RECV,
+                &raw mut notification,
+            ) == 0;
         received.then_some(notification)
     }
 }
 
 fn respond(listener: &OwnedFd, id: u64, result: io::Result<Handled>) {
-    let mut response = libc::seccomp_notif_resp { id, val: 0, error: 0, flags: 0 };
+    let mut response = libc::seccomp_notif_resp {
+        id,
+        val: 0,
+        error: 0,
+        flags: 0,
+    };
     match result {
         Ok(Handled::Returns(value)) => response.val = value as i64,
         Ok(Handled::ByKernel) => response.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
         Err(error) => response.error = -error.raw_os_error().unwrap_or(libc::EIO),
     }
-    // SAFETY: the pointer is to a live response. The call fails only if the caller has been killed meanwhile.
-    unsafe { libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &raw mut response) };
+    // SAFETY: the pointer is to a live response. The call fails only if the caller has been killed
+    // meanwhile.
+    unsafe {
+        libc::ioctl(
+            listener.as_raw_fd(),
+            libc::SECCOMP_IOCTL_NOTIF_SEND,
+            &raw mut response,
+        )
+    };
 }
 
 #[test]

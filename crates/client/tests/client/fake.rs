@@ -63,7 +63,8 @@ pub struct Fake {
 impl Fake {
     /// One replica for each script. Once its script is over, a replica answers.
     pub async fn start(scripts: &[&[Cue]]) -> Self {
-        let (shared, mut addresses, mut replicas) = (Arc::<Shared>::default(), Vec::new(), Vec::new());
+        let (shared, mut addresses, mut replicas) =
+            (Arc::<Shared>::default(), Vec::new(), Vec::new());
         for (index, script) in scripts.iter().enumerate() {
             let script = Mutex::new(script.iter().copied().collect());
             let state = State {
@@ -81,7 +82,11 @@ impl Fake {
             addresses.push(count_dials(server.local_addr().unwrap(), shared.clone()).await);
             tokio::spawn(async { server.serve(router).await.unwrap() });
         }
-        Self { shared, addresses, replicas }
+        Self {
+            shared,
+            addresses,
+            replicas,
+        }
     }
 
     /// What it was asked while frozen stays unanswered.
@@ -91,22 +96,42 @@ impl Fake {
 
     /// What its status says from now on.
     pub fn set_status(&self, replica: usize, role: Role, trouble: &str) {
-        *self.replicas[replica].0.status.lock() =
-            GetStatusResponse { role: role.into(), trouble: trouble.into(), ..Default::default() };
+        *self.replicas[replica].0.status.lock() = GetStatusResponse {
+            role: role.into(),
+            trouble: trouble.into(),
+            ..Default::default()
+        };
     }
 
     /// A client that starts at replica 0.
     pub fn client(&self, options: Options) -> Client {
-        Client::new(&self.addresses, Options { in_order: true, ..options }).unwrap()
+        Client::new(
+            &self.addresses,
+            Options {
+                in_order: true,
+                ..options
+            },
+        )
+        .unwrap()
     }
 
     /// Where each write arrived, and its request number.
     pub fn heard(&self) -> Vec<(usize, u64)> {
-        self.shared.heard.lock().iter().map(|(replica, request)| (*replica, request.request_number)).collect()
+        self.shared
+            .heard
+            .lock()
+            .iter()
+            .map(|(replica, request)| (*replica, request.request_number))
+            .collect()
     }
 
     pub fn amounts(&self) -> Vec<u64> {
-        self.shared.log.borrow().iter().map(|transfer| transfer.amount).collect()
+        self.shared
+            .log
+            .borrow()
+            .iter()
+            .map(|transfer| transfer.amount)
+            .collect()
     }
 }
 
@@ -145,7 +170,10 @@ impl Replica {
         }
     }
 
-    async fn on_cue<T>(&self, run: impl FnOnce() -> Result<T, ConnectError>) -> Result<T, ConnectError> {
+    async fn on_cue<T>(
+        &self,
+        run: impl FnOnce() -> Result<T, ConnectError>,
+    ) -> Result<T, ConnectError> {
         self.unless_frozen().await;
         let cue = self.0.script.lock().pop_front().unwrap_or(Cue::Answer);
         match cue {
@@ -170,43 +198,75 @@ impl Replica {
     }
 
     async fn write(self, request: CreateTransfersRequest) -> Result<WriteResponse, ConnectError> {
-        self.0.shared.heard.lock().push((self.0.index, request.clone()));
+        self.0
+            .shared
+            .heard
+            .lock()
+            .push((self.0.index, request.clone()));
         self.on_cue(|| self.0.shared.run(request)).await
     }
 
     /// The entry after `position`, once there is one.
     async fn entry_after(self, position: u64) -> Result<ReadLogResponse, ConnectError> {
         let mut log = self.0.shared.log.subscribe();
-        let transfer =
-            log.wait_for(|log| log.len() as u64 > position).await.unwrap()[position as usize].clone();
+        let transfer = log
+            .wait_for(|log| log.len() as u64 > position)
+            .await
+            .unwrap()[position as usize]
+            .clone();
         let entry = Entry {
             position: position + 1,
             outcome: Outcome::Accepted.into(),
             operation: Some(transfer.into()),
             ..Default::default()
         };
-        self.on_cue(|| Ok(ReadLogResponse { entries: vec![entry], ..Default::default() })).await
+        self.on_cue(|| {
+            Ok(ReadLogResponse {
+                entries: vec![entry],
+                ..Default::default()
+            })
+        })
+        .await
     }
 }
 
 impl Shared {
     fn run(&self, request: CreateTransfersRequest) -> Result<WriteResponse, ConnectError> {
-        let CreateTransfersRequest { client_id, request_number, transfers, .. } = request;
-        if transfers.iter().any(|transfer| transfer.amount == UNHEARD_OF) {
+        let CreateTransfersRequest {
+            client_id,
+            request_number,
+            transfers,
+            ..
+        } = request;
+        if transfers
+            .iter()
+            .any(|transfer| transfer.amount == UNHEARD_OF)
+        {
             return Err(ConnectError::invalid_argument("that amount is unheard of"));
         }
         let mut answers = self.answers.lock();
-        let answer = answers.entry((client_id.clone(), request_number)).or_insert_with(|| {
-            let first_position = self.log.borrow().len() as u64 + 1;
-            let outcome = |amount| match amount {
-                TOO_MUCH => Outcome::InsufficientFunds,
-                SENT_BEFORE => Outcome::DuplicateId,
-                _ => Outcome::Accepted,
-            };
-            let outcomes = transfers.iter().map(|transfer| outcome(transfer.amount).into()).collect();
-            self.log.send_modify(|log| log.extend(transfers));
-            WriteResponse { client_id, request_number, first_position, outcomes, ..Default::default() }
-        });
+        let answer = answers
+            .entry((client_id.clone(), request_number))
+            .or_insert_with(|| {
+                let first_position = self.log.borrow().len() as u64 + 1;
+                let outcome = |amount| match amount {
+                    TOO_MUCH => Outcome::InsufficientFunds,
+                    SENT_BEFORE => Outcome::DuplicateId,
+                    _ => Outcome::Accepted,
+                };
+                let outcomes = transfers
+                    .iter()
+                    .map(|transfer| outcome(transfer.amount).into())
+                    .collect();
+                self.log.send_modify(|log| log.extend(transfers));
+                WriteResponse {
+                    client_id,
+                    request_number,
+                    first_position,
+                    outcomes,
+                    ..Default::default()
+                }
+            });
         Ok(answer.clone())
     }
 }
@@ -237,7 +297,9 @@ impl LedgerService for Replica {
         _: RequestContext,
         _: ServiceRequest<'_, GetTransfersRequest>,
     ) -> ServiceResult<GetTransfersResponse> {
-        self.on_cue(|| Ok(GetTransfersResponse::default())).await.map(Response::new)
+        self.on_cue(|| Ok(GetTransfersResponse::default()))
+            .await
+            .map(Response::new)
     }
 
     async fn get_statement(
@@ -245,7 +307,9 @@ impl LedgerService for Replica {
         _: RequestContext,
         _: ServiceRequest<'_, GetStatementRequest>,
     ) -> ServiceResult<GetStatementResponse> {
-        self.on_cue(|| Ok(GetStatementResponse::default())).await.map(Response::new)
+        self.on_cue(|| Ok(GetStatementResponse::default()))
+            .await
+            .map(Response::new)
     }
 
     async fn apply_controls(
@@ -253,7 +317,9 @@ impl LedgerService for Replica {
         _: RequestContext,
         _: ServiceRequest<'_, ApplyControlsRequest>,
     ) -> ServiceResult<WriteResponse> {
-        Err(ConnectError::unimplemented("controls are tested against a real cluster"))
+        Err(ConnectError::unimplemented(
+            "controls are tested against a real cluster",
+        ))
     }
 
     async fn get_limits(
@@ -261,7 +327,9 @@ impl LedgerService for Replica {
         _: RequestContext,
         _: ServiceRequest<'_, GetLimitsRequest>,
     ) -> ServiceResult<GetLimitsResponse> {
-        Err(ConnectError::unimplemented("limits are tested against a real cluster"))
+        Err(ConnectError::unimplemented(
+            "limits are tested against a real cluster",
+        ))
     }
 
     async fn create_transfers(
@@ -278,7 +346,13 @@ impl LedgerService for Replica {
         requests: InboundStream<CreateTransfersRequest>,
     ) -> ServiceResult<ServiceStream<WriteResponse>> {
         let replica = self.clone();
-        if self.0.script.lock().pop_front_if(|cue| matches!(cue, Cue::Swallow)).is_some() {
+        if self
+            .0
+            .script
+            .lock()
+            .pop_front_if(|cue| matches!(cue, Cue::Swallow))
+            .is_some()
+        {
             return Response::stream_ok(requests.filter_map(move |request| {
                 let heard = request.map(|request| (replica.0.index, request.to_owned_message()));
                 replica.0.shared.heard.lock().extend(heard);
@@ -296,7 +370,11 @@ impl LedgerService for Replica {
         _: RequestContext,
         request: ServiceRequest<'_, ReadLogRequest>,
     ) -> ServiceResult<ServiceStream<ReadLogResponse>> {
-        let limit = if request.limit == 0 { usize::MAX } else { request.limit as usize };
+        let limit = if request.limit == 0 {
+            usize::MAX
+        } else {
+            request.limit as usize
+        };
         let replica = self.clone();
         let positions = stream::iter(request.after_position..).take(limit);
         Response::stream_ok(positions.then(move |position| replica.clone().entry_after(position)))

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use connectrpc::ErrorCode::{InvalidArgument, PermissionDenied, ResourceExhausted, Unavailable};
 use futures::future::join_all;
-use mendlog_client::{Account, AccountId, Client, Error, MAX_ITEMS, Options, Outcome, Receipt, Transfer};
+use mendlog_client::{
+    Account, AccountId, Client, Error, MAX_ITEMS, Options, Outcome, Receipt, Transfer,
+};
 
 use crate::fake::{Cue, Fake, SENT_BEFORE, TOO_MUCH, UNHEARD_OF};
 
@@ -20,7 +22,10 @@ fn of(amount: u64) -> Transfer {
 
 /// For tests that count attempts, which a busy machine must not be able to add to.
 fn patient() -> Options {
-    Options { patience: Duration::from_secs(60), ..Options::default() }
+    Options {
+        patience: Duration::from_secs(60),
+        ..Options::default()
+    }
 }
 
 #[tokio::test]
@@ -29,20 +34,41 @@ async fn concurrent_payments_share_a_request_and_each_gets_its_own_answer() {
     let client = fake.client(patient());
 
     let chain = client.submit(vec![of(2).linked(), of(3)]);
-    let (first, refused, chain) = tokio::join!(biased; client.pay(of(1)), client.pay(of(TOO_MUCH)), chain);
+    let (first, refused, chain) =
+        tokio::join!(biased; client.pay(of(1)), client.pay(of(TOO_MUCH)), chain);
 
     assert_eq!(fake.heard(), [(0, 1)]);
     assert_eq!(first.unwrap(), 1);
-    let refusal = Receipt { position: 2, outcome: Outcome::InsufficientFunds, earlier: false };
+    let refusal = Receipt {
+        position: 2,
+        outcome: Outcome::InsufficientFunds,
+        earlier: false,
+    };
     assert!(matches!(refused, Err(Error::Refused(receipt)) if receipt == refusal));
-    assert_eq!(chain.unwrap().iter().map(|receipt| receipt.position).collect::<Vec<_>>(), [3, 4]);
+    assert_eq!(
+        chain
+            .unwrap()
+            .iter()
+            .map(|receipt| receipt.position)
+            .collect::<Vec<_>>(),
+        [3, 4]
+    );
 }
 
 #[tokio::test]
 async fn a_duplicate_whose_owner_cannot_be_looked_up_is_unknown() {
-    for look_up in [Cue::Fail(PermissionDenied), Cue::Fail(InvalidArgument), Cue::Swallow, Cue::Answer] {
+    for look_up in [
+        Cue::Fail(PermissionDenied),
+        Cue::Fail(InvalidArgument),
+        Cue::Swallow,
+        Cue::Answer,
+    ] {
         let fake = Fake::start(&[&[Cue::Answer, look_up]]).await;
-        let paid = fake.client(patient()).with_deadline(SOON).pay(of(SENT_BEFORE)).await;
+        let paid = fake
+            .client(patient())
+            .with_deadline(SOON)
+            .pay(of(SENT_BEFORE))
+            .await;
         assert!(matches!(paid, Err(Error::Unknown(_))), "{paid:?}");
     }
 }
@@ -57,7 +83,10 @@ async fn merging_never_cuts_a_chain_or_overfills_a_request() {
 
     let amounts = fake.amounts();
     for answer in answers {
-        assert_eq!(amounts[answer.unwrap().first_position as usize - 1..][..3], [1, 2, 3]);
+        assert_eq!(
+            amounts[answer.unwrap().first_position as usize - 1..][..3],
+            [1, 2, 3]
+        );
     }
     for (_, request) in fake.shared.heard.lock().iter() {
         assert!(request.transfers.len() <= MAX_ITEMS && !request.transfers.last().unwrap().linked);
@@ -76,7 +105,10 @@ async fn an_answer_lost_to_an_error_is_fetched_from_the_next_replica_under_the_s
 #[tokio::test]
 async fn all_that_is_in_flight_to_a_silent_replica_goes_to_the_next_and_runs_once() {
     let fake = Fake::start(&[&[Cue::Answer, Cue::RunThenFreeze], &[]]).await;
-    let client = fake.client(Options { merge: false, ..Options::default() });
+    let client = fake.client(Options {
+        merge: false,
+        ..Options::default()
+    });
 
     let positions = join_all((1..=40).map(|amount| client.pay(of(amount)))).await;
 
@@ -90,7 +122,11 @@ async fn all_that_is_in_flight_to_a_silent_replica_goes_to_the_next_and_runs_onc
 #[tokio::test]
 async fn a_slow_read_is_still_heard_after_the_client_has_moved_on() {
     let never = [Cue::AnswerAfter(Duration::MAX); 20];
-    let fake = Fake::start(&[&[&[Cue::AnswerAfter(3 * SOON)], &never[..]].concat(), &never]).await;
+    let fake = Fake::start(&[
+        &[&[Cue::AnswerAfter(3 * SOON)], &never[..]].concat(),
+        &never,
+    ])
+    .await;
     let client = fake.client(Options::default());
 
     client.statement(AccountId(1), None, 1).await.unwrap();
@@ -115,18 +151,27 @@ async fn a_write_without_an_answer_is_unknown_until_it_is_resolved() {
 
     let hasty = client.with_deadline(SOON);
     let (_, second) = tokio::join!(biased; hasty.pay(of(5)), hasty.pay(of(TOO_MUCH)));
-    let Err(Error::Unknown(write)) = second else { panic!("{second:?}") };
+    let Err(Error::Unknown(write)) = second else {
+        panic!("{second:?}")
+    };
     // Failing to find out does not make it any less likely to have run.
-    assert!(matches!(hasty.resolve(&write).await, Err(Error::Unknown(_))));
+    assert!(matches!(
+        hasty.resolve(&write).await,
+        Err(Error::Unknown(_))
+    ));
 
     let receipts = client.resolve(&write).await.unwrap();
-    assert_eq!((receipts.first_position, receipts.outcomes), (2, vec![Outcome::InsufficientFunds]));
+    assert_eq!(
+        (receipts.first_position, receipts.outcomes),
+        (2, vec![Outcome::InsufficientFunds])
+    );
     assert_eq!(fake.amounts(), [5, TOO_MUCH]);
 }
 
 #[tokio::test]
 async fn a_write_whose_deadline_comes_between_two_streams_is_unknown() {
-    // The stream ends after the write has run. The replica is then silent, so no new stream can be opened.
+    // The stream ends after the write has run. The replica is then silent, so no new stream can be
+    // opened.
     let fake = Fake::start(&[&[Cue::RunThenFailAndFreeze]]).await;
     let client = fake.client(patient());
     client.account(AccountId(1)).await.unwrap();
@@ -145,16 +190,26 @@ async fn another_client_resolves_each_callers_own_share_of_a_merged_request() {
     client.pay(of(1)).await.unwrap();
     let hasty = client.with_deadline(SOON);
     let (first, second) = tokio::join!(biased; hasty.pay(of(5)), hasty.pay(of(TOO_MUCH)));
-    assert_eq!(fake.amounts(), [1, 5, TOO_MUCH], "the two payments share one request");
+    assert_eq!(
+        fake.amounts(),
+        [1, 5, TOO_MUCH],
+        "the two payments share one request"
+    );
 
     fake.set_frozen(0, false);
     let other = fake.client(patient());
-    for (answer, position, outcome) in
-        [(first, 2, Outcome::Accepted), (second, 3, Outcome::InsufficientFunds)]
-    {
-        let Err(Error::Unknown(write)) = answer else { panic!("{answer:?}") };
+    for (answer, position, outcome) in [
+        (first, 2, Outcome::Accepted),
+        (second, 3, Outcome::InsufficientFunds),
+    ] {
+        let Err(Error::Unknown(write)) = answer else {
+            panic!("{answer:?}")
+        };
         let receipts = other.resolve(&write).await.unwrap();
-        assert_eq!((receipts.first_position, receipts.outcomes), (position, vec![outcome]));
+        assert_eq!(
+            (receipts.first_position, receipts.outcomes),
+            (position, vec![outcome])
+        );
     }
     assert_eq!(fake.amounts(), [1, 5, TOO_MUCH]);
 }
@@ -163,8 +218,18 @@ async fn another_client_resolves_each_callers_own_share_of_a_merged_request() {
 async fn a_write_that_no_replica_heard_is_known_not_to_have_run() {
     // Like a frozen process, it takes connections and says nothing.
     let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let addresses = [mute.local_addr().unwrap().to_string(), "127.0.0.1:1".to_owned()];
-    let client = Client::new(addresses, Options { deadline: SOON, ..Options::default() }).unwrap();
+    let addresses = [
+        mute.local_addr().unwrap().to_string(),
+        "127.0.0.1:1".to_owned(),
+    ];
+    let client = Client::new(
+        addresses,
+        Options {
+            deadline: SOON,
+            ..Options::default()
+        },
+    )
+    .unwrap();
 
     let mut feed = client.read_log(0).follow();
     let account = Account::new(AccountId(1), 1, "GBP");
@@ -181,7 +246,11 @@ async fn a_write_that_no_replica_heard_is_known_not_to_have_run() {
 
 #[tokio::test]
 async fn a_denial_after_a_lost_answer_does_not_claim_that_nothing_ran() {
-    let fake = Fake::start(&[&[Cue::RunThenFail(Unavailable)], &[Cue::Fail(PermissionDenied); 2]]).await;
+    let fake = Fake::start(&[
+        &[Cue::RunThenFail(Unavailable)],
+        &[Cue::Fail(PermissionDenied); 2],
+    ])
+    .await;
 
     let answer = fake.client(patient()).pay(of(5)).await;
 
@@ -192,11 +261,17 @@ async fn a_denial_after_a_lost_answer_does_not_claim_that_nothing_ran() {
 #[tokio::test]
 async fn a_request_that_ends_the_stream_fails_alone() {
     let fake = Fake::start(&[&[]]).await;
-    let client = fake.client(Options { merge: false, ..patient() });
+    let client = fake.client(Options {
+        merge: false,
+        ..patient()
+    });
 
     let answers = join_all([1, UNHEARD_OF, 3].map(|amount| client.pay(of(amount)))).await;
 
-    assert!(matches!(answers[..], [Ok(1), Err(Error::Invalid(_)), Ok(2)]), "{answers:?}");
+    assert!(
+        matches!(answers[..], [Ok(1), Err(Error::Invalid(_)), Ok(2)]),
+        "{answers:?}"
+    );
     assert_eq!(client.pay(of(4)).await.unwrap(), 3);
 }
 
@@ -207,8 +282,17 @@ async fn a_malformed_payment_is_never_sent() {
 
     let endless_hold = Transfer::hold(AccountId(1), AccountId(2), 5, Duration::MAX);
     let long_reference = of(5).with_reference("é".repeat(18));
-    for transfers in [vec![], vec![of(0)], vec![of(5).linked()], vec![endless_hold], vec![long_reference]] {
-        assert!(matches!(client.submit(transfers).await, Err(Error::Invalid(_))));
+    for transfers in [
+        vec![],
+        vec![of(0)],
+        vec![of(5).linked()],
+        vec![endless_hold],
+        vec![long_reference],
+    ] {
+        assert!(matches!(
+            client.submit(transfers).await,
+            Err(Error::Invalid(_))
+        ));
     }
     assert_eq!(fake.heard(), []);
 }
@@ -219,7 +303,11 @@ async fn a_feed_goes_on_after_an_error_and_a_silence_without_a_gap_or_a_repeat()
     let fake = Fake::start(&[&fails, &[Cue::Answer, Cue::RunThenFreeze], &[]]).await;
     fake.shared.log.send_replace(vec![Default::default(); 9]);
 
-    let mut feed = fake.client(Options::default()).read_log(1).follow().limit(6);
+    let mut feed = fake
+        .client(Options::default())
+        .read_log(1)
+        .follow()
+        .limit(6);
     let mut positions = Vec::new();
     while let Some(entries) = feed.next().await.unwrap() {
         positions.extend(entries.iter().map(|entry| entry.position));

@@ -12,7 +12,10 @@ use crate::fake::{Cue, Fake};
 use crate::{SOON, of, patient};
 
 fn hasty() -> Options {
-    Options { patience: Duration::from_millis(10), ..Options::default() }
+    Options {
+        patience: Duration::from_millis(10),
+        ..Options::default()
+    }
 }
 
 #[tokio::test]
@@ -31,7 +34,10 @@ async fn going_round_and_round_the_replicas_takes_one_connection_to_each() {
 async fn a_change_of_primary_is_waited_out_at_a_replica_that_is_up() {
     let patience = 3 * SOON;
     let fake = Fake::start(&[&[Cue::AnswerAfter(patience + SOON)], &[]]).await;
-    let client = fake.client(Options { patience, ..Options::default() });
+    let client = fake.client(Options {
+        patience,
+        ..Options::default()
+    });
 
     client.pay(of(5)).await.unwrap();
 
@@ -43,7 +49,11 @@ async fn a_second_dead_replica_does_not_take_a_second_patience() {
     let fake = Fake::start(&[&[Cue::Fail(Unavailable)], &[], &[]]).await;
     fake.set_frozen(1, true);
     let patience = 12 * SOON;
-    let client = fake.client(Options { patience, deadline: 9 * SOON, ..Options::default() });
+    let client = fake.client(Options {
+        patience,
+        deadline: 9 * SOON,
+        ..Options::default()
+    });
 
     client.pay(of(5)).await.unwrap();
 
@@ -54,7 +64,10 @@ async fn a_second_dead_replica_does_not_take_a_second_patience() {
 async fn callers_that_give_up_on_a_frozen_replica_do_not_each_dial_it() {
     let fake = Fake::start(&[&[]]).await;
     fake.set_frozen(0, true);
-    let client = fake.client(Options { deadline: SOON, ..hasty() });
+    let client = fake.client(Options {
+        deadline: SOON,
+        ..hasty()
+    });
 
     let answers = join_all((0..50).map(|_| client.account(AccountId(1)))).await;
 
@@ -65,28 +78,43 @@ async fn callers_that_give_up_on_a_frozen_replica_do_not_each_dial_it() {
 #[tokio::test]
 async fn only_a_few_requests_are_sent_again_until_some_are_answered() {
     let fake = Fake::start(&[&[Cue::Swallow], &[Cue::Swallow], &[], &[], &[], &[]]).await;
-    let client = fake.client(Options { merge: false, max_in_flight: 1000, ..Options::default() });
+    let client = fake.client(Options {
+        merge: false,
+        max_in_flight: 1000,
+        ..Options::default()
+    });
 
     let answers = join_all((0..300).map(|_| client.pay(of(5)))).await;
 
     assert!(answers.iter().all(Result::is_ok));
     assert_eq!(fake.amounts().len(), 300);
-    let sent_again = fake.heard().iter().filter(|(replica, _)| *replica == 1).count();
+    let sent_again = fake
+        .heard()
+        .iter()
+        .filter(|(replica, _)| *replica == 1)
+        .count();
     assert!(sent_again <= 32, "{sent_again}");
 }
 
 #[tokio::test]
 async fn a_crowd_of_unknown_outcomes_is_resolved_a_few_at_a_time() {
     let fake = Fake::start(&[&[Cue::Swallow]]).await;
-    let client = fake.client(Options { merge: false, max_in_flight: 1000, ..patient() });
+    let client = fake.client(Options {
+        merge: false,
+        max_in_flight: 1000,
+        ..patient()
+    });
     client.account(AccountId(1)).await.unwrap();
     let brief = client.with_deadline(SOON);
     let unknown = |answer| match answer {
         Err(Error::Unknown(write)) => write,
         answer => panic!("{answer:?}"),
     };
-    let writes: Vec<_> =
-        join_all((0..100).map(|_| brief.pay(of(5)))).await.into_iter().map(unknown).collect();
+    let writes: Vec<_> = join_all((0..100).map(|_| brief.pay(of(5))))
+        .await
+        .into_iter()
+        .map(unknown)
+        .collect();
     let resolve_all = || join_all(writes.iter().map(|write| client.resolve(write)));
 
     fake.set_frozen(0, true);
@@ -121,7 +149,10 @@ async fn unknown_outcomes_share_the_stream_and_do_not_each_make_a_call() {
 #[tokio::test]
 async fn a_client_goes_back_to_its_first_replica_once_that_is_well_and_not_before() {
     let fake = Fake::start(&[&[Cue::RunThenFreeze], &[]]).await;
-    let client = fake.client(Options { return_after: Duration::from_millis(30), ..Options::default() });
+    let client = fake.client(Options {
+        return_after: Duration::from_millis(30),
+        ..Options::default()
+    });
     client.account(AccountId(1)).await.unwrap();
     let pay_where = async || {
         client.pay(of(5)).await.unwrap();
@@ -131,7 +162,13 @@ async fn a_client_goes_back_to_its_first_replica_once_that_is_well_and_not_befor
     assert_eq!(pay_where().await, 1);
     sleep(3 * SOON).await;
     assert_eq!(pay_where().await, 1);
-    assert_eq!(fake.heard().iter().filter(|(replica, _)| *replica == 0).count(), 1);
+    assert_eq!(
+        fake.heard()
+            .iter()
+            .filter(|(replica, _)| *replica == 0)
+            .count(),
+        1
+    );
 
     fake.set_frozen(0, false);
     let back = async {

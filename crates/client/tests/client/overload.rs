@@ -1,4 +1,5 @@
-//! A bank that is over its share, or its rate, waits where it is. Only a replica that is in trouble is left.
+//! A bank that is over its share, or its rate, waits where it is. Only a replica that is in trouble
+//! is left.
 
 use std::time::Duration;
 
@@ -14,7 +15,10 @@ const QUEUED: Duration = Duration::from_millis(1500);
 
 /// Without its status, a replica would be left after 1.2 s.
 fn options() -> Options {
-    Options { patience: Duration::from_millis(400), ..Options::default() }
+    Options {
+        patience: Duration::from_millis(400),
+        ..Options::default()
+    }
 }
 
 #[tokio::test]

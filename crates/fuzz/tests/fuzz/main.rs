@@ -6,21 +6,24 @@ use std::panic::catch_unwind;
 use std::path::Path;
 
 use mendlog_fuzz::{MESSAGE_KINDS, Target};
-use mendlog_sim::Dice;
+use mendlog_sim::Rng;
 
 fn fuzz(name: &str, inputs: u64, expected: &[&str]) {
     let (target, mut reached) = (Target::named(name).unwrap(), BTreeSet::new());
     let mut failed = Vec::new();
     for seed in 0..inputs {
         let mut bytes = [0; 256];
-        Dice::new(seed).fork().fill(&mut bytes);
+        Rng::new(seed).fork().fill(&mut bytes);
         match catch_unwind(|| target.run(&bytes)) {
             Ok(more) => reached.extend(more),
             Err(_) => failed.push(seed),
         }
     }
     assert!(failed.is_empty(), "{name} failed on seeds {failed:?}");
-    let missed: Vec<_> = expected.iter().filter(|&&what| !reached.contains(what)).collect();
+    let missed: Vec<_> = expected
+        .iter()
+        .filter(|&&what| !reached.contains(what))
+        .collect();
     assert!(missed.is_empty(), "{name} never reached {missed:?}");
 }
 
@@ -41,11 +44,21 @@ fn any_log_can_be_applied_and_checkpointed() {
 
 #[test]
 fn a_senseless_checkpoint_panics_nothing() {
-    fuzz("volumes", 2_000, &["Manifest", "Snapshot", "Run", "Chapter", "Roster"]);
+    fuzz(
+        "volumes",
+        2_000,
+        &[
+            "Manifest",
+            "Snapshot",
+            "Run",
+            "SegmentIndex",
+            "AccountTable",
+        ],
+    );
 }
 
 #[test]
-fn forged_messages_and_records_panic_no_replica_in_any_role() {
+fn forged_messages_and_superblocks_panic_no_replica_in_any_role() {
     let others = ["record", "Primary", "Backup", "ChangingView", "Recovering"];
     fuzz("cluster", 600, &[&MESSAGE_KINDS[..], &others].concat());
 }
@@ -57,6 +70,8 @@ fn inputs_that_once_failed_pass() {
         let path = file.unwrap().path();
         let name = path.file_name().unwrap().to_str().unwrap();
         println!("{name}");
-        Target::named(name.split('-').next().unwrap()).unwrap().run(&fs::read(&path).unwrap());
+        Target::named(name.split('-').next().unwrap())
+            .unwrap()
+            .run(&fs::read(&path).unwrap());
     }
 }

@@ -1,10 +1,12 @@
 //! Which requests have run, so that a new one can be told from a retry without reading the disk.
 //!
-//! A client numbers its requests upward, so all that it has ever sent is usually one range of numbers. Nothing is
-//! forgotten, and there are no sessions to evict. Memory is bounded all the same: a request that would take the
-//! table past a limit is *spilled*. The caller then keeps its name on disk, and is told when to look there.
+//! A client numbers its requests upward, so all that it has ever sent is usually one range of
+//! numbers. Nothing is forgotten, and there are no sessions to evict. Memory is bounded all the
+//! same: a request that would take the table past a limit is *spilled*. The caller then keeps its
+//! name on disk, and is told when to look there.
 //!
-//! Clients are kept in small shared groups that are copied on write, so a snapshot only has to share them.
+//! Clients are kept in small shared groups that are copied on write, so a snapshot only has to
+//! share them.
 
 mod numbers;
 mod snapshot;
@@ -13,7 +15,7 @@ use std::sync::Arc;
 
 use self::numbers::Numbers;
 pub use self::snapshot::{ClientsRestore, ClientsScan};
-use crate::table::{Burst, Hasher, Index, Pages, Slot, Tag};
+use crate::hash_table::{Burst, Hasher, Index, Pages, Slot, Tag};
 use crate::{Caller, ClientId, RequestId};
 
 const GROUP: usize = 128;
@@ -32,7 +34,11 @@ pub struct ClientLimits {
 
 impl Default for ClientLimits {
     fn default() -> Self {
-        Self { clients: 500_000, ranges_per_client: 1024, ranges: 2_000_000 }
+        Self {
+            clients: 500_000,
+            ranges_per_client: 1024,
+            ranges: 2_000_000,
+        }
     }
 }
 
@@ -47,7 +53,7 @@ pub enum Seen {
 
 /// Who must remember that a request has run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Noted {
+pub enum TrackedBy {
     Kept,
     /// There was no room, so the caller must.
     Spilled,
@@ -83,15 +89,24 @@ impl Clients {
     /// The seed is as for [`Ledger::new`](crate::Ledger::new).
     pub fn new(seed: u64, limits: ClientLimits) -> Self {
         let (index, hasher) = (Index::new(Pages::Small), Hasher::new(seed));
-        Self { limits, groups: Vec::new(), count: 0, extra_ranges: 0, overflowed: false, index, hasher }
+        Self {
+            limits,
+            groups: Vec::new(),
+            count: 0,
+            extra_ranges: 0,
+            overflowed: false,
+            index,
+            hasher,
+        }
     }
 
     pub fn check(&self, id: RequestId) -> Seen {
         self.check_at(self.find(id.caller, id.client), id.number)
     }
 
-    /// [`check`](Self::check) for each of many. A look-up is three dependent cache misses, in the index, the client
-    /// and its ranges. Here each of those steps is taken for a window of requests at once.
+    /// [`check`](Self::check) for each of many. A look-up is three dependent cache misses, in the
+    /// index, the client and its ranges. Here each of those steps is taken for a window of requests
+    /// at once.
     pub fn check_all(&self, ids: &[RequestId]) -> Vec<Seen> {
         let mut seen = Vec::with_capacity(ids.len());
         for ids in ids.chunks(WINDOW) {
@@ -137,25 +152,32 @@ impl Clients {
     }
 
     /// Notes that a request has run.
-    pub fn insert(&mut self, id: RequestId) -> Noted {
+    pub fn insert(&mut self, id: RequestId) -> TrackedBy {
         if let Some(place) = self.find(id.caller, id.client) {
-            let numbers = &mut Arc::make_mut(&mut self.groups[place / GROUP])[place % GROUP].numbers;
+            let numbers =
+                &mut Arc::make_mut(&mut self.groups[place / GROUP])[place % GROUP].numbers;
             let before = numbers.ranges.len();
-            let room = before < self.limits.ranges_per_client && self.extra_ranges < self.limits.ranges;
+            let room =
+                before < self.limits.ranges_per_client && self.extra_ranges < self.limits.ranges;
             let noted = numbers.insert(id.number, room);
             self.extra_ranges = self.extra_ranges + numbers.ranges.len() - before;
             noted
         } else if self.overflowed || self.count >= self.limits.clients {
             self.overflowed = true;
-            Noted::Spilled
+            TrackedBy::Spilled
         } else {
-            self.add(Client { caller: id.caller, id: id.client, numbers: Numbers::of(id.number) });
-            Noted::Kept
+            self.add(Client {
+                caller: id.caller,
+                id: id.client,
+                numbers: Numbers::of(id.number),
+            });
+            TrackedBy::Kept
         }
     }
 
     fn add(&mut self, client: Client) {
-        self.index.insert(self.tag(client.caller, client.id), self.count as Slot);
+        self.index
+            .insert(self.tag(client.caller, client.id), self.count as Slot);
         self.extra_ranges += client.numbers.ranges.len() - 1;
         if self.count.is_multiple_of(GROUP) {
             self.groups.push(Arc::default());
@@ -165,7 +187,9 @@ impl Clients {
     }
 
     fn find(&self, caller: Caller, id: ClientId) -> Option<usize> {
-        let found = self.index.find(self.tag(caller, id), |slot| self.client(slot as usize).is(caller, id));
+        let found = self.index.find(self.tag(caller, id), |slot| {
+            self.client(slot as usize).is(caller, id)
+        });
         found.map(|slot| slot as usize)
     }
 
@@ -174,7 +198,8 @@ impl Clients {
     }
 
     fn tag(&self, caller: Caller, id: ClientId) -> Tag {
-        self.hasher.tag([caller.number(), id.0 as u64, (id.0 >> 64) as u64])
+        self.hasher
+            .tag([caller.number(), id.0 as u64, (id.0 >> 64) as u64])
     }
 }
 
@@ -185,18 +210,48 @@ mod tests {
     /// With this many clients, some share a tag.
     #[test]
     fn checking_many_at_once_tells_apart_clients_that_share_a_tag() {
-        let id = |client, number| RequestId { caller: Caller::Operator, client: ClientId(client), number };
-        let name = |client: u64| {
-            u128::from_le_bytes(*blake3::hash(&client.to_le_bytes()).as_bytes().first_chunk().unwrap())
+        let id = |client, number| RequestId {
+            caller: Caller::Operator,
+            client: ClientId(client),
+            number,
         };
-        let ids: Vec<_> = (1..=300_000).map(|number| id(name(number), number)).collect();
+        let name = |client: u64| {
+            u128::from_le_bytes(
+                *blake3::hash(&client.to_le_bytes())
+                    .as_bytes()
+                    .first_chunk()
+                    .unwrap(),
+            )
+        };
+        let ids: Vec<_> = (1..=300_000)
+            .map(|number| id(name(number), number))
+            .collect();
         let mut clients = Clients::new(1, ClientLimits::default());
         let (known, strangers) = ids.split_at(200_000);
         known.iter().for_each(|&id| _ = clients.insert(id));
-        let first_with_tag = |id: &RequestId| clients.index.find(clients.tag(id.caller, id.client), |_| true);
-        assert!(known.iter().zip(0..).any(|(id, slot)| first_with_tag(id) != Some(slot)));
+        let first_with_tag = |id: &RequestId| {
+            clients
+                .index
+                .find(clients.tag(id.caller, id.client), |_| true)
+        };
+        assert!(
+            known
+                .iter()
+                .zip(0..)
+                .any(|(id, slot)| first_with_tag(id) != Some(slot))
+        );
 
-        assert!(clients.check_all(known).iter().all(|&seen| seen == Seen::Used));
-        assert!(clients.check_all(strangers).iter().all(|&seen| seen == Seen::New));
+        assert!(
+            clients
+                .check_all(known)
+                .iter()
+                .all(|&seen| seen == Seen::Used)
+        );
+        assert!(
+            clients
+                .check_all(strangers)
+                .iter()
+                .all(|&seen| seen == Seen::New)
+        );
     }
 }

@@ -1,6 +1,7 @@
 //! The table of clients as a stream of bytes that is the same on every replica.
 //!
-//! After a count and a flag come the clients in the order of their first requests, each followed by its ranges.
+//! After a count and a flag come the clients in the order of their first requests, each followed by
+//! its ranges.
 
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use mendlog_base::varint;
 use super::numbers::{Numbers, Span};
 use super::{Client, ClientLimits, Clients};
 use crate::codec::{take_array, take_flag, take_u32};
-use crate::snapshot::{Feed, require};
+use crate::snapshot::{ChunkBuffer, require};
 use crate::{BadSnapshot, Caller, ClientId};
 
 const USUAL_CLIENT_SIZE: u64 = 24;
@@ -19,7 +20,11 @@ impl Clients {
     /// Freezes a view of the table as it is now.
     pub fn begin_scan(&self) -> ClientsScan {
         let heading = Some((self.count, self.overflowed));
-        ClientsScan { heading, groups: self.groups.iter().rev().cloned().collect(), next: 0 }
+        ClientsScan {
+            heading,
+            groups: self.groups.iter().rev().cloned().collect(),
+            next: 0,
+        }
     }
 
     /// Roughly how long a snapshot would be. The same on every replica.
@@ -36,7 +41,8 @@ pub struct ClientsScan {
 }
 
 impl ClientsScan {
-    /// Appends the next `budget` bytes of the snapshot, rounded up to a whole client. True at its end.
+    /// Appends the next `budget` bytes of the snapshot, rounded up to a whole client. True at its
+    /// end.
     pub fn scan(&mut self, out: &mut Vec<u8>, budget: usize) -> bool {
         let end = out.len().saturating_add(budget.max(1));
         if let Some((count, overflowed)) = self.heading.take() {
@@ -57,14 +63,21 @@ impl ClientsScan {
 
 /// Takes the bytes of [`ClientsScan::scan`], cut anywhere and with nothing after them.
 pub struct ClientsRestore {
-    feed: Feed,
+    feed: ChunkBuffer,
     reader: Reader,
 }
 
 impl ClientsRestore {
     pub fn new(seed: u64, limits: ClientLimits) -> Self {
-        let reader = Reader { clients: Clients::new(seed, limits), left: None, unfinished: None };
-        Self { feed: Feed::default(), reader }
+        let reader = Reader {
+            clients: Clients::new(seed, limits),
+            left: None,
+            unfinished: None,
+        };
+        Self {
+            feed: ChunkBuffer::default(),
+            reader,
+        }
     }
 
     /// A flaw may be reported only by a later call, and is then reported by all that follow.
@@ -74,7 +87,11 @@ impl ClientsRestore {
 
     pub fn finish(mut self) -> Result<Clients, BadSnapshot> {
         self.feed.finish(|bytes| self.reader.read(bytes))?;
-        if self.reader.left == Some(0) { Ok(self.reader.clients) } else { Err(BadSnapshot::TOO_SHORT) }
+        if self.reader.left == Some(0) {
+            Ok(self.reader.clients)
+        } else {
+            Err(BadSnapshot::TOO_SHORT)
+        }
     }
 }
 
@@ -94,11 +111,19 @@ impl Reader {
                 self.clients.overflowed = take_flag(bytes).ok_or(BadSnapshot::UNREADABLE)?;
             }
             (Some(0), _) => return Err(BadSnapshot::TOO_LONG),
-            (Some(_), None) => self.unfinished = Some(take_client(bytes).ok_or(BadSnapshot::UNREADABLE)?),
+            (Some(_), None) => {
+                self.unfinished = Some(take_client(bytes).ok_or(BadSnapshot::UNREADABLE)?)
+            }
             (Some(left), Some((mut client, count))) => {
                 let ranges = &mut client.numbers.ranges;
-                let floor = ranges.last().map_or(Some(0), |range| range.last.checked_add(2));
-                ranges.push(floor.and_then(|floor| take_span(bytes, floor)).ok_or(BadSnapshot::UNREADABLE)?);
+                let floor = ranges
+                    .last()
+                    .map_or(Some(0), |range| range.last.checked_add(2));
+                ranges.push(
+                    floor
+                        .and_then(|floor| take_span(bytes, floor))
+                        .ok_or(BadSnapshot::UNREADABLE)?,
+                );
                 if ranges.len() < count {
                     self.unfinished = Some((client, count));
                 } else {
@@ -116,7 +141,14 @@ impl Reader {
     }
 }
 
-fn put_client(out: &mut Vec<u8>, Client { caller, id, numbers }: &Client) {
+fn put_client(
+    out: &mut Vec<u8>,
+    Client {
+        caller,
+        id,
+        numbers,
+    }: &Client,
+) {
     varint::put(out, caller.number());
     out.extend_from_slice(&id.0.to_be_bytes());
     out.push(numbers.spilled.is_some().into());
@@ -135,12 +167,27 @@ fn put_client(out: &mut Vec<u8>, Client { caller, id, numbers }: &Client) {
 fn take_client(bytes: &mut &[u8]) -> Option<(Client, usize)> {
     let caller = Caller::from_number(varint::take(bytes)?)?;
     let id = ClientId(u128::from_be_bytes(take_array(bytes)?));
-    let spilled = if take_flag(bytes)? { Some(take_span(bytes, 0)?) } else { None };
+    let spilled = if take_flag(bytes)? {
+        Some(take_span(bytes, 0)?)
+    } else {
+        None
+    };
     let count = take_u32(bytes).filter(|&count| count > 0)?;
-    Some((Client { caller, id, numbers: Numbers { ranges: Vec::new(), spilled } }, count as usize))
+    Some((
+        Client {
+            caller,
+            id,
+            numbers: Numbers {
+                ranges: Vec::new(),
+                spilled,
+            },
+        },
+        count as usize,
+    ))
 }
 
-/// A span is counted from the lowest number at which it could start, so no bytes can put ranges out of order.
+/// A span is counted from the lowest number at which it could start, so no bytes can put ranges out
+/// of order.
 fn put_span(out: &mut Vec<u8>, span: Span, floor: u64) {
     varint::put(out, span.first - floor);
     varint::put(out, span.last - span.first);
@@ -148,5 +195,8 @@ fn put_span(out: &mut Vec<u8>, span: Span, floor: u64) {
 
 fn take_span(bytes: &mut &[u8], floor: u64) -> Option<Span> {
     let first = floor.checked_add(varint::take(bytes)?)?;
-    Some(Span { first, last: first.checked_add(varint::take(bytes)?)? })
+    Some(Span {
+        first,
+        last: first.checked_add(varint::take(bytes)?)?,
+    })
 }

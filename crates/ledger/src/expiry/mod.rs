@@ -1,8 +1,9 @@
 //! The order in which open holds expire.
 //!
-//! Each bank has a queue of its own, ordered by deadline, and overdue queues take turns. With a single queue, a bank
-//! whose holds fell due by the million would delay everyone else's expiries until all of its own had been logged.
-//! The length of a bank's queue is also what its limit on open holds is compared with.
+//! Each bank has a queue of its own, ordered by deadline, and overdue queues take turns. With a
+//! single queue, a bank whose holds fell due by the million would delay everyone else's expiries
+//! until all of its own had been logged. The length of a bank's queue is also what its limit on
+//! open holds is compared with.
 
 mod queue;
 mod tournament;
@@ -11,13 +12,13 @@ use std::collections::BTreeMap;
 
 use mendlog_base::{Position, Timestamp};
 
-use crate::table::{Hasher, Index, Pages, Slot};
+use crate::hash_table::{Hasher, Index, Pages, Slot};
 use crate::{BankId, Caller};
 use queue::{Key, Queue};
 use tournament::Tournament;
 
-/// Names a queue. Holds that the operator opens on a bank's accounts are kept apart from the bank's own, so that they
-/// neither count toward its limit nor delay its expiries.
+/// Names a queue. Holds that the operator opens on a bank's accounts are kept apart from the bank's
+/// own, so that they neither count toward its limit nor delay its expiries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct QueueId(u64);
 
@@ -27,7 +28,14 @@ impl QueueId {
 
     /// The queue for a hold that `sender` opens on an account of `bank`.
     pub fn of(sender: Caller, bank: BankId) -> Self {
-        Self(u64::from(bank.0) | if sender == Caller::Operator { Self::OPERATORS } else { 0 })
+        Self(
+            u64::from(bank.0)
+                | if sender == Caller::Operator {
+                    Self::OPERATORS
+                } else {
+                    0
+                },
+        )
     }
 
     fn is_operators(self) -> bool {
@@ -39,23 +47,25 @@ impl QueueId {
     }
 }
 
-/// A hold's queue, and its place there. Snapshots list holds in this order, and the default is before them all.
+/// A hold's queue, and its place there. Snapshots list holds in this order, and the default is
+/// before them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Turn {
+pub(crate) struct ExpiryKey {
     pub queue: QueueId,
     pub deadline: Timestamp,
     /// Of the entry that opened the hold.
     pub position: Position,
 }
 
-impl Turn {
+impl ExpiryKey {
     fn key(self) -> Key {
         (self.deadline, self.position)
     }
 }
 
-/// All the queues. They are numbered in order of first use, which a restored ledger does not know, so no result may
-/// depend on the numbers. An empty queue is kept: there are at most two for each bank.
+/// All the queues. They are numbered in order of first use, which a restored ledger does not know,
+/// so no result may depend on the numbers. An empty queue is kept: there are at most two for each
+/// bank.
 pub(crate) struct ExpiryQueues {
     queues: Vec<(QueueId, Queue)>,
     /// Finds a queue's number, for every hold that opens or closes.
@@ -92,7 +102,8 @@ impl ExpiryQueues {
 
     #[inline]
     pub fn opened_by(&self, bank: BankId) -> usize {
-        self.find(QueueId::of(Caller::Bank(bank), bank)).map_or(0, |number| self.queue(number).len())
+        self.find(QueueId::of(Caller::Bank(bank), bank))
+            .map_or(0, |number| self.queue(number).len())
     }
 
     /// The banks that have holds open, in order, and how many each has.
@@ -104,21 +115,30 @@ impl ExpiryQueues {
             .filter(|&(_, count)| count > 0)
     }
 
-    pub fn insert(&mut self, turn: Turn, slot: Slot) {
-        let number = self.find(turn.queue).unwrap_or_else(|| self.add_queue(turn.queue));
+    pub fn insert(&mut self, turn: ExpiryKey, slot: Slot) {
+        let number = self
+            .find(turn.queue)
+            .unwrap_or_else(|| self.add_queue(turn.queue));
         self.queues[number].1.insert(turn.key(), slot);
-        if self.earliest.get(number).is_none_or(|earliest| turn.deadline < earliest) {
+        if self
+            .earliest
+            .get(number)
+            .is_none_or(|earliest| turn.deadline < earliest)
+        {
             self.earliest.set(number, Some(turn.deadline));
         }
         self.len += 1;
         self.opened_by_banks += usize::from(!turn.queue.is_operators());
     }
 
-    pub fn remove(&mut self, turn: Turn) {
+    pub fn remove(&mut self, turn: ExpiryKey) {
         let number = self.find(turn.queue).expect("an open hold has a queue");
         self.queues[number].1.remove(turn.key());
         if self.earliest.get(number) == Some(turn.deadline) {
-            self.earliest.set(number, self.queue(number).first().map(|(deadline, _)| deadline));
+            self.earliest.set(
+                number,
+                self.queue(number).first().map(|(deadline, _)| deadline),
+            );
         }
         self.len -= 1;
         self.opened_by_banks -= usize::from(!turn.queue.is_operators());
@@ -128,18 +148,22 @@ impl ExpiryQueues {
         self.earliest.earliest()
     }
 
-    /// Up to `limit` holds whose time is up, in order of deadline. If more are due, every overdue queue gets an
-    /// equal share, and what one does not need goes to the others.
+    /// Up to `limit` holds whose time is up, in order of deadline. If more are due, every overdue
+    /// queue gets an equal share, and what one does not need goes to the others.
     pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Slot> {
         let mut overdue = self.earliest.overdue(now);
         overdue.sort_unstable_by_key(|&(deadline, number)| (deadline, self.queues[number].0));
         overdue.truncate(limit);
-        let mut queues: Vec<_> =
-            overdue.into_iter().map(|(_, number)| self.queue(number).after(Key::default())).collect();
+        let mut queues: Vec<_> = overdue
+            .into_iter()
+            .map(|(_, number)| self.queue(number).after(Key::default()))
+            .collect();
         let mut chosen = Vec::<(Key, Slot)>::new();
         while !queues.is_empty() {
             queues.retain_mut(|queue| {
-                let next = queue.next().filter(|((deadline, _), _)| *deadline <= now && chosen.len() < limit);
+                let next = queue
+                    .next()
+                    .filter(|((deadline, _), _)| *deadline <= now && chosen.len() < limit);
                 chosen.extend(next);
                 next.is_some()
             });
@@ -149,10 +173,17 @@ impl ExpiryQueues {
     }
 
     /// The holds that come after `turn`, in order.
-    pub fn after(&self, turn: Turn) -> impl Iterator<Item = Slot> {
-        let holds = self.ordered.range(turn.queue..).flat_map(move |(&id, &number)| {
-            self.queue(number).after(if id == turn.queue { turn.key() } else { Key::default() })
-        });
+    pub fn after(&self, turn: ExpiryKey) -> impl Iterator<Item = Slot> {
+        let holds = self
+            .ordered
+            .range(turn.queue..)
+            .flat_map(move |(&id, &number)| {
+                self.queue(number).after(if id == turn.queue {
+                    turn.key()
+                } else {
+                    Key::default()
+                })
+            });
         holds.map(|&(_, slot)| slot)
     }
 
@@ -163,7 +194,9 @@ impl ExpiryQueues {
     #[inline]
     fn find(&self, id: QueueId) -> Option<usize> {
         let is_wanted = |number: Slot| self.queues[number as usize].0 == id;
-        self.index.find(self.hasher.tag([id.0]), is_wanted).map(|number| number as usize)
+        self.index
+            .find(self.hasher.tag([id.0]), is_wanted)
+            .map(|number| number as usize)
     }
 
     #[cold]

@@ -1,15 +1,16 @@
 //! One queue of holds in order of deadline, kept as sorted chunks.
 //!
-//! A sender's holds mostly have one timeout, so they arrive in order, and most are closed while they are still among
-//! the newest. The last chunk is therefore kept outside the tree that finds the others, and in the usual case opening
-//! or closing a hold touches only that. Any other order costs a search of the tree, as it would without chunks.
+//! A sender's holds mostly have one timeout, so they arrive in order, and most are closed while
+//! they are still among the newest. The last chunk is therefore kept outside the tree that finds
+//! the others, and in the usual case opening or closing a hold touches only that. Any other order
+//! costs a search of the tree, as it would without chunks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use mendlog_base::{Position, Timestamp};
 
-use crate::table::Slot;
+use crate::hash_table::Slot;
 
 /// A hold's deadline, and the position of the entry that opened it.
 pub(super) type Key = (Timestamp, Position);
@@ -18,13 +19,15 @@ type Chunk = VecDeque<(Key, Slot)>;
 
 /// The most holds in a chunk. Opening or closing one moves up to half as many.
 const CHUNK_HOLDS: usize = 32;
-/// The last chunk keeps room for this many, so that a queue which is often empty does not allocate each time.
+/// The last chunk keeps room for this many, so that a queue which is often empty does not allocate
+/// each time.
 const SPARE_HOLDS: usize = 8;
 
 /// An ordered map from [`Key`] to [`Slot`].
 #[derive(Default)]
 pub(super) struct Queue {
-    /// No chunk here is empty. Each is under a key that is at or above its own keys, and below the next chunk's.
+    /// No chunk here is empty. Each is under a key that is at or above its own keys, and below the
+    /// next chunk's.
     earlier: BTreeMap<Key, Chunk>,
     /// Every key in `earlier` is at or below this, and every key in `last` is above it.
     boundary: Key,
@@ -38,14 +41,23 @@ impl Queue {
     }
 
     pub fn first(&self) -> Option<Key> {
-        let chunk = self.earlier.first_key_value().map_or(&self.last, |(_, chunk)| chunk);
+        let chunk = self
+            .earlier
+            .first_key_value()
+            .map_or(&self.last, |(_, chunk)| chunk);
         chunk.front().map(|&(key, _)| key)
     }
 
     /// The holds above `key`, in order.
     pub fn after(&self, key: Key) -> impl Iterator<Item = &(Key, Slot)> {
-        let chunks = self.earlier.range((Excluded(key), Unbounded)).map(|(_, chunk)| chunk);
-        chunks.chain([&self.last]).flatten().skip_while(move |(other, _)| *other <= key)
+        let chunks = self
+            .earlier
+            .range((Excluded(key), Unbounded))
+            .map(|(_, chunk)| chunk);
+        chunks
+            .chain([&self.last])
+            .flatten()
+            .skip_while(move |(other, _)| *other <= key)
     }
 
     #[inline]
@@ -59,11 +71,19 @@ impl Queue {
             self.earlier.entry(self.boundary).or_default()
         };
         let is_append = chunk.back().is_none_or(|&(other, _)| other < key);
-        let index = if is_append { chunk.len() } else { chunk.partition_point(|&(other, _)| other < key) };
+        let index = if is_append {
+            chunk.len()
+        } else {
+            chunk.partition_point(|&(other, _)| other < key)
+        };
         chunk.insert(index, (key, slot));
         if chunk.len() == CHUNK_HOLDS {
             // Holds that arrive in order leave their chunks almost full.
-            let upper = chunk.split_off(if is_append { CHUNK_HOLDS - 1 } else { CHUNK_HOLDS / 2 });
+            let upper = chunk.split_off(if is_append {
+                CHUNK_HOLDS - 1
+            } else {
+                CHUNK_HOLDS / 2
+            });
             let lower = std::mem::replace(chunk, upper);
             let (bound, _) = lower[lower.len() - 1];
             if bound > self.boundary {
@@ -81,7 +101,11 @@ impl Queue {
         if key > self.boundary {
             return remove_from(&mut self.last, key, SPARE_HOLDS);
         }
-        let (&bound, chunk) = self.earlier.range_mut(key..).next().expect("an open hold is in its queue");
+        let (&bound, chunk) = self
+            .earlier
+            .range_mut(key..)
+            .next()
+            .expect("an open hold is in its queue");
         remove_from(chunk, key, 1);
         if chunk.is_empty() {
             self.earlier.remove(&bound);
@@ -92,13 +116,17 @@ impl Queue {
     }
 }
 
-/// Also shrinks a chunk that is mostly empty, down to room for `spare` holds. Otherwise a bank could keep a whole
-/// chunk's memory for each hold that its limit allows.
+/// Also shrinks a chunk that is mostly empty, down to room for `spare` holds. Otherwise a bank
+/// could keep a whole chunk's memory for each hold that its limit allows.
 #[inline]
 fn remove_from(chunk: &mut Chunk, key: Key, spare: usize) {
     if chunk.pop_front_if(|(first, _)| *first == key).is_none() {
-        // An old chunk is not in the cache. A binary search would wait for its misses one after another.
-        let index = chunk.iter().rposition(|&(other, _)| other == key).expect("an open hold is in its queue");
+        // An old chunk is not in the cache. A binary search would wait for its misses one after
+        // another.
+        let index = chunk
+            .iter()
+            .rposition(|&(other, _)| other == key)
+            .expect("an open hold is in its queue");
         chunk.remove(index);
     }
     let wanted = chunk.len().max(spare);
@@ -114,7 +142,12 @@ mod tests {
     use super::*;
 
     fn capacity(queue: &Queue) -> usize {
-        queue.earlier.values().chain([&queue.last]).map(Chunk::capacity).sum()
+        queue
+            .earlier
+            .values()
+            .chain([&queue.last])
+            .map(Chunk::capacity)
+            .sum()
     }
 
     #[test]
@@ -140,11 +173,23 @@ mod tests {
                     queue.remove(key);
                     model.remove(&key);
                 }
-                assert_eq!((queue.len(), queue.first()), (model.len(), model.keys().next().copied()));
+                assert_eq!(
+                    (queue.len(), queue.first()),
+                    (model.len(), model.keys().next().copied())
+                );
                 if step % 20 == 0 {
-                    let from = model.keys().nth(rng.usize(..=model.len())).copied().unwrap_or_default();
-                    let expected = model.range((Excluded(from), Unbounded)).map(|(&key, &slot)| (key, slot));
-                    assert!(queue.after(from).copied().eq(expected), "seed {seed}, step {step}");
+                    let from = model
+                        .keys()
+                        .nth(rng.usize(..=model.len()))
+                        .copied()
+                        .unwrap_or_default();
+                    let expected = model
+                        .range((Excluded(from), Unbounded))
+                        .map(|(&key, &slot)| (key, slot));
+                    assert!(
+                        queue.after(from).copied().eq(expected),
+                        "seed {seed}, step {step}"
+                    );
                 }
             }
         }
@@ -157,7 +202,9 @@ mod tests {
         (1..=10_000).for_each(|number| queue.insert(key(number), 0));
         assert!(capacity(&queue) < 10_500, "{}", capacity(&queue));
 
-        (1..=10_000).filter(|number| number % 50 != 0).for_each(|number| queue.remove(key(number)));
+        (1..=10_000)
+            .filter(|number| number % 50 != 0)
+            .for_each(|number| queue.remove(key(number)));
         assert!(capacity(&queue) < 4 * queue.len(), "{}", capacity(&queue));
     }
 }

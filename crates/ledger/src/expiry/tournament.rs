@@ -1,7 +1,7 @@
 //! Each queue's earliest deadline, arranged so that finding what is due does not visit every bank.
 //!
-//! It is a tournament tree in one array. The earliest deadline of a short queue changes with almost every hold, and
-//! here that usually costs a step or two, with no search and no allocation.
+//! It is a tournament tree in one array. The earliest deadline of a short queue changes with almost
+//! every hold, and here that usually costs a step or two, with no search and no allocation.
 
 use mendlog_base::Timestamp;
 
@@ -10,13 +10,16 @@ const NEVER: Timestamp = Timestamp(u64::MAX);
 
 /// A deadline, or none, for each queue number from 0.
 pub(super) struct Tournament {
-    /// The second half has the queues' own. Before that, node `n` is the earlier of nodes `2n` and `2n + 1`.
+    /// The second half has the queues' own. Before that, node `n` is the earlier of nodes `2n` and
+    /// `2n + 1`.
     nodes: Vec<Timestamp>,
 }
 
 impl Default for Tournament {
     fn default() -> Self {
-        Self { nodes: vec![NEVER; 2] }
+        Self {
+            nodes: vec![NEVER; 2],
+        }
     }
 }
 
@@ -28,7 +31,10 @@ impl Tournament {
 
     #[inline]
     pub fn get(&self, queue: usize) -> Option<Timestamp> {
-        self.nodes.get(self.leaves() + queue).copied().filter(|&deadline| deadline != NEVER)
+        self.nodes
+            .get(self.leaves() + queue)
+            .copied()
+            .filter(|&deadline| deadline != NEVER)
     }
 
     #[inline]
@@ -45,7 +51,8 @@ impl Tournament {
         }
     }
 
-    /// The queues whose deadlines are at or before `now`, with those deadlines, in no particular order.
+    /// The queues whose deadlines are at or before `now`, with those deadlines, in no particular
+    /// order.
     pub fn overdue(&self, now: Timestamp) -> Vec<(Timestamp, usize)> {
         let mut found = Vec::new();
         let mut pending = vec![1];
@@ -68,7 +75,9 @@ impl Tournament {
 
     #[cold]
     fn grow(&mut self) {
-        let mut larger = Self { nodes: vec![NEVER; 2 * self.nodes.len()] };
+        let mut larger = Self {
+            nodes: vec![NEVER; 2 * self.nodes.len()],
+        };
         (0..self.leaves()).for_each(|queue| larger.set(queue, self.get(queue)));
         *self = larger;
     }
@@ -91,8 +100,14 @@ mod tests {
             let now = Timestamp([rng.u64(..200), u64::MAX][step % 2]);
             let mut overdue = tournament.overdue(now);
             overdue.sort_by_key(|&(_, queue)| queue);
-            let all = model.into_iter().zip(0..).filter_map(|(deadline, queue)| Some((deadline?, queue)));
-            assert_eq!(overdue, Vec::from_iter(all.filter(|&(deadline, _)| deadline <= now)));
+            let all = model
+                .into_iter()
+                .zip(0..)
+                .filter_map(|(deadline, queue)| Some((deadline?, queue)));
+            assert_eq!(
+                overdue,
+                Vec::from_iter(all.filter(|&(deadline, _)| deadline <= now))
+            );
         }
     }
 }

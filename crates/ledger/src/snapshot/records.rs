@@ -2,11 +2,11 @@
 
 use mendlog_base::{Position, Timestamp, varint};
 
-use crate::accounts::Figures;
+use crate::accounts::Balances;
 use crate::codec::{take_array, take_transfer_id, take_u32};
-use crate::expiry::{QueueId, Turn};
+use crate::expiry::{ExpiryKey, QueueId};
+use crate::hash_table::Slot;
 use crate::holds::Hold;
-use crate::table::Slot;
 use crate::{Account, BankId, Caller, Limits, PackedLink};
 
 /// What an account counts for, in bytes, however few it takes: walking past it is most of the work.
@@ -14,7 +14,7 @@ pub(super) const ACCOUNT_WEIGHT: u64 = 26;
 /// What a hold comes to, roughly.
 pub(super) const USUAL_HOLD_SIZE: u64 = 34;
 /// An ID, a currency, and the longest bank and limit.
-pub(super) const MAX_TERMS_SIZE: usize = 8 + 3 + 5 + 9;
+pub(super) const MAX_ATTRIBUTES_SIZE: usize = 8 + 3 + 5 + 9;
 
 /// The low bits of an account's first number, which say that a figure is not 0 and so follows.
 const HAS_BALANCE: u64 = 1;
@@ -24,7 +24,7 @@ const HAS_HELD: u64 = 2;
 #[derive(Clone, Copy)]
 pub(super) struct Counts {
     pub accounts: u32,
-    /// So many of the accounts, from the first, have their terms in rosters and not here.
+    /// So many of the accounts, from the first, have their terms in account tables and not here.
     pub rostered: u32,
     pub holds: u32,
 }
@@ -37,15 +37,25 @@ impl Counts {
     }
 
     pub fn take(bytes: &mut &[u8]) -> Option<Self> {
-        Some(Self { accounts: take_u32(bytes)?, rostered: take_u32(bytes)?, holds: take_u32(bytes)? })
+        Some(Self {
+            accounts: take_u32(bytes)?,
+            rostered: take_u32(bytes)?,
+            holds: take_u32(bytes)?,
+        })
     }
 }
 
-/// Figures of 0 are left out, so an account that no transfer has named is one byte. The newest transfer is told
-/// by how far it is from the `previous` that was written, so that it does not lengthen with the log.
+/// Figures of 0 are left out, so an account that no transfer has named is one byte. The newest
+/// transfer is told by how far it is from the `previous` that was written, so that it does not
+/// lengthen with the log.
 #[inline]
-pub(super) fn put_figures(out: &mut Vec<u8>, figures: &Figures, previous: &mut PackedLink) {
-    let &Figures { balance, held, count, newest } = figures;
+pub(super) fn put_balances(out: &mut Vec<u8>, balances: &Balances, previous: &mut PackedLink) {
+    let &Balances {
+        balance,
+        held,
+        count,
+        newest,
+    } = balances;
     varint::put(
         out,
         (count << 2) | (u64::from(held != 0) * HAS_HELD) | (u64::from(balance != 0) * HAS_BALANCE),
@@ -63,24 +73,28 @@ pub(super) fn put_figures(out: &mut Vec<u8>, figures: &Figures, previous: &mut P
 }
 
 #[inline]
-pub(super) fn take_figures(bytes: &mut &[u8], previous: &mut PackedLink) -> Option<Figures> {
+pub(super) fn take_balances(bytes: &mut &[u8], previous: &mut PackedLink) -> Option<Balances> {
     let first = varint::take(bytes)?;
-    let mut figures = Figures { count: first >> 2, ..Figures::default() };
+    let mut balances = Balances {
+        count: first >> 2,
+        ..Balances::default()
+    };
     if first & HAS_BALANCE != 0 {
-        figures.balance = varint::take_signed(bytes).filter(|&balance| balance != 0)?;
+        balances.balance = varint::take_signed(bytes).filter(|&balance| balance != 0)?;
     }
     if first & HAS_HELD != 0 {
-        figures.held = varint::take(bytes).filter(|&held| held != 0)?;
+        balances.held = varint::take(bytes).filter(|&held| held != 0)?;
     }
-    if figures.count != 0 {
+    if balances.count != 0 {
         previous.0 = previous.0.checked_add_signed(varint::take_signed(bytes)?)?;
-        figures.newest = *previous;
+        balances.newest = *previous;
     }
-    Some(figures)
+    Some(balances)
 }
 
-/// Stands for the terms that a snapshot leaves out, as they are in memory. A roster is written only once, so
-/// without this a replica in whose memory a limit had since gone wrong would go on agreeing with the others.
+/// Stands for the terms that a snapshot leaves out, as they are in memory. An account table is
+/// written only once, so without this a replica in whose memory a limit had since gone wrong would
+/// go on agreeing with the others.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Digest(u64);
 
@@ -93,7 +107,9 @@ impl Digest {
             (bank << 32) | u64::from(u32::from_le_bytes([a, b, c, 0])),
             account.overdraft_limit,
         ] {
-            self.0 = (self.0 ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
+            self.0 = (self.0 ^ word)
+                .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+                .rotate_left(32);
         }
     }
 
@@ -101,39 +117,66 @@ impl Digest {
         out.extend_from_slice(&self.0.to_le_bytes());
     }
 
-    /// It is there to be compared with other replicas'. If it differs from the rosters, it is they that are right.
+    /// It is there to be compared with other replicas'. If it differs from the account tables, it
+    /// is they that are right.
     pub fn skip(bytes: &mut &[u8]) -> Option<()> {
         take_array::<8>(bytes).map(drop)
     }
 }
 
-/// Accounts are named by their place in the snapshot, and the deadline by how much later it is than the last in the
-/// same queue.
-pub(super) fn put_hold(out: &mut Vec<u8>, hold: &Hold, previous: Turn) {
+/// Accounts are named by their place in the snapshot, and the deadline by how much later it is than
+/// the last in the same queue.
+pub(super) fn put_hold(out: &mut Vec<u8>, hold: &Hold, previous: ExpiryKey) {
     out.extend_from_slice(&hold.id.0.to_be_bytes());
     varint::put(out, hold.debit.into());
     varint::put(out, hold.credit.into());
     varint::put(out, hold.amount);
     varint::put(out, hold.sender.number());
-    varint::put(out, hold.turn.deadline.0 - deadline_before(hold.turn.queue, previous).0);
+    varint::put(
+        out,
+        hold.turn.deadline.0 - deadline_before(hold.turn.queue, previous).0,
+    );
     varint::put(out, hold.turn.position.0);
 }
 
 /// `bank_of` gives the owner of the account in a slot.
-pub(super) fn take_hold(bytes: &mut &[u8], previous: Turn, bank_of: impl Fn(Slot) -> BankId) -> Option<Hold> {
+pub(super) fn take_hold(
+    bytes: &mut &[u8],
+    previous: ExpiryKey,
+    bank_of: impl Fn(Slot) -> BankId,
+) -> Option<Hold> {
     let id = take_transfer_id(bytes)?;
     let debit = take_u32(bytes)?;
     let credit = take_u32(bytes)?;
     let amount = varint::take(bytes)?;
     let sender = Caller::from_number(varint::take(bytes)?)?;
     let queue = QueueId::of(sender, bank_of(debit));
-    let deadline = Timestamp(deadline_before(queue, previous).0.checked_add(varint::take(bytes)?)?);
+    let deadline = Timestamp(
+        deadline_before(queue, previous)
+            .0
+            .checked_add(varint::take(bytes)?)?,
+    );
     let position = Position(varint::take(bytes)?);
-    Some(Hold { sender, id, debit, credit, amount, turn: Turn { queue, deadline, position } })
+    Some(Hold {
+        sender,
+        id,
+        debit,
+        credit,
+        amount,
+        turn: ExpiryKey {
+            queue,
+            deadline,
+            position,
+        },
+    })
 }
 
-fn deadline_before(queue: QueueId, previous: Turn) -> Timestamp {
-    if previous.queue == queue { previous.deadline } else { Timestamp(0) }
+fn deadline_before(queue: QueueId, previous: ExpiryKey) -> Timestamp {
+    if previous.queue == queue {
+        previous.deadline
+    } else {
+        Timestamp(0)
+    }
 }
 
 /// A count, and then each setting as it would be logged.
@@ -159,7 +202,14 @@ mod tests {
             };
             let (mut ledger, mut bytes) = (Ledger::new(1), Vec::new());
             let opening = [1, 2].map(account).map(Operation::Account);
-            ledger.apply(Caller::Operator, Timestamp(0), Position(1), &opening, &[false; 2], &mut Vec::new());
+            ledger.apply(
+                Caller::Operator,
+                Timestamp(0),
+                Position(1),
+                &opening,
+                &[false; 2],
+                &mut Vec::new(),
+            );
             spoil(&mut ledger.accounts.records[0].account);
             let scan = ledger.begin_scan(2);
             assert!(ledger.scan(scan, &mut bytes, usize::MAX));
@@ -171,6 +221,10 @@ mod tests {
             |it| it.currency.0[2] ^= 1,
             |it| it.overdraft_limit ^= 1 << 62,
         ];
-        assert!(spoils.into_iter().all(|spoil| snapshot(spoil) != snapshot(|_| {})));
+        assert!(
+            spoils
+                .into_iter()
+                .all(|spoil| snapshot(spoil) != snapshot(|_| {}))
+        );
     }
 }

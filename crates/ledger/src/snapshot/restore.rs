@@ -1,25 +1,26 @@
-//! Building a ledger from rosters and a snapshot.
+//! Building a ledger from account tables and a snapshot.
 //!
-//! Whatever the rules of money take for granted is checked here: that no account is beyond its limit, and that
-//! what an account says it holds is the sum of its holds. A ledger that comes out is safe to apply entries to.
+//! Whatever the rules of money take for granted is checked here: that no account is beyond its
+//! limit, and that what an account says it holds is the sum of its holds. A ledger that comes out
+//! is safe to apply entries to.
 
 use std::sync::Arc;
 
-use super::feed::{BadSnapshot, Feed, require};
-use super::records::{Counts, Digest, take_figures, take_hold};
-use crate::accounts::{Figures, Record};
+use super::chunks::{BadSnapshot, ChunkBuffer, require};
+use super::records::{Counts, Digest, take_balances, take_hold};
+use crate::accounts::{Balances, Record};
 use crate::codec::take_u32;
-use crate::expiry::Turn;
-use crate::table::{Burst, Slot};
+use crate::expiry::ExpiryKey;
+use crate::hash_table::{Burst, Slot};
 use crate::{Account, BankId, Caller, Ledger, Limit, MAX_AMOUNT, PackedLink, SetLimit, TransferId};
 
 /// How many accounts wait to be added, while their places in the index are fetched.
 const WINDOW: usize = 64;
 
-/// Takes the pages of [`Ledger::roster_page`], and then the bytes of [`Ledger::scan`], cut anywhere and with
-/// nothing after them.
+/// Takes the pages of [`Ledger::account_table_page`], and then the bytes of [`Ledger::scan`], cut
+/// anywhere and with nothing after them.
 pub struct Restore {
-    feed: Feed,
+    feed: ChunkBuffer,
     reader: Reader,
 }
 
@@ -33,19 +34,31 @@ impl Restore {
             waiting: Vec::new(),
             held: Vec::new(),
             held_in_all: 0,
-            last_hold: Turn::default(),
+            last_hold: ExpiryKey::default(),
             settings_left: None,
             last_setting: None,
         };
-        Self { feed: Feed::default(), reader }
+        Self {
+            feed: ChunkBuffer::default(),
+            reader,
+        }
     }
 
-    /// Opens the accounts on the next page of a roster.
+    /// Opens the accounts on the next page of an account table.
     pub fn enroll(&mut self, mut page: &[u8]) -> Result<(), BadSnapshot> {
-        assert!(self.reader.left.is_none(), "rosters come before the snapshot");
+        assert!(
+            self.reader.left.is_none(),
+            "rosters come before the snapshot"
+        );
         while !page.is_empty() {
-            let account = take_terms(&mut page)?;
-            self.reader.add(Record { account, figures: Figures::default() }, page.is_empty())?;
+            let account = take_attributes(&mut page)?;
+            self.reader.add(
+                Record {
+                    account,
+                    balances: Balances::default(),
+                },
+                page.is_empty(),
+            )?;
         }
         Ok(())
     }
@@ -71,7 +84,7 @@ struct Reader {
     /// What accounts say they hold. Their own figures start at 0, and are added up from the holds.
     held: Vec<(Slot, u64)>,
     held_in_all: u128,
-    last_hold: Turn,
+    last_hold: ExpiryKey,
     /// How many settings of limits are still to come. `None` until their count has been read.
     settings_left: Option<u32>,
     last_setting: Option<(Option<BankId>, Limit)>,
@@ -88,19 +101,32 @@ impl Reader {
                     && counts.rostered <= counts.accounts;
                 require(fits, "it does not begin where the rosters end")
             }
-            Some(Counts { rostered: left @ 1.., accounts, .. }) => {
+            Some(Counts {
+                rostered: left @ 1..,
+                accounts,
+                ..
+            }) => {
                 (*left, *accounts) = (*left - 1, *accounts - 1);
                 let last = *left == 0;
                 self.read_rostered(bytes)?;
-                if last { Digest::skip(bytes).ok_or(BadSnapshot::UNREADABLE) } else { Ok(()) }
+                if last {
+                    Digest::skip(bytes).ok_or(BadSnapshot::UNREADABLE)
+                } else {
+                    Ok(())
+                }
             }
-            Some(Counts { accounts: left @ 1.., .. }) => {
+            Some(Counts {
+                accounts: left @ 1..,
+                ..
+            }) => {
                 *left -= 1;
-                let (last, account) = (*left == 0, take_terms(bytes)?);
-                let figures = self.read_figures(bytes, account)?;
-                self.add(Record { account, figures }, last)
+                let (last, account) = (*left == 0, take_attributes(bytes)?);
+                let balances = self.read_balances(bytes, account)?;
+                self.add(Record { account, balances }, last)
             }
-            Some(Counts { holds: left @ 1.., .. }) => {
+            Some(Counts {
+                holds: left @ 1.., ..
+            }) => {
                 *left -= 1;
                 self.read_hold(bytes)
             }
@@ -116,9 +142,15 @@ impl Reader {
         };
         *left = left.checked_sub(1).ok_or(BadSnapshot::TOO_LONG)?;
         let setting = SetLimit::take(bytes).ok_or(BadSnapshot::UNREADABLE)?;
-        require(setting.flaw().is_none() && setting.value.is_some(), "a limit could never have been set")?;
+        require(
+            setting.flaw().is_none() && setting.value.is_some(),
+            "a limit could never have been set",
+        )?;
         let key = Some((setting.bank, setting.limit));
-        require(std::mem::replace(&mut self.last_setting, key) < key, "the limits are out of order")?;
+        require(
+            std::mem::replace(&mut self.last_setting, key) < key,
+            "the limits are out of order",
+        )?;
         Arc::make_mut(&mut self.ledger.limits).set(setting);
         Ok(())
     }
@@ -126,45 +158,69 @@ impl Reader {
     #[inline]
     fn read_rostered(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
         let slot = self.next_account;
-        let figures = self.read_figures(bytes, self.ledger.accounts.records[slot].account)?;
-        self.ledger.accounts.records[slot].figures = figures;
+        let balances = self.read_balances(bytes, self.ledger.accounts.records[slot].account)?;
+        self.ledger.accounts.records[slot].balances = balances;
         Ok(())
     }
 
     #[inline(always)]
-    fn read_figures(&mut self, bytes: &mut &[u8], account: Account) -> Result<Figures, BadSnapshot> {
-        let mut figures = take_figures(bytes, &mut self.last_newest).ok_or(BadSnapshot::UNREADABLE)?;
-        require(Record { account, figures }.available() >= 0, "an account is beyond its overdraft limit")?;
-        let newest = figures.newest.position();
-        require(figures.count <= newest.0, "an account's count of transfers does not fit its newest one")?;
+    fn read_balances(
+        &mut self,
+        bytes: &mut &[u8],
+        account: Account,
+    ) -> Result<Balances, BadSnapshot> {
+        let mut balances =
+            take_balances(bytes, &mut self.last_newest).ok_or(BadSnapshot::UNREADABLE)?;
+        require(
+            Record { account, balances }.available() >= 0,
+            "an account is beyond its overdraft limit",
+        )?;
+        let newest = balances.newest.position();
+        require(
+            balances.count <= newest.0,
+            "an account's count of transfers does not fit its newest one",
+        )?;
 
         self.ledger.applied = self.ledger.applied.max(newest);
-        if figures.held > 0 {
-            self.held.push((self.next_account, std::mem::take(&mut figures.held)));
+        if balances.held > 0 {
+            self.held
+                .push((self.next_account, std::mem::take(&mut balances.held)));
         }
         self.next_account += 1;
-        Ok(figures)
+        Ok(balances)
     }
 
     /// The account may wait for others, unless it is the `last` for now.
     #[inline]
     fn add(&mut self, record: Record, last: bool) -> Result<(), BadSnapshot> {
         self.waiting.push(record);
-        if last || self.waiting.len() == WINDOW { self.add_waiting() } else { Ok(()) }
+        if last || self.waiting.len() == WINDOW {
+            self.add_waiting()
+        } else {
+            Ok(())
+        }
     }
 
     fn add_waiting(&mut self) -> Result<(), BadSnapshot> {
         let accounts = &mut self.ledger.accounts;
         Burst::of(|burst| {
-            self.waiting.iter().for_each(|record| accounts.prefetch_index(record.account.id, burst))
+            self.waiting
+                .iter()
+                .for_each(|record| accounts.prefetch_index(record.account.id, burst))
         });
         let all_new = self.waiting.drain(..).all(|record| accounts.add(record));
         require(all_new, "two accounts have one ID")
     }
 
     fn read_hold(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
-        let Ledger { accounts, holds, applied, .. } = &self.ledger;
-        let account = |slot| (slot < accounts.records.len()).then(|| accounts.records[slot].account);
+        let Ledger {
+            accounts,
+            holds,
+            applied,
+            ..
+        } = &self.ledger;
+        let account =
+            |slot| (slot < accounts.records.len()).then(|| accounts.records[slot].account);
         // A hold on an account that does not exist is refused below.
         let bank_of = |slot| account(slot).map_or(BankId(0), |account| account.bank);
         let hold = take_hold(bytes, self.last_hold, bank_of).ok_or(BadSnapshot::UNREADABLE)?;
@@ -173,14 +229,26 @@ impl Reader {
             && currency(hold.debit).is_some_and(|it| Some(it) == currency(hold.credit));
         let well_formed = hold.id != TransferId::NIL && (1..=MAX_AMOUNT).contains(&hold.amount);
         let logged = (1..=applied.0).contains(&hold.turn.position.0);
-        require(between_accounts && well_formed && logged, "a hold could never have been opened")?;
+        require(
+            between_accounts && well_formed && logged,
+            "a hold could never have been opened",
+        )?;
         require(hold.turn > self.last_hold, "the holds are out of order")?;
         let bank = Caller::Bank(accounts.records[hold.debit].account.bank);
-        require([bank, Caller::Operator].contains(&hold.sender), "a hold was placed by another bank")?;
-        let ambiguous = self.ledger.hold_between(hold.id, hold.debit, hold.credit).is_some();
-        require(holds.get(hold.sender, hold.id).is_none() && !ambiguous, "two holds have one ID")?;
+        require(
+            [bank, Caller::Operator].contains(&hold.sender),
+            "a hold was placed by another bank",
+        )?;
+        let ambiguous = self
+            .ledger
+            .hold_between(hold.id, hold.debit, hold.credit)
+            .is_some();
+        require(
+            holds.get(hold.sender, hold.id).is_none() && !ambiguous,
+            "two holds have one ID",
+        )?;
 
-        let held = &mut self.ledger.accounts.records[hold.debit].figures.held;
+        let held = &mut self.ledger.accounts.records[hold.debit].balances.held;
         *held = held.saturating_add(hold.amount);
         self.held_in_all += u128::from(hold.amount);
         self.last_hold = hold.turn;
@@ -192,17 +260,30 @@ impl Reader {
         if self.settings_left != Some(0) {
             return Err(BadSnapshot::TOO_SHORT);
         }
-        let each =
-            self.held.iter().all(|&(slot, held)| self.ledger.accounts.records[slot].figures.held == held);
-        let no_other = self.held.iter().map(|&(_, held)| u128::from(held)).sum::<u128>() == self.held_in_all;
-        require(each && no_other, "what an account holds is not the sum of its holds")?;
+        let each = self
+            .held
+            .iter()
+            .all(|&(slot, held)| self.ledger.accounts.records[slot].balances.held == held);
+        let no_other = self
+            .held
+            .iter()
+            .map(|&(_, held)| u128::from(held))
+            .sum::<u128>()
+            == self.held_in_all;
+        require(
+            each && no_other,
+            "what an account holds is not the sum of its holds",
+        )?;
         Ok(self.ledger)
     }
 }
 
 #[inline]
-fn take_terms(bytes: &mut &[u8]) -> Result<Account, BadSnapshot> {
+fn take_attributes(bytes: &mut &[u8]) -> Result<Account, BadSnapshot> {
     let account = Account::take(bytes).ok_or(BadSnapshot::UNREADABLE)?;
-    require(account.flaw().is_none(), "an account could never have been opened")?;
+    require(
+        account.flaw().is_none(),
+        "an account could never have been opened",
+    )?;
     Ok(account)
 }

@@ -1,8 +1,9 @@
 //! Writing out the ledger as it was at one position, while it moves on.
 //!
-//! A scan walks the live tables. What a transfer is about to change ahead of the walk is put aside first, so a
-//! scan costs memory only for those records, and frees it as it passes them. No record needs a mark to say that
-//! it has changed: every account and hold already carries the position of the last entry that touched it.
+//! A scan walks the live tables. What a transfer is about to change ahead of the walk is put aside
+//! first, so a scan costs memory only for those records, and frees it as it passes them. No record
+//! needs a mark to say that it has changed: every account and hold already carries the position of
+//! the last entry that touched it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,12 +11,14 @@ use std::sync::Arc;
 
 use mendlog_base::Position;
 
-use super::records::{ACCOUNT_WEIGHT, Counts, Digest, USUAL_HOLD_SIZE, put_figures, put_hold, put_limits};
-use crate::accounts::{Accounts, Figures};
-use crate::expiry::Turn;
+use super::records::{
+    ACCOUNT_WEIGHT, Counts, Digest, USUAL_HOLD_SIZE, put_balances, put_hold, put_limits,
+};
+use crate::accounts::{Accounts, Balances};
+use crate::expiry::ExpiryKey;
+use crate::hash_table::Slot;
 use crate::holds::{Hold, Holds};
 use crate::rules::Change;
-use crate::table::Slot;
 use crate::{Ledger, Limits, PackedLink};
 
 /// Old figures are put aside unsorted, in a pile for each run of this many accounts.
@@ -41,15 +44,19 @@ impl Scans {
 }
 
 impl Ledger {
-    /// Freezes a view of the ledger as it is now. Any number may be open; end each with [`Self::end_scan`].
+    /// Freezes a view of the ledger as it is now. Any number may be open; end each with
+    /// [`Self::end_scan`].
     ///
     /// It leaves out the terms of the first `rostered` accounts.
     pub fn begin_scan(&mut self, rostered: u32) -> ScanId {
         assert!(rostered <= self.accounts.records.len());
         self.scans.begun += 1;
         let id = ScanId(self.scans.begun);
-        let counts =
-            Counts { accounts: self.accounts.records.len(), rostered, holds: self.holds.len() as u32 };
+        let counts = Counts {
+            accounts: self.accounts.records.len(),
+            rostered,
+            holds: self.holds.len() as u32,
+        };
         self.scans.open.push(Scan {
             id,
             frozen: self.applied,
@@ -57,11 +64,11 @@ impl Ledger {
             counts,
             started: false,
             next_account: 0,
-            old_figures: vec![Vec::new(); counts.accounts.div_ceil(PILE) as usize],
+            old_balances: vec![Vec::new(); counts.accounts.div_ceil(PILE) as usize],
             last_newest: PackedLink::default(),
             digest: Digest::default(),
-            last_hold: Turn::default(),
-            last_written: Turn::default(),
+            last_hold: ExpiryKey::default(),
+            last_written: ExpiryKey::default(),
             holds_left: counts.holds,
             closed_holds: BTreeMap::new(),
             limits: Some(self.limits.clone()),
@@ -71,23 +78,40 @@ impl Ledger {
 
     /// Appends more of the view's snapshot, and says whether that was the end.
     ///
-    /// The `budget` is in bytes, and is rounded up to a whole record. It bounds the time taken: an account is
-    /// charged a fixed weight, and holds that are passed over are charged too, so it may append far less, or nothing.
+    /// The `budget` is in bytes, and is rounded up to a whole record. It bounds the time taken: an
+    /// account is charged a fixed weight, and holds that are passed over are charged too, so it may
+    /// append far less, or nothing.
     pub fn scan(&mut self, id: ScanId, out: &mut Vec<u8>, budget: usize) -> bool {
-        let scan = self.scans.open.iter_mut().find(|scan| scan.id == id).expect("the scan is open");
+        let scan = self
+            .scans
+            .open
+            .iter_mut()
+            .find(|scan| scan.id == id)
+            .expect("the scan is open");
         if !std::mem::replace(&mut scan.started, true) {
             scan.counts.put(out);
         }
-        let (budget, left) = (budget.max(1) as u64, scan.counts.accounts - scan.next_account);
+        let (budget, left) = (
+            budget.max(1) as u64,
+            scan.counts.accounts - scan.next_account,
+        );
         let walk = budget.div_ceil(ACCOUNT_WEIGHT).min(left.into());
         let until = scan.next_account + walk as Slot;
         while scan.next_account < until {
             scan.write_accounts(&self.accounts, out, until);
         }
-        let end = out.len().saturating_add(budget.saturating_sub(walk * ACCOUNT_WEIGHT) as usize);
-        // Passing over newer holds takes time too, so it has a bound: one that outruns their arrival.
+        let end = out
+            .len()
+            .saturating_add(budget.saturating_sub(walk * ACCOUNT_WEIGHT) as usize);
+        // Passing over newer holds takes time too, so it has a bound: one that outruns their
+        // arrival.
         let arrived = self.applied - std::mem::replace(&mut scan.last_slice, self.applied);
-        scan.write_holds(&self.holds, out, end, arrived + budget / USUAL_HOLD_SIZE + 1);
+        scan.write_holds(
+            &self.holds,
+            out,
+            end,
+            arrived + budget / USUAL_HOLD_SIZE + 1,
+        );
         let ended = scan.next_account == scan.counts.accounts && scan.holds_left == 0;
         if let Some(limits) = scan.limits.take_if(|_| ended) {
             put_limits(out, &limits);
@@ -115,15 +139,15 @@ struct Scan {
     counts: Counts,
     started: bool,
     next_account: Slot,
-    old_figures: Vec<Vec<(Slot, Figures)>>,
+    old_balances: Vec<Vec<(Slot, Balances)>>,
     /// The last link that was written, and the rostered terms that have been passed.
     last_newest: PackedLink,
     digest: Digest,
     /// The last hold that the walk has passed, and the last that it wrote.
-    last_hold: Turn,
-    last_written: Turn,
+    last_hold: ExpiryKey,
+    last_written: ExpiryKey,
     holds_left: u32,
-    closed_holds: BTreeMap<Turn, Hold>,
+    closed_holds: BTreeMap<ExpiryKey, Hold>,
     /// As they were when the scan began. `None` once they have been written.
     limits: Option<Arc<Limits>>,
 }
@@ -134,7 +158,7 @@ impl Scan {
         for (slot, before) in [change.debit, change.credit] {
             let first_change = before.newest.position() <= self.frozen;
             if first_change && (self.next_account..self.counts.accounts).contains(&slot) {
-                self.old_figures[(slot / PILE) as usize].push((slot, before));
+                self.old_balances[(slot / PILE) as usize].push((slot, before));
             }
         }
         if let Some(hold) = change.closed
@@ -149,19 +173,24 @@ impl Scan {
     fn write_accounts(&mut self, accounts: &Accounts, out: &mut Vec<u8>, until: Slot) {
         let run = self.next_account / PILE;
         let run_end = until.min((run + 1) * PILE);
-        let pile = &mut self.old_figures[run as usize];
+        let pile = &mut self.old_balances[run as usize];
         pile.sort_unstable_by_key(|&(slot, _)| Reverse(slot));
         while self.next_account < run_end {
             let record = &accounts.records[self.next_account];
             let old = pile.pop_if(|(slot, _)| *slot == self.next_account);
-            let figures = old.as_ref().map_or(&record.figures, |(_, figures)| figures);
-            assert!(figures.newest.position() <= self.frozen, "an account changed and was not put aside");
+            let balances = old
+                .as_ref()
+                .map_or(&record.balances, |(_, balances)| balances);
+            assert!(
+                balances.newest.position() <= self.frozen,
+                "an account changed and was not put aside"
+            );
             if self.next_account < self.counts.rostered {
                 self.digest.add(&record.account);
             } else {
                 record.account.encode(out);
             }
-            put_figures(out, figures, &mut self.last_newest);
+            put_balances(out, balances, &mut self.last_newest);
             self.next_account += 1;
             if self.next_account == self.counts.rostered {
                 self.digest.put(out);
@@ -172,15 +201,22 @@ impl Scan {
         }
     }
 
-    /// Merges the holds that are still open with those that have closed since, passing over up to `skips` newer ones.
+    /// Merges the holds that are still open with those that have closed since, passing over up to
+    /// `skips` newer ones.
     fn write_holds(&mut self, holds: &Holds, out: &mut Vec<u8>, end: usize, mut skips: u64) {
         let mut open = holds.after(self.last_hold).peekable();
         while self.holds_left > 0 && out.len() < end && skips > 0 {
             let next_closed = self.closed_holds.first_key_value().map(|(&turn, _)| turn);
-            let hold = match open.next_if(|hold| next_closed.is_none_or(|closed| hold.turn < closed)) {
-                Some(&hold) => hold,
-                None => self.closed_holds.pop_first().expect("a hold closed and was not put aside").1,
-            };
+            let hold =
+                match open.next_if(|hold| next_closed.is_none_or(|closed| hold.turn < closed)) {
+                    Some(&hold) => hold,
+                    None => {
+                        self.closed_holds
+                            .pop_first()
+                            .expect("a hold closed and was not put aside")
+                            .1
+                    }
+                };
             if hold.turn.position <= self.frozen {
                 put_hold(out, &hold, self.last_written);
                 self.last_written = hold.turn;

@@ -1,7 +1,8 @@
 //! Random histories, with scans and restores in the midst of them, checked against the model.
 //!
-//! Two ledgers with different seeds get every request. One is scanned in slices, and now and then replaced by its
-//! own snapshot. The other says what each snapshot should have been, by writing it all at once.
+//! Two ledgers with different seeds get every request. One is scanned in slices, and now and then
+//! replaced by its own snapshot. The other says what each snapshot should have been, by writing it
+//! all at once.
 
 use std::collections::BTreeSet;
 
@@ -27,7 +28,10 @@ fn the_ledger_agrees_with_the_model_and_its_scans_ignore_what_happens_meanwhile(
         (0..=u8::MAX).filter_map(Outcome::from_number).collect(),
         "some rule was never reached"
     );
-    assert!(scans_finished > 500, "only {scans_finished} scans were finished");
+    assert!(
+        scans_finished > 500,
+        "only {scans_finished} scans were finished"
+    );
 }
 
 struct Run {
@@ -75,9 +79,17 @@ impl Run {
                 ));
             }
             57 => {
-                let (roster, snapshot) = (self.busy.roster(rostered), self.busy.snapshot_after(rostered));
-                self.busy.ledger =
-                    restore_after(&roster, &snapshot, self.rng.usize(1..300), self.rng.u64(..)).unwrap();
+                let (account_table, snapshot) = (
+                    self.busy.account_table(rostered),
+                    self.busy.snapshot_after(rostered),
+                );
+                self.busy.ledger = restore_after(
+                    &account_table,
+                    &snapshot,
+                    self.rng.usize(1..300),
+                    self.rng.u64(..),
+                )
+                .unwrap();
                 self.scans.clear();
             }
             58..60 => self.set_limit(),
@@ -85,14 +97,28 @@ impl Run {
             _ => self.scan(),
         }
         for id in (1..=ACCOUNTS).map(AccountId) {
-            assert_eq!(self.busy.ledger.account(id), self.model.standing(id), "seed {}", self.seed);
+            assert_eq!(
+                self.busy.ledger.account(id),
+                self.model.account_head(id),
+                "seed {}",
+                self.seed
+            );
         }
     }
 
     fn open_account(&mut self) {
-        let (id, limit) = (self.rng.u64(1..=ACCOUNTS), [0, 100, 1000, MAX_AMOUNT][self.rng.usize(..4)]);
+        let (id, limit) = (
+            self.rng.u64(1..=ACCOUNTS),
+            [0, 100, 1000, MAX_AMOUNT][self.rng.usize(..4)],
+        );
         let currency = Currency(if id == 1 { *b"EUR" } else { *b"GBP" });
-        let (caller, account) = (self.caller(), Account { currency, ..account(id, limit) });
+        let (caller, account) = (
+            self.caller(),
+            Account {
+                currency,
+                ..account(id, limit)
+            },
+        );
         let expected = self.model.open(caller, account);
         self.apply(caller, &[Operation::Account(account)], &[expected.into()]);
     }
@@ -104,39 +130,75 @@ impl Run {
         self.send(caller, &transfers);
     }
 
-    /// A bank reuses the ID of an open hold, or closes it, with amounts near the most that banks may move.
+    /// A bank reuses the ID of an open hold, or closes it, with amounts near the most that banks
+    /// may move.
     fn request_from_a_party(&mut self) {
-        let Some((_, held)) = self.rng.choice(self.model.holds()) else { return };
-        let bank = if self.rng.bool() { held.debit.0 } else { held.credit.0 };
+        let Some((_, held)) = self.rng.choice(self.model.holds()) else {
+            return;
+        };
+        let bank = if self.rng.bool() {
+            held.debit.0
+        } else {
+            held.credit.0
+        };
         let other = (bank + self.rng.u64(..ACCOUNTS - 1)) % ACCOUNTS + 1;
         let large = MAX_BANK_AMOUNT / self.rng.u64(1..3) + self.rng.u64(..2);
         let choices = [
             held,
-            Transfer { id: held.id, ..hold(bank, other, 1, 5) },
+            Transfer {
+                id: held.id,
+                ..hold(bank, other, 1, 5)
+            },
             post(held, held.amount.min(large)),
             void(held),
-            Transfer { kind: void(held).kind, ..pay(other, bank, held.amount) },
+            Transfer {
+                kind: void(held).kind,
+                ..pay(other, bank, held.amount)
+            },
             pay(bank, other, large),
         ];
         let [first, second] = [(); 2].map(|()| choices[self.rng.usize(..choices.len())]);
-        let transfers = [Transfer { linked: self.rng.bool(), ..first }, Transfer { linked: false, ..second }];
+        let transfers = [
+            Transfer {
+                linked: self.rng.bool(),
+                ..first
+            },
+            Transfer {
+                linked: false,
+                ..second
+            },
+        ];
         self.send(Caller::Bank(BankId(bank as u32)), &transfers);
     }
 
     fn set_limit(&mut self) {
-        let limit = [Limit::OpenHolds, Limit::ReservedHolds, Limit::TotalOpenHolds][self.rng.usize(..3)];
-        let bank = (limit != Limit::TotalOpenHolds && self.rng.bool()).then(|| BankId(self.rng.u32(2..5)));
-        let change = SetLimit { bank, limit, value: (self.rng.u8(..5) > 0).then(|| self.rng.u64(..5)) };
+        let limit = [
+            Limit::OpenHolds,
+            Limit::ReservedHolds,
+            Limit::TotalOpenHolds,
+        ][self.rng.usize(..3)];
+        let bank =
+            (limit != Limit::TotalOpenHolds && self.rng.bool()).then(|| BankId(self.rng.u32(2..5)));
+        let change = SetLimit {
+            bank,
+            limit,
+            value: (self.rng.u8(..5) > 0).then(|| self.rng.u64(..5)),
+        };
         let caller = self.caller();
         let expected = self.model.set_limit(caller, change);
-        self.apply(caller, &[Operation::Control(Control::SetLimit(change))], &[expected.into()]);
+        self.apply(
+            caller,
+            &[Operation::Control(Control::SetLimit(change))],
+            &[expected.into()],
+        );
     }
 
     /// A bank's holds on its own account, which other requests seldom are.
     fn request_of_holds(&mut self) {
         let bank = self.rng.u32(2..5);
-        let mut holds =
-            Vec::from_iter((0..self.rng.usize(1..4)).map(|_| hold(bank.into(), 5, 1, self.rng.u32(1..9))));
+        let mut holds = Vec::from_iter(
+            (0..self.rng.usize(1..4)).map(|_| hold(bank.into(), 5, 1, self.rng.u32(1..9))),
+        );
         holds[0].linked = holds.len() > 1 && self.rng.bool();
         self.send(Caller::Bank(BankId(bank)), &holds);
     }
@@ -144,20 +206,38 @@ impl Run {
     fn transfer(&mut self) -> Transfer {
         let debit = self.rng.u64(1..=ACCOUNTS);
         let credit = (debit + self.rng.u64(..ACCOUNTS - 1)) % ACCOUNTS + 1;
-        let amount = if self.rng.u8(..8) == 0 { MAX_AMOUNT - self.rng.u64(..3) } else { self.rng.u64(1..50) };
+        let amount = if self.rng.u8(..8) == 0 {
+            MAX_AMOUNT - self.rng.u64(..3)
+        } else {
+            self.rng.u64(1..50)
+        };
         let recent = self.sent[self.sent.len() - 1 - self.rng.usize(..self.sent.len().min(4))];
-        let held =
-            self.rng.choice(self.model.holds()).filter(|_| self.rng.bool()).map_or(recent, |(_, it)| it);
+        let held = self
+            .rng
+            .choice(self.model.holds())
+            .filter(|_| self.rng.bool())
+            .map_or(recent, |(_, it)| it);
         let transfer = match self.rng.u8(..20) {
             0..5 => pay(debit, credit, amount),
             5..13 => hold(debit, credit, amount, self.rng.u32(1..30)),
-            13..16 => post(held, held.amount.saturating_add_signed(self.rng.i64(-2..2)).clamp(1, MAX_AMOUNT)),
+            13..16 => post(
+                held,
+                held.amount
+                    .saturating_add_signed(self.rng.i64(-2..2))
+                    .clamp(1, MAX_AMOUNT),
+            ),
             16..18 => void(held),
-            18 => Transfer { kind: void(held).kind, ..pay(debit, credit, held.amount) },
+            18 => Transfer {
+                kind: void(held).kind,
+                ..pay(debit, credit, held.amount)
+            },
             _ => recent,
         };
         self.sent.push(transfer);
-        Transfer { linked: self.rng.u8(..3) == 0, ..transfer }
+        Transfer {
+            linked: self.rng.u8(..3) == 0,
+            ..transfer
+        }
     }
 
     fn expire(&mut self) {
@@ -176,7 +256,9 @@ impl Run {
     }
 
     fn scan(&mut self) {
-        let Some(which) = self.rng.choice(0..self.scans.len()) else { return };
+        let Some(which) = self.rng.choice(0..self.scans.len()) else {
+            return;
+        };
         let (id, bytes, expected) = &mut self.scans[which];
         if self.busy.ledger.scan(*id, bytes, self.rng.usize(..60)) {
             assert_eq!(bytes, expected, "seed {}", self.seed);
@@ -194,15 +276,27 @@ impl Run {
     }
 
     fn send(&mut self, caller: Caller, transfers: &[Transfer]) {
-        let expected = self.model.request(caller, self.busy.time, self.busy.next, transfers);
-        self.apply(caller, &Vec::from_iter(transfers.iter().copied().map(Operation::Transfer)), &expected);
+        let expected = self
+            .model
+            .request(caller, self.busy.time, self.busy.next, transfers);
+        self.apply(
+            caller,
+            &Vec::from_iter(transfers.iter().copied().map(Operation::Transfer)),
+            &expected,
+        );
     }
 
     fn apply(&mut self, caller: Caller, operations: &[Operation], expected: &[Posting]) {
         for world in [&mut self.busy, &mut self.calm] {
             world.caller = caller;
-            assert_eq!(world.apply(operations), expected, "seed {}: {operations:#?}", self.seed);
+            assert_eq!(
+                world.apply(operations),
+                expected,
+                "seed {}: {operations:#?}",
+                self.seed
+            );
         }
-        self.outcomes.extend(expected.iter().map(|posting| posting.outcome));
+        self.outcomes
+            .extend(expected.iter().map(|posting| posting.outcome));
     }
 }

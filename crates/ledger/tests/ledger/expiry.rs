@@ -18,7 +18,10 @@ fn a_hold_is_due_at_its_deadline_and_never_before() {
 
     world.wait(60);
     world.accept(expire(held));
-    assert_eq!((world.funds(1), world.ledger.next_deadline()), ((0, 0), None));
+    assert_eq!(
+        (world.funds(1), world.ledger.next_deadline()),
+        ((0, 0), None)
+    );
     assert_eq!(world.send(post(held, 10)), Outcome::HoldNotOpen);
 }
 
@@ -37,9 +40,18 @@ fn holds_are_due_in_order_of_deadline_and_then_of_position() {
     let mut world = World::with_limits([100, 0]);
     let [d, a, c, b] = [99, 30, 30, 10].map(|timeout| world.accept(hold(1, 2, 1, timeout)));
 
-    assert_eq!(world.ledger.due(Timestamp(50 * SECOND), 2), [b, a].map(expire));
-    assert_eq!(world.ledger.due(Timestamp(50 * SECOND), 9), [b, a, c].map(expire));
-    assert_eq!(world.ledger.due(Timestamp(99 * SECOND), 9), [b, a, c, d].map(expire));
+    assert_eq!(
+        world.ledger.due(Timestamp(50 * SECOND), 2),
+        [b, a].map(expire)
+    );
+    assert_eq!(
+        world.ledger.due(Timestamp(50 * SECOND), 9),
+        [b, a, c].map(expire)
+    );
+    assert_eq!(
+        world.ledger.due(Timestamp(99 * SECOND), 9),
+        [b, a, c, d].map(expire)
+    );
 }
 
 #[test]
@@ -53,7 +65,10 @@ fn a_hold_that_commits_after_its_own_deadline_is_not_left_behind() {
     world.wait(6);
     world.accept(expire(early));
     assert_eq!(world.ledger.next_deadline(), Some(Timestamp(SECOND)));
-    assert_eq!(world.ledger.due(Timestamp(6 * SECOND), 9), [expire(stalled)]);
+    assert_eq!(
+        world.ledger.due(Timestamp(6 * SECOND), 9),
+        [expire(stalled)]
+    );
 }
 
 #[test]
@@ -64,5 +79,8 @@ fn one_banks_backlog_does_not_keep_anothers_holds_waiting() {
     let honest = [3, 4, 99].map(|timeout| world.as_bank(2).accept(hold(2, 3, 1, timeout)));
 
     let expected = [&operators[..4], &flood[..4], &honest[..2]].concat();
-    assert_eq!(world.ledger.due(Timestamp(9 * SECOND), 10), Vec::from_iter(expected.into_iter().map(expire)));
+    assert_eq!(
+        world.ledger.due(Timestamp(9 * SECOND), 10),
+        Vec::from_iter(expected.into_iter().map(expire))
+    );
 }

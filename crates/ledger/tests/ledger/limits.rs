@@ -13,9 +13,19 @@ fn world() -> World {
 
 /// Has a bank open holds until it is refused, and gives how many it opened.
 fn fill(world: &mut World, bank: u32) -> usize {
-    let outcomes = world.as_bank(bank).request([(); 20].map(|()| hold(bank.into(), 4, 1, 60)));
-    let accepted = outcomes.iter().take_while(|&&outcome| outcome == Accepted).count();
-    assert!(outcomes[accepted..].iter().all(|&outcome| outcome == TooManyHolds), "{outcomes:?}");
+    let outcomes = world
+        .as_bank(bank)
+        .request([(); 20].map(|()| hold(bank.into(), 4, 1, 60)));
+    let accepted = outcomes
+        .iter()
+        .take_while(|&&outcome| outcome == Accepted)
+        .count();
+    assert!(
+        outcomes[accepted..]
+            .iter()
+            .all(|&outcome| outcome == TooManyHolds),
+        "{outcomes:?}"
+    );
     accepted
 }
 
@@ -47,7 +57,11 @@ fn a_bank_has_the_default_unless_it_has_a_limit_of_its_own() {
     world.set_limit(1, OpenHolds, None);
     world.set_limit(2, OpenHolds, None);
     assert_eq!([1, 2, 3].map(|bank| fill(&mut world, bank)), [0, 2, 0]);
-    assert_eq!(world.ledger.holds_opened_by(BankId(1)), 5, "a lower limit closes nothing");
+    assert_eq!(
+        world.ledger.holds_opened_by(BankId(1)),
+        5,
+        "a lower limit closes nothing"
+    );
 
     world.set_limit(0, OpenHolds, None);
     assert_eq!(**world.ledger.limits(), Limits::default());
@@ -59,9 +73,15 @@ fn the_operator_has_no_limit_and_uses_none_of_a_banks() {
     world.set_limit(0, OpenHolds, 1);
     world.set_limit(0, ReservedHolds, 0);
     world.set_limit(0, TotalOpenHolds, 1);
-    assert_eq!(world.request([(); 9].map(|()| hold(1, 4, 1, 60))), [Accepted; 9]);
+    assert_eq!(
+        world.request([(); 9].map(|()| hold(1, 4, 1, 60))),
+        [Accepted; 9]
+    );
     assert_eq!(fill(&mut world, 1), 1);
-    assert_eq!(Vec::from_iter(world.ledger.hold_counts_by_bank()), [(BankId(1), 1)]);
+    assert_eq!(
+        Vec::from_iter(world.ledger.hold_counts_by_bank()),
+        [(BankId(1), 1)]
+    );
 }
 
 #[test]
@@ -80,7 +100,10 @@ fn every_other_refusal_comes_first_and_a_failed_chain_uses_no_room() {
     let mut world = world();
     world.set_limit(1, OpenHolds, 2);
     let first = world.as_bank(1).accept(hold(1, 4, 1, 60));
-    assert_eq!(world.request([linked(hold(1, 4, 1, 60)), hold(1, 4, 1, 60)]), [ChainFailed, TooManyHolds]);
+    assert_eq!(
+        world.request([linked(hold(1, 4, 1, 60)), hold(1, 4, 1, 60)]),
+        [ChainFailed, TooManyHolds]
+    );
     assert_eq!(fill(&mut world, 1), 1);
     let refused = world.request([first, hold(2, 4, 1, 60), hold(1, 4, 5000, 60)]);
     assert_eq!(refused, [DuplicateId, NotPermitted, InsufficientFunds]);
@@ -89,7 +112,10 @@ fn every_other_refusal_comes_first_and_a_failed_chain_uses_no_room() {
 #[test]
 fn a_bank_cannot_set_a_limit() {
     let mut world = world();
-    assert_eq!(world.as_bank(1).apply(&[set_limit(1, OpenHolds, Some(9))]), [NotPermitted.into()]);
+    assert_eq!(
+        world.as_bank(1).apply(&[set_limit(1, OpenHolds, Some(9))]),
+        [NotPermitted.into()]
+    );
     assert_eq!(**world.ledger.limits(), Limits::default());
 }
 
@@ -103,10 +129,19 @@ fn a_snapshot_has_the_limits_and_counts_of_the_moment_when_it_began() {
     let (scan, mut bytes) = (world.ledger.begin_scan(0), Vec::new());
     world.set_limit(1, OpenHolds, 9);
     assert!(world.ledger.scan(scan, &mut bytes, usize::MAX));
-    assert!(bytes.ends_with(&[2, 4, 0, 1, 7, 1, 1, 1, 1, 3]), "{bytes:?}");
+    assert!(
+        bytes.ends_with(&[2, 4, 0, 1, 7, 1, 1, 1, 1, 3]),
+        "{bytes:?}"
+    );
 
     world.ledger = restore(&bytes, 5, 2).unwrap();
-    assert_eq!(world.ledger.limits().get(Some(BankId(2)), TransfersPerSecond), 7);
+    assert_eq!(
+        world
+            .ledger
+            .limits()
+            .get(Some(BankId(2)), TransfersPerSecond),
+        7
+    );
     assert_eq!(fill(&mut world, 1), 2);
 }
 
@@ -119,35 +154,59 @@ fn a_snapshot_with_impossible_limits_is_refused() {
         (&[1, 99, 0, 1, 5], "garbled"),
         (&[2, 1, 0, 1, 5], "ends before"),
     ] {
-        let error = restore(&[&[0, 0, 0], limits].concat(), 5, 1).err().unwrap().to_string();
+        let error = restore(&[&[0, 0, 0], limits].concat(), 5, 1)
+            .err()
+            .unwrap()
+            .to_string();
         assert!(error.contains(why), "{limits:?}: {error}");
     }
 }
 
 #[test]
 fn a_control_has_one_encoding_and_a_request_to_itself() {
-    let id = RequestId { caller: Caller::Operator, client: ClientId(1), number: 1 };
-    let controls = [set_limit(7, OpenHolds, Some(300)), set_limit(0, NewClientsPerHour, None)];
+    let id = RequestId {
+        caller: Caller::Operator,
+        client: ClientId(1),
+        number: 1,
+    };
+    let controls = [
+        set_limit(7, OpenHolds, Some(300)),
+        set_limit(0, NewClientsPerHour, None),
+    ];
     let request = Request::new(id, &controls).unwrap();
-    assert_eq!(Vec::from_iter(request.items()), [&[6, 0, 1, 1, 7, 1, 0xac, 2][..], &[6, 0, 5, 0, 0]]);
+    assert_eq!(
+        Vec::from_iter(request.items()),
+        [&[6, 0, 1, 1, 7, 1, 0xac, 2][..], &[6, 0, 5, 0, 0]]
+    );
     assert_eq!(Vec::from_iter(request.operations()), controls);
     assert_eq!(Operation::decode(&[6, 0, 5, 0, 0, 0]), None);
     assert_eq!(Operation::decode(&[6, 0, 5, 1, 0, 0]), None);
 
     let flaw = |operations: &[Operation]| Request::new(id, operations).unwrap_err().0;
-    assert!(flaw(&[set_limit(7, TotalOpenHolds, Some(1))]).starts_with("controls[0].set_limit.bank"));
+    assert!(
+        flaw(&[set_limit(7, TotalOpenHolds, Some(1))]).starts_with("controls[0].set_limit.bank")
+    );
     assert!(flaw(&[controls[0], Operation::Transfer(pay(1, 2, 3))]).contains("nothing else"));
 }
 
 #[test]
 fn an_unknown_kind_is_told_from_a_malformed_entry() {
-    for unknown in [&[7][..], &[13], &[14, 0], &[200, 1, 2], &[6, 1], &[6, 0, 99, 0, 0]] {
+    for unknown in [
+        &[7][..],
+        &[13],
+        &[14, 0],
+        &[200, 1, 2],
+        &[6, 1],
+        &[6, 0, 99, 0, 0],
+    ] {
         assert!(
             Operation::decode(unknown).is_none() && Operation::is_of_unknown_kind(unknown),
             "{unknown:?}"
         );
     }
     for malformed in [&[][..], &[0], &[9, 1], &[5], &[6], &[6, 0, 1, 2]] {
-        assert!(Operation::decode(malformed).is_none() && !Operation::is_of_unknown_kind(malformed));
+        assert!(
+            Operation::decode(malformed).is_none() && !Operation::is_of_unknown_kind(malformed)
+        );
     }
 }

@@ -1,4 +1,5 @@
-//! The rules once more, as plainly as they can be written: wide numbers, and a copy to undo a chain with.
+//! The rules once more, as plainly as they can be written: wide numbers, and a copy to undo a chain
+//! with.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,7 +19,7 @@ pub struct Model {
 
 impl Model {
     pub fn open(&mut self, caller: Caller, account: Account) -> Outcome {
-        if self.standing(account.id).is_some() {
+        if self.account_head(account.id).is_some() {
             DuplicateId
         } else if caller != Caller::Operator {
             NotPermitted
@@ -37,34 +38,62 @@ impl Model {
     }
 
     fn limit(&self, bank: BankId, limit: Limit) -> usize {
-        let last = |bank| self.changes.iter().rfind(|it| (it.bank, it.limit) == (bank, limit))?.value;
+        let last = |bank| {
+            self.changes
+                .iter()
+                .rfind(|it| (it.bank, it.limit) == (bank, limit))?
+                .value
+        };
         last(Some(bank)).or(last(None)).unwrap_or(limit.built_in()) as usize
     }
 
     fn is_at_hold_limit(&self, caller: Caller) -> bool {
-        let Caller::Bank(bank) = caller else { return false };
-        let senders = Vec::from_iter(self.holds_with_senders().into_iter().map(|(_, sender, _)| sender));
+        let Caller::Bank(bank) = caller else {
+            return false;
+        };
+        let senders = Vec::from_iter(
+            self.holds_with_senders()
+                .into_iter()
+                .map(|(_, sender, _)| sender),
+        );
         let own = senders.iter().filter(|&&sender| sender == caller).count();
-        let total = senders.iter().filter(|&&sender| sender != Caller::Operator).count();
+        let total = senders
+            .iter()
+            .filter(|&&sender| sender != Caller::Operator)
+            .count();
         own >= self.limit(bank, Limit::OpenHolds)
             || own >= self.limit(bank, Limit::ReservedHolds)
                 && total >= self.limit(bank, Limit::TotalOpenHolds)
     }
 
-    /// The holds to expire next: every queue's first overdue hold, then every queue's second, and so on. The queue
-    /// that has been overdue longest goes first in each round.
+    /// The holds to expire next: every queue's first overdue hold, then every queue's second, and
+    /// so on. The queue that has been overdue longest goes first in each round.
     pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Transfer> {
         let mut queues = BTreeMap::<_, Vec<_>>::new();
-        for (deadline, sender, hold) in
-            self.holds_with_senders().into_iter().filter(|&(deadline, ..)| deadline <= now)
+        for (deadline, sender, hold) in self
+            .holds_with_senders()
+            .into_iter()
+            .filter(|&(deadline, ..)| deadline <= now)
         {
-            let &(position, ..) = self.history.iter().find(|it| (it.2, it.3) == (sender, hold)).unwrap();
+            let &(position, ..) = self
+                .history
+                .iter()
+                .find(|it| (it.2, it.3) == (sender, hold))
+                .unwrap();
             let queue = (sender == Caller::Operator, self.accounts[&hold.debit].bank);
-            queues.entry(queue).or_default().push((deadline, position, hold));
+            queues
+                .entry(queue)
+                .or_default()
+                .push((deadline, position, hold));
         }
         let mut ranked = Vec::new();
         for (queue, holds) in &queues {
-            ranked.extend(holds.iter().enumerate().map(|(round, hold)| ((round, holds[0].0, queue), hold)));
+            ranked.extend(
+                holds
+                    .iter()
+                    .enumerate()
+                    .map(|(round, hold)| ((round, holds[0].0, queue), hold)),
+            );
         }
         ranked.sort_by_key(|&(rank, _)| rank);
         ranked.truncate(limit);
@@ -83,24 +112,29 @@ impl Model {
         for chain in all.split_inclusive(|transfer| !transfer.linked) {
             let (before, start, mut failed) = (self.history.clone(), postings.len(), false);
             for transfer in chain {
-                let duplicate = transfer.id != TransferId::NIL && !self.owned.insert((caller, transfer.id));
+                let duplicate =
+                    transfer.id != TransferId::NIL && !self.owned.insert((caller, transfer.id));
                 let outcome = match (duplicate, failed) {
                     (true, _) => DuplicateId,
                     (_, true) => ChainFailed,
                     _ => self.judge(caller, transfer, &self.history[before.len()..]),
                 };
                 let trail = |id| {
-                    let standing = self.standing(id).filter(|_| outcome == Accepted)?;
-                    Some(Trail {
-                        previous: standing.newest,
-                        ordinal: standing.count + 1,
-                        bank: standing.state.account.bank,
+                    let account_head = self.account_head(id).filter(|_| outcome == Accepted)?;
+                    Some(StatementLink {
+                        previous: account_head.newest,
+                        ordinal: account_head.count + 1,
+                        bank: account_head.state.account.bank,
                     })
                 };
-                let posting =
-                    Posting { outcome, debit: trail(transfer.debit), credit: trail(transfer.credit) };
+                let posting = Posting {
+                    outcome,
+                    debit: trail(transfer.debit),
+                    credit: trail(transfer.credit),
+                };
                 if outcome == Accepted {
-                    self.history.push((first + postings.len() as u64, time, caller, *transfer));
+                    self.history
+                        .push((first + postings.len() as u64, time, caller, *transfer));
                 } else if !std::mem::replace(&mut failed, true) {
                     self.history = before.clone();
                     postings[start..].fill(ChainFailed.into());
@@ -118,19 +152,25 @@ impl Model {
         transfer: &Transfer,
         chain: &[(Position, Timestamp, Caller, Transfer)],
     ) -> Outcome {
-        let (Some(payer), Some(payee)) = (self.standing(transfer.debit), self.standing(transfer.credit))
-        else {
+        let (Some(payer), Some(payee)) = (
+            self.account_head(transfer.debit),
+            self.account_head(transfer.credit),
+        ) else {
             return AccountNotFound;
         };
         let (payer, payee, amount) = (payer.state, payee.state, i128::from(transfer.amount));
-        let owns =
-            |state: AccountState| caller == Caller::Operator || caller == Caller::Bank(state.account.bank);
+        let owns = |state: AccountState| {
+            caller == Caller::Operator || caller == Caller::Bank(state.account.bank)
+        };
         let closes = transfer.kind.closes().is_some();
         let holds = self.holds_with_senders();
         let own = holds
             .iter()
             .find(|(_, sender, hold)| *sender == caller && Some(hold.id) == transfer.kind.closes());
-        let hold = holds.iter().find(|(.., hold)| is_closed_by(hold, transfer)).or(own);
+        let hold = holds
+            .iter()
+            .find(|(.., hold)| is_closed_by(hold, transfer))
+            .or(own);
         let twin = holds.iter().any(|(.., hold)| {
             (hold.id, hold.debit, hold.credit) == (transfer.id, transfer.debit, transfer.credit)
         });
@@ -146,13 +186,28 @@ impl Model {
         let total: i128 = not_voids.map(|it| i128::from(it.amount)).sum();
         let refusals = [
             (NotPermitted, !(owns(payer) || closes && owns(payee))),
-            (CurrencyMismatch, payer.account.currency != payee.account.currency),
+            (
+                CurrencyMismatch,
+                payer.account.currency != payee.account.currency,
+            ),
             (HoldNotOpen, closes && hold.is_none()),
             (HoldMismatch, misfit),
-            (InsufficientFunds, !closes && left < -i128::from(payer.account.overdraft_limit)),
-            (Overflow, moves(transfer) && i128::from(payee.balance) + amount > i64::MAX.into()),
-            (Overflow, caller != Caller::Operator && (total > 1 << 56 || !closes && left < -(1 << 56))),
-            (HoldIdInUse, matches!(transfer.kind, TransferKind::Hold { .. }) && twin),
+            (
+                InsufficientFunds,
+                !closes && left < -i128::from(payer.account.overdraft_limit),
+            ),
+            (
+                Overflow,
+                moves(transfer) && i128::from(payee.balance) + amount > i64::MAX.into(),
+            ),
+            (
+                Overflow,
+                caller != Caller::Operator && (total > 1 << 56 || !closes && left < -(1 << 56)),
+            ),
+            (
+                HoldIdInUse,
+                matches!(transfer.kind, TransferKind::Hold { .. }) && twin,
+            ),
             (
                 TooManyHolds,
                 matches!(transfer.kind, TransferKind::Hold { .. }) && self.is_at_hold_limit(caller),
@@ -166,25 +221,53 @@ impl Model {
             .unwrap_or(Accepted)
     }
 
-    pub fn standing(&self, id: AccountId) -> Option<Standing> {
-        let held =
-            self.holds().iter().filter(|(_, hold)| hold.debit == id).map(|(_, hold)| hold.amount).sum();
-        let state = AccountState { account: *self.accounts.get(&id)?, balance: 0, held };
-        let mut standing = Standing { state, newest: None, count: 0 };
-        for (position, .., transfer) in
-            self.history.iter().filter(|(.., it)| it.debit == id || it.credit == id)
+    pub fn account_head(&self, id: AccountId) -> Option<AccountHead> {
+        let held = self
+            .holds()
+            .iter()
+            .filter(|(_, hold)| hold.debit == id)
+            .map(|(_, hold)| hold.amount)
+            .sum();
+        let state = AccountState {
+            account: *self.accounts.get(&id)?,
+            balance: 0,
+            held,
+        };
+        let mut account_head = AccountHead {
+            state,
+            newest: None,
+            count: 0,
+        };
+        for (position, .., transfer) in self
+            .history
+            .iter()
+            .filter(|(.., it)| it.debit == id || it.credit == id)
         {
-            let (side, sign) = if transfer.debit == id { (Side::Debit, -1) } else { (Side::Credit, 1) };
-            standing.state.balance += if moves(transfer) { sign * transfer.amount as i64 } else { 0 };
-            standing.newest = Some(Link { position: *position, side });
-            standing.count += 1;
+            let (side, sign) = if transfer.debit == id {
+                (Side::Debit, -1)
+            } else {
+                (Side::Credit, 1)
+            };
+            account_head.state.balance += if moves(transfer) {
+                sign * transfer.amount as i64
+            } else {
+                0
+            };
+            account_head.newest = Some(Link {
+                position: *position,
+                side,
+            });
+            account_head.count += 1;
         }
-        Some(standing)
+        Some(account_head)
     }
 
     /// The open holds with their deadlines, soonest first.
     pub fn holds(&self) -> Vec<(Timestamp, Transfer)> {
-        self.holds_with_senders().into_iter().map(|(deadline, _, hold)| (deadline, hold)).collect()
+        self.holds_with_senders()
+            .into_iter()
+            .map(|(deadline, _, hold)| (deadline, hold))
+            .collect()
     }
 
     fn holds_with_senders(&self) -> Vec<(Timestamp, Caller, Transfer)> {
@@ -206,9 +289,13 @@ impl Model {
 }
 
 fn is_closed_by(hold: &Transfer, closing: &Transfer) -> bool {
-    (Some(hold.id), hold.debit, hold.credit) == (closing.kind.closes(), closing.debit, closing.credit)
+    (Some(hold.id), hold.debit, hold.credit)
+        == (closing.kind.closes(), closing.debit, closing.credit)
 }
 
 fn moves(transfer: &Transfer) -> bool {
-    matches!(transfer.kind, TransferKind::Immediate | TransferKind::Post { .. })
+    matches!(
+        transfer.kind,
+        TransferKind::Immediate | TransferKind::Post { .. }
+    )
 }

@@ -9,7 +9,10 @@ use crate::world::*;
 fn small_world() -> World {
     let mut world = World::with_limits([100, 0]);
     world.accept(pay(1, 2, 3));
-    world.accept(Transfer { id: TransferId(0xab), ..hold(1, 2, 9, 1) });
+    world.accept(Transfer {
+        id: TransferId(0xab),
+        ..hold(1, 2, 9, 1)
+    });
     world
 }
 
@@ -30,14 +33,25 @@ fn the_bytes_are_as_documented() {
 }
 
 #[test]
-fn a_roster_takes_the_terms_out_of_a_snapshot_and_leaves_a_digest() {
+fn an_account_table_takes_the_terms_out_of_a_snapshot_and_leaves_a_digest() {
     let mut world = small_world();
-    assert_eq!(world.roster(2), [b"\x01\0\0\0\0\0\0\0GBP\x01\x64\x02\0\0\0\0\0\0\0GBP\x02\0"]);
+    assert_eq!(
+        world.account_table(2),
+        [b"\x01\0\0\0\0\0\0\0GBP\x01\x64\x02\0\0\0\0\0\0\0GBP\x02\0"]
+    );
     let words = [1, 0x1_0050_4247, 100].into_iter();
-    let digest =
-        words.fold(0, |sum: u64, word| (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32));
+    let digest = words.fold(0, |sum: u64, word| {
+        (sum ^ word)
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+            .rotate_left(32)
+    });
     let whole = world.snapshot();
-    let expected: &[&[u8]] = &[&[2, 1, 1], &whole[16..20], &digest.to_le_bytes(), &whole[20..]];
+    let expected: &[&[u8]] = &[
+        &[2, 1, 1],
+        &whole[16..20],
+        &digest.to_le_bytes(),
+        &whole[20..],
+    ];
     assert_eq!(world.snapshot_after(1), expected.concat());
 }
 
@@ -55,31 +69,57 @@ fn an_untouched_account_takes_one_byte_and_as_much_of_the_budget_as_any_other() 
 }
 
 #[test]
-fn a_snapshot_is_refused_after_rosters_that_are_not_its_own() {
+fn a_snapshot_is_refused_after_account_tables_that_are_not_its_own() {
     let mut world = small_world();
-    let (one, snapshot) = (world.roster(1).concat(), world.snapshot_after(1));
-    for (roster, why) in [
+    let (one, snapshot) = (world.account_table(1).concat(), world.snapshot_after(1));
+    for (account_table, why) in [
         (vec![], "does not begin where the rosters end"),
-        (world.roster(2), "does not begin where the rosters end"),
+        (
+            world.account_table(2),
+            "does not begin where the rosters end",
+        ),
         (vec![one.clone(), one.clone()], "two accounts have one ID"),
         (vec![one[..12].to_vec()], "cut short"),
-        (vec![[&one[..12], &[11]].concat()], "beyond its overdraft limit"),
-        (vec![[&one[..8], b"gbp", &one[11..]].concat()], "could never have been opened"),
+        (
+            vec![[&one[..12], &[11]].concat()],
+            "beyond its overdraft limit",
+        ),
+        (
+            vec![[&one[..8], b"gbp", &one[11..]].concat()],
+            "could never have been opened",
+        ),
     ] {
-        let error = restore_after(&roster, &snapshot, 5, 1).err().unwrap().to_string();
-        assert!(error.contains(why), "{roster:?}: {error}");
+        let error = restore_after(&account_table, &snapshot, 5, 1)
+            .err()
+            .unwrap()
+            .to_string();
+        assert!(error.contains(why), "{account_table:?}: {error}");
     }
 }
 
 #[test]
 fn a_large_ledger_is_scanned_in_small_slices_while_it_grows_and_changes() {
     const ACCOUNTS: u64 = 10_000;
-    let (mut world, mut rng) = (World::with_limits([1_000_000; ACCOUNTS as usize]), Rng::with_seed(1));
-    let mut pair = move || (rng.u64(1..=ACCOUNTS / 2) * 2, rng.u64(1..=ACCOUNTS / 2) * 2 - 1);
-    let mut holds =
-        Vec::from_iter((0..8000).map(|i| (pair(), i)).map(|((a, b), i)| hold(a, b, 5, i % 97 + 1)));
+    let (mut world, mut rng) = (
+        World::with_limits([1_000_000; ACCOUNTS as usize]),
+        Rng::with_seed(1),
+    );
+    let mut pair = move || {
+        (
+            rng.u64(1..=ACCOUNTS / 2) * 2,
+            rng.u64(1..=ACCOUNTS / 2) * 2 - 1,
+        )
+    };
+    let mut holds = Vec::from_iter(
+        (0..8000)
+            .map(|i| (pair(), i))
+            .map(|((a, b), i)| hold(a, b, 5, i % 97 + 1)),
+    );
     world.request(holds.clone());
-    assert_eq!((world.ledger.account_count(), world.ledger.hold_count()), (10_000, 8000));
+    assert_eq!(
+        (world.ledger.account_count(), world.ledger.hold_count()),
+        (10_000, 8000)
+    );
     let (expected, hint) = (world.snapshot(), world.ledger.scan_size_hint());
     assert!((hint / 2..hint * 2).contains(&(expected.len() as u64)));
 
@@ -88,7 +128,11 @@ fn a_large_ledger_is_scanned_in_small_slices_while_it_grows_and_changes() {
         assert!(bytes.len() - std::mem::replace(&mut written, bytes.len()) < 200 + 64);
         let (a, b) = pair();
         world.open([account(ACCOUNTS + world.next.0, 0)]);
-        let transfers = [pay(b, a, 1), hold(a, b, 1, 50), post(holds.pop().unwrap(), 2)];
+        let transfers = [
+            pay(b, a, 1),
+            hold(a, b, 1, 50),
+            post(holds.pop().unwrap(), 2),
+        ];
         assert_eq!(world.request(transfers), [Outcome::Accepted; 3]);
     }
     assert!(bytes == expected);
@@ -149,7 +193,13 @@ fn a_snapshot_with_a_hold_on_an_account_that_holds_nothing_is_refused() {
     let mut bytes = small_world().snapshot();
     bytes[16] -= 2;
     bytes.remove(18);
-    assert!(restore(&bytes, 5, 1).err().unwrap().to_string().contains("not the sum of its holds"));
+    assert!(
+        restore(&bytes, 5, 1)
+            .err()
+            .unwrap()
+            .to_string()
+            .contains("not the sum of its holds")
+    );
 }
 
 #[test]
@@ -157,9 +207,24 @@ fn a_snapshot_with_a_hold_in_it_twice_is_refused() {
     let mut good = small_world().snapshot();
     good[2] = 2;
     let limits = good.split_off(good.len() - 1);
-    for (id, later, why) in [(0xab_u128, 1, "two holds have one ID"), (0xcd, 0, "out of order")] {
-        let bytes = [&good[..], &id.to_be_bytes(), &[0, 1, 9, 0, later, 4], &limits].concat();
-        assert!(restore(&bytes, 5, 1).err().unwrap().to_string().contains(why));
+    for (id, later, why) in [
+        (0xab_u128, 1, "two holds have one ID"),
+        (0xcd, 0, "out of order"),
+    ] {
+        let bytes = [
+            &good[..],
+            &id.to_be_bytes(),
+            &[0, 1, 9, 0, later, 4],
+            &limits,
+        ]
+        .concat();
+        assert!(
+            restore(&bytes, 5, 1)
+                .err()
+                .unwrap()
+                .to_string()
+                .contains(why)
+        );
     }
 }
 
@@ -168,10 +233,14 @@ fn with_any_byte_changed_a_snapshot_is_refused_or_is_exactly_another_ledger() {
     let mut world = small_world();
     world.request([hold(1, 2, 1, 1), hold(2, 1, 1, 5)]);
     let good = world.snapshot();
-    for (offset, byte) in (0..good.len()).flat_map(|offset| (0..=u8::MAX).map(move |byte| (offset, byte))) {
+    for (offset, byte) in
+        (0..good.len()).flat_map(|offset| (0..=u8::MAX).map(move |byte| (offset, byte)))
+    {
         let mut bytes = good.clone();
         bytes[offset] = byte;
-        let Ok(ledger) = restore(&bytes, 50, 1) else { continue };
+        let Ok(ledger) = restore(&bytes, 50, 1) else {
+            continue;
+        };
         let mut world = World::new(1);
         world.ledger = ledger;
         world.next.0 = 1 << 40;

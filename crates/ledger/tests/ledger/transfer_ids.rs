@@ -9,22 +9,34 @@ use crate::world::*;
 fn holds_with_one_id_are_told_apart_by_their_accounts_even_after_a_restore() {
     let mut world = World::with_limits([100, 100, 100]);
     let operators = world.accept(hold(1, 3, 10, 60));
-    let payers = world.as_bank(1).accept(Transfer { id: operators.id, ..hold(1, 2, 20, 60) });
-    let payees = world.as_bank(2).accept(Transfer { id: operators.id, ..hold(2, 3, 30, 60) });
+    let payers = world.as_bank(1).accept(Transfer {
+        id: operators.id,
+        ..hold(1, 2, 20, 60)
+    });
+    let payees = world.as_bank(2).accept(Transfer {
+        id: operators.id,
+        ..hold(2, 3, 30, 60)
+    });
     world.ledger = restore(&world.snapshot(), 7, 2).unwrap();
 
     world.as_bank(2).accept(post(payers, 20));
     world.as_bank(1).accept(void(operators));
     world.caller = Caller::Operator;
     world.accept(post(payees, 30));
-    assert_eq!([1, 2, 3].map(|id| world.funds(id)), [(-20, 0), (-10, 0), (30, 0)]);
+    assert_eq!(
+        [1, 2, 3].map(|id| world.funds(id)),
+        [(-20, 0), (-10, 0), (30, 0)]
+    );
 }
 
 #[test]
 fn only_its_sender_is_told_that_a_hold_has_other_accounts() {
     let mut world = World::with_limits([100, 100, 100]);
     let held = world.as_bank(1).accept(hold(1, 2, 10, 60));
-    let misdirected = || Transfer { kind: void(held).kind, ..pay(1, 3, 10) };
+    let misdirected = || Transfer {
+        kind: void(held).kind,
+        ..pay(1, 3, 10)
+    };
 
     assert_eq!(world.as_bank(1).send(misdirected()), HoldMismatch);
     assert_eq!(world.as_bank(3).send(misdirected()), HoldNotOpen);
@@ -65,8 +77,14 @@ fn a_bank_moves_a_bounded_amount_in_one_chain_however_rich_it_is() {
     world.as_bank(2);
     assert_eq!(world.send(pay(2, 3, MAX_BANK_AMOUNT + 1)), Overflow);
     assert_eq!(world.send(post(held, MAX_BANK_AMOUNT + 1)), Overflow);
-    assert_eq!(world.request([linked(pay(2, 3, half)), pay(2, 3, half + 1)]), [ChainFailed, Overflow]);
-    assert_eq!(world.request([linked(pay(2, 3, half)), linked(void(held)), pay(2, 3, half)]), [Accepted; 3]);
+    assert_eq!(
+        world.request([linked(pay(2, 3, half)), pay(2, 3, half + 1)]),
+        [ChainFailed, Overflow]
+    );
+    assert_eq!(
+        world.request([linked(pay(2, 3, half)), linked(void(held)), pay(2, 3, half)]),
+        [Accepted; 3]
+    );
 }
 
 #[test]

@@ -17,7 +17,13 @@ pub struct World {
 impl World {
     pub fn new(seed: u64) -> Self {
         let (ledger, caller) = (Ledger::new(seed), Caller::Operator);
-        Self { ledger, caller, time: Timestamp(0), next: Position(1), owned: BTreeSet::new() }
+        Self {
+            ledger,
+            caller,
+            time: Timestamp(0),
+            next: Position(1),
+            owned: BTreeSet::new(),
+        }
     }
 
     /// Accounts 1, 2 … with these overdraft limits.
@@ -29,23 +35,35 @@ impl World {
 
     pub fn apply(&mut self, operations: &[Operation]) -> Vec<Posting> {
         let transfers = operations.iter().map(Operation::as_transfer);
-        let taken = Vec::from_iter(
-            transfers.map(|it| it.is_some_and(|transfer| !self.owned.insert((self.caller, transfer.id)))),
-        );
+        let taken =
+            Vec::from_iter(transfers.map(|it| {
+                it.is_some_and(|transfer| !self.owned.insert((self.caller, transfer.id)))
+            }));
         // What is already in `out` must be left alone.
         let mut out = vec![Outcome::Overflow.into()];
-        self.ledger.apply(self.caller, self.time, self.next, operations, &taken, &mut out);
+        self.ledger.apply(
+            self.caller,
+            self.time,
+            self.next,
+            operations,
+            &taken,
+            &mut out,
+        );
         self.next = self.next + operations.len() as u64;
         assert_eq!(out.remove(0), Outcome::Overflow.into());
         out
     }
 
     pub fn open(&mut self, accounts: impl IntoIterator<Item = Account>) -> Vec<Outcome> {
-        outcomes(self.apply(&Vec::from_iter(accounts.into_iter().map(Operation::Account))))
+        outcomes(self.apply(&Vec::from_iter(
+            accounts.into_iter().map(Operation::Account),
+        )))
     }
 
     pub fn request(&mut self, transfers: impl IntoIterator<Item = Transfer>) -> Vec<Outcome> {
-        outcomes(self.apply(&Vec::from_iter(transfers.into_iter().map(Operation::Transfer))))
+        outcomes(self.apply(&Vec::from_iter(
+            transfers.into_iter().map(Operation::Transfer),
+        )))
     }
 
     pub fn send(&mut self, transfer: Transfer) -> Outcome {
@@ -66,7 +84,10 @@ impl World {
     /// Sets a limit as the operator, whoever the caller is. Bank 0 stands for the default.
     pub fn set_limit(&mut self, bank: u32, limit: Limit, value: impl Into<Option<u64>>) {
         let caller = std::mem::replace(&mut self.caller, Caller::Operator);
-        assert_eq!(self.apply(&[set_limit(bank, limit, value.into())]), [Outcome::Accepted.into()]);
+        assert_eq!(
+            self.apply(&[set_limit(bank, limit, value.into())]),
+            [Outcome::Accepted.into()]
+        );
         self.caller = caller;
     }
 
@@ -84,11 +105,13 @@ impl World {
         self.snapshot_after(0)
     }
 
-    /// The pages of a roster of the first so many accounts.
-    pub fn roster(&self, accounts: u32) -> Vec<Vec<u8>> {
+    /// The pages of an account table of the first so many accounts.
+    pub fn account_table(&self, accounts: u32) -> Vec<Vec<u8>> {
         let mut places = 0..accounts;
-        std::iter::from_fn(|| (!places.is_empty()).then(|| self.ledger.roster_page(&mut places, 64)))
-            .collect()
+        std::iter::from_fn(|| {
+            (!places.is_empty()).then(|| self.ledger.account_table_page(&mut places, 64))
+        })
+        .collect()
     }
 
     /// A snapshot to go with that.
@@ -105,14 +128,18 @@ pub fn restore(bytes: &[u8], chunk: usize, seed: u64) -> Result<Ledger, BadSnaps
 }
 
 pub fn restore_after(
-    roster: &[Vec<u8>],
+    account_table: &[Vec<u8>],
     bytes: &[u8],
     chunk: usize,
     seed: u64,
 ) -> Result<Ledger, BadSnapshot> {
     let mut restore = Restore::new(seed);
-    roster.iter().try_for_each(|page| restore.enroll(page))?;
-    bytes.chunks(chunk).try_for_each(|chunk| restore.feed(chunk))?;
+    account_table
+        .iter()
+        .try_for_each(|page| restore.enroll(page))?;
+    bytes
+        .chunks(chunk)
+        .try_for_each(|chunk| restore.feed(chunk))?;
     restore.finish()
 }
 
@@ -122,29 +149,58 @@ fn outcomes(postings: Vec<Posting>) -> Vec<Outcome> {
 
 /// An account in pounds, at the bank with its own number.
 pub fn account(id: u64, overdraft_limit: u64) -> Account {
-    Account { id: AccountId(id), bank: BankId(id as u32), currency: Currency(*b"GBP"), overdraft_limit }
+    Account {
+        id: AccountId(id),
+        bank: BankId(id as u32),
+        currency: Currency(*b"GBP"),
+        overdraft_limit,
+    }
 }
 
 /// An immediate transfer with a fresh ID.
 pub fn pay(debit: u64, credit: u64, amount: u64) -> Transfer {
     let (debit, credit, kind) = (AccountId(debit), AccountId(credit), TransferKind::Immediate);
-    Transfer { id: fresh_id(), kind, debit, credit, amount, linked: false, reference: Reference::EMPTY }
+    Transfer {
+        id: fresh_id(),
+        kind,
+        debit,
+        credit,
+        amount,
+        linked: false,
+        reference: Reference::EMPTY,
+    }
 }
 
 pub fn hold(debit: u64, credit: u64, amount: u64, timeout_seconds: u32) -> Transfer {
-    Transfer { kind: TransferKind::Hold { timeout_seconds }, ..pay(debit, credit, amount) }
+    Transfer {
+        kind: TransferKind::Hold { timeout_seconds },
+        ..pay(debit, credit, amount)
+    }
 }
 
 pub fn post(hold: Transfer, amount: u64) -> Transfer {
-    Transfer { id: fresh_id(), kind: TransferKind::Post { hold: hold.id }, amount, linked: false, ..hold }
+    Transfer {
+        id: fresh_id(),
+        kind: TransferKind::Post { hold: hold.id },
+        amount,
+        linked: false,
+        ..hold
+    }
 }
 
 pub fn void(hold: Transfer) -> Transfer {
-    Transfer { kind: TransferKind::Void { hold: hold.id }, ..post(hold, hold.amount) }
+    Transfer {
+        kind: TransferKind::Void { hold: hold.id },
+        ..post(hold, hold.amount)
+    }
 }
 
 pub fn expire(hold: Transfer) -> Transfer {
-    Transfer { id: TransferId::NIL, kind: TransferKind::Expire { hold: hold.id }, ..void(hold) }
+    Transfer {
+        id: TransferId::NIL,
+        kind: TransferKind::Expire { hold: hold.id },
+        ..void(hold)
+    }
 }
 
 /// Bank 0 stands for the default.
@@ -154,7 +210,10 @@ pub fn set_limit(bank: u32, limit: Limit, value: Option<u64>) -> Operation {
 }
 
 pub fn linked(transfer: Transfer) -> Transfer {
-    Transfer { linked: true, ..transfer }
+    Transfer {
+        linked: true,
+        ..transfer
+    }
 }
 
 fn fresh_id() -> TransferId {

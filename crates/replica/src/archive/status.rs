@@ -8,7 +8,8 @@ use mendlog_base::Position;
 /// The state of the archive, as one replica sees it.
 #[derive(Clone, Debug, Default)]
 pub struct ArchiveStatus {
-    /// How long the oldest committed entry that some bucket lacks has been waiting. Zero if none is.
+    /// How long the oldest committed entry that some bucket lacks has been waiting. Zero if none
+    /// is.
     pub lag: Duration,
     /// Every bucket has the log up to here.
     pub uploaded: Position,

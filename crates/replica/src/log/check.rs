@@ -1,19 +1,19 @@
-//! Checking the committed log after a start, back to the checkpoint. It learns the hashes that replay
-//! will need, and has each damaged block mended as it comes to it.
+//! Checking the committed log after a start, back to the checkpoint. It learns the hashes that
+//! replay will need, and has each damaged block mended as it comes to it.
 //!
-//! It goes newest first, a window of blocks at a time. The first window is the *end* of the log, which is all that
-//! a restarted replica must check before it counts again.
+//! It goes newest first, a window of blocks at a time. The first window is the *end* of the log,
+//! which is all that a restarted replica must check before it counts again.
 
 use mendlog_base::{Hash, Head};
 use mendlog_store::BlockRef;
 
-use super::walk::Appetite;
+use super::walk::ReadAhead;
 use super::{Tail, Walked, last_block, walk_back};
 use crate::Lane;
+use crate::apply::CheckpointSet;
 use crate::context::Context;
-use crate::job::{BooksFinished, Edition, Finished};
-use crate::mend::{Cause, Mender};
-use crate::shelf::Shelf;
+use crate::job::{Finished, Generation, StateMachineFinished};
+use crate::repair::{Cause, Repairer};
 
 /// The end of the log is checked even when a checkpoint covers it.
 const LEAST_BLOCKS: u64 = 256;
@@ -26,7 +26,7 @@ pub(crate) struct Check {
     /// Blocks that have been found intact.
     checked: u64,
     running: bool,
-    appetite: Appetite,
+    read_ahead: ReadAhead,
 }
 
 impl Check {
@@ -38,7 +38,14 @@ impl Check {
             commit.blocks.saturating_sub(LEAST_BLOCKS)
         });
         let (next, left) = (last_block(commit), commit.blocks - floor);
-        Self { next, floor, left, checked: 0, running: false, appetite: Appetite::default() }
+        Self {
+            next,
+            floor,
+            left,
+            checked: 0,
+            running: false,
+            read_ahead: ReadAhead::default(),
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -51,20 +58,22 @@ impl Check {
     }
 
     /// Finished, or gone as far as it can until a lost block is found.
-    pub fn is_settled(&self, mender: &Mender) -> bool {
-        self.is_done() || mender.is_lost(&self.next)
+    pub fn is_settled(&self, repairer: &Repairer) -> bool {
+        self.is_done() || repairer.is_lost(&self.next)
     }
 
-    pub fn poll(&mut self, cx: &mut Context, mender: &Mender, edition: Edition) {
-        if self.left == 0 || self.running || mender.wants(&self.next) {
+    pub fn poll(&mut self, cx: &mut Context, repairer: &Repairer, generation: Generation) {
+        if self.left == 0 || self.running || repairer.wants(&self.next) {
             return;
         }
         self.running = true;
         let (next, count) = (self.next, self.left.min(cx.tuning.window_blocks));
         cx.run(Lane::Background, "check log", move |store| {
-            Finished::Books(
-                edition,
-                BooksFinished::LogChecked(walk_back(store, next, count, |block| block.hash())),
+            Finished::StateMachine(
+                generation,
+                StateMachineFinished::LogChecked(walk_back(store, next, count, |block| {
+                    block.hash()
+                })),
             )
         });
     }
@@ -74,8 +83,8 @@ impl Check {
         cx: &mut Context,
         walked: &Walked<Hash>,
         tail: &mut Tail,
-        shelf: &Shelf,
-        mender: &mut Mender,
+        checkpoints: &CheckpointSet,
+        repairer: &mut Repairer,
     ) {
         tail.learn_walk(walked);
         self.running = false;
@@ -83,9 +92,13 @@ impl Check {
         self.left -= walked.found.len() as u64;
         self.checked += walked.found.len() as u64;
         if let Some(damage) = walked.damage() {
-            let ancestors = self.appetite.ancestors(damage.block.address.index(), self.floor);
-            let cause = shelf.cause(damage.block.address, true).unwrap_or(Cause::Damage);
-            mender.want(cx, damage, cause, ancestors);
+            let ancestors = self
+                .read_ahead
+                .ancestors(damage.block.address.index(), self.floor);
+            let cause = checkpoints
+                .cause(damage.block.address, true)
+                .unwrap_or(Cause::Damage);
+            repairer.want(cx, damage, cause, ancestors);
         }
     }
 }

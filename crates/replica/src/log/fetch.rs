@@ -1,19 +1,19 @@
 //! Rule 8: getting the log that a candidate has chosen, by hash, from its own disk or anyone's.
 //!
-//! It is gathered in memory, back to this replica's commit point. Our own log is not touched until the
-//! view starts, since the choice may yet be set aside.
+//! It is gathered in memory, back to this replica's commit point. Our own log is not touched until
+//! the view starts, since the choice may yet be set aside.
 
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant};
 use mendlog_store::{Address, Batch, Block, BlockRef, Damage};
 
-use super::walk::Appetite;
+use super::walk::ReadAhead;
 use super::{Walked, last_block, walk_back};
 use crate::Lane;
 use crate::context::Context;
 use crate::job::Finished;
-use crate::mend::{Cause, Mender};
+use crate::repair::{Cause, Repairer};
 
 pub(crate) struct Fetch {
     head: Head,
@@ -25,7 +25,7 @@ pub(crate) struct Fetch {
     /// What could not be read from this disk, newest first.
     borrowed: Vec<Damage>,
     stage: Stage,
-    appetite: Appetite,
+    read_ahead: ReadAhead,
 }
 
 enum Stage {
@@ -38,7 +38,7 @@ enum Stage {
 
 impl Fetch {
     pub fn new(head: Head, commit: Head, began: Instant) -> Self {
-        let (next, appetite) = (last_block(head), Appetite::default());
+        let (next, read_ahead) = (last_block(head), ReadAhead::default());
         Self {
             head,
             floor: commit,
@@ -47,23 +47,30 @@ impl Fetch {
             blocks: Vec::new(),
             borrowed: Vec::new(),
             stage: Stage::Ready,
-            appetite,
+            read_ahead,
         }
     }
 
     /// Says, once, whether the whole log could be had.
-    pub fn poll(&mut self, cx: &mut Context, mender: &mut Mender) -> Option<(Head, bool)> {
+    pub fn poll(&mut self, cx: &mut Context, repairer: &mut Repairer) -> Option<(Head, bool)> {
         if let Stage::Asking = self.stage {
-            match mender.collect(&self.next)? {
+            match repairer.collect(&self.next)? {
                 Some(blocks) => self.gather(blocks),
                 None => return self.conclude(None),
             }
         }
-        let Stage::Ready = self.stage else { return None };
-        let left = self.head.blocks.saturating_sub(self.floor.blocks + self.blocks.len() as u64);
+        let Stage::Ready = self.stage else {
+            return None;
+        };
+        let left = self
+            .head
+            .blocks
+            .saturating_sub(self.floor.blocks + self.blocks.len() as u64);
         if left == 0 {
             let batches = Batch::split(self.blocks.drain(..).rev());
-            let joins = batches.first().is_none_or(|first| first.follows(self.floor));
+            let joins = batches
+                .first()
+                .is_none_or(|first| first.follows(self.floor));
             let whole = batches.last().map_or(self.floor, Batch::head) == self.head;
             return self.conclude((joins && whole).then_some(batches));
         }
@@ -80,34 +87,42 @@ impl Fetch {
         cx: &mut Context,
         from: BlockRef,
         mut walked: Walked<Block>,
-        mender: &mut Mender,
+        repairer: &mut Repairer,
     ) {
         if !matches!(self.stage, Stage::Reading(_)) || from != self.next {
             return;
         }
         self.gather(std::mem::take(&mut walked.found));
         if let Some(damage) = walked.damage().filter(|damage| damage.block == self.next) {
-            let ancestors = self.appetite.ancestors(damage.block.address.index(), self.floor.blocks);
-            mender.want(cx, damage, Cause::Candidacy, ancestors);
+            let ancestors = self
+                .read_ahead
+                .ancestors(damage.block.address.index(), self.floor.blocks);
+            repairer.want(cx, damage, Cause::Candidacy, ancestors);
             self.borrowed.push(damage);
             self.stage = Stage::Asking;
         }
     }
 
-    /// Whether our own disk or our own links have kept it waiting for so long, and another would do better.
-    pub fn is_hung(&self, cx: &Context, mender: &Mender, limit: Duration) -> bool {
+    /// Whether our own disk or our own links have kept it waiting for so long, and another would do
+    /// better.
+    pub fn is_hung(&self, cx: &Context, repairer: &Repairer, limit: Duration) -> bool {
         match self.stage {
             Stage::Reading(since) => cx.now - since > limit,
-            Stage::Asking => cx.now - self.began > limit && mender.is_ill_served(cx, self.began),
+            Stage::Asking => cx.now - self.began > limit && repairer.is_ill_served(cx, self.began),
             Stage::Ready | Stage::Over(_) => false,
         }
     }
 
     /// Whether the log that has been fetched has another block where this one ends.
     pub fn contradicts(&self, head: Head) -> bool {
-        let Stage::Over(Some(batches)) = &self.stage else { return false };
+        let Stage::Over(Some(batches)) = &self.stage else {
+            return false;
+        };
         let theirs = last_block(head);
-        let mut names = batches.iter().flat_map(Batch::blocks).map(|block| block.block().name());
+        let mut names = batches
+            .iter()
+            .flat_map(Batch::blocks)
+            .map(|block| block.block().name());
         names.any(|ours| ours.address == theirs.address && ours != theirs)
     }
 
@@ -116,14 +131,24 @@ impl Fetch {
     }
 
     pub fn into_batches(self) -> Vec<Batch> {
-        if let Stage::Over(Some(batches)) = self.stage { batches } else { Vec::new() }
+        if let Stage::Over(Some(batches)) = self.stage {
+            batches
+        } else {
+            Vec::new()
+        }
     }
 
     /// Takes a chain of blocks that begins with `next`.
     fn gather(&mut self, blocks: Vec<Block>) {
-        for block in blocks.into_iter().filter(|block| block.address().index() >= self.floor.blocks) {
+        for block in blocks
+            .into_iter()
+            .filter(|block| block.address().index() >= self.floor.blocks)
+        {
             let address = Address::Log(block.address().index().wrapping_sub(1));
-            self.next = BlockRef { address, hash: block.parent() };
+            self.next = BlockRef {
+                address,
+                hash: block.parent(),
+            };
             self.blocks.push(block);
         }
         self.stage = Stage::Ready;

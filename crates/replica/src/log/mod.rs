@@ -4,18 +4,18 @@
 //!   checkpoint            commit          matched           head
 //! ──────┼───────────────────┼────────────────┼────────────────┼
 //!  history: hashes  committed: never   known to be the    left from an earlier
-//!  are in chapters  changes again      view's, and intact view; may be cut
+//!  are in segments  changes again      view's, and intact view; may be cut
 //! ```
 //!
 //! Every batch enters by [`Log::accept`], whether it was sealed here, pushed by the primary, pulled
 //! from a peer or fetched for a view change. That is the only place where anything is overwritten.
 
+mod block_server;
 mod check;
 mod fetch;
-mod follower;
-mod misses;
+mod pull_rate;
+mod puller;
 mod relay;
-mod serve;
 mod tail;
 mod walk;
 
@@ -28,27 +28,28 @@ use mendlog_base::{Hash, Head, Instant, View};
 use mendlog_store::{Batch, BlockRef, Damage};
 use mendlog_vsr::Matched;
 
+pub(crate) use block_server::{BlockServer, Served};
 pub(crate) use check::Check;
 pub(crate) use fetch::Fetch;
-pub(crate) use follower::Follower;
-pub(crate) use misses::Misses;
-pub(crate) use relay::{Audience, Router, pass_on};
-pub(crate) use serve::{Donor, Served};
+pub(crate) use pull_rate::PullRate;
+pub(crate) use puller::LogPuller;
+pub(crate) use relay::{Audience, RelayPicker, pass_on};
 pub(crate) use tail::Tail;
 use walk::walk_durably;
 pub(crate) use walk::{Walked, last_block, walk_back};
 
 use crate::context::Context;
 use crate::job::{Finished, Purpose};
-use crate::record::State;
-use crate::{Lane, Note};
+use crate::superblock::State;
+use crate::{Event, Lane};
 
 /// The most blocks in one write, unless a single batch has more.
 pub(crate) const WRITE_BLOCKS: usize = 256;
-/// A batch of this many blocks does not join a write that has fewer, so that payments are not kept waiting
-/// for a file that was sealed after them.
+/// A batch of this many blocks does not join a write that has fewer, so that payments are not kept
+/// waiting for a file that was sealed after them.
 const LARGE_BATCH_BLOCKS: usize = 48;
-/// The time that a write takes is averaged over about this many, so that one slow write changes it little.
+/// The time that a write takes is averaged over about this many, so that one slow write changes it
+/// little.
 const WRITE_TIME_SMOOTHING: u32 = 16;
 
 pub(crate) struct Log {
@@ -59,7 +60,8 @@ pub(crate) struct Log {
     tail: Tail,
     uncommitted: Uncommitted,
     copy: Option<Copying>,
-    /// Whether some view since the start has been proved to continue the committed log, and none not to.
+    /// Whether some view since the start has been proved to continue the committed log, and none
+    /// not to.
     was_anchored: bool,
     /// Accepted batches, until they are both written and applied.
     recent: VecDeque<Recent>,
@@ -72,10 +74,12 @@ pub(crate) struct Log {
     /// A moving average, once there has been a write.
     write_time: Option<Duration>,
     not_before: Instant,
-    cuts: u64,
-    /// Beyond the head and up to this index, the files may hold damage or the remains of an interrupted write.
+    truncations: u64,
+    /// Beyond the head and up to this index, the files may hold damage or the remains of an
+    /// interrupted write.
     debris_end: u64,
-    /// Whether the last write failed. Its blocks may then read back whole, and yet not be on the disk.
+    /// Whether the last write failed. Its blocks may then read back whole, and yet not be on the
+    /// disk.
     failed: bool,
 }
 
@@ -83,8 +87,8 @@ pub(crate) struct Log {
 enum Uncommitted {
     Unchecked,
     Intact,
-    /// The last block of the hole is damaged, so nothing vouches for the rest of it. They are neither
-    /// dropped nor trusted until some view's log says what belongs there.
+    /// The last block of the hole is damaged, so nothing vouches for the rest of it. They are
+    /// neither dropped nor trusted until some view's log says what belongs there.
     Hole(Range<u64>, Damage),
 }
 
@@ -93,16 +97,18 @@ struct Copying {
     matched: Head,
     /// The view's starting log, until we have it and have cut off whatever we had beyond.
     start: Option<Head>,
-    /// A head that is known to be in the view's log. If ours has it too, nothing up to it need be copied.
+    /// A head that is known to be in the view's log. If ours has it too, nothing up to it need be
+    /// copied.
     shortcut: Option<Head>,
     ancestry: Ancestry,
-    /// A head of the view's log, whose hash we will compare with ours once we have matched that far.
+    /// A head of the view's log, whose hash we will compare with ours once we have matched that
+    /// far.
     expected: Option<Head>,
 }
 
-/// Rule 17: whether the view's log is known to include what this replica holds for committed. The protocol sees
-/// to it that it does, but a disk from a copy of the cluster has not been through the same protocol. Until a hash
-/// proves it, nothing is cut, committed, acknowledged or read.
+/// Rule 17: whether the view's log is known to include what this replica holds for committed. The
+/// protocol sees to it that it does, but a disk from a copy of the cluster has not been through the
+/// same protocol. Until a hash proves it, nothing is cut, committed, acknowledged or read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Ancestry {
     Unproven,
@@ -120,10 +126,19 @@ struct Recent {
 impl Log {
     pub fn open(cx: &mut Context, found: &State, debris_end: u64) -> Self {
         let (head, commit) = (found.head, found.hints.commit);
-        let mut tail = Tail::unknown(found.terms.checkpoint.map_or(0, |checkpoint| checkpoint.head.blocks));
+        let mut tail = Tail::unknown(
+            found
+                .critical
+                .checkpoint
+                .map_or(0, |checkpoint| checkpoint.head.blocks),
+        );
         tail.learn_head(commit);
         cx.run(Lane::Log, "check uncommitted blocks", move |store| {
-            Finished::TailChecked(walk_durably(store, last_block(head), head.blocks - commit.blocks))
+            Finished::TailChecked(walk_durably(
+                store,
+                last_block(head),
+                head.blocks - commit.blocks,
+            ))
         });
         Self {
             head,
@@ -140,7 +155,7 @@ impl Log {
             writing_since: cx.now,
             write_time: None,
             not_before: cx.now,
-            cuts: found.terms.cuts,
+            truncations: found.critical.truncations,
             debris_end,
             failed: false,
         }
@@ -153,11 +168,11 @@ impl Log {
             self.uncommitted =
                 Uncommitted::Hole(self.commit.blocks..damage.block.address.index() + 1, damage);
             cx.counters.found_damaged_blocks += 1;
-            cx.note(Note::Damaged(damage));
+            cx.event(Event::Damaged(damage));
         } else if walked.next.hash != self.commit.hash {
             // A crash came while a hole was being filled, and what is left does not follow from it.
             self.tail.learn_head(self.commit);
-            self.cut(cx, self.commit);
+            self.truncate(cx, self.commit);
         }
         self.settle(cx);
     }
@@ -182,21 +197,27 @@ impl Log {
         &mut self.tail
     }
 
-    pub fn cuts(&self) -> u64 {
-        self.cuts
+    pub fn truncations(&self) -> u64 {
+        self.truncations
     }
 
     /// The damaged block beyond the commit point, if there is one.
     pub fn hole(&self) -> Option<Damage> {
-        if let Uncommitted::Hole(_, damage) = self.uncommitted { Some(damage) } else { None }
+        if let Uncommitted::Hole(_, damage) = self.uncommitted {
+            Some(damage)
+        } else {
+            None
+        }
     }
 
     /// Everything accepted up to here is flushed.
     pub fn flushed(&self) -> Head {
-        self.recent.get(self.written).map_or(self.head, |recent| recent.parent)
+        self.recent
+            .get(self.written)
+            .map_or(self.head, |recent| recent.parent)
     }
 
-    /// The head for the record.
+    /// The head for the superblock.
     pub fn recordable(&self) -> Head {
         self.recent
             .range(self.written..)
@@ -218,7 +239,8 @@ impl Log {
         self.write_time.unwrap_or_default()
     }
 
-    /// Whether a start that had to find this head from the log alone could meet bad or stray blocks beyond it.
+    /// Whether a start that had to find this head from the log alone could meet bad or stray blocks
+    /// beyond it.
     pub fn has_debris_beyond(&self, head: Head) -> bool {
         head.blocks < self.debris_end
     }
@@ -228,12 +250,21 @@ impl Log {
     }
 
     pub fn unwritten_blocks(&self) -> u64 {
-        self.recent.back().map_or(0, |last| last.batch.head().blocks.saturating_sub(self.flushed().blocks))
+        self.recent.back().map_or(0, |last| {
+            last.batch
+                .head()
+                .blocks
+                .saturating_sub(self.flushed().blocks)
+        })
     }
 
     pub fn matched(&self) -> Option<Matched> {
         let copy = self.copy.as_ref().filter(|_| self.is_checked())?;
-        Some(Matched { view: copy.view, head: copy.matched, flushed: copy.matched.min(self.flushed()) })
+        Some(Matched {
+            view: copy.view,
+            head: copy.matched,
+            flushed: copy.matched.min(self.flushed()),
+        })
     }
 
     /// How many blocks of the view's starting log have yet to be copied.
@@ -244,22 +275,29 @@ impl Log {
 
     /// A batch that is still in memory, by the index of its first block.
     pub fn recent(&self, start: u64) -> Option<&Batch> {
-        let found = self.recent.binary_search_by_key(&start, |recent| recent.batch.start());
+        let found = self
+            .recent
+            .binary_search_by_key(&start, |recent| recent.batch.start());
         found.ok().map(|nth| &self.recent[nth].batch)
     }
 
-    /// A new primary's own copies of these were not intact, so it will write them again from what it
-    /// fetched. Nothing else mends a block that is not committed, and the backups must pull them from here.
+    /// A new primary's own copies of these were not intact, so it will write them again from what
+    /// it fetched. Nothing else mends a block that is not committed, and the backups must pull them
+    /// from here.
     pub fn distrust(&mut self, cx: &mut Context, newest_first: &[Damage]) {
-        let is_ours = |damage: &&Damage| self.tail.name(damage.block.address.index()) == Some(damage.block);
-        let Some(&damage) = newest_first.iter().find(is_ours) else { return };
+        let is_ours =
+            |damage: &&Damage| self.tail.name(damage.block.address.index()) == Some(damage.block);
+        let Some(&damage) = newest_first.iter().find(is_ours) else {
+            return;
+        };
         let hole = self.commit.blocks..damage.block.address.index() + 1;
-        let is_known = matches!(&self.uncommitted, Uncommitted::Hole(known, _) if known.end >= hole.end);
+        let is_known =
+            matches!(&self.uncommitted, Uncommitted::Hole(known, _) if known.end >= hole.end);
         if self.is_idle() && !hole.is_empty() && !is_known {
             self.forget(cx, u64::MAX);
             self.uncommitted = Uncommitted::Hole(hole, damage);
             cx.counters.found_damaged_blocks += 1;
-            cx.note(Note::Damaged(damage));
+            cx.event(Event::Damaged(damage));
         }
     }
 
@@ -271,7 +309,11 @@ impl Log {
             matched: self.commit,
             start: (!installed).then_some(start),
             shortcut,
-            ancestry: if self.commit == Head::GENESIS { Ancestry::Proven } else { Ancestry::Unproven },
+            ancestry: if self.commit == Head::GENESIS {
+                Ancestry::Proven
+            } else {
+                Ancestry::Unproven
+            },
             expected: Some(start).filter(|start| start.blocks >= self.commit.blocks),
         });
         self.settle(cx);
@@ -290,10 +332,13 @@ impl Log {
 
     /// Whether a hash has proved that the view being copied continues our committed log.
     pub fn is_anchored(&self) -> bool {
-        self.copy.as_ref().is_some_and(|copy| copy.ancestry == Ancestry::Proven)
+        self.copy
+            .as_ref()
+            .is_some_and(|copy| copy.ancestry == Ancestry::Proven)
     }
 
-    /// Whether peers may take this log on trust, as they do when they pull from it or leap to its checkpoint.
+    /// Whether peers may take this log on trust, as they do when they pull from it or leap to its
+    /// checkpoint.
     pub fn may_be_copied(&self) -> bool {
         self.was_anchored
     }
@@ -301,14 +346,26 @@ impl Log {
     /// The name of one of our blocks, if that is known without reading history.
     pub fn name(&self, index: u64) -> Option<BlockRef> {
         let last_committed = last_block(self.commit);
-        if last_committed.address.index() == index { Some(last_committed) } else { self.tail.name(index) }
+        if last_committed.address.index() == index {
+            Some(last_committed)
+        } else {
+            self.tail.name(index)
+        }
     }
 
-    /// Whether a log with this head is known to differ from what we have committed, or matched in this view.
+    /// Whether a log with this head is known to differ from what we have committed, or matched in
+    /// this view.
     pub fn contradicts(&self, head: Head) -> bool {
         let theirs = last_block(head);
-        head.blocks <= self.copy.as_ref().map_or(self.commit, |copy| copy.matched).blocks
-            && self.name(theirs.address.index()).is_some_and(|ours| ours != theirs)
+        head.blocks
+            <= self
+                .copy
+                .as_ref()
+                .map_or(self.commit, |copy| copy.matched)
+                .blocks
+            && self
+                .name(theirs.address.index())
+                .is_some_and(|ours| ours != theirs)
     }
 
     pub fn hear_commit(&mut self, cx: &mut Context, commit: Head) {
@@ -318,46 +375,82 @@ impl Log {
 
     /// Takes the next batch of the view's log. False if it is not the next.
     pub fn accept(&mut self, cx: &mut Context, batch: &Batch) -> bool {
-        let Some(parent) = self.matched().map(|matched| matched.head).filter(|&head| batch.follows(head))
+        let Some(parent) = self
+            .matched()
+            .map(|matched| matched.head)
+            .filter(|&head| batch.follows(head))
         else {
             return false;
         };
-        match &mut self.copy.as_mut().expect("it has matched something").ancestry {
+        match &mut self
+            .copy
+            .as_mut()
+            .expect("it has matched something")
+            .ancestry
+        {
             Ancestry::Disproven => return false,
             ancestry => *ancestry = Ancestry::Proven,
         }
-        // Only a mismatch that we are sure of lets us cut. Cutting at mere damage would turn it into a gap.
-        let differs = |name: BlockRef| self.tail.name(name.address.index()).is_some_and(|ours| ours != name);
+        // Only a mismatch that we are sure of lets us cut. Cutting at mere damage would turn it
+        // into a gap.
+        let differs = |name: BlockRef| {
+            self.tail
+                .name(name.address.index())
+                .is_some_and(|ours| ours != name)
+        };
         let straddles_head = (batch.start() + 1..batch.head().blocks).contains(&self.head.blocks);
-        if straddles_head || batch.blocks().iter().any(|block| differs(block.block().name())) {
-            self.cut(cx, parent);
+        if straddles_head
+            || batch
+                .blocks()
+                .iter()
+                .any(|block| differs(block.block().name()))
+        {
+            self.truncate(cx, parent);
         }
         if batch.start() == self.head.blocks {
             self.head = batch.head();
-            self.queue(cx, Recent { parent, batch: batch.clone(), extends: true });
+            self.queue(
+                cx,
+                Recent {
+                    parent,
+                    batch: batch.clone(),
+                    extends: true,
+                },
+            );
         } else if let Uncommitted::Hole(hole, damage) = &mut self.uncommitted
             && hole.start < batch.head().blocks
         {
             hole.start = batch.head().blocks;
             if hole.is_empty() {
                 cx.counters.repaired_blocks += 1;
-                cx.note(Note::Mended(damage.block.address));
+                cx.event(Event::Mended(damage.block.address));
                 self.uncommitted = Uncommitted::Intact;
             }
-            self.queue(cx, Recent { parent, batch: batch.clone(), extends: false });
+            self.queue(
+                cx,
+                Recent {
+                    parent,
+                    batch: batch.clone(),
+                    extends: false,
+                },
+            );
         }
-        self.copy.as_mut().expect("it has matched something").matched = batch.head();
+        self.copy
+            .as_mut()
+            .expect("it has matched something")
+            .matched = batch.head();
         self.settle(cx);
         true
     }
 
-    /// Leaps to a checkpoint beyond the head. All that we held is committed or dead, and is history now.
-    pub fn leap(&mut self, cx: &mut Context, to: Head) {
+    /// Leaps to a checkpoint beyond the head. All that we held is committed or dead, and is history
+    /// now.
+    pub fn skip_to_checkpoint(&mut self, cx: &mut Context, to: Head) {
         assert!(self.is_idle() && to.blocks >= self.head.blocks);
         self.forget(cx, u64::MAX);
         self.head = to;
         self.commit = to;
-        self.cuts = self.cuts.wrapping_add(1);
+        self.truncations = self.truncations.wrapping_add(1);
         self.tail = Tail::unknown(to.blocks);
         self.uncommitted = Uncommitted::Intact;
         if let Some(copy) = &mut self.copy {
@@ -367,21 +460,26 @@ impl Log {
         self.settle(cx);
     }
 
-    /// Starts a write if one is due. `recorded_cuts` is `None` until the record has been written in this boot, and
-    /// while it is being written.
-    pub fn poll(&mut self, cx: &mut Context, recorded_cuts: Option<u64>, applied: u64) {
-        // A replica whose books are far behind will read these back from the disk.
-        let keep_from = self.commit.blocks.saturating_sub(cx.tuning.window_blocks * 2);
+    /// Starts a write if one is due. `recorded_truncations` is `None` until the superblock has been
+    /// written in this boot, and while it is being written.
+    pub fn poll(&mut self, cx: &mut Context, recorded_truncations: Option<u64>, applied: u64) {
+        // A replica whose state machine is far behind will read these back from the disk.
+        let keep_from = self
+            .commit
+            .blocks
+            .saturating_sub(cx.tuning.window_blocks * 2);
         self.forget(cx, applied.max(keep_from));
 
-        // Nothing is overwritten while the record on the disk still speaks of it.
-        let may_write = !self.writing && recorded_cuts == Some(self.cuts);
+        // Nothing is overwritten while the superblock on the disk still speaks of it.
+        let may_write = !self.writing && recorded_truncations == Some(self.truncations);
         if !may_write || self.written == self.recent.len() || !cx.due(self.not_before) {
             return;
         }
         let (mut hashes, mut blocks) = (Vec::new(), Vec::new());
         for Recent { batch, .. } in self.recent.range(self.written..) {
-            if (1..LARGE_BATCH_BLOCKS).contains(&blocks.len()) && batch.blocks().len() >= LARGE_BATCH_BLOCKS {
+            if (1..LARGE_BATCH_BLOCKS).contains(&blocks.len())
+                && batch.blocks().len() >= LARGE_BATCH_BLOCKS
+            {
                 break;
             }
             hashes.push(batch.head().hash);
@@ -415,7 +513,9 @@ impl Log {
             // Some of them may have been cut off meanwhile.
             Ok(hashes) => {
                 let pairs = self.recent.range(self.written..).zip(hashes);
-                self.written += pairs.take_while(|(recent, hash)| recent.batch.head().hash == *hash).count();
+                self.written += pairs
+                    .take_while(|(recent, hash)| recent.batch.head().hash == *hash)
+                    .count();
             }
             Err(error) => {
                 self.debris_end = self.debris_end.max(self.writing_end);
@@ -432,18 +532,34 @@ impl Log {
             Uncommitted::Hole(hole, _) => hole.start,
         };
         let Some(copy) = &mut self.copy else { return };
-        if let Some(head) = copy.shortcut.take().filter(|&head| head.blocks <= intact && self.tail.has(head))
+        if let Some(head) = copy
+            .shortcut
+            .take()
+            .filter(|&head| head.blocks <= intact && self.tail.has(head))
         {
             copy.matched = copy.matched.max(head);
         }
         let matched = copy.matched;
-        if let Some(expected) = copy.expected.take_if(|expected| expected.blocks <= matched.blocks) {
+        if let Some(expected) = copy
+            .expected
+            .take_if(|expected| expected.blocks <= matched.blocks)
+        {
             self.compare(expected);
         }
-        let Some(copy) = self.copy.as_mut().filter(|copy| copy.ancestry == Ancestry::Proven) else { return };
+        let Some(copy) = self
+            .copy
+            .as_mut()
+            .filter(|copy| copy.ancestry == Ancestry::Proven)
+        else {
+            return;
+        };
         self.was_anchored = true;
-        if copy.start.take_if(|start| matched.blocks >= start.blocks).is_some() {
-            self.cut(cx, matched);
+        if copy
+            .start
+            .take_if(|start| matched.blocks >= start.blocks)
+            .is_some()
+        {
+            self.truncate(cx, matched);
         }
         let commit = self.heard_commit.min(matched);
         if self.tail.has(commit) {
@@ -451,10 +567,13 @@ impl Log {
         }
     }
 
-    /// Compares a head of the view's log with ours. A leap may have left no hash to compare it with.
+    /// Compares a head of the view's log with ours. A leap may have left no hash to compare it
+    /// with.
     fn compare(&mut self, expected: Head) {
         let theirs = last_block(expected);
-        let (Some(ours), Some(copy)) = (self.name(theirs.address.index()), &mut self.copy) else { return };
+        let (Some(ours), Some(copy)) = (self.name(theirs.address.index()), &mut self.copy) else {
+            return;
+        };
         if ours != theirs {
             copy.ancestry = Ancestry::Disproven;
             self.was_anchored = false;
@@ -463,21 +582,33 @@ impl Log {
         }
     }
 
-    fn cut(&mut self, cx: &mut Context, to: Head) {
-        assert!(to.blocks >= self.commit.blocks, "a committed entry is never cut");
+    fn truncate(&mut self, cx: &mut Context, to: Head) {
+        assert!(
+            to.blocks >= self.commit.blocks,
+            "a committed entry is never cut"
+        );
         if to == self.head {
             return;
         }
-        while let Some(recent) = self.recent.pop_back_if(|recent| recent.batch.start() >= to.blocks) {
-            recent.batch.blocks().iter().for_each(|block| cx.store.unpin(block.block()));
+        while let Some(recent) = self
+            .recent
+            .pop_back_if(|recent| recent.batch.start() >= to.blocks)
+        {
+            recent
+                .batch
+                .blocks()
+                .iter()
+                .for_each(|block| cx.store.unpin(block.block()));
         }
         self.written = self.written.min(self.recent.len());
-        self.debris_end = self.debris_end.max(self.hole().map_or(0, |hole| hole.block.address.index() + 1));
+        self.debris_end = self
+            .debris_end
+            .max(self.hole().map_or(0, |hole| hole.block.address.index() + 1));
         self.tail.truncate(to.blocks);
         self.head = to;
         self.uncommitted = Uncommitted::Intact;
-        self.cuts = self.cuts.wrapping_add(1);
-        cx.note(Note::Truncated(to.position));
+        self.truncations = self.truncations.wrapping_add(1);
+        cx.event(Event::Truncated(to.position));
     }
 
     fn queue(&mut self, cx: &mut Context, recent: Recent) {
@@ -491,10 +622,16 @@ impl Log {
     /// Lets go of the written batches that end by this block.
     fn forget(&mut self, cx: &mut Context, blocks: u64) {
         while self.written > 0
-            && let Some(recent) = self.recent.pop_front_if(|recent| recent.batch.head().blocks <= blocks)
+            && let Some(recent) = self
+                .recent
+                .pop_front_if(|recent| recent.batch.head().blocks <= blocks)
         {
             self.written -= 1;
-            recent.batch.blocks().iter().for_each(|block| cx.store.unpin(block.block()));
+            recent
+                .batch
+                .blocks()
+                .iter()
+                .for_each(|block| cx.store.unpin(block.block()));
         }
     }
 }

@@ -1,10 +1,10 @@
-//! Reading the log backward. Each block holds its parent's hash, so one trusted hash vouches for every
-//! block before it; reading forward would accept whatever an abandoned view had left behind.
+//! Reading the log backward. Each block holds its parent's hash, so one trusted hash vouches for
+//! every block before it; reading forward would accept whatever an abandoned view had left behind.
 
 use mendlog_base::{Hash, Head};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store};
 
-use crate::record::FLUSH_ATTEMPTS;
+use crate::superblock::FLUSH_ATTEMPTS;
 
 /// Reads begin small, in case more damage is near, and grow to this.
 const STRIDE: u64 = 256;
@@ -22,13 +22,19 @@ pub(crate) struct Walked<T> {
 
 impl<T> Walked<T> {
     pub fn damage(&self) -> Option<Damage> {
-        self.flaw.map(|flaw| Damage { block: self.next, flaw })
+        self.flaw.map(|flaw| Damage {
+            block: self.next,
+            flaw,
+        })
     }
 }
 
 /// For the empty log, a name that no block has, but whose hash is the first block's parent.
 pub(crate) fn last_block(head: Head) -> BlockRef {
-    BlockRef { address: Address::Log(head.blocks.wrapping_sub(1)), hash: head.hash }
+    BlockRef {
+        address: Address::Log(head.blocks.wrapping_sub(1)),
+        hash: head.hash,
+    }
 }
 
 /// Verifies `count` blocks, from this one back, and stops at the first that is not intact.
@@ -38,7 +44,12 @@ pub(crate) fn walk_back<T>(
     count: u64,
     keep: impl Fn(Block) -> T,
 ) -> Walked<T> {
-    let mut walked = Walked { from: from.address.index(), found: Vec::new(), next: from, flaw: None };
+    let mut walked = Walked {
+        from: from.address.index(),
+        found: Vec::new(),
+        next: from,
+        flaw: None,
+    };
     let (mut ahead, mut stride) = (Vec::new(), 4);
     for left in (1..=count.min(walked.from.wrapping_add(1))).rev() {
         let (index, cached) = (walked.next.address.index(), store.cached(walked.next));
@@ -49,7 +60,10 @@ pub(crate) fn walk_back<T>(
         let read = ahead.pop().unwrap_or(Err(Flaw::Absent));
         match cached.map_or(read, Ok) {
             Ok(block) if block.name() == walked.next => {
-                walked.next = BlockRef { address: Address::Log(index.wrapping_sub(1)), hash: block.parent() };
+                walked.next = BlockRef {
+                    address: Address::Log(index.wrapping_sub(1)),
+                    hash: block.parent(),
+                };
                 walked.found.push(keep(block));
             }
             other => {
@@ -61,27 +75,35 @@ pub(crate) fn walk_back<T>(
     walked
 }
 
-/// [`walk_back`], for blocks that a process may have written into a hole and been killed before it flushed
-/// them. They are flushed now. A flush that fails may have dropped them, so then they are read again.
+/// [`walk_back`], for blocks that a process may have written into a hole and been killed before it
+/// flushed them. They are flushed now. A flush that fails may have dropped them, so then they are
+/// read again.
 pub(crate) fn walk_durably(store: &Store, from: BlockRef, count: u64) -> Walked<Hash> {
     let attempt = |_| {
         let walked = walk_back(store, from, count, |block| block.hash());
-        store.flush_log((0..=walked.from).rev().take(walked.found.len())).is_ok().then_some(walked)
+        store
+            .flush_log((0..=walked.from).rev().take(walked.found.len()))
+            .is_ok()
+            .then_some(walked)
     };
-    let unknown =
-        Walked { from: from.address.index(), found: Vec::new(), next: from, flaw: Some(Flaw::Unreadable) };
+    let unknown = Walked {
+        from: from.address.index(),
+        found: Vec::new(),
+        next: from,
+        flaw: Some(Flaw::Unreadable),
+    };
     (0..FLUSH_ATTEMPTS).find_map(attempt).unwrap_or(unknown)
 }
 
 /// How many of a damaged block's ancestors to ask for with it. None at first, so that one bad block
 /// costs one block; but more each time that the very next turns out to be bad as well.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Appetite {
+pub(crate) struct ReadAhead {
     /// The oldest block asked for last time, and how many came before the damaged one.
     last: Option<(u64, u16)>,
 }
 
-impl Appetite {
+impl ReadAhead {
     pub fn ancestors(&mut self, damaged: u64, floor: u64) -> u16 {
         let adjoining = self.last.filter(|&(oldest, _)| oldest == damaged + 1);
         let wish = adjoining.map_or(0, |(_, ancestors)| u64::from(ancestors) * 4 + 3);

@@ -1,27 +1,30 @@
 //! Carrying out a plan on one disk.
 //!
-//! 1. Flush the record and the end of the log, which a killed process may not have done, and check that the disk is as surveyed.
-//! 2. Write and flush a [`Backup`]: what the old record said, and a copy of each block that the plan drops.
-//! 3. Write the new record.
+//! 1. Flush the superblock and the end of the log, which a killed process may not have done, and
+//!    check that the disk is as surveyed.
+//! 2. Write and flush a [`Backup`]: what the old superblock said, and a copy of each block that the
+//!    plan drops.
+//! 3. Write the new superblock.
 //!
-//! Until step 3 the disk works as it did. After it, a survey finds the old record in the backup, so the same plan is
-//! made again. Either way a run that was interrupted can simply be repeated.
+//! Until step 3 the disk works as it did. After it, a survey finds the old superblock in the
+//! backup, so the same plan is made again. Either way a run that was interrupted can simply be
+//! repeated.
 
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, ReplicaId};
-use mendlog_store::record::{self, Change, DirectoryId, Writer};
+use mendlog_store::superblock::{self, Change, DirectoryId, Writer};
 use mendlog_store::{Address, BLOCK_SIZE, BlockRef, Disk, FileName, Store};
-use mendlog_vsr::Oath;
+use mendlog_vsr::HardState;
 
 use super::plan::Step;
 use super::survey::Metadata;
 use super::{Assignment, Plan, RecoveryError, Survey};
-use crate::founding::Membership;
-use crate::record::{Record, State, Terms, read_own_record};
-use crate::shelf::Gap;
+use crate::apply::Gap;
+use crate::cluster::founding::Membership;
+use crate::superblock::{Critical, State, Superblock, read_own_superblock};
 
 /// What [`Plan::apply`] did to a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,8 +35,8 @@ pub enum Applied {
     Already,
 }
 
-/// The first block of a [`FileName::Recovery`]. Block `1 + n` of that file is a copy of log block `first_copy + n`,
-/// if the plan dropped that.
+/// The first block of a [`FileName::Recovery`]. Block `1 + n` of that file is a copy of log block
+/// `first_copy + n`, if the plan dropped that.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Backup {
     first_copy: u64,
@@ -43,10 +46,14 @@ pub(super) struct Backup {
 }
 
 impl Backup {
-    /// The backup of the plan that wrote this record, if the replica has installed no view and added nothing since.
+    /// The backup of the plan that wrote this record, if the replica has installed no view and
+    /// added nothing since.
     pub fn pending(disk: &dyn Disk, state: &State) -> io::Result<Option<Self>> {
-        let Some(founding) = state.terms.membership.founding() else { return Ok(None) };
-        if founding.incarnation == 0 || state.terms.oath.log_view != founding.first_view() {
+        let Some(founding) = state.critical.membership.founding() else {
+            return Ok(None);
+        };
+        if founding.incarnation == 0 || state.critical.hard_state.log_view != founding.first_view()
+        {
             return Ok(None);
         }
         let backup = Self::read(disk, FileName::Recovery(founding.incarnation))?;
@@ -56,8 +63,13 @@ impl Backup {
     /// `None` if it is absent or damaged. A power cut may have left its sector unreadable.
     pub fn read(disk: &dyn Disk, file: FileName) -> io::Result<Option<Self>> {
         disk.check_access(file)?;
-        let block = disk.read(file, 0, 1).or_else(|_| disk.read(file, 0, 1)).unwrap_or_default();
-        let intact = block.split_first_chunk().filter(|&(&hash, body)| Hash(hash) == Hash::of(body));
+        let block = disk
+            .read(file, 0, 1)
+            .or_else(|_| disk.read(file, 0, 1))
+            .unwrap_or_default();
+        let intact = block
+            .split_first_chunk()
+            .filter(|&(&hash, body)| Hash(hash) == Hash::of(body));
         Ok(intact.and_then(|(_, mut body)| Self::deserialize(&mut body).ok()))
     }
 
@@ -69,73 +81,122 @@ impl Backup {
 }
 
 impl Plan {
-    /// Whether [`apply`](Self::apply) would accept a disk that has just been surveyed, and what it would do.
+    /// Whether [`apply`](Self::apply) would accept a disk that has just been surveyed, and what it
+    /// would do.
     pub fn check(&self, survey: &Survey) -> Result<Applied, RecoveryError> {
         let (report, replica) = (self.report(), survey.replica);
         if report.disks_needed > 0 {
             return Err(RecoveryError::TooFewDisks(report.disks_needed));
         }
-        let step = self.steps.get(&replica).ok_or(RecoveryError::NotInPlan(replica))?;
+        let step = self
+            .steps
+            .get(&replica)
+            .ok_or(RecoveryError::NotInPlan(replica))?;
         if survey.current.metadata.founding() == Some(report.founding) {
             return Ok(Applied::Already);
         }
-        let is_unchanged = survey.original.iter().chain([&survey.current]).any(|it| *it == step.evidence);
+        let is_unchanged = survey
+            .original
+            .iter()
+            .chain([&survey.current])
+            .any(|it| *it == step.evidence);
         if survey.cluster != report.cluster || !is_unchanged {
             return Err(RecoveryError::Changed(replica));
         }
         Ok(Applied::Now)
     }
 
-    /// Compares the log on one of the plan's disks with the commit points of those that are behind it, and writes
-    /// nothing. Surveys have too few hashes for that, so a plan may take a disk whose log has forked for the most
-    /// recent. [`apply`](Self::apply) then refuses that disk, and no view can form without it.
-    pub fn compare_commits(&self, disk: Arc<dyn Disk>, replica: ReplicaId) -> Result<(), RecoveryError> {
-        let own = &self.steps.get(&replica).ok_or(RecoveryError::NotInPlan(replica))?.evidence.metadata;
+    /// Compares the log on one of the plan's disks with the commit points of those that are behind
+    /// it, and writes nothing. Surveys have too few hashes for that, so a plan may take a disk
+    /// whose log has forked for the most recent. [`apply`](Self::apply) then refuses that disk, and
+    /// no view can form without it.
+    pub fn compare_commits(
+        &self,
+        disk: Arc<dyn Disk>,
+        replica: ReplicaId,
+    ) -> Result<(), RecoveryError> {
+        let own = &self
+            .steps
+            .get(&replica)
+            .ok_or(RecoveryError::NotInPlan(replica))?
+            .evidence
+            .metadata;
         let store = own.store(&disk, &self.report().cluster)?;
         for (&other, step) in &self.steps {
             let commit = step.evidence.metadata.commit();
-            let Some(index) = commit.blocks.checked_sub(1) else { continue };
-            if own.committed_block(&store, index).is_some_and(|ours| ours.hash != commit.hash) {
+            let Some(index) = commit.blocks.checked_sub(1) else {
+                continue;
+            };
+            if own
+                .committed_block(&store, index)
+                .is_some_and(|ours| ours.hash != commit.hash)
+            {
                 return Err(RecoveryError::Conflict(other, replica, commit.position));
             }
         }
         Ok(())
     }
 
-    /// Makes one of the plan's disks a member of the recovered cluster. No replica may be running on it. The cluster
-    /// can form a view once a majority of the disks, and one of the report's holders, have been given the plan.
-    pub fn apply(&self, disk: Arc<dyn Disk>, assignment: &Assignment) -> Result<Applied, RecoveryError> {
-        let step = self.steps.get(&assignment.replica).ok_or(RecoveryError::NotInPlan(assignment.replica))?;
+    /// Makes one of the plan's disks a member of the recovered cluster. No replica may be running
+    /// on it. The cluster can form a view once a majority of the disks, and one of the report's
+    /// holders, have been given the plan.
+    pub fn apply(
+        &self,
+        disk: Arc<dyn Disk>,
+        assignment: &Assignment,
+    ) -> Result<Applied, RecoveryError> {
+        let step = self
+            .steps
+            .get(&assignment.replica)
+            .ok_or(RecoveryError::NotInPlan(assignment.replica))?;
         let metadata = &step.evidence.metadata;
         let store = metadata.store(&disk, &self.report().cluster)?;
         // First, so that blocks which a failed flush has dropped show as a change.
         store.flush_log(step.evidence.links.iter().map(|link| link.index()))?;
-        record::flush(&*disk)?;
+        superblock::flush(&*disk)?;
         let survey = Survey::take(disk.clone(), Some(assignment))?;
         let current = survey.current.metadata;
         let applied = self.check(&survey)?;
-        let has_promised = current.state.terms.oath.view > self.report().founding.first_view();
+        let has_promised =
+            current.state.critical.hard_state.view > self.report().founding.first_view();
         let state = match applied {
             Applied::Now => {
                 self.compare_commits(disk.clone(), survey.replica)?;
                 self.back_up(&store, step)?;
                 self.recovered_state(step, &current.state)
             }
-            // That run may have left too few copies of the record for it to vouch for itself. A replica that has
-            // promised a view since has written them all again.
+            // That run may have left too few copies of the superblock for it to vouch for itself. A
+            // replica that has promised a view since has written them all again.
             Applied::Already if survey.original.is_some() && !has_promised => {
-                let oath = self.recovered_state(step, &current.state).terms.oath;
-                State { terms: Terms { oath, ..current.state.terms }, ..current.state }
+                let hard_state = self
+                    .recovered_state(step, &current.state)
+                    .critical
+                    .hard_state;
+                State {
+                    critical: Critical {
+                        hard_state,
+                        ..current.state.critical
+                    },
+                    ..current.state
+                }
             }
             Applied::Already => return Ok(applied),
         };
-        let record = Record { cluster: survey.cluster, me: survey.replica, state };
-        let fresh_id =
-            Hash::of(&borsh::to_vec(&(self.report().founding, record.me, assignment.label))?).short();
-        let reading = read_own_record(&*disk, Some((&record.cluster, record.me)))?;
+        let superblock = Superblock {
+            cluster: survey.cluster,
+            me: survey.replica,
+            state,
+        };
+        let fresh_id = Hash::of(&borsh::to_vec(&(
+            self.report().founding,
+            superblock.me,
+            assignment.label,
+        ))?)
+        .short();
+        let reading = read_own_superblock(&*disk, Some((&superblock.cluster, superblock.me)))?;
         let mut writer = Writer::resume(&reading, DirectoryId(fresh_id));
-        record.write(&*disk, &mut writer, Change::Other)?;
-        record.write(&*disk, &mut writer, Change::Growth)?;
+        superblock.write(&*disk, &mut writer, Change::Other)?;
+        superblock.write(&*disk, &mut writer, Change::Growth)?;
         Ok(applied)
     }
 
@@ -143,41 +204,67 @@ impl Plan {
         let file = FileName::Recovery(self.report().founding.incarnation);
         let first_copy = self.report().committed.blocks;
         let copy = |index: u64, bytes| store.disk().write(file, 1 + index - first_copy, &[bytes]);
-        let vanished = |index| io::Error::other(format!("block {index} of the log can no longer be read"));
+        let vanished =
+            |index| io::Error::other(format!("block {index} of the log can no longer be read"));
         for link in &step.intact {
-            let block = store.read(BlockRef { address: Address::Log(link.index()), hash: link.head.hash });
-            copy(link.index(), block.map_err(|_| vanished(link.index()))?.bytes().clone())?;
+            let block = store.read(BlockRef {
+                address: Address::Log(link.index()),
+                hash: link.head.hash,
+            });
+            copy(
+                link.index(),
+                block.map_err(|_| vanished(link.index()))?.bytes().clone(),
+            )?;
         }
         for block in step.damaged.iter().filter(|block| !block.unreadable) {
             copy(
                 block.index,
-                store.remains(Address::Log(block.index)).ok_or_else(|| vanished(block.index))?,
+                store
+                    .damaged_copies(Address::Log(block.index))
+                    .ok_or_else(|| vanished(block.index))?,
             )?;
         }
-        Backup { first_copy, head: step.head, original: step.evidence.metadata }.write(store.disk(), file)?;
+        Backup {
+            first_copy,
+            head: step.head,
+            original: step.evidence.metadata,
+        }
+        .write(store.disk(), file)?;
         store.disk().flush(file)
     }
 
-    /// The record of a replica in a view that started from the kept log, and committed it.
+    /// The superblock of a replica in a view that started from the kept log, and committed it.
     fn recovered_state(&self, step: &Step, current: &State) -> State {
         let (report, metadata) = (self.report(), &step.evidence.metadata);
         let mut state = metadata.state;
         let log_view = report.founding.first_view();
-        // A disk with less than the kept log counts in a view change only beside one that has it all, as if it had
-        // lost its head. Otherwise a majority of such disks could start a view without the end of the log.
+        // A disk with less than the kept log counts in a view change only beside one that has it
+        // all, as if it had lost its head. Otherwise a majority of such disks could start a view
+        // without the end of the log.
         let ceiling = (step.head != report.kept).then_some(report.kept.blocks);
-        let view = log_view.max(current.terms.oath.view);
-        state.terms.oath = Oath { view, log_view, empty: ceiling.is_some(), ceiling };
-        state.terms.membership = Membership::Member(report.founding);
-        state.terms.cuts = state.terms.cuts.wrapping_add(1);
+        let view = log_view.max(current.critical.hard_state.view);
+        state.critical.hard_state = HardState {
+            view,
+            log_view,
+            empty: ceiling.is_some(),
+            ceiling,
+        };
+        state.critical.membership = Membership::Member(report.founding);
+        state.critical.truncations = state.critical.truncations.wrapping_add(1);
         state.head = step.head;
         state.hints.commit = step.head;
         if let Some(checkpoint) = metadata.found_checkpoint {
-            // Nothing says how much of it this disk had, so the replica looks at it all, and fetches what it lacks.
+            // Nothing says how much of it this disk had, so the replica looks at it all, and
+            // fetches what it lacks.
             let until = checkpoint.manifest.name.end;
-            state.terms.checkpoint = Some(checkpoint);
-            state.terms.previous = None;
-            state.terms.gap = Some(Gap { checkpoint: true, from: 0, until, tail: 0 });
+            state.critical.checkpoint = Some(checkpoint);
+            state.critical.previous = None;
+            state.critical.gap = Some(Gap {
+                checkpoint: true,
+                from: 0,
+                until,
+                tail: 0,
+            });
         }
         state
     }

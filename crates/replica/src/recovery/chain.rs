@@ -1,17 +1,19 @@
 //! Which logs can be put together from the blocks of all the surveyed disks.
 //!
-//! Blocks name their parents by hash, so the blocks beyond the commit point form a tree with that point as its root.
-//! A log is *complete* if every block between its head and the root is intact on some disk, or can be spliced.
+//! Blocks name their parents by hash, so the blocks beyond the commit point form a tree with that
+//! point as its root. A log is *complete* if every block between its head and the root is intact on
+//! some disk, or can be spliced.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use mendlog_base::{Hash, Head};
-use mendlog_store::{Address, Block, BlockRef, LedgerId, Lineage, LogBlock};
+use mendlog_store::{Address, Block, BlockRef, ChainSplicer, LedgerId, LogBlock};
 
 use super::survey::{Evidence, Link};
 
-/// How many damaged blocks before a wanted one are spliced with it, in case their headers are gone too.
+/// How many damaged blocks before a wanted one are spliced with it, in case their headers are gone
+/// too.
 const SPLICE_REACH: u64 = 24;
 
 /// A log's length in blocks and its last block's hash, which together name it.
@@ -30,15 +32,26 @@ pub(super) struct BlockTree {
 impl BlockTree {
     /// `root` is the furthest point that is known to be committed.
     pub fn new(ledger: LedgerId, root: Head, disks: &[&Evidence]) -> Self {
-        let links = disks.iter().flat_map(|disk| &disk.links).map(|&link| (tip(link.head), link)).collect();
+        let links = disks
+            .iter()
+            .flat_map(|disk| &disk.links)
+            .map(|&link| (tip(link.head), link))
+            .collect();
         let mut tree = Self { root, links };
         let heads = disks.iter().map(|disk| tip(disk.metadata.state.head));
         let mut wanted: BTreeSet<Tip> = heads.chain(tree.links.values().map(parent)).collect();
-        while let Some(next) = wanted.pop_last().filter(|&(blocks, _)| blocks > root.blocks) {
+        while let Some(next) = wanted
+            .pop_last()
+            .filter(|&(blocks, _)| blocks > root.blocks)
+        {
             if tree.links.contains_key(&next) {
                 continue;
             }
-            for block in tree.splice(ledger, next, disks).into_iter().filter_map(LogBlock::parse) {
+            for block in tree
+                .splice(ledger, next, disks)
+                .into_iter()
+                .filter_map(LogBlock::parse)
+            {
                 let link = Link::of(&block);
                 wanted.insert(parent(&link));
                 tree.links.insert(tip(link.head), link);
@@ -68,18 +81,31 @@ impl BlockTree {
     fn splice(&self, ledger: LedgerId, (blocks, hash): Tip, disks: &[&Evidence]) -> Vec<Block> {
         let index = blocks - 1;
         let damaged = disks.iter().flat_map(|disk| &disk.damaged);
-        let nearby: Vec<_> =
-            damaged.filter(|it| it.index <= index && index - it.index <= SPLICE_REACH).collect();
-        let intact_parents =
-            self.links.range((index, Hash::ZERO)..(blocks, Hash::ZERO)).map(|(tip, _)| tip.1);
+        let nearby: Vec<_> = damaged
+            .filter(|it| it.index <= index && index - it.index <= SPLICE_REACH)
+            .collect();
+        let intact_parents = self
+            .links
+            .range((index, Hash::ZERO)..(blocks, Hash::ZERO))
+            .map(|(tip, _)| tip.1);
         let parents = intact_parents.chain((index == self.root.blocks).then_some(self.root.hash));
         let mut attempts = parents.map(Some).chain([None]).map(|parent| {
-            let mut lineage =
-                Lineage::of(ledger, BlockRef { address: Address::Log(index), hash }).after(parent);
-            nearby.iter().for_each(|copy| lineage.add(copy.index, Bytes::copy_from_slice(&copy.bytes)));
-            lineage.splice()
+            let mut chain_splicer = ChainSplicer::of(
+                ledger,
+                BlockRef {
+                    address: Address::Log(index),
+                    hash,
+                },
+            )
+            .after(parent);
+            nearby.iter().for_each(|copy| {
+                chain_splicer.add(copy.index, Bytes::copy_from_slice(&copy.bytes))
+            });
+            chain_splicer.splice()
         });
-        attempts.find(|blocks| !blocks.is_empty()).unwrap_or_default()
+        attempts
+            .find(|blocks| !blocks.is_empty())
+            .unwrap_or_default()
     }
 }
 

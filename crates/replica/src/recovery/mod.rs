@@ -1,17 +1,18 @@
 //! Offline recovery of a cluster that cannot form a view: the logic behind `mendlog recover`.
 //!
-//! The running protocol refuses to start a view unless enough replicas can vouch for the log. When too many have
-//! lost their records or their disks, only an operator can decide to go on with what is left. That takes three steps,
-//! which may run on different machines:
+//! The running protocol refuses to start a view unless enough replicas can vouch for the log. When
+//! too many have lost their superblocks or their disks, only an operator can decide to go on with
+//! what is left. That takes three steps, which may run on different machines:
 //!
 //! 1. [`Survey::take`] reads one stopped disk, and summarizes the end of its log.
-//! 2. [`Plan::new`] is a pure function of some surveys. It chooses the log to keep, and gives a [`Report`] of what
-//!    is proven and what could be lost.
-//! 3. [`Plan::apply`] rewrites one disk's record, if that disk is still as it was surveyed.
+//! 2. [`Plan::new`] is a pure function of some surveys. It chooses the log to keep, and gives a
+//!    [`Report`] of what is proven and what could be lost.
+//! 3. [`Plan::apply`] rewrites one disk's superblock, if that disk is still as it was surveyed.
 //!
-//! No log block is copied or erased. The new records describe a view that has started from the kept log, and the
-//! replicas then catch up and repair in the ordinary way. They also name a new incarnation of the ledger, so a
-//! replica that was left out can neither lead the recovered cluster nor be overwritten by it.
+//! No log block is copied or erased. The new superblocks describe a view that has started from the
+//! kept log, and the replicas then catch up and repair in the ordinary way. They also name a new
+//! incarnation of the ledger, so a replica that was left out can neither lead the recovered cluster
+//! nor be overwritten by it.
 //!
 //! `docs/design/recovery.md` has the argument.
 
@@ -28,19 +29,20 @@ pub use apply::Applied;
 use mendlog_base::{Position, ReplicaId};
 pub(crate) use origin::LogOrigin;
 pub use plan::{Plan, Token};
-pub use report::{DiskReport, Dropped, RecordStatus, Report, Verdict};
+pub use report::{DiskReport, Dropped, Report, SuperblockStatus, Verdict};
 pub(crate) use survey::checkpoints_on_disk;
 pub use survey::{Assignment, Survey};
 
 use crate::{Cluster, OpenError};
 
-/// Why a disk cannot be surveyed, a plan made, or a plan applied. Only [`Open`](Self::Open) can follow a write.
+/// Why a disk cannot be surveyed, a plan made, or a plan applied. Only [`Open`](Self::Open) can
+/// follow a write.
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
     /// The disk cannot be read or written, or belongs to another replica than the operator said.
     #[error(transparent)]
     Open(#[from] OpenError),
-    /// The disk has no record, and no [`Assignment`] was given.
+    /// The disk has no superblock, and no [`Assignment`] was given.
     #[error("it has no record that says which replica it belongs to")]
     Unassigned,
     /// The bytes are not what [`Survey::encode`] of this version wrote.
@@ -59,7 +61,9 @@ pub enum RecoveryError {
     #[error("replicas {0} and {1} hold different ledgers, from different foundings under one name")]
     OtherFounding(ReplicaId, ReplicaId),
     /// A disk dates from before a recovery that another has run after.
-    #[error("replica {stale} was left out of an earlier recovery, after which replica {current} went on")]
+    #[error(
+        "replica {stale} was left out of an earlier recovery, after which replica {current} went on"
+    )]
     LeftOut {
         /// The disk from before that recovery.
         stale: ReplicaId,

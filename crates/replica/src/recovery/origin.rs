@@ -1,7 +1,8 @@
-//! Working out where a log came from when its disk has no record to say so.
+//! Working out where a log came from when its disk has no superblock to say so.
 //!
-//! Every block names its ledger, but not its incarnation, since a recovery keeps the blocks. Two things show that
-//! a log has been through a recovery: the file that the recovery left, and blocks from the views that came after it.
+//! Every block names its ledger, but not its incarnation, since a recovery keeps the blocks. Two
+//! things show that a log has been through a recovery: the file that the recovery left, and blocks
+//! from the views that came after it.
 
 use std::io;
 
@@ -10,16 +11,16 @@ use mendlog_base::View;
 use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock};
 
 use crate::Founding;
-use crate::founding::ledgers_in_log;
+use crate::cluster::founding::ledgers_in_log;
 
 /// Log blocks in one read, which is a megabyte.
 const STRIDE: usize = 256;
 
-/// How many of the last log files with any intact block are read. The very last may hold only blocks that a later
-/// view abandoned.
+/// How many of the last log files with any intact block are read. The very last may hold only
+/// blocks that a later view abandoned.
 const NEWEST_FILES: usize = 2;
 
-/// What the files of a disk without a record show of its founding.
+/// What the files of a disk without a superblock show of its founding.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct LogOrigin {
     /// The ledger of each block that was sampled.
@@ -29,20 +30,28 @@ pub(crate) struct LogOrigin {
 }
 
 impl LogOrigin {
-    /// Samples the start of the log, and reads the end of it. If it finds no intact block, and some reads failed,
-    /// it also names one of those.
+    /// Samples the start of the log, and reads the end of it. If it finds no intact block, and some
+    /// reads failed, it also names one of those.
     pub fn read(disk: &dyn Disk, geometry: Geometry) -> io::Result<(Self, Option<String>)> {
         let (ledgers, failure) = ledgers_in_log(disk)?;
-        let mut origin = Self { ledgers, ..Self::default() };
+        let mut origin = Self {
+            ledgers,
+            ..Self::default()
+        };
         let mut files_read = 0;
         for file in disk.list()?.into_iter().rev() {
             match file {
                 FileName::Recovery(incarnation) => {
-                    let generation = Founding { ledger: LedgerId::NONE, incarnation }.generation();
+                    let generation = Founding {
+                        ledger: LedgerId::NONE,
+                        incarnation,
+                    }
+                    .generation();
                     origin.marked_generation = origin.marked_generation.max(generation);
                 }
-                FileName::Segment(_) if files_read < NEWEST_FILES => {
-                    files_read += usize::from(origin.read_file(disk, file, geometry.segment_blocks)?);
+                FileName::LogFile(_) if files_read < NEWEST_FILES => {
+                    files_read +=
+                        usize::from(origin.read_file(disk, file, geometry.log_file_blocks)?);
                 }
                 _ => {}
             }
@@ -51,19 +60,30 @@ impl LogOrigin {
         Ok((origin, failure))
     }
 
-    /// Gives whether the file has any intact block. A bad sector is passed over, which can only make the log
-    /// seem to be from before a recovery.
+    /// Gives whether the file has any intact block. A bad sector is passed over, which can only
+    /// make the log seem to be from before a recovery.
     fn read_file(&mut self, disk: &dyn Disk, file: FileName, file_blocks: u32) -> io::Result<bool> {
         disk.check_access(file)?;
         let sampled = self.ledgers.len();
         for first in (0..u64::from(file_blocks)).step_by(STRIDE) {
             let reads: Vec<Bytes> = match disk.read(file, first, STRIDE) {
-                Ok(bytes) => bytes.chunks(BLOCK_SIZE).map(|block| bytes.slice_ref(block)).collect(),
+                Ok(bytes) => bytes
+                    .chunks(BLOCK_SIZE)
+                    .map(|block| bytes.slice_ref(block))
+                    .collect(),
                 // One bad sector must not hide its neighbours.
-                Err(_) => (first..).take(STRIDE).filter_map(|index| disk.read(file, index, 1).ok()).collect(),
+                Err(_) => (first..)
+                    .take(STRIDE)
+                    .filter_map(|index| disk.read(file, index, 1).ok())
+                    .collect(),
             };
-            let blocks = reads.into_iter().filter_map(|bytes| Block::verify(bytes).ok());
-            if let Some(newest) = blocks.filter_map(LogBlock::parse).max_by_key(|block| block.stamp().view) {
+            let blocks = reads
+                .into_iter()
+                .filter_map(|bytes| Block::verify(bytes).ok());
+            if let Some(newest) = blocks
+                .filter_map(LogBlock::parse)
+                .max_by_key(|block| block.stamp().view)
+            {
                 self.ledgers.push(newest.block().ledger());
                 self.newest_view = self.newest_view.max(newest.stamp().view);
             }
@@ -73,8 +93,13 @@ impl LogOrigin {
 
     /// The ledger that most of the sample belongs to, or [`LedgerId::NONE`] if there is no log.
     pub fn ledger(&self) -> LedgerId {
-        let count = |ledger: &LedgerId| self.ledgers.iter().filter(|other| *other == ledger).count();
-        self.ledgers.iter().copied().max_by_key(count).unwrap_or(LedgerId::NONE)
+        let count =
+            |ledger: &LedgerId| self.ledgers.iter().filter(|other| *other == ledger).count();
+        self.ledgers
+            .iter()
+            .copied()
+            .max_by_key(count)
+            .unwrap_or(LedgerId::NONE)
     }
 
     /// The highest view in a stamp at the end of the log.
@@ -87,8 +112,8 @@ impl LogOrigin {
         self.marked_generation
     }
 
-    /// Whether joining this founding could overwrite entries that are not its own: the log is of another ledger,
-    /// or was left out of the recovery that began this incarnation.
+    /// Whether joining this founding could overwrite entries that are not its own: the log is of
+    /// another ledger, or was left out of the recovery that began this incarnation.
     pub fn excludes(&self, founding: Founding) -> bool {
         let logged_generation = Founding::generation_of(self.newest_view);
         let was_left_out = self.marked_generation.max(logged_generation) < founding.generation();

@@ -1,9 +1,10 @@
-//! Choosing the log to keep, and working out what is proven about it. This reads and writes nothing, so the same
-//! surveys give the same plan on every machine.
+//! Choosing the log to keep, and working out what is proven about it. This reads and writes
+//! nothing, so the same surveys give the same plan on every machine.
 //!
-//! The choice is a view change's: the complete log that ranks highest by view and then by length. It differs in
-//! three ways. Logs that no record speaks of take part, a damaged log is kept up to its damage, and a choice that
-//! too few replicas vouch for is reported as such instead of being refused.
+//! The choice is a view change's: the complete log that ranks highest by view and then by length.
+//! It differs in three ways. Logs that no superblock speaks of take part, a damaged log is kept up
+//! to its damage, and a choice that too few replicas vouch for is reported as such instead of being
+//! refused.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,7 +15,7 @@ use mendlog_vsr::Quorums;
 
 use super::chain::{BlockTree, tip};
 use super::survey::{DamagedBlock, Evidence, Link, Survey};
-use super::{DiskReport, Dropped, RecordStatus, RecoveryError, Report, Verdict};
+use super::{DiskReport, Dropped, RecoveryError, Report, SuperblockStatus, Verdict};
 use crate::{Cluster, Founding};
 
 /// What to do with some disks so that their cluster can form a view again.
@@ -42,12 +43,14 @@ pub(super) struct Step {
     pub evidence: Evidence,
     /// Where its log will end: the longest prefix of the kept log that it is known to have reached.
     pub head: Head,
-    /// The blocks to copy aside, intact and damaged, since the recovered cluster will write over them.
+    /// The blocks to copy aside, intact and damaged, since the recovered cluster will write over
+    /// them.
     pub intact: Vec<Link>,
     pub damaged: Vec<DamagedBlock>,
 }
 
-/// A log that is known to be a prefix of some view's log, and to include the log that the view started from.
+/// A log that is known to be a prefix of some view's log, and to include the log that the view
+/// started from.
 #[derive(Clone, Copy)]
 struct Candidate {
     view: View,
@@ -69,24 +72,41 @@ impl Plan {
         let quorums = Quorums::of(cluster.replicas);
         let newest = find_newest(&disks)?;
         let ledger = newest.metadata.ledger;
-        // A disk of another founding has no entries, or it would have been refused, and counts as a blank one.
+        // A disk of another founding has no entries, or it would have been refused, and counts as a
+        // blank one.
         let mut ours = disks.clone();
-        ours.retain(|_, disk| disk.metadata.founding().is_none_or(|founding| belongs_to(newest, founding)));
+        ours.retain(|_, disk| {
+            disk.metadata
+                .founding()
+                .is_none_or(|founding| belongs_to(newest, founding))
+        });
         let evidence: Vec<&Evidence> = ours.values().copied().collect();
 
-        let committed = evidence.iter().map(|disk| disk.metadata.commit()).fold(Head::GENESIS, Head::max);
+        let committed = evidence
+            .iter()
+            .map(|disk| disk.metadata.commit())
+            .fold(Head::GENESIS, Head::max);
         let tree = BlockTree::new(ledger, committed, &evidence);
         let candidates = candidates(&evidence);
-        let best = best_extension(&tree, &candidates, committed, committed.blocks)
-            .unwrap_or(Candidate { view: View(0), head: committed });
+        let best =
+            best_extension(&tree, &candidates, committed, committed.blocks).unwrap_or(Candidate {
+                view: View(0),
+                head: committed,
+            });
 
-        let witnesses: ReplicaSet =
-            ours.iter().filter(|(_, disk)| is_covered(disk, best, committed)).map(|(&id, _)| id).collect();
+        let witnesses: ReplicaSet = ours
+            .iter()
+            .filter(|(_, disk)| is_covered(disk, best, committed))
+            .map(|(&id, _)| id)
+            .collect();
         let verdict = match witnesses.len().checked_sub(quorums.witnesses()) {
-            Some(old_disks_tolerated) => Verdict::Proven { old_disks_tolerated },
+            Some(old_disks_tolerated) => Verdict::Proven {
+                old_disks_tolerated,
+            },
             None => Verdict::NotProven,
         };
-        // Without a proof, whatever follows on from the best log may have been acknowledged too, so keep it.
+        // Without a proof, whatever follows on from the best log may have been acknowledged too, so
+        // keep it.
         let mut kept = best.head;
         while verdict == Verdict::NotProven
             && let Some(longer) = best_extension(&tree, &candidates, kept, kept.blocks + 1)
@@ -96,11 +116,15 @@ impl Plan {
 
         let prefixes = tree.prefixes(kept);
         check_commits(&ours, &prefixes, committed)?;
-        let steps: BTreeMap<_, _> =
-            disks.iter().map(|(&replica, disk)| (replica, Step::new(disk, &prefixes, committed))).collect();
-        let token =
-            Token(Hash::of(&borsh::to_vec(&(cluster, &disks)).expect("a Vec takes any write")).short());
-        // Past every recovery of which any disk shows a trace, so that no disk left out can seem to belong to this one.
+        let steps: BTreeMap<_, _> = disks
+            .iter()
+            .map(|(&replica, disk)| (replica, Step::new(disk, &prefixes, committed)))
+            .collect();
+        let token = Token(
+            Hash::of(&borsh::to_vec(&(cluster, &disks)).expect("a Vec takes any write")).short(),
+        );
+        // Past every recovery of which any disk shows a trace, so that no disk left out can seem to
+        // belong to this one.
         let traces = |disk: &&Evidence| {
             Founding::generation_of(disk.highest_view()).max(disk.metadata.marked_generation)
         };
@@ -129,7 +153,11 @@ impl Plan {
             missing_blocks: missing_blocks(&evidence, &prefixes, committed),
             disks_needed: quorums.majority().saturating_sub(disks.len()),
         };
-        Ok(Self { report, token, steps })
+        Ok(Self {
+            report,
+            token,
+            steps,
+        })
     }
 
     /// What the operator must read before confirming.
@@ -143,9 +171,11 @@ impl Plan {
     }
 }
 
-/// Checks that the surveys are of distinct replicas of one cluster, and picks the state of each to plan from.
+/// Checks that the surveys are of distinct replicas of one cluster, and picks the state of each to
+/// plan from.
 ///
-/// A plan that has been applied but has not led to a view is disregarded, so that it can be finished or replaced.
+/// A plan that has been applied but has not led to a view is disregarded, so that it can be
+/// finished or replaced.
 fn select_evidence(surveys: &[Survey]) -> Result<(&Cluster, Disks<'_>), RecoveryError> {
     let first = surveys.first().ok_or(RecoveryError::NoLedger)?;
     let has_run = |founding| {
@@ -158,8 +188,14 @@ fn select_evidence(surveys: &[Survey]) -> Result<(&Cluster, Disks<'_>), Recovery
             let both = [first, survey].map(|survey| (survey.replica, survey.cluster.clone()));
             return Err(RecoveryError::OtherCluster(Box::new(both)));
         }
-        let original = survey.original.as_ref().filter(|_| !has_run(survey.current.metadata.founding()));
-        if disks.insert(survey.replica, original.unwrap_or(&survey.current)).is_some() {
+        let original = survey
+            .original
+            .as_ref()
+            .filter(|_| !has_run(survey.current.metadata.founding()));
+        if disks
+            .insert(survey.replica, original.unwrap_or(&survey.current))
+            .is_some()
+        {
             return Err(RecoveryError::Duplicate(survey.replica));
         }
     }
@@ -168,21 +204,32 @@ fn select_evidence(surveys: &[Survey]) -> Result<(&Cluster, Disks<'_>), Recovery
 
 /// Whether a disk has installed a view that the replicas of its incarnation started themselves.
 fn has_installed_view(disk: &Evidence) -> bool {
-    disk.metadata.founding().is_some_and(|it| disk.metadata.state.terms.oath.log_view > it.first_view())
+    disk.metadata
+        .founding()
+        .is_some_and(|it| disk.metadata.state.critical.hard_state.log_view > it.first_view())
 }
 
 /// How many recoveries a disk's log has been through, as far as the disk shows.
 fn generation_of(disk: &Evidence) -> u64 {
-    disk.metadata.founding().map_or(Founding::generation_of(disk.highest_view()), Founding::generation)
+    disk.metadata.founding().map_or(
+        Founding::generation_of(disk.highest_view()),
+        Founding::generation,
+    )
 }
 
-/// Whether a disk could be of this founding. Without a record it shows only its ledger and its generation.
+/// Whether a disk could be of this founding. Without a superblock it shows only its ledger and its
+/// generation.
 fn belongs_to(disk: &Evidence, founding: Founding) -> bool {
     let shown = (disk.metadata.ledger, generation_of(disk));
-    disk.metadata.founding().map_or(shown == (founding.ledger, founding.generation()), |own| own == founding)
+    disk.metadata
+        .founding()
+        .map_or(shown == (founding.ledger, founding.generation()), |own| {
+            own == founding
+        })
 }
 
-/// The disk that best shows which founding is to be recovered. All that hold entries must be of that one.
+/// The disk that best shows which founding is to be recovered. All that hold entries must be of
+/// that one.
 fn find_newest<'a>(disks: &Disks<'a>) -> Result<&'a Evidence, RecoveryError> {
     let holders = || disks.iter().filter(|(_, disk)| disk.has_entries());
     let (&current, &newest) = holders()
@@ -193,22 +240,41 @@ fn find_newest<'a>(disks: &Disks<'a>) -> Result<&'a Evidence, RecoveryError> {
             return Err(RecoveryError::OtherFounding(replica, current));
         }
         if generation_of(disk).max(disk.metadata.marked_generation) < generation_of(newest) {
-            return Err(RecoveryError::LeftOut { stale: replica, current });
+            return Err(RecoveryError::LeftOut {
+                stale: replica,
+                current,
+            });
         }
-        if disk.metadata.founding().is_some_and(|founding| !belongs_to(newest, founding)) {
+        if disk
+            .metadata
+            .founding()
+            .is_some_and(|founding| !belongs_to(newest, founding))
+        {
             return Err(RecoveryError::OtherFounding(replica, current));
         }
     }
     Ok(newest)
 }
 
-/// Each record gives one, and so does each intact block that ends a batch: a primary orders blocks only after its
-/// view's starting log, so the view in a block's stamp is as good as a log view.
+/// Each superblock gives one, and so does each intact block that ends a batch: a primary orders
+/// blocks only after its view's starting log, so the view in a block's stamp is as good as a log
+/// view.
 fn candidates(disks: &[&Evidence]) -> Vec<Candidate> {
     let recorded = disks.iter().map(|disk| &disk.metadata.state);
-    let recorded = recorded.map(|state| Candidate { view: state.terms.oath.log_view, head: state.head });
-    let batch_ends = disks.iter().flat_map(|disk| &disk.links).filter(|link| link.ends_batch);
-    recorded.chain(batch_ends.map(|link| Candidate { view: link.view, head: link.head })).collect()
+    let recorded = recorded.map(|state| Candidate {
+        view: state.critical.hard_state.log_view,
+        head: state.head,
+    });
+    let batch_ends = disks
+        .iter()
+        .flat_map(|disk| &disk.links)
+        .filter(|link| link.ends_batch);
+    recorded
+        .chain(batch_ends.map(|link| Candidate {
+            view: link.view,
+            head: link.head,
+        }))
+        .collect()
 }
 
 /// The highest ranking complete log that begins with `base` and has at least so many blocks.
@@ -219,32 +285,48 @@ fn best_extension(
     least_blocks: u64,
 ) -> Option<Candidate> {
     let complete = tree.extensions(base);
-    let eligible =
-        candidates.iter().filter(|it| it.head.blocks >= least_blocks && complete.contains(&tip(it.head)));
+    let eligible = candidates
+        .iter()
+        .filter(|it| it.head.blocks >= least_blocks && complete.contains(&tip(it.head)));
     eligible.max_by_key(|candidate| candidate.rank()).copied()
 }
 
-/// Whether a disk's record shows that every committed entry which its replica acknowledged is in the best log.
+/// Whether a disk's superblock shows that every committed entry which its replica acknowledged is
+/// in the best log.
 fn is_covered(disk: &Evidence, best: Candidate, committed: Head) -> bool {
     let state = &disk.metadata.state;
-    let most_blocks = match disk.metadata.record_status() {
-        RecordStatus::Intact => state.head.blocks,
-        RecordStatus::HeadLost => state.terms.oath.ceiling.unwrap_or(u64::MAX),
-        RecordStatus::Empty | RecordStatus::Unused | RecordStatus::Missing => return false,
+    let most_blocks = match disk.metadata.superblock_status() {
+        SuperblockStatus::Intact => state.head.blocks,
+        SuperblockStatus::HeadLost => state.critical.hard_state.ceiling.unwrap_or(u64::MAX),
+        SuperblockStatus::Empty | SuperblockStatus::Unused | SuperblockStatus::Missing => {
+            return false;
+        }
     };
-    most_blocks <= committed.blocks || (state.terms.oath.log_view, most_blocks) <= best.rank()
+    most_blocks <= committed.blocks
+        || (state.critical.hard_state.log_view, most_blocks) <= best.rank()
 }
 
-/// Refuses disks whose commit points are not on one chain. Those too far behind to compare are left to
-/// [`Plan::compare_commits`].
+/// Refuses disks whose commit points are not on one chain. Those too far behind to compare are left
+/// to [`Plan::compare_commits`].
 fn check_commits(
     disks: &Disks,
     prefixes: &BTreeMap<u64, Hash>,
     committed: Head,
 ) -> Result<(), RecoveryError> {
-    let commits = || disks.iter().map(|(&replica, disk)| (replica, disk.metadata.commit()));
-    let differs = |commit: &Head| prefixes.get(&commit.blocks).is_some_and(|&hash| hash != commit.hash);
-    match commits().find(|(_, commit)| differs(commit)).zip(commits().find(|&(_, it)| it == committed)) {
+    let commits = || {
+        disks
+            .iter()
+            .map(|(&replica, disk)| (replica, disk.metadata.commit()))
+    };
+    let differs = |commit: &Head| {
+        prefixes
+            .get(&commit.blocks)
+            .is_some_and(|&hash| hash != commit.hash)
+    };
+    match commits()
+        .find(|(_, commit)| differs(commit))
+        .zip(commits().find(|&(_, it)| it == committed))
+    {
         Some(((replica, commit), (other, _))) => {
             Err(RecoveryError::Conflict(replica, other, commit.position))
         }
@@ -253,10 +335,20 @@ fn check_commits(
 }
 
 /// The committed blocks that no disk appears to hold intact.
-fn missing_blocks(disks: &[&Evidence], prefixes: &BTreeMap<u64, Hash>, committed: Head) -> Vec<Range<u64>> {
-    let may_be_committed =
-        |link: &&Link| prefixes.get(&link.head.blocks).is_none_or(|&it| it == link.head.hash);
-    let links = disks.iter().flat_map(|disk| &disk.links).filter(may_be_committed);
+fn missing_blocks(
+    disks: &[&Evidence],
+    prefixes: &BTreeMap<u64, Hash>,
+    committed: Head,
+) -> Vec<Range<u64>> {
+    let may_be_committed = |link: &&Link| {
+        prefixes
+            .get(&link.head.blocks)
+            .is_none_or(|&it| it == link.head.hash)
+    };
+    let links = disks
+        .iter()
+        .flat_map(|disk| &disk.links)
+        .filter(may_be_committed);
     let mut held: Vec<Range<u64>> = links.map(|link| link.index()..link.head.blocks).collect();
     held.extend(disks.iter().flat_map(|disk| disk.held.iter().cloned()));
     held.push(committed.blocks..u64::MAX);
@@ -276,19 +368,32 @@ fn is_prefix(prefixes: &BTreeMap<u64, Hash>, head: Head) -> bool {
 }
 
 impl Step {
-    /// Blocks before the commit point are never reported as dropped: each is either in the kept log, or lost its
-    /// place to a committed block and so was never acknowledged.
+    /// Blocks before the commit point are never reported as dropped: each is either in the kept
+    /// log, or lost its place to a committed block and so was never acknowledged.
     fn new(disk: &Evidence, prefixes: &BTreeMap<u64, Hash>, committed: Head) -> Self {
-        let batch_ends = disk.links.iter().filter(|link| link.ends_batch).map(|link| link.head);
-        let reached = batch_ends.chain([disk.metadata.state.head]).filter(|&head| is_prefix(prefixes, head));
+        let batch_ends = disk
+            .links
+            .iter()
+            .filter(|link| link.ends_batch)
+            .map(|link| link.head);
+        let reached = batch_ends
+            .chain([disk.metadata.state.head])
+            .filter(|&head| is_prefix(prefixes, head));
         let head = reached.fold(disk.metadata.commit(), Head::max);
-        let is_dropped = |link: &&Link| link.index() >= committed.blocks && !is_prefix(prefixes, link.head);
-        let is_unexplained = |block: &&DamagedBlock| block.index >= committed.blocks.max(head.blocks);
+        let is_dropped =
+            |link: &&Link| link.index() >= committed.blocks && !is_prefix(prefixes, link.head);
+        let is_unexplained =
+            |block: &&DamagedBlock| block.index >= committed.blocks.max(head.blocks);
         Self {
             evidence: disk.clone(),
             head,
             intact: disk.links.iter().filter(is_dropped).copied().collect(),
-            damaged: disk.damaged.iter().filter(is_unexplained).cloned().collect(),
+            damaged: disk
+                .damaged
+                .iter()
+                .filter(is_unexplained)
+                .cloned()
+                .collect(),
         }
     }
 
@@ -299,24 +404,35 @@ impl Step {
         prefixes: &BTreeMap<u64, Hash>,
         committed: Head,
     ) -> DiskReport {
-        let Evidence { metadata, links, .. } = &self.evidence;
+        let Evidence {
+            metadata, links, ..
+        } = &self.evidence;
         let recorded = metadata.state.head;
         let first = self.intact.iter().map(|link| link.first).min();
         let last = self.intact.iter().map(|link| link.head.position).max();
-        let ends = links.iter().map(|link| link.head).chain([recorded, metadata.commit()]);
+        let ends = links
+            .iter()
+            .map(|link| link.head)
+            .chain([recorded, metadata.commit()]);
         DiskReport {
             replica,
-            record: if is_ours { metadata.record_status() } else { RecordStatus::Unused },
-            log_view: metadata.state.terms.oath.log_view,
+            superblock: if is_ours {
+                metadata.superblock_status()
+            } else {
+                SuperblockStatus::Unused
+            },
+            log_view: metadata.state.critical.hard_state.log_view,
             last: ends.map(|head| head.position).max().unwrap_or_default(),
             committed: metadata.commit().position,
             dropped: Dropped {
                 positions: first.zip(last).map(|(first, last)| first..=last),
                 intact_blocks: self.intact.len() as u64,
                 damaged_blocks: self.damaged.len() as u64,
-                unreadable_blocks: self.damaged.iter().filter(|block| block.unreadable).count() as u64,
-                recorded_end: (recorded.blocks > committed.blocks && !is_prefix(prefixes, recorded))
-                    .then_some(recorded.position),
+                unreadable_blocks: self.damaged.iter().filter(|block| block.unreadable).count()
+                    as u64,
+                recorded_end: (recorded.blocks > committed.blocks
+                    && !is_prefix(prefixes, recorded))
+                .then_some(recorded.position),
             },
         }
     }

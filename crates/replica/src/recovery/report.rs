@@ -1,4 +1,5 @@
-//! What a [`Plan`](super::Plan) tells the operator. These types hold facts only; the command line words them.
+//! What a [`Plan`](super::Plan) tells the operator. These types hold facts only; the command line
+//! words them.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -13,16 +14,18 @@ pub struct Report {
     pub cluster: Cluster,
     /// What the recovered disks will belong to: the same ledger, in a new incarnation.
     pub founding: Founding,
-    /// Whether the ledger has been recovered before. The verdict then says nothing of what was given up that time.
+    /// Whether the ledger has been recovered before. The verdict then says nothing of what was
+    /// given up that time.
     pub recovered_before: bool,
     /// The end of the log that is kept.
     pub kept: Head,
     /// The disks whose logs reach that end. One of them must be started for a view to form.
     pub holders: ReplicaSet,
-    /// The furthest point that any disk knows to be committed. Whatever the verdict, every acknowledged entry up
-    /// to here is in the kept log.
+    /// The furthest point that any disk knows to be committed. Whatever the verdict, every
+    /// acknowledged entry up to here is in the kept log.
     pub committed: Head,
-    /// The disks whose records show that they acknowledged nothing committed beyond the kept log.
+    /// The disks whose superblocks show that they acknowledged nothing committed beyond the kept
+    /// log.
     pub witnesses: ReplicaSet,
     /// How many witnesses it takes for one of them to be in every majority.
     pub witnesses_needed: usize,
@@ -30,10 +33,12 @@ pub struct Report {
     pub verdict: Verdict,
     /// A row for each disk, in order.
     pub disks: Vec<DiskReport>,
-    /// The replicas whose disks were not given. They will not be able to rejoin with the disks that they have.
+    /// The replicas whose disks were not given. They will not be able to rejoin with the disks that
+    /// they have.
     pub left_out: ReplicaSet,
-    /// Committed log blocks of which no intact copy was found. They stay in the log, and the cluster refuses writes
-    /// once it misses them, unless it can splice them. History is checked only for missing files.
+    /// Committed log blocks of which no intact copy was found. They stay in the log, and the
+    /// cluster refuses writes once it misses them, unless it can splice them. History is checked
+    /// only for missing files.
     pub missing_blocks: Vec<Range<u64>>,
     /// How many more disks, which may be empty, the plan needs before it can be applied.
     pub disks_needed: usize,
@@ -42,13 +47,14 @@ pub struct Report {
 /// Whether every acknowledged entry is in the kept log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// It is, unless more than so many of the witnesses are old copies of their disks. No disk can show that it is
-    /// not one.
+    /// It is, unless more than so many of the witnesses are old copies of their disks. No disk can
+    /// show that it is not one.
     Proven {
         /// The witnesses beyond those that are needed.
         old_disks_tolerated: usize,
     },
-    /// Any entry after [`Report::committed`] that is not in the kept log may have been acknowledged.
+    /// Any entry after [`Report::committed`] that is not in the kept log may have been
+    /// acknowledged.
     NotProven,
 }
 
@@ -57,11 +63,11 @@ pub enum Verdict {
 pub struct DiskReport {
     /// Whose it is.
     pub replica: ReplicaId,
-    /// What its record is worth.
-    pub record: RecordStatus,
-    /// The latest view whose log it installed, if it has a record.
+    /// What its superblock is worth.
+    pub superblock: SuperblockStatus,
+    /// The latest view whose log it installed, if it has a superblock.
     pub log_view: View,
-    /// The last position that its record or any of its intact blocks has.
+    /// The last position that its superblock or any of its intact blocks has.
     pub last: Position,
     /// The last position that it knows to be committed.
     pub committed: Position,
@@ -69,14 +75,14 @@ pub struct DiskReport {
     pub dropped: Dropped,
 }
 
-/// How far a disk's record can vouch for what its replica acknowledged.
+/// How far a disk's superblock can vouch for what its replica acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RecordStatus {
+pub enum SuperblockStatus {
     /// It says exactly how far the log went.
     Intact,
     /// It gives only a bound on how far the log went.
     HeadLost,
-    /// It is marked empty: the replica lost a disk or a record, and had not caught up since.
+    /// It is marked empty: the replica lost a disk or a superblock, and had not caught up since.
     Empty,
     /// The disk was formatted, and has never installed a view of this ledger.
     Unused,
@@ -84,7 +90,8 @@ pub enum RecordStatus {
     Missing,
 }
 
-/// The part of one disk's log that a plan leaves out. Applying the plan copies it to a file on the same disk.
+/// The part of one disk's log that a plan leaves out. Applying the plan copies it to a file on the
+/// same disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Dropped {
     /// The first and last positions in its intact blocks that are dropped.
@@ -95,7 +102,7 @@ pub struct Dropped {
     pub damaged_blocks: u64,
     /// Those of the damaged blocks that gave a read error, and so cannot be copied.
     pub unreadable_blocks: u64,
-    /// Where its record says that its log ended, if that is not in the kept log.
+    /// Where its superblock says that its log ended, if that is not in the kept log.
     pub recorded_end: Option<Position>,
 }
 

@@ -1,7 +1,9 @@
-//! Reading one stopped disk. A [`Survey`] holds all that a plan needs to know of it, and is small enough to carry
-//! to another machine: the record, and a row for each log block beyond the commit point.
+//! Reading one stopped disk. A [`Survey`] holds all that a plan needs to know of it, and is small
+//! enough to carry to another machine: the superblock, and a row for each log block beyond the
+//! commit point.
 //!
-//! The log is scanned whatever the record says, since the record may be lost or older than the log.
+//! The log is scanned whatever the superblock says, since the superblock may be lost or older than
+//! the log.
 
 use std::io;
 use std::ops::Range;
@@ -9,18 +11,18 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Position, ReplicaId, View};
-use mendlog_books::{Checkpoint, Manifest};
-use mendlog_store::record::Reading;
+use mendlog_state::{Checkpoint, Manifest};
+use mendlog_store::superblock::Reading;
 use mendlog_store::{
-    Address, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, LedgerId, LogBlock, RepairOverlay, Store,
-    VolumeKind,
+    Address, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, LedgerId, LogBlock, RepairOverlay,
+    Store, TableKind,
 };
 
 use super::apply::Backup;
-use super::{LogOrigin, RecordStatus, RecoveryError};
-use crate::founding::Membership;
+use super::{LogOrigin, RecoveryError, SuperblockStatus};
+use crate::cluster::founding::Membership;
 use crate::log::{last_block, walk_back};
-use crate::record::{Record, Recovered, State, first_error, read_own_record, resolve};
+use crate::superblock::{Recovered, State, Superblock, first_error, read_own_superblock, resolve};
 use crate::{Cluster, Founding, OpenError};
 
 /// Begins a survey's bytes.
@@ -35,15 +37,17 @@ const MAX_DAMAGED_COPIES: usize = 4096;
 /// Enough for the tree of a manifest.
 const CACHE_BLOCKS: usize = 16;
 
-/// What the operator says a disk is. It is checked against the record if there is one, and believed otherwise.
+/// What the operator says a disk is. It is checked against the superblock if there is one, and
+/// believed otherwise.
 #[derive(Clone, Debug)]
 pub struct Assignment {
     /// The cluster that it belongs to.
     pub cluster: Cluster,
     /// The replica that runs on it.
     pub replica: ReplicaId,
-    /// Anything that tells this directory from another without a record, and from itself after a later wipe.
-    /// Empty directories look alike, so without it a plan could be applied to one again long afterwards.
+    /// Anything that tells this directory from another without a superblock, and from itself after
+    /// a later wipe. Empty directories look alike, so without it a plan could be applied to one
+    /// again long afterwards.
     pub label: u64,
 }
 
@@ -53,16 +57,17 @@ pub struct Survey {
     pub(super) cluster: Cluster,
     pub(super) replica: ReplicaId,
     pub(super) current: Evidence,
-    /// The disk as it was before a plan was applied, if it has installed no view since. Planning from this makes
-    /// an interrupted recovery come out the same when it is run again.
+    /// The disk as it was before a plan was applied, if it has installed no view since. Planning
+    /// from this makes an interrupted recovery come out the same when it is run again.
     pub(super) original: Option<Evidence>,
 }
 
-/// What a disk's record and log show.
+/// What a disk's superblock and log show.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Evidence {
     pub metadata: Metadata,
-    /// The blocks before the commit point that it appears to hold. History is judged by the names of its files.
+    /// The blocks before the commit point that it appears to hold. History is judged by the names
+    /// of its files.
     pub held: Vec<Range<u64>>,
     /// The intact blocks from the commit point on, in order. They need not form one chain.
     pub links: Vec<Link>,
@@ -75,18 +80,20 @@ pub(super) struct Evidence {
 pub(super) struct Metadata {
     /// As a start would find it.
     pub state: State,
-    pub has_record: bool,
-    /// The record's number, which every start raises.
+    pub has_superblock: bool,
+    /// The superblock's number, which every start raises.
     pub sequence: u64,
-    /// From the record, or else from the log's blocks.
+    /// From the superblock, or else from the log's blocks.
     pub ledger: LedgerId,
-    /// A checkpoint whose manifest is on the disk, and which a lost record may have named.
+    /// A checkpoint whose manifest is on the disk, and which a lost superblock may have named.
     pub found_checkpoint: Option<Checkpoint>,
-    /// If the record names no founding, the latest recovery that has left a file here. See [`Founding::generation`].
+    /// If the superblock names no founding, the latest recovery that has left a file here. See
+    /// [`Founding::generation`].
     pub marked_generation: u64,
-    /// Likewise, the highest view at the end of the log, which a checkpoint may keep out of the scan.
+    /// Likewise, the highest view at the end of the log, which a checkpoint may keep out of the
+    /// scan.
     pub logged_view: View,
-    /// [`Assignment::label`], if there is no record.
+    /// [`Assignment::label`], if there is no superblock.
     pub label: u64,
 }
 
@@ -112,18 +119,29 @@ pub(super) struct DamagedBlock {
 }
 
 impl Survey {
-    /// Reads a stopped disk, and writes nothing. A disk without a record needs an `assignment`.
+    /// Reads a stopped disk, and writes nothing. A disk without a superblock needs an `assignment`.
     ///
-    /// A bad sector in the log is reported as damage. A file that cannot be opened is an error, and so
-    /// is a bad sector that hides whose disk it is or what its record says.
-    pub fn take(disk: Arc<dyn Disk>, assignment: Option<&Assignment>) -> Result<Self, RecoveryError> {
+    /// A bad sector in the log is reported as damage. A file that cannot be opened is an error, and
+    /// so is a bad sector that hides whose disk it is or what its superblock says.
+    pub fn take(
+        disk: Arc<dyn Disk>,
+        assignment: Option<&Assignment>,
+    ) -> Result<Self, RecoveryError> {
         let files = disk.list()?;
         let (cluster, replica, metadata) = Metadata::read(&disk, &files, assignment)?;
-        let scan = |metadata: Metadata| Evidence::scan(&metadata.store(&disk, &cluster)?, &files, metadata);
-        let original =
-            Backup::pending(&*disk, &metadata.state)?.map(|backup| scan(backup.original)).transpose()?;
+        let scan = |metadata: Metadata| {
+            Evidence::scan(&metadata.store(&disk, &cluster)?, &files, metadata)
+        };
+        let original = Backup::pending(&*disk, &metadata.state)?
+            .map(|backup| scan(backup.original))
+            .transpose()?;
         let current = scan(metadata)?;
-        Ok(Self { cluster, replica, current, original })
+        Ok(Self {
+            cluster,
+            replica,
+            current,
+            original,
+        })
     }
 
     /// The cluster that the disk belongs to.
@@ -147,7 +165,9 @@ impl Survey {
         let parse = || {
             let rest = bytes.strip_prefix(MAGIC)?.strip_prefix(&[FORMAT_VERSION])?;
             let (&hash, body) = rest.split_first_chunk()?;
-            let survey = Self::try_from_slice(body).ok().filter(|_| Hash(hash) == Hash::of(body))?;
+            let survey = Self::try_from_slice(body)
+                .ok()
+                .filter(|_| Hash(hash) == Hash::of(body))?;
             let replicas = survey.cluster.replicas;
             let is_sane = survey.replica.0 < replicas && replicas <= ReplicaId::LIMIT;
             (is_sane && survey.cluster.geometry.is_sane()).then_some(survey)
@@ -162,37 +182,52 @@ impl Metadata {
         files: &[FileName],
         assignment: Option<&Assignment>,
     ) -> Result<(Cluster, ReplicaId, Self), RecoveryError> {
-        let reading = read_own_record(&**disk, assignment.map(|given| (&given.cluster, given.replica)))?;
-        let is_in_doubt = reading.newest.is_none() || reading.has_strays && reading.could_be_outvoted;
+        let reading = read_own_superblock(
+            &**disk,
+            assignment.map(|given| (&given.cluster, given.replica)),
+        )?;
+        let is_in_doubt =
+            reading.newest.is_none() || reading.has_strays && reading.could_be_outvoted;
         let errors_matter = !is_plan_cut_short(&**disk, files, &reading)?;
         if let Some(cause) = first_error(&reading).filter(|_| is_in_doubt && errors_matter) {
             return Err(io::Error::other(cause).into());
         }
-        let (record, has_record) = match (Record::decode(&reading), assignment) {
+        let (superblock, has_superblock) = match (Superblock::decode(&reading), assignment) {
             (Ok((found, _)), Some(given))
                 if (&found.cluster, found.me) != (&given.cluster, given.replica) =>
             {
-                return Err(OpenError::Mismatch { cluster: found.cluster, replica: found.me }.into());
+                return Err(OpenError::Mismatch {
+                    cluster: found.cluster,
+                    replica: found.me,
+                }
+                .into());
             }
             (Ok((found, _)), _) => (found, true),
-            (Err(OpenError::NoRecord), Some(given)) => {
-                (Record { cluster: given.cluster.clone(), me: given.replica, state: State::default() }, false)
-            }
-            (Err(OpenError::NoRecord), None) => return Err(RecoveryError::Unassigned),
+            (Err(OpenError::NoSuperblock), Some(given)) => (
+                Superblock {
+                    cluster: given.cluster.clone(),
+                    me: given.replica,
+                    state: State::default(),
+                },
+                false,
+            ),
+            (Err(OpenError::NoSuperblock), None) => return Err(RecoveryError::Unassigned),
             (Err(error), _) => return Err(error.into()),
         };
         let mut metadata = Self {
-            state: record.state,
-            has_record,
+            state: superblock.state,
+            has_superblock,
             sequence: reading.newest.as_ref().map_or(0, |copy| copy.sequence),
-            ledger: record.state.terms.membership.ledger(),
+            ledger: superblock.state.critical.membership.ledger(),
             found_checkpoint: None,
             marked_generation: 0,
             logged_view: View(0),
-            label: assignment.filter(|_| !has_record).map_or(0, |given| given.label),
+            label: assignment
+                .filter(|_| !has_superblock)
+                .map_or(0, |given| given.label),
         };
         if metadata.founding().is_none() {
-            let (origin, failure) = LogOrigin::read(&**disk, record.cluster.geometry)?;
+            let (origin, failure) = LogOrigin::read(&**disk, superblock.cluster.geometry)?;
             if let Some(cause) = failure {
                 return Err(io::Error::other(cause).into());
             }
@@ -200,77 +235,114 @@ impl Metadata {
             metadata.marked_generation = origin.marked_generation();
             metadata.logged_view = origin.newest_view();
         }
-        let store = metadata.store(disk, &record.cluster)?;
-        let found = if has_record { resolve(record.state, reading, &store)? } else { Recovered::unknown() };
-        if let Some(cause) = found.obstacle.as_deref().filter(|_| found.is_empty() && errors_matter) {
+        let store = metadata.store(disk, &superblock.cluster)?;
+        let found = if has_superblock {
+            resolve(superblock.state, reading, &store)?
+        } else {
+            Recovered::unknown()
+        };
+        if let Some(cause) = found
+            .obstacle
+            .as_deref()
+            .filter(|_| found.is_empty() && errors_matter)
+        {
             return Err(io::Error::other(cause).into());
         }
         metadata.state = found.state;
-        if metadata.state.terms.oath.empty || metadata.founding().is_none() {
+        if metadata.state.critical.hard_state.empty || metadata.founding().is_none() {
             let known = metadata.commit();
-            metadata.found_checkpoint =
-                checkpoints_on_disk(&store, files).next().filter(|it| it.head.blocks > known.blocks);
+            metadata.found_checkpoint = checkpoints_on_disk(&store, files)
+                .next()
+                .filter(|it| it.head.blocks > known.blocks);
         }
-        Ok((record.cluster, record.me, metadata))
+        Ok((superblock.cluster, superblock.me, metadata))
     }
 
     /// The disk's blocks, including those whose only intact copy is in a repair file.
     pub fn store(&self, disk: &Arc<dyn Disk>, cluster: &Cluster) -> io::Result<Store> {
         let repaired = RepairOverlay::over(disk.clone(), self.ledger, cluster.geometry)?;
-        Ok(Store::new(repaired, self.ledger, cluster.geometry, CACHE_BLOCKS))
+        Ok(Store::new(
+            repaired,
+            self.ledger,
+            cluster.geometry,
+            CACHE_BLOCKS,
+        ))
     }
 
     pub fn founding(&self) -> Option<Founding> {
-        self.state.terms.membership.founding()
+        self.state.critical.membership.founding()
     }
 
     /// The most that this disk shows to be committed. Only committed entries are ever checkpointed.
     pub fn commit(&self) -> Head {
-        self.found_checkpoint.map_or(self.state.hints.commit, |checkpoint| checkpoint.head)
+        self.found_checkpoint
+            .map_or(self.state.hints.commit, |checkpoint| checkpoint.head)
     }
 
-    /// The name of a block before the commit point, unless the blocks that vouch for it are damaged or missing.
+    /// The name of a block before the commit point, unless the blocks that vouch for it are damaged
+    /// or missing.
     pub fn committed_block(&self, store: &Store, index: u64) -> Option<BlockRef> {
         let commit = self.commit();
-        let checkpoint = self.found_checkpoint.or(self.state.terms.checkpoint);
-        let Some(checkpoint) = checkpoint.filter(|checkpoint| index < checkpoint.head.blocks) else {
-            let walked = walk_back(store, last_block(commit), commit.blocks.checked_sub(index + 1)?, drop);
+        let checkpoint = self.found_checkpoint.or(self.state.critical.checkpoint);
+        let Some(checkpoint) = checkpoint.filter(|checkpoint| index < checkpoint.head.blocks)
+        else {
+            let walked = walk_back(
+                store,
+                last_block(commit),
+                commit.blocks.checked_sub(index + 1)?,
+                drop,
+            );
             return Some(walked.next).filter(|block| block.address == Address::Log(index));
         };
-        let chapters = Manifest::read(store, checkpoint).ok()?.chapters;
-        let chapter = chapters.iter().find(|chapter| index < chapter.end.blocks)?;
-        chapter.log_blocks(store, index..index + 1).ok()?.pop()
+        let segments = Manifest::read(store, checkpoint).ok()?.segments;
+        let segment = segments.iter().find(|segment| index < segment.end.blocks)?;
+        segment.log_blocks(store, index..index + 1).ok()?.pop()
     }
 
-    pub fn record_status(&self) -> RecordStatus {
-        let oath = self.state.terms.oath;
-        match self.state.terms.membership {
-            _ if !self.has_record => RecordStatus::Missing,
-            _ if oath.empty && oath.ceiling.is_none() => RecordStatus::Empty,
-            Membership::Member(_) if oath.log_view > View(0) && oath.empty => RecordStatus::HeadLost,
-            Membership::Member(_) if oath.log_view > View(0) => RecordStatus::Intact,
-            _ => RecordStatus::Unused,
+    pub fn superblock_status(&self) -> SuperblockStatus {
+        let hard_state = self.state.critical.hard_state;
+        match self.state.critical.membership {
+            _ if !self.has_superblock => SuperblockStatus::Missing,
+            _ if hard_state.empty && hard_state.ceiling.is_none() => SuperblockStatus::Empty,
+            Membership::Member(_) if hard_state.log_view > View(0) && hard_state.empty => {
+                SuperblockStatus::HeadLost
+            }
+            Membership::Member(_) if hard_state.log_view > View(0) => SuperblockStatus::Intact,
+            _ => SuperblockStatus::Unused,
         }
     }
 }
 
-/// Whether the record's unreadable sectors are those that a plan was writing when the power failed. They then hide
-/// nothing but that plan's own record, and running it again will write them anew.
+/// Whether the superblock's unreadable sectors are those that a plan was writing when the power
+/// failed. They then hide nothing but that plan's own superblock, and running it again will write
+/// them anew.
 fn is_plan_cut_short(disk: &dyn Disk, files: &[FileName], reading: &Reading) -> io::Result<bool> {
-    // The plan's record is the newest. Any promise made since would be in the spare file.
-    if let Ok((Record { state, .. }, _)) = Record::decode(reading)
-        && state.terms.oath.view == state.terms.oath.log_view
-        && reading.unreadable.iter().all(|&(file, _)| file == FileName::Record)
+    // The plan's superblock is the newest. Any promise made since would be in the spare file.
+    if let Ok((Superblock { state, .. }, _)) = Superblock::decode(reading)
+        && state.critical.hard_state.view == state.critical.hard_state.log_view
+        && reading
+            .unreadable
+            .iter()
+            .all(|&(file, _)| file == FileName::Superblock)
         && Backup::pending(disk, &state)?.is_some()
     {
         return Ok(true);
     }
-    // Or the newest is the one that the plan was replacing. A first record goes to the spare file first.
+    // Or the newest is the one that the plan was replacing. A first record goes to the spare file
+    // first.
     let sequence = reading.newest.as_ref().map_or(0, |copy| copy.sequence);
-    if sequence == 0 && reading.unreadable.iter().any(|&(file, _)| file == FileName::Record) {
+    if sequence == 0
+        && reading
+            .unreadable
+            .iter()
+            .any(|&(file, _)| file == FileName::Superblock)
+    {
         return Ok(false);
     }
-    for &file in files.iter().filter(|file| matches!(file, FileName::Recovery(_))) {
+    for &file in files
+        .iter()
+        .filter(|file| matches!(file, FileName::Recovery(_)))
+    {
         if Backup::read(disk, file)?.is_some_and(|backup| backup.original.sequence == sequence) {
             return Ok(true);
         }
@@ -279,9 +351,12 @@ fn is_plan_cut_short(disk: &dyn Disk, files: &[FileName], reading: &Reading) -> 
 }
 
 /// The checkpoints whose manifests are intact, newest first.
-pub(crate) fn checkpoints_on_disk(store: &Store, files: &[FileName]) -> impl Iterator<Item = Checkpoint> {
+pub(crate) fn checkpoints_on_disk(
+    store: &Store,
+    files: &[FileName],
+) -> impl Iterator<Item = Checkpoint> {
     files.iter().rev().filter_map(|file| match *file {
-        FileName::Volume(name) if name.kind == VolumeKind::Manifest => Manifest::find(store, name),
+        FileName::Table(name) if name.kind == TableKind::Manifest => Manifest::find(store, name),
         _ => None,
     })
 }
@@ -289,13 +364,22 @@ pub(crate) fn checkpoints_on_disk(store: &Store, files: &[FileName]) -> impl Ite
 impl Evidence {
     /// Reads the log from the checkpoint on, as far as there are files.
     fn scan(store: &Store, files: &[FileName], metadata: Metadata) -> io::Result<Self> {
-        let mut evidence = Self { metadata, held: Vec::new(), links: Vec::new(), damaged: Vec::new() };
-        let checkpoint = metadata.found_checkpoint.or(metadata.state.terms.checkpoint);
+        let mut evidence = Self {
+            metadata,
+            held: Vec::new(),
+            links: Vec::new(),
+            damaged: Vec::new(),
+        };
+        let checkpoint = metadata
+            .found_checkpoint
+            .or(metadata.state.critical.checkpoint);
         let history_end = checkpoint.map_or(0, |checkpoint| checkpoint.head.blocks);
         let unfetched = unfetched_history(store, &metadata.state);
-        let file_blocks = u64::from(store.geometry().segment_blocks);
+        let file_blocks = u64::from(store.geometry().log_file_blocks);
         for &file in files {
-            let FileName::Segment(number) = file else { continue };
+            let FileName::LogFile(number) = file else {
+                continue;
+            };
             let Range { start, end } = log_file_range(number, file_blocks);
             evidence.hold(start..end.min(history_end).min(unfetched.start));
             evidence.hold(start.max(unfetched.end)..end.min(history_end));
@@ -306,14 +390,21 @@ impl Evidence {
             for first in (start.max(history_end)..end).step_by(STRIDE as usize) {
                 let found = store.survey(Address::Log(first), STRIDE.min(end - first) as usize);
                 // So many bad sectors in a row are more likely a disk that is out of reach.
-                let unreadable = found.iter().filter(|block| matches!(block, Err(Flaw::Unreadable))).count();
+                let unreadable = found
+                    .iter()
+                    .filter(|block| matches!(block, Err(Flaw::Unreadable)))
+                    .count();
                 if unreadable as u64 == STRIDE {
                     return Err(io::Error::other(format!(
                         "cannot read {file}, for {STRIDE} blocks in a row"
                     )));
                 }
                 for (index, block) in (first..).zip(found) {
-                    evidence.add(store, index, block.and_then(|it| LogBlock::parse(it).ok_or(Flaw::Garbled)));
+                    evidence.add(
+                        store,
+                        index,
+                        block.and_then(|it| LogBlock::parse(it).ok_or(Flaw::Garbled)),
+                    );
                 }
             }
         }
@@ -328,8 +419,10 @@ impl Evidence {
             Err(flaw) if is_committed || flaw == Flaw::Absent => {}
             Err(flaw) => {
                 let has_room = self.damaged.len() < MAX_DAMAGED_COPIES;
-                let bytes =
-                    has_room.then(|| store.remains(Address::Log(index))).flatten().unwrap_or_default();
+                let bytes = has_room
+                    .then(|| store.damaged_copies(Address::Log(index)))
+                    .flatten()
+                    .unwrap_or_default();
                 self.damaged.push(DamagedBlock {
                     index,
                     unreadable: flaw == Flaw::Unreadable,
@@ -349,13 +442,24 @@ impl Evidence {
 
     /// Whether the disk holds any entry, or says that it should.
     pub fn has_entries(&self) -> bool {
-        self.metadata.state.head.blocks > 0 || self.metadata.commit().blocks > 0 || !self.links.is_empty()
+        self.metadata.state.head.blocks > 0
+            || self.metadata.commit().blocks > 0
+            || !self.links.is_empty()
     }
 
-    /// The highest view that the record or the log mentions.
+    /// The highest view that the superblock or the log mentions.
     pub fn highest_view(&self) -> View {
-        let known = self.metadata.state.terms.oath.view.max(self.metadata.logged_view);
-        self.links.iter().map(|link| link.view).fold(known, View::max)
+        let known = self
+            .metadata
+            .state
+            .critical
+            .hard_state
+            .view
+            .max(self.metadata.logged_view);
+        self.links
+            .iter()
+            .map(|link| link.view)
+            .fold(known, View::max)
     }
 }
 
@@ -366,11 +470,20 @@ fn log_file_range(number: u64, file_blocks: u64) -> Range<u64> {
 
 /// The history that a rebuilding replica had yet to fetch, though some of its files may exist.
 fn unfetched_history(store: &Store, state: &State) -> Range<u64> {
-    let (Some(gap), Some(checkpoint)) = (state.terms.gap, state.terms.checkpoint) else { return 0..0 };
-    let Ok(manifest) = Manifest::read(store, checkpoint) else { return 0..checkpoint.head.blocks };
-    let mut chapters = manifest.chapters.iter().filter(|chapter| gap.has_chapter(chapter));
-    let Some(first) = chapters.next() else { return 0..0 };
-    first.start.blocks..chapters.next_back().unwrap_or(first).end.blocks
+    let (Some(gap), Some(checkpoint)) = (state.critical.gap, state.critical.checkpoint) else {
+        return 0..0;
+    };
+    let Ok(manifest) = Manifest::read(store, checkpoint) else {
+        return 0..checkpoint.head.blocks;
+    };
+    let mut segments = manifest
+        .segments
+        .iter()
+        .filter(|segment| gap.has_segment(segment));
+    let Some(first) = segments.next() else {
+        return 0..0;
+    };
+    first.start.blocks..segments.next_back().unwrap_or(first).end.blocks
 }
 
 impl Link {

@@ -5,43 +5,52 @@ use std::collections::BTreeSet;
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Request;
 use mendlog_store::Address;
-use mendlog_vsr::{BootId, Office};
+use mendlog_vsr::{BootId, RoleInfo};
 
 use super::Replica;
 use crate::job::Finished;
 use crate::log::pass_on;
-use crate::message::{Ask, Body};
-use crate::service::CallId;
-use crate::{Call, Done, Message, Now, Reply, Ticket};
+use crate::message::{Body, RequestBlocks};
+use crate::request::CallId;
+use crate::{Call, CallToken, Done, Message, Now, Reply};
 
-/// No file has this many blocks. Requests for blocks beyond it are ignored, so that no offset can overflow.
+/// No file has this many blocks. Requests for blocks beyond it are ignored, so that no offset can
+/// overflow.
 const MAX_BLOCK_INDEX: u64 = 1 << 40;
 
 impl Replica {
-    pub fn call(&mut self, now: Now, ticket: Ticket, call: Call) {
+    pub fn call(&mut self, now: Now, token: CallToken, call: Call) {
         self.tick(now);
-        if let Some(call) = self.defer(ticket, call) {
-            self.dispatch(ticket, call);
+        if let Some(call) = self.defer(token, call) {
+            self.dispatch(token, call);
         }
     }
 
-    /// Says that the callers of these reads have gone. Those that have not begun are refused at their turn instead
-    /// of being run. It takes a pass over all open calls, so gather the tickets for a while.
-    pub fn cancel_reads(&mut self, tickets: &BTreeSet<Ticket>) {
-        self.door.cancel(tickets);
+    /// Says that the callers of these reads have gone. Those that have not begun are refused at
+    /// their turn instead of being run. It takes a pass over all open calls, so gather the tickets
+    /// for a while.
+    pub fn cancel_reads(&mut self, tokens: &BTreeSet<CallToken>) {
+        self.frontend.cancel(tokens);
     }
 
-    pub(super) fn dispatch(&mut self, ticket: Ticket, call: Call) {
+    pub(super) fn dispatch(&mut self, token: CallToken, call: Call) {
         let cx = &mut self.cx;
         match call {
             Call::Write(request) => {
-                let books = self.keeper.shelf.books().filter(|_| self.node.is_confirmed());
-                self.door.write(cx, ticket, request, books, &mut self.reader);
+                let state_machine = self
+                    .applier
+                    .checkpoints
+                    .state_machine()
+                    .filter(|_| self.node.is_confirmed());
+                self.frontend
+                    .write(cx, token, request, state_machine, &mut self.queries);
             }
-            Call::Read(caller, query) => self.door.read(cx, ticket, caller, query, &mut self.node),
-            Call::Tail(after) => self.tail_reader.request(cx, ticket, after),
-            Call::StateHash => self.keeper.request_hash(ticket),
-            Call::Scrub => self.scrubber.request(Some(ticket)),
+            Call::Read(caller, query) => {
+                self.frontend.read(cx, token, caller, query, &mut self.node)
+            }
+            Call::Tail(after) => self.tail_reader.request(cx, token, after),
+            Call::StateHash => self.applier.request_hash(token),
+            Call::Scrub => self.scrubber.request(Some(token)),
         }
     }
 
@@ -60,60 +69,76 @@ impl Replica {
         if self.stopped.is_some() && !matches!(done.0, Finished::HashLookedUp(..)) {
             return;
         }
-        let (cx, keeper, mender) = (&mut self.cx, &mut self.keeper, &mut self.mender);
+        let (cx, applier, repairer) = (&mut self.cx, &mut self.applier, &mut self.repairer);
         match done.0 {
             Finished::Nothing => {}
             Finished::FreeSpace(free) => self.health.on_measured(cx, free),
             Finished::Recovered(attempt) => self.on_recovered(now, *attempt),
-            Finished::RecordWritten(writer, result) => self.recorder.on_written(cx, writer, result),
-            Finished::RecordChecked(writer, reading) => self.recorder.on_checked(cx, writer, &reading),
+            Finished::SuperblockWritten(writer, result) => {
+                self.superblock_writer.on_written(cx, writer, result)
+            }
+            Finished::SuperblockChecked(writer, reading) => {
+                self.superblock_writer.on_checked(cx, writer, &reading)
+            }
             Finished::Appended(result) => self.log.on_appended(cx, result),
             Finished::TailChecked(walked) => self.log.on_checked(cx, &walked),
             Finished::Fetched(from, walked) => {
                 if let Some(fetch) = &mut self.fetch {
-                    fetch.on_walked(cx, from, walked, mender);
+                    fetch.on_walked(cx, from, walked, repairer);
                 }
             }
             Finished::Served(served) => {
-                if let Some(damage) = self.donor.on_served(cx, served) {
-                    keeper.shelf.report(cx, mender, damage);
+                if let Some(damage) = self.block_server.on_served(cx, served) {
+                    applier.checkpoints.report(cx, repairer, damage);
                 }
             }
-            Finished::HashLookedUp(comparison, ours) => self.divergence.on_looked_up(cx, comparison, ours),
-            Finished::Examined(examined) => mender.on_examined(cx, examined),
-            Finished::Mended(blocks, result) => mender.on_written(cx, &blocks, result),
+            Finished::HashLookedUp(comparison, ours) => {
+                self.divergence.on_looked_up(cx, comparison, ours)
+            }
+            Finished::Examined(examined) => repairer.on_examined(cx, examined),
+            Finished::Mended(blocks, result) => repairer.on_written(cx, &blocks, result),
             Finished::Swept(id, swept) => {
-                keeper.on_swept(cx, id, &swept, mender);
-                self.scrubber.on_swept(cx, id, &swept, mender, &keeper.shelf);
+                applier.on_swept(cx, id, &swept, repairer);
+                self.scrubber
+                    .on_swept(cx, id, &swept, repairer, &applier.checkpoints);
             }
-            Finished::Looked(edition, looked) => {
-                let shelf = (edition == keeper.edition()).then_some(&keeper.shelf);
-                self.reader.on_looked(cx, looked, shelf, mender, &mut self.door);
+            Finished::LookupResult(generation, looked) => {
+                let checkpoints =
+                    (generation == applier.generation()).then_some(&applier.checkpoints);
+                self.queries
+                    .on_looked(cx, looked, checkpoints, repairer, &mut self.frontend);
             }
-            Finished::TailRead(edition, ticket, read) => {
-                let read = (edition == keeper.edition()).then_some(read);
+            Finished::TailRead(generation, token, read) => {
+                let read = (generation == applier.generation()).then_some(read);
                 if let Some(Err(damage)) = read {
-                    keeper.shelf.report(cx, mender, damage);
+                    applier.checkpoints.report(cx, repairer, damage);
                 }
-                self.tail_reader.on_read(cx, ticket, read);
+                self.tail_reader.on_read(cx, token, read);
             }
             Finished::Expiries(view, found) => {
-                if let Some(desk) = self.desk.as_mut().filter(|desk| desk.view() == view) {
-                    desk.on_expiries(cx, found);
+                if let Some(sequencer) = self
+                    .sequencer
+                    .as_mut()
+                    .filter(|sequencer| sequencer.view() == view)
+                {
+                    sequencer.on_expiries(cx, found);
                 }
             }
-            Finished::Listed(files) => {
-                keeper.on_listed(cx, files, self.recorder.terms(), &self.peers.fetching(cx))
-            }
-            Finished::Removed => keeper.on_removed(),
-            Finished::Books(edition, _) if edition != keeper.edition() => {}
-            Finished::Books(_, finished) => {
-                let applied = keeper.on_finished(cx, finished, &mut self.log, mender);
+            Finished::Listed(files) => applier.on_listed(
+                cx,
+                files,
+                self.superblock_writer.critical(),
+                &self.peers.fetching(cx),
+            ),
+            Finished::Removed => applier.on_removed(),
+            Finished::StateMachine(generation, _) if generation != applier.generation() => {}
+            Finished::StateMachine(_, finished) => {
+                let applied = applier.on_finished(cx, finished, &mut self.log, repairer);
                 if self.node.is_confirmed() {
-                    self.door.on_applied(cx, &applied);
+                    self.frontend.on_applied(cx, &applied);
                 }
-                if let Some(desk) = &mut self.desk {
-                    desk.on_applied(cx, applied, &mut self.reader);
+                if let Some(sequencer) = &mut self.sequencer {
+                    sequencer.on_applied(cx, applied, &mut self.queries);
                 }
             }
         }
@@ -141,8 +166,8 @@ impl Replica {
 
     /// Whether, after `retire`, another replica leads if any can, and no call is waiting here.
     pub fn has_retired(&self) -> bool {
-        let succeeded = self.node.working_view().is_some() || !self.peers.has_majority(&self.cx);
-        self.retiring && succeeded && self.door.is_empty()
+        let succeeded = self.node.active_view().is_some() || !self.peers.has_majority(&self.cx);
+        self.retiring && succeeded && self.frontend.is_empty()
     }
 
     pub(super) fn deliver_loopback(&mut self) {
@@ -153,87 +178,130 @@ impl Replica {
 
     fn deliver(&mut self, from: ReplicaId, body: Body) {
         let cx = &mut self.cx;
-        let followed = if let Office::Backup { view, .. } = self.node.office() { Some(view) } else { None };
+        let followed = if let RoleInfo::Backup { view, .. } = self.node.role_info() {
+            Some(view)
+        } else {
+            None
+        };
         match body {
             // Rule 17: an ack of another log of the same length is no ack.
-            Body::Protocol(message) if message.ack().is_some_and(|ack| self.log.contradicts(ack)) => {}
+            Body::Protocol(message)
+                if message.ack().is_some_and(|ack| self.log.contradicts(ack)) => {}
             Body::Protocol(message) => {
-                self.node.receive(from, message, &self.local());
+                self.node.receive(from, message, &self.log_state());
                 self.carry_out();
             }
             Body::Gossip(gossip) => {
-                self.clocks.on_chime(cx, from, gossip.chime);
+                self.clocks.on_clock_sample(cx, from, gossip.clock_sample);
                 self.detector.on_gossip(cx, from, gossip.timeouts);
                 self.peers.on_gossip(cx, from, *gossip);
             }
-            Body::Forward { door, requests } => self.on_forward(from, door, requests),
-            Body::Answer { door, answers } if door == cx.boot => {
+            Body::Forward { frontend, requests } => self.on_forward(from, frontend, requests),
+            Body::Answer { frontend, answers } if frontend == cx.boot => {
                 for (call, answer) in answers {
-                    self.door.answer(cx, call, answer.map(Reply::Written));
+                    self.frontend.answer(cx, call, answer.map(Reply::Written));
                 }
             }
-            Body::Placed { door, head, places } if door == cx.boot => self.door.on_placed(head, places),
-            Body::Prepare { view, commit, batch, onward } if from == cx.quorums.owner(view) => {
+            Body::BatchSlots {
+                frontend,
+                head,
+                places,
+            } if frontend == cx.boot => self.frontend.on_batch_slots(head, places),
+            Body::Prepare {
+                view,
+                commit,
+                batch,
+                onward,
+            } if from == cx.quorums.owner(view) => {
                 if self.node.hear_prepare(view, batch.head(), commit) {
                     pass_on(cx, view, &batch, onward);
-                    self.follower.offer(cx, batch);
+                    self.puller.offer(cx, batch);
                     self.carry_out();
                 }
             }
-            Body::Expect { view, commit, relay, start, head } if from == cx.quorums.owner(view) => {
+            Body::Expect {
+                view,
+                commit,
+                relay,
+                start,
+                head,
+            } if from == cx.quorums.owner(view) => {
                 if cx.peers().contains(relay) && self.node.hear_prepare(view, head, commit) {
-                    self.follower.expected.add(cx, start, relay);
+                    self.puller.expected.add(cx, start, relay);
                     self.carry_out();
                 }
             }
             Body::Passed { view, batch } if followed == Some(view) => {
-                self.follower.expected.on_passed(cx, batch.start(), from);
-                self.follower.offer(cx, batch);
+                self.puller.expected.on_passed(cx, batch.start(), from);
+                self.puller.offer(cx, batch);
             }
             Body::Pull { view, from: start } => {
-                if self.desk.is_some() {
-                    self.misses.on_pull(from);
+                if self.sequencer.is_some() {
+                    self.pull_rate.on_pull(from);
                 }
-                let (ours, manifest) = (self.node.oath().view, self.keeper.shelf.manifest());
-                self.donor.on_pull(from, view, start, ours, &self.log, manifest);
+                let (ours, manifest) = (
+                    self.node.hard_state().view,
+                    self.applier.checkpoints.manifest(),
+                );
+                self.block_server
+                    .on_pull(from, view, start, ours, &self.log, manifest);
             }
-            Body::Pulled { view, from: start, batches } if followed == Some(view) => {
-                self.follower.on_pulled(cx, from, start, batches, &mut self.log);
+            Body::Pulled {
+                view,
+                from: start,
+                batches,
+            } if followed == Some(view) => {
+                self.puller
+                    .on_pulled(cx, from, start, batches, &mut self.log);
             }
-            Body::Ask(ask) => self.on_ask(from, ask),
-            Body::Give(give) if give.asker == cx.boot => self.mender.on_give(cx, from, give),
+            Body::RequestBlocks(ask) => self.on_ask(from, ask),
+            Body::Blocks(give) if give.asker == cx.boot => self.repairer.on_give(cx, from, give),
             // `accepts` has dealt with these.
             Body::Announce(_) | Body::CommitHash(_) => {}
             // From a stranger to the view, or for an earlier boot.
             Body::Answer { .. }
-            | Body::Placed { .. }
+            | Body::BatchSlots { .. }
             | Body::Prepare { .. }
             | Body::Expect { .. }
             | Body::Passed { .. }
             | Body::Pulled { .. }
-            | Body::Give(_) => {}
+            | Body::Blocks(_) => {}
         }
     }
 
-    /// With no desk here, the door will learn of the real primary, and send them there.
-    fn on_forward(&mut self, from: ReplicaId, door: BootId, requests: Vec<(CallId, Request)>) {
-        let Some(desk) = &mut self.desk else { return };
-        let books = self.keeper.shelf.books().filter(|_| self.node.is_confirmed());
-        for recall in desk.admit(&mut self.cx, from, door, requests, books) {
-            self.reader.send_on(&self.cx, recall);
+    /// With no sequencer here, the frontend will learn of the real primary, and send them there.
+    fn on_forward(&mut self, from: ReplicaId, frontend: BootId, requests: Vec<(CallId, Request)>) {
+        let Some(sequencer) = &mut self.sequencer else {
+            return;
+        };
+        let state_machine = self
+            .applier
+            .checkpoints
+            .state_machine()
+            .filter(|_| self.node.is_confirmed());
+        for look_up_retry in sequencer.admit(&mut self.cx, from, frontend, requests, state_machine)
+        {
+            self.queries.send_on(&self.cx, look_up_retry);
         }
     }
 
-    fn on_ask(&mut self, from: ReplicaId, mut ask: Ask) {
-        ask.blocks.retain(|block| block.address.index() < MAX_BLOCK_INDEX);
-        if self.peers.gossip(&self.cx).any(|(peer, gossip)| peer == from && gossip.alarms.lost) {
-            self.mender.look_into(&ask.blocks);
+    fn on_ask(&mut self, from: ReplicaId, mut ask: RequestBlocks) {
+        ask.blocks
+            .retain(|block| block.address.index() < MAX_BLOCK_INDEX);
+        if self
+            .peers
+            .gossip(&self.cx)
+            .any(|(peer, gossip)| peer == from && gossip.alarms.lost)
+        {
+            self.repairer.look_into(&ask.blocks);
             for &block in &ask.blocks {
-                if matches!(block.address, Address::Log(index) if index >= self.log.commit().blocks) {
-                    self.mender.search_for_peer(&mut self.cx, from, ask.asker, block);
+                if matches!(block.address, Address::Log(index) if index >= self.log.commit().blocks)
+                {
+                    self.repairer
+                        .search_for_peer(&mut self.cx, from, ask.asker, block);
                 }
             }
         }
-        self.donor.on_ask(from, ask);
+        self.block_server.on_ask(from, ask);
     }
 }

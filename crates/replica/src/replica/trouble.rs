@@ -1,23 +1,26 @@
-//! Why writes are refused, in words that tell an operator what to do. `docs/operations.md` quotes them.
+//! Why writes are refused, in words that tell an operator what to do. `docs/operations.md` quotes
+//! them.
 
 use mendlog_base::{Position, ReplicaSet};
 use mendlog_store::{BLOCK_SIZE, BlockRef};
 
 use super::Replica;
-use crate::Refusal;
-use crate::peers::Alarms;
+use crate::Rejection;
+use crate::cluster::gossip::Alarms;
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
 const LAST_RESORT: &str = "if what it needs is lost for good, see `mendlog recover --help`";
-const RECORD_LOST: &str = "this replica has lost its record but still has its log, so do not empty its directory, and \
+const SUPERBLOCK_LOST: &str = "this replica has lost its record but still has its log, so do not empty its directory, and \
     see `mendlog recover --help`";
-const OWN_DISK_FULL: &str =
-    "this replica's disk is full, and the others go on without it; it catches up when there is room";
+const OWN_DISK_FULL: &str = "this replica's disk is full, and the others go on without it; it catches up when there is room";
 
 impl Replica {
     pub(super) fn trouble(&self) -> Option<String> {
         if let Some(reason) = self.stopped {
-            return Some(format!("this replica has stopped: {reason}; {}", reason.advice()));
+            return Some(format!(
+                "this replica has stopped: {reason}; {}",
+                reason.advice()
+            ));
         }
         if let Some(unreadable) = &self.unreadable {
             return Some(unreadable.trouble());
@@ -27,37 +30,50 @@ impl Replica {
             Some(why) => why,
             None if self.health.must_not_grow(&self.cx) => return Some(OWN_DISK_FULL.into()),
             None if !loaders.is_empty() && self.cx.now - self.cx.started > self.cx.tuning.grace => {
-                format!("replicas {loaders:?} are loading the ledger; the first to finish will lead")
+                format!(
+                    "replicas {loaders:?} are loading the ledger; the first to finish will lead"
+                )
             }
-            None if self.founder.has_only_a_log() => format!("{}; {RECORD_LOST}", self.why_no_view()?),
+            None if self.founder.has_only_a_log() => {
+                format!("{}; {SUPERBLOCK_LOST}", self.why_no_view()?)
+            }
             None => format!("{}; {LAST_RESORT}", self.why_no_view()?),
         };
         Some(format!("writes are refused: {why}"))
     }
 
     fn why_halted(&self) -> Option<String> {
-        if let Some((loss, position)) = self.mender.summary().loss {
+        if let Some((loss, position)) = self.repairer.summary().loss {
             let what = self.describe(loss.block, position);
-            return Some(format!("no replica in reach has an intact copy of {what}; {BRING_BACK}"));
+            return Some(format!(
+                "no replica in reach has an intact copy of {what}; {BRING_BACK}"
+            ));
         }
-        Some(if self.halt? == Refusal::DataLoss {
+        Some(if self.halt? == Rejection::DataLoss {
             let tellers = self.alarmed(|alarms| alarms.lost);
             format!(
                 "replicas {tellers:?} can get no intact copy of a committed entry; their status says which"
             )
         } else {
-            let (full, needed) = (self.alarmed(|alarms| alarms.full), self.cx.quorums.majority());
-            format!("the disks of replicas {full:?} are full; they resume when {needed} replicas have room")
+            let (full, needed) = (
+                self.alarmed(|alarms| alarms.full),
+                self.cx.quorums.majority(),
+            );
+            format!(
+                "the disks of replicas {full:?} are full; they resume when {needed} replicas have room"
+            )
         })
     }
 
     /// `None` too while an ordinary view change or cold start could still be under way.
     fn why_no_view(&self) -> Option<String> {
         let cx = &self.cx;
-        if self.working.is_some() || cx.now - self.working_since < cx.tuning.grace + cx.tuning.timeout * 2 {
+        if self.active.is_some()
+            || cx.now - self.active_since < cx.tuning.grace + cx.tuning.timeout * 2
+        {
             return None;
         }
-        if let Some(why) = self.founder.obstacle(cx, self.node.oath().empty) {
+        if let Some(why) = self.founder.obstacle(cx, self.node.hard_state().empty) {
             return Some(why);
         }
         let diverged = self.divergence.peers(cx);
@@ -72,7 +88,7 @@ impl Replica {
             format!(
                 "only replicas {in_touch:?} are in touch, and it takes {needed}; start or reconnect the others"
             )
-        } else if let Some((block, position)) = self.mender.summary().unobtainable {
+        } else if let Some((block, position)) = self.repairer.summary().unobtainable {
             let what = self.describe(block, position);
             format!(
                 "{what} may have been acknowledged, and no replica in reach has an intact copy; {BRING_BACK}"
@@ -90,23 +106,35 @@ impl Replica {
         })
     }
 
-    /// If there is no view, but enough replicas for one: those that will stand once they have loaded their books.
+    /// If there is no view, but enough replicas for one: those that will stand once they have
+    /// loaded their state machine.
     pub(super) fn awaited_loaders(&self) -> ReplicaSet {
-        if self.working.is_some() || !self.peers.has_majority(&self.cx) {
+        if self.active.is_some() || !self.peers.has_majority(&self.cx) {
             return ReplicaSet::NONE;
         }
         self.alarmed(|alarms| alarms.loading)
     }
 
     fn alarmed(&self, alarm: fn(&Alarms) -> bool) -> ReplicaSet {
-        let peers = self.peers.gossip(&self.cx).filter(|(_, gossip)| alarm(&gossip.alarms));
-        peers.map(|(peer, _)| peer).chain(alarm(&self.alarms).then_some(self.cx.me)).collect()
+        let peers = self
+            .peers
+            .gossip(&self.cx)
+            .filter(|(_, gossip)| alarm(&gossip.alarms));
+        peers
+            .map(|(peer, _)| peer)
+            .chain(alarm(&self.alarms).then_some(self.cx.me))
+            .collect()
     }
 
     fn describe(&self, block: BlockRef, position: Option<Position>) -> String {
         let (file, offset) = self.cx.store.geometry().place(block.address);
-        let place =
-            format!("{}, at byte {} of {file}", block.address, offset.saturating_mul(BLOCK_SIZE as u64));
-        position.map_or(place.clone(), |position| format!("the entry at position {position} ({place})"))
+        let place = format!(
+            "{}, at byte {} of {file}",
+            block.address,
+            offset.saturating_mul(BLOCK_SIZE as u64)
+        );
+        position.map_or(place.clone(), |position| {
+            format!("the entry at position {position} ({place})")
+        })
     }
 }

@@ -1,4 +1,5 @@
-//! A replica that meets an entry from a newer version. No client can send one, so the test puts it in the log itself.
+//! A replica that meets an entry from a newer version. No client can send one, so the test puts it
+//! in the log itself.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +20,13 @@ fn open(disk: &Arc<MemoryDisk>, config: &Config, seed: u64) -> Replica {
 fn run_for_a_second(replica: &mut Replica) {
     for _ in 0..1000 {
         let instant: Instant = replica.cx.now + Duration::from_millis(1);
-        let (now, mut effects) = (Now { instant, wall: Timestamp(instant.0) }, Vec::new());
+        let (now, mut effects) = (
+            Now {
+                instant,
+                wall: Timestamp(instant.0),
+            },
+            Vec::new(),
+        );
         replica.poll(now, &mut effects);
         for effect in effects {
             match effect {
@@ -45,24 +52,45 @@ fn log(replica: &mut Replica, payload: &[u8]) {
 
 #[test]
 fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
-    // Each begins with its mark. After 2, for an entry that the cluster wrote itself, comes the operation.
-    let (new_mark, new_operation, new_control, new_limit) = ([3, 0], [2, 7], [2, 6, 1], [2, 6, 0, 99, 0, 0]);
+    // Each begins with its mark. After 2, for an entry that the cluster wrote itself, comes the
+    // operation.
+    let (new_mark, new_operation, new_control, new_limit) =
+        ([3, 0], [2, 7], [2, 6, 1], [2, 6, 0, 99, 0, 0]);
     for unknown in [&new_mark[..], &new_operation, &new_control, &new_limit] {
-        let cluster = Cluster { name: "test".into(), replicas: 1, geometry: Geometry::default() };
-        let config =
-            Config { cluster, me: ReplicaId(0), tuning: Tuning::default(), archive: Default::default() };
+        let cluster = Cluster {
+            name: "test".into(),
+            replicas: 1,
+            geometry: Geometry::default(),
+        };
+        let config = Config {
+            cluster,
+            me: ReplicaId(0),
+            tuning: Tuning::default(),
+            archive: Default::default(),
+        };
         let disk = Arc::new(MemoryDisk::default());
         crate::format(&*disk, &config.cluster, config.me, 1).unwrap();
         let mut replica = open(&disk, &config, 1);
 
         // A garbled entry of a known kind means nothing to any version, and only holds its place.
         log(&mut replica, &[2, 4]);
-        assert_eq!((replica.status().applied, replica.status().stopped), (Position(1), None));
+        assert_eq!(
+            (replica.status().applied, replica.status().stopped),
+            (Position(1), None)
+        );
 
         log(&mut replica, unknown);
         let stopped = (Position(1), Some(StopReason::UnknownEntry(Position(2))));
-        assert_eq!((replica.status().applied, replica.status().stopped), stopped, "{unknown:?}");
+        assert_eq!(
+            (replica.status().applied, replica.status().stopped),
+            stopped,
+            "{unknown:?}"
+        );
         drop(replica);
-        assert_eq!(open(&disk, &config, 2).status().stopped, stopped.1, "{unknown:?}");
+        assert_eq!(
+            open(&disk, &config, 2).status().stopped,
+            stopped.1,
+            "{unknown:?}"
+        );
     }
 }

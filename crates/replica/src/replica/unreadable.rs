@@ -1,34 +1,37 @@
-//! What a replica does while it cannot read its own record at a start.
+//! What a replica does while it cannot read its own superblock at a start.
 //!
-//! A failed read may be a bad sector, which only a write will mend. It may as well be a wrong owner, a lack of
-//! descriptors or a path to the disk that is down, and then a write would destroy an intact record. So the replica
-//! stays up, refuses calls, sends nothing, and reads the disk again until one of these holds:
+//! A failed read may be a bad sector, which only a write will mend. It may as well be a wrong
+//! owner, a lack of descriptors or a path to the disk that is down, and then a write would destroy
+//! an intact superblock. So the replica stays up, refuses calls, sends nothing, and reads the disk
+//! again until one of these holds:
 //!
 //! - The failed reads no longer matter. It starts as usual.
-//! - They have gone on for [`PATIENCE`], though the files open and the disk takes a write. It then starts on
-//!   what it can read. If that leaves it empty, its peers must also be a trusted set without it (rule 3), so that
-//!   the cluster never depends on a record that was given up. If it is only unsure of its head, a peer whose log
-//!   is at least as good as its own could have been will do, since it counts beside that one (rule 14).
+//! - They have gone on for [`PATIENCE`], though the files open and the disk takes a write. It then
+//!   starts on what it can read. If that leaves it empty, its peers must also be a trusted set
+//!   without it (rule 3), so that the cluster never depends on a superblock that was given up. If
+//!   it is only unsure of its head, a peer whose log is at least as good as its own could have been
+//!   will do, since it counts beside that one (rule 14).
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, View};
-use mendlog_store::{Disk, record};
-use mendlog_vsr::{Oath, Standing};
+use mendlog_store::{Disk, superblock};
+use mendlog_vsr::{HardState, TrustLevel};
 
 use super::Replica;
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::Body;
-use crate::record::{Recovered, recover};
-use crate::{Config, Lane, Message, Note, Now, OpenError, StopReason};
+use crate::superblock::{Recovered, recover};
+use crate::{Config, Event, Lane, Message, Now, OpenError, StopReason};
 
 /// The rest between two attempts.
 const RETRY_PERIOD: Duration = Duration::from_millis(100);
 /// How long sectors must stay unreadable before they are taken to be bad for good.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// The most that one attempt counts toward that, so that a paused process does not give up after two.
+/// The most that one attempt counts toward that, so that a paused process does not give up after
+/// two.
 const LONGEST_ATTEMPT: Duration = Duration::from_secs(1);
 
 /// The state of a start that is waiting for its disk.
@@ -49,7 +52,7 @@ pub(super) struct Unreadable {
 /// What a peer last said of itself.
 #[derive(Clone, Copy)]
 struct Peer {
-    standing: Standing,
+    trust_level: TrustLevel,
     rank: (View, u64),
     heard_at: Instant,
 }
@@ -63,7 +66,7 @@ pub(crate) struct Attempt {
 
 impl Unreadable {
     pub fn new(cx: &mut Context, config: Config, disk: Arc<dyn Disk>, cause: String) -> Self {
-        cx.note(Note::Unreadable(cause.clone()));
+        cx.event(Event::Unreadable(cause.clone()));
         let retry_at = Some(cx.now + RETRY_PERIOD);
         Self {
             config,
@@ -83,17 +86,23 @@ impl Unreadable {
         }
         let (disk, cluster, me) = (self.disk.clone(), self.config.cluster.clone(), cx.me);
         let is_out_of_patience = self.bad_for >= PATIENCE;
-        cx.run(Lane::Record, "recover", move |_| {
-            let is_final = is_out_of_patience && record::probe(&*disk).is_ok();
-            Finished::Recovered(Box::new(Attempt { found: recover(&disk, &cluster, me), is_final }))
+        cx.run(Lane::Superblock, "recover", move |_| {
+            let is_final = is_out_of_patience && superblock::probe(&*disk).is_ok();
+            Finished::Recovered(Box::new(Attempt {
+                found: recover(&disk, &cluster, me),
+                is_final,
+            }))
         });
     }
 
     /// Notes how far a peer's word counts. No message is acted on otherwise.
     pub fn observe(&mut self, now: Instant, from: ReplicaId, message: &Message) {
         if let Body::Gossip(gossip) = &message.body {
-            self.peers[from.index()] =
-                Some(Peer { standing: gossip.standing, rank: gossip.rank, heard_at: now });
+            self.peers[from.index()] = Some(Peer {
+                trust_level: gossip.trust_level,
+                rank: gossip.rank,
+                heard_at: now,
+            });
         }
     }
 
@@ -106,22 +115,36 @@ impl Unreadable {
         )
     }
 
-    /// Whether a replica that started with this oath would count, or its peers could form a view without it.
-    /// The oath is soon written down, and stays however well the disk reads afterwards.
-    fn can_afford(&self, cx: &Context, oath: Oath) -> bool {
-        let in_touch =
-            self.peers.iter().flatten().filter(|peer| cx.now - peer.heard_at < cx.tuning.silence());
-        let is_covered = |ceiling| in_touch.clone().any(|peer| peer.rank >= (oath.log_view, ceiling));
-        !oath.empty
-            || oath.ceiling.is_some_and(is_covered)
-            || cx.quorums.trust(in_touch.map(|peer| peer.standing), true)
+    /// Whether a replica that started with this oath would count, or its peers could form a view
+    /// without it. The oath is soon written down, and stays however well the disk reads afterwards.
+    fn can_afford(&self, cx: &Context, hard_state: HardState) -> bool {
+        let in_touch = self
+            .peers
+            .iter()
+            .flatten()
+            .filter(|peer| cx.now - peer.heard_at < cx.tuning.silence());
+        let is_covered = |ceiling| {
+            in_touch
+                .clone()
+                .any(|peer| peer.rank >= (hard_state.log_view, ceiling))
+        };
+        !hard_state.empty
+            || hard_state.ceiling.is_some_and(is_covered)
+            || cx
+                .quorums
+                .trust(in_touch.map(|peer| peer.trust_level), true)
     }
 
     /// Gives the state to start on, if the attempt has settled that.
-    fn conclude(&mut self, cx: &mut Context, attempt: Attempt) -> Result<Option<Recovered>, OpenError> {
+    fn conclude(
+        &mut self,
+        cx: &mut Context,
+        attempt: Attempt,
+    ) -> Result<Option<Recovered>, OpenError> {
         let cause = match attempt.found {
             Ok(found) => {
-                let may_give_up = attempt.is_final && self.can_afford(cx, found.state.terms.oath);
+                let may_give_up =
+                    attempt.is_final && self.can_afford(cx, found.state.critical.hard_state);
                 let Some(cause) = found.obstacle.clone().filter(|_| !may_give_up) else {
                     return Ok(Some(found));
                 };
@@ -135,7 +158,7 @@ impl Unreadable {
             Err(error) => return Err(error),
         };
         if cause != self.cause {
-            cx.note(Note::Unreadable(cause.clone()));
+            cx.event(Event::Unreadable(cause.clone()));
         }
         self.cause = cause;
         self.attempted_at = cx.now;
@@ -145,15 +168,26 @@ impl Unreadable {
 }
 
 impl Replica {
-    /// Starts in earnest if the disk has at last been read. No other job can be under way, as nothing else is polled.
+    /// Starts in earnest if the disk has at last been read. No other job can be under way, as
+    /// nothing else is polled.
     pub(super) fn on_recovered(&mut self, now: Now, attempt: Attempt) {
-        let Some(unreadable) = &mut self.unreadable else { return };
+        let Some(unreadable) = &mut self.unreadable else {
+            return;
+        };
         match unreadable.conclude(&mut self.cx, attempt) {
             Ok(None) => {}
             Ok(Some(found)) => {
                 let (config, disk) = (unreadable.config.clone(), unreadable.disk.clone());
-                let mut started =
-                    Self::boot(config, disk, found, self.cx.boot.0, Now { instant: self.cx.now, ..now });
+                let mut started = Self::boot(
+                    config,
+                    disk,
+                    found,
+                    self.cx.boot.0,
+                    Now {
+                        instant: self.cx.now,
+                        ..now
+                    },
+                );
                 started.cx.effects.splice(..0, self.cx.effects.drain(..));
                 if self.retiring {
                     started.retire(now);
@@ -161,7 +195,7 @@ impl Replica {
                 *self = started;
             }
             Err(error) => {
-                self.cx.note(Note::Unreadable(error.to_string()));
+                self.cx.event(Event::Unreadable(error.to_string()));
                 self.stop(StopReason::WrongDirectory);
             }
         }

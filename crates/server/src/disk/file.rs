@@ -16,10 +16,11 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::directory::Directory;
 use super::page_cache::BufferedFile;
-use super::runway;
+use super::prezero;
 
-/// Volumes are written in pieces of this many blocks, so that a commit never queues behind more at the device.
-const VOLUME_PIECE_BLOCKS: usize = 64;
+/// Tables are written in pieces of this many blocks, so that a commit never queues behind more at
+/// the device.
+const TABLE_PIECE_BLOCKS: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
@@ -34,12 +35,12 @@ enum Pattern {
     Log {
         length: Mutex<u64>,
     },
-    /// Two blocks far apart, and then a flush. Through the page cache, the flush sends both at once.
-    /// Reads still go to the medium.
-    Record {
+    /// Two blocks far apart, and then a flush. Through the page cache, the flush sends both at
+    /// once. Reads still go to the medium.
+    Superblock {
         cached: File,
     },
-    Volume,
+    Table,
 }
 
 pub struct OpenFile {
@@ -48,7 +49,8 @@ pub struct OpenFile {
     inode: u64,
     direct: bool,
     buffered: OnceLock<BufferedFile>,
-    /// Whether the directory has been flushed since this was opened. An earlier process may not have.
+    /// Whether the directory has been flushed since this was opened. An earlier process may not
+    /// have.
     name_is_durable: AtomicBool,
     flushing: Mutex<()>,
 }
@@ -60,11 +62,13 @@ impl OpenFile {
             Access::Write => OFlags::RDWR,
             Access::Create => OFlags::RDWR | OFlags::CREATE,
         };
-        // Opening a pipe would otherwise wait for its other end. The flag does nothing to a regular file.
+        // Opening a pipe would otherwise wait for its other end. The flag does nothing to a regular
+        // file.
         let open = || directory.open(&name.to_string(), flags | OFlags::NONBLOCK);
         let file = match open() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                // A link to a disk that is not mounted gives the same error, and its file is not absent.
+                // A link to a disk that is not mounted gives the same error, and its file is not
+                // absent.
                 if directory.is_link(&name.to_string())? {
                     return Err(io::Error::other("it is a symbolic link that leads nowhere"));
                 }
@@ -78,13 +82,19 @@ impl OpenFile {
         let direct = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
         let inode = file.metadata()?.ino();
         let pattern = match name {
-            FileName::Segment(_) => Pattern::Log { length: Mutex::new(0) },
-            FileName::Repair { .. } => Pattern::Volume,
-            FileName::Record | FileName::SpareRecord => Pattern::Record { cached: open()? },
-            FileName::Volume(_) | FileName::Recovery(_) => Pattern::Volume,
+            FileName::LogFile(_) => Pattern::Log {
+                length: Mutex::new(0),
+            },
+            FileName::Repair { .. } => Pattern::Table,
+            FileName::Superblock | FileName::SpareSuperblock => {
+                Pattern::Superblock { cached: open()? }
+            }
+            FileName::Table(_) | FileName::Recovery(_) => Pattern::Table,
         };
-        if matches!(&pattern, Pattern::Record { cached } if cached.metadata()?.ino() != inode) {
-            return Err(io::Error::other(format!("{name} was replaced as it was being opened")));
+        if matches!(&pattern, Pattern::Superblock { cached } if cached.metadata()?.ino() != inode) {
+            return Err(io::Error::other(format!(
+                "{name} was replaced as it was being opened"
+            )));
         }
         Ok(Some(Self {
             file,
@@ -116,13 +126,24 @@ impl OpenFile {
         let (start, mut pages) = (offset(first_block)?, Pages::zeroed(blocks)?);
         let buffer = pages.0.as_mut_bytes();
         if !self.direct {
-            // The next best thing to going around the cache. It is only advice, so a refusal is no error.
-            rustix::fs::fadvise(&self.file, start, NonZero::new(buffer.len() as u64), Advice::DontNeed).ok();
+            // The next best thing to going around the cache. It is only advice, so a refusal is no
+            // error.
+            rustix::fs::fadvise(
+                &self.file,
+                start,
+                NonZero::new(buffer.len() as u64),
+                Advice::DontNeed,
+            )
+            .ok();
         }
         let mut filled = 0;
-        // A piece of a block can only be the end of the file, and direct I/O could not go on from there.
+        // A piece of a block can only be the end of the file, and direct I/O could not go on from
+        // there.
         while filled < buffer.len() && filled.is_multiple_of(BLOCK_SIZE) {
-            match self.file.read_at(&mut buffer[filled..], start + filled as u64) {
+            match self
+                .file
+                .read_at(&mut buffer[filled..], start + filled as u64)
+            {
                 Ok(0) => break,
                 Ok(length) => filled += length,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -136,10 +157,10 @@ impl OpenFile {
         let start = offset(first_block)?;
         match &self.pattern {
             Pattern::Log { length } => self.append(start, blocks, length),
-            Pattern::Record { cached } => cached.write_all_at(&blocks.concat(), start),
-            Pattern::Volume => {
-                let starts = (start..).step_by(VOLUME_PIECE_BLOCKS * BLOCK_SIZE);
-                let mut pieces = blocks.chunks(VOLUME_PIECE_BLOCKS).zip(starts);
+            Pattern::Superblock { cached } => cached.write_all_at(&blocks.concat(), start),
+            Pattern::Table => {
+                let starts = (start..).step_by(TABLE_PIECE_BLOCKS * BLOCK_SIZE);
+                let mut pieces = blocks.chunks(TABLE_PIECE_BLOCKS).zip(starts);
                 pieces.try_for_each(|(piece, start)| self.write_padded(start, piece, 0))
             }
         }
@@ -157,7 +178,7 @@ impl OpenFile {
             return self.write_padded(start, blocks, 0);
         }
         // Zeros that do not fit are no reason to fail.
-        self.write_padded(start, blocks, runway::length_after(bytes))
+        self.write_padded(start, blocks, prezero::length_after(bytes))
             .or_else(|_| self.write_padded(start, blocks, 0))
     }
 
@@ -185,7 +206,8 @@ impl OpenFile {
     }
 }
 
-/// A file that the [ring](super::ring) may write: its name is durable, and it is open for direct I/O.
+/// A file that the [ring](super::ring) may write: its name is durable, and it is open for direct
+/// I/O.
 ///
 /// It has a descriptor of its own, because the kernel reports a failed write-back once to each.
 pub struct RingFile {
@@ -196,7 +218,8 @@ pub struct RingFile {
 }
 
 impl RingFile {
-    /// Opens `source` again, or brings `earlier` up to date if it is that file. `None` if the ring may not write it.
+    /// Opens `source` again, or brings `earlier` up to date if it is that file. `None` if the ring
+    /// may not write it.
     pub fn open(
         directory: &Directory,
         name: FileName,
@@ -207,27 +230,43 @@ impl RingFile {
             return None;
         }
         let path = name.to_string();
-        let file = match earlier.filter(|earlier| (earlier.name, earlier.inode) == (name, source.inode)) {
-            Some(earlier) => earlier.file,
-            None => {
-                let file = directory.open(&path, OFlags::WRONLY | OFlags::DIRECT).ok()?;
-                (file.metadata().ok()?.ino() == source.inode).then_some(file)?
-            }
-        };
-        Some(Self { file, name, path, inode: source.inode })
+        let file =
+            match earlier.filter(|earlier| (earlier.name, earlier.inode) == (name, source.inode)) {
+                Some(earlier) => earlier.file,
+                None => {
+                    let file = directory
+                        .open(&path, OFlags::WRONLY | OFlags::DIRECT)
+                        .ok()?;
+                    (file.metadata().ok()?.ino() == source.inode).then_some(file)?
+                }
+            };
+        Some(Self {
+            file,
+            name,
+            path,
+            inode: source.inode,
+        })
     }
 
     pub fn name(&self) -> FileName {
         self.name
     }
 
-    /// Whether it is certain that the file still has its name, and that these extents lie within it. It never blocks.
+    /// Whether it is certain that the file still has its name, and that these extents lie within
+    /// it. It never blocks.
     ///
-    /// Zeros are only written past the end of a file, so they cannot land on a write that passes this test.
+    /// Zeros are only written past the end of a file, so they cannot land on a write that passes
+    /// this test.
     pub fn holds(&self, directory: &Directory, extents: &[Extent]) -> bool {
-        let Some((inode, length)) = directory.cached_inode_and_length(&self.path) else { return false };
+        let Some((inode, length)) = directory.cached_inode_and_length(&self.path) else {
+            return false;
+        };
         let is_within = |extent: &Extent| {
-            let end = offset(extent.first_block.saturating_add(extent.blocks.len() as u64));
+            let end = offset(
+                extent
+                    .first_block
+                    .saturating_add(extent.blocks.len() as u64),
+            );
             extent.file == self.name && end.is_ok_and(|end| end <= length)
         };
         inode == self.inode && extents.iter().all(is_within)
@@ -241,7 +280,9 @@ impl AsRawFd for RingFile {
 }
 
 fn offset(block: u64) -> io::Result<u64> {
-    let bytes = block.checked_mul(BLOCK_SIZE as u64).filter(|&bytes| i64::try_from(bytes).is_ok());
+    let bytes = block
+        .checked_mul(BLOCK_SIZE as u64)
+        .filter(|&bytes| i64::try_from(bytes).is_ok());
     bytes.ok_or_else(|| io::ErrorKind::FileTooLarge.into())
 }
 
@@ -254,7 +295,9 @@ struct Page([u8; BLOCK_SIZE]);
 
 impl Pages {
     pub fn zeroed(count: usize) -> io::Result<Self> {
-        Page::new_vec_zeroed(count).map(Self).map_err(|_| io::ErrorKind::OutOfMemory.into())
+        Page::new_vec_zeroed(count)
+            .map(Self)
+            .map_err(|_| io::ErrorKind::OutOfMemory.into())
     }
 }
 

@@ -1,11 +1,12 @@
 //! Reading single blocks through the kernel's page cache, for queries and for the ID index.
 //!
-//! A statement needs two scattered blocks for each line, and a duplicate ID needs one on every replica. Most
-//! of those blocks are from the last few minutes, which is far more than a replica could keep in its own memory
-//! and far less than the machine has spare. The page cache uses that spare memory, and gives it up on demand.
+//! A statement needs two scattered blocks for each line, and a duplicate ID needs one on every
+//! replica. Most of those blocks are from the last few minutes, which is far more than a replica
+//! could keep in its own memory and far less than the machine has spare. The page cache uses that
+//! spare memory, and gives it up on demand.
 //!
-//! Nothing here is trusted. The store checks each block against the hash that it expects, and on any mismatch
-//! or failure reads the medium. Scrubs never come this way.
+//! Nothing here is trusted. The store checks each block against the hash that it expects, and on
+//! any mismatch or failure reads the medium. Scrubs never come this way.
 
 use std::fs::File;
 use std::num::NonZero;
@@ -17,10 +18,12 @@ use mendlog_store::BLOCK_SIZE;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 
-/// A miss in a busy file reads this many neighboring blocks, which costs a device about twice as much as one.
+/// A miss in a busy file reads this many neighboring blocks, which costs a device about twice as
+/// much as one.
 const CLUSTER_BLOCKS: u64 = 16;
-/// A file is busy while it gets one read for every `BLOCKS_PER_READ` of its blocks in each `BUSY_PERIOD`. At that
-/// rate each cluster is wanted every 80 seconds, so the neighbors are used before they are evicted.
+/// A file is busy while it gets one read for every `BLOCKS_PER_READ` of its blocks in each
+/// `BUSY_PERIOD`. At that rate each cluster is wanted every 80 seconds, so the neighbors are used
+/// before they are evicted.
 const BLOCKS_PER_READ: u64 = 128;
 const BUSY_PERIOD: Duration = Duration::from_secs(10);
 /// The reads of one short statement must not make a small file busy.
@@ -40,12 +43,22 @@ impl BufferedFile {
         Self { file, demand }
     }
 
-    /// Starts reading a block into the page cache, with its neighbors if the file is busy. It does not wait.
+    /// Starts reading a block into the page cache, with its neighbors if the file is busy. It does
+    /// not wait.
     pub fn prefetch(&self, block: u64) {
-        let is_busy = self.demand.lock().count_read(Instant::now(), || blocks_in(&self.file));
+        let is_busy = self
+            .demand
+            .lock()
+            .count_read(Instant::now(), || blocks_in(&self.file));
         let blocks = if is_busy { CLUSTER_BLOCKS } else { 1 };
         if let Some(start) = offset(block - block % blocks) {
-            fadvise(&self.file, start, NonZero::new(blocks * BLOCK_SIZE as u64), Advice::WillNeed).ok();
+            fadvise(
+                &self.file,
+                start,
+                NonZero::new(blocks * BLOCK_SIZE as u64),
+                Advice::WillNeed,
+            )
+            .ok();
         }
     }
 
@@ -62,7 +75,8 @@ fn offset(block: u64) -> Option<u64> {
 }
 
 fn blocks_in(file: &File) -> u64 {
-    file.metadata().map_or(0, |metadata| metadata.len() / BLOCK_SIZE as u64)
+    file.metadata()
+        .map_or(0, |metadata| metadata.len() / BLOCK_SIZE as u64)
 }
 
 /// Measures how often a file is read, by timing a fixed number of reads.
@@ -75,7 +89,11 @@ struct Demand {
 
 impl Demand {
     fn new(now: Instant, file_blocks: u64, was_busy: bool) -> Self {
-        Self { since: now, reads_left: (file_blocks / BLOCKS_PER_READ).max(MIN_BUSY_READS), was_busy }
+        Self {
+            since: now,
+            reads_left: (file_blocks / BLOCKS_PER_READ).max(MIN_BUSY_READS),
+            was_busy,
+        }
     }
 
     /// Counts one read, and says whether the file is busy.
@@ -97,13 +115,15 @@ mod tests {
     fn busy_after_reads(file_blocks: u64, gap: Duration) -> Vec<bool> {
         let start = Instant::now();
         let mut demand = Demand::new(start, file_blocks, false);
-        (1..=1000).map(|nth| demand.count_read(start + gap * nth, || file_blocks)).collect()
+        (1..=1000)
+            .map(|nth| demand.count_read(start + gap * nth, || file_blocks))
+            .collect()
     }
 
     #[test]
     fn a_file_is_busy_only_if_it_is_read_often_for_its_size() {
-        let segment = busy_after_reads(16_384, Duration::from_millis(10));
-        assert!(!segment[..127].contains(&true) && !segment[127..].contains(&false));
+        let log_file = busy_after_reads(16_384, Duration::from_millis(10));
+        assert!(!log_file[..127].contains(&true) && !log_file[127..].contains(&false));
         assert!(!busy_after_reads(16_384, Duration::from_millis(100)).contains(&true));
         assert!(!busy_after_reads(2_000_000, Duration::from_millis(10)).contains(&true));
     }

@@ -1,8 +1,9 @@
 //! Durable writes through an io_uring, made from a thread that must never block.
 //!
-//! Each extent is one direct write with `RWF_DSYNC`, so the kernel goes from the write to its flush without waking
-//! a thread of ours. The ring takes only the common case: a small write over existing space, in a file that is open
-//! and whose name is durable. It declines everything else, and the [writer](super::writer) then uses its thread.
+//! Each extent is one direct write with `RWF_DSYNC`, so the kernel goes from the write to its flush
+//! without waking a thread of ours. The ring takes only the common case: a small write over
+//! existing space, in a file that is open and whose name is durable. It declines everything else,
+//! and the [writer](super::writer) then uses its thread.
 
 use std::io;
 use std::mem::ManuallyDrop;
@@ -17,10 +18,10 @@ use tokio::io::unix::AsyncFd;
 use super::FileDisk;
 use super::file::{Pages, RingFile};
 
-/// The largest write that the ring takes. Its blocks are copied on the driver's thread, and a larger write gains
-/// too little from saving a wake-up to be worth that.
+/// The largest write that the ring takes. Its blocks are copied on the driver's thread, and a
+/// larger write gains too little from saving a wake-up to be worth that.
 const MAX_BLOCKS: usize = 64;
-/// The record has two copies, and an append within one file has one extent.
+/// The superblock has two copies, and an append within one file has one extent.
 const MAX_EXTENTS: u32 = 2;
 
 /// What became of a write that was offered to the ring.
@@ -36,13 +37,14 @@ pub enum Outcome {
 /// An io_uring that makes one durable write at a time.
 pub struct Ring {
     ring: AsyncFd<IoUring>,
-    /// Never freed, so that the kernel cannot read freed memory even if a write's future is dropped.
+    /// Never freed, so that the kernel cannot read freed memory even if a write's future is
+    /// dropped.
     buffer: ManuallyDrop<Pages>,
 }
 
 impl Ring {
-    /// Fails if the kernel forbids io_uring or lacks something that is needed. The ring belongs to the runtime on
-    /// which it is made.
+    /// Fails if the kernel forbids io_uring or lacks something that is needed. The ring belongs to
+    /// the runtime on which it is made.
     pub fn new(disk: &FileDisk) -> io::Result<Self> {
         let ring = IoUring::new(MAX_EXTENTS)?;
         let mut probe = Probe::new();
@@ -50,16 +52,26 @@ impl Ring {
         if !probe.is_supported(opcode::Write::CODE) || !disk.directory.has_cached_lookups() {
             return Err(io::Error::other("it needs Linux 5.12 or later"));
         }
-        // The kernel keeps a registered file open until the ring's last write has ended, even after a kill.
+        // The kernel keeps a registered file open until the ring's last write has ended, even after
+        // a kill.
         let lock = disk.directory.lock_for_async_writes()?;
         ring.submitter().register_files(&[lock.as_raw_fd()])?;
-        // SAFETY: an `IoUring` keeps the same descriptor open until it is dropped, and nothing here replaces it.
+        // SAFETY: an `IoUring` keeps the same descriptor open until it is dropped, and nothing here
+        // replaces it.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
-        Ok(Self { ring, buffer: ManuallyDrop::new(Pages::zeroed(MAX_BLOCKS)?) })
+        Ok(Self {
+            ring,
+            buffer: ManuallyDrop::new(Pages::zeroed(MAX_BLOCKS)?),
+        })
     }
 
     /// Makes a write to `file`, if the ring can.
-    pub async fn write(&mut self, disk: &FileDisk, file: &RingFile, write: &DurableWrite) -> Outcome {
+    pub async fn write(
+        &mut self,
+        disk: &FileDisk,
+        file: &RingFile,
+        write: &DurableWrite,
+    ) -> Outcome {
         let is_small = write.blocks() <= MAX_BLOCKS && write.extents.len() <= MAX_EXTENTS as usize;
         if !is_small || !file.holds(&disk.directory, &write.extents) {
             return Outcome::Declined;
@@ -86,10 +98,15 @@ impl Ring {
                 }
             }
         }
-        // Likewise another thread's failed flush may have cost us ours. And a file may be deleted at any time.
+        // Likewise another thread's failed flush may have cost us ours. And a file may be deleted
+        // at any time.
         let is_undisturbed = disk.unflushed.failures() == failed_flushes;
         let is_in_place = file.holds(&disk.directory, &write.extents);
-        if is_whole && is_undisturbed && is_in_place { Outcome::Finished(Ok(())) } else { Outcome::Declined }
+        if is_whole && is_undisturbed && is_in_place {
+            Outcome::Finished(Ok(()))
+        } else {
+            Outcome::Declined
+        }
     }
 
     fn queue(&mut self, file: &RingFile, write: &DurableWrite) {
@@ -98,14 +115,21 @@ impl Ring {
             let (bytes, rest) = free.split_at_mut(extent.blocks.len() * BLOCK_SIZE);
             free = rest;
             let mut unfilled = &mut *bytes;
-            extent.blocks.iter().for_each(|block| unfilled.put_slice(block));
-            let entry = opcode::Write::new(types::Fd(file.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32)
-                .offset(extent.first_block * BLOCK_SIZE as u64)
-                .rw_flags(libc::RWF_DSYNC)
-                .build()
-                .user_data(nth as u64);
-            // SAFETY: the buffer is never freed, and is not touched again until this write has completed. The
-            // caller borrows the file for as long.
+            extent
+                .blocks
+                .iter()
+                .for_each(|block| unfilled.put_slice(block));
+            let entry = opcode::Write::new(
+                types::Fd(file.as_raw_fd()),
+                bytes.as_ptr(),
+                bytes.len() as u32,
+            )
+            .offset(extent.first_block * BLOCK_SIZE as u64)
+            .rw_flags(libc::RWF_DSYNC)
+            .build()
+            .user_data(nth as u64);
+            // SAFETY: the buffer is never freed, and is not touched again until this write has
+            // completed. The caller borrows the file for as long.
             unsafe { self.ring.get_mut().submission().push(&entry) }
                 .expect("the last write has left the queue");
         }
@@ -135,7 +159,11 @@ impl Ring {
                     .map_err(|_| io::Error::from_raw_os_error(-entry.result()));
                 return (entry.user_data() as usize, result);
             }
-            self.ring.readable().await.expect("the runtime is never shut down").clear_ready();
+            self.ring
+                .readable()
+                .await
+                .expect("the runtime is never shut down")
+                .clear_ready();
         }
     }
 }
@@ -167,7 +195,7 @@ mod tests {
 
     use super::*;
 
-    const FILE: FileName = FileName::Record;
+    const FILE: FileName = FileName::Superblock;
 
     fn block(byte: u8) -> Bytes {
         vec![byte; BLOCK_SIZE].into()
@@ -175,44 +203,69 @@ mod tests {
 
     /// A write of one block at each of these places, filled with the place's number.
     fn write_at(places: &[u8]) -> DurableWrite {
-        let extent =
-            |&place: &u8| Extent { file: FILE, first_block: place.into(), blocks: vec![block(place)] };
-        DurableWrite { extents: places.iter().map(extent).collect() }
+        let extent = |&place: &u8| Extent {
+            file: FILE,
+            first_block: place.into(),
+            blocks: vec![block(place)],
+        };
+        DurableWrite {
+            extents: places.iter().map(extent).collect(),
+        }
     }
 
-    /// A disk on which `FILE` has four blocks. `None` where io_uring or direct I/O is not to be had.
+    /// A disk on which `FILE` has four blocks. `None` where io_uring or direct I/O is not to be
+    /// had.
     fn disk_with_ring() -> Option<(TempDir, FileDisk, Ring, RingFile)> {
         let directory = TempDir::new().unwrap();
         let disk = FileDisk::open(directory.path()).unwrap();
         write_at(&[3]).perform(&disk).unwrap();
-        let ring = Ring::new(&disk).inspect_err(|error| eprintln!("skipped: {error}")).ok()?;
+        let ring = Ring::new(&disk)
+            .inspect_err(|error| eprintln!("skipped: {error}"))
+            .ok()?;
         let file = disk.open_for_ring(FILE, None)?;
         Some((directory, disk, ring, file))
     }
 
     #[tokio::test]
     async fn it_writes_within_a_file_and_declines_to_extend_one() {
-        let Some((_directory, disk, mut ring, file)) = disk_with_ring() else { return };
+        let Some((_directory, disk, mut ring, file)) = disk_with_ring() else {
+            return;
+        };
 
-        // Any write may be declined, such as when a mount elsewhere on the machine disturbs the kernel's caches.
+        // Any write may be declined, such as when a mount elsewhere on the machine disturbs the
+        // kernel's caches.
         let mut attempts = 0;
-        while !matches!(ring.write(&disk, &file, &write_at(&[2, 1])).await, Outcome::Finished(Ok(()))) {
+        while !matches!(
+            ring.write(&disk, &file, &write_at(&[2, 1])).await,
+            Outcome::Finished(Ok(()))
+        ) {
             attempts += 1;
             assert!(attempts < 10, "the ring takes no writes");
         }
-        assert!(matches!(ring.write(&disk, &file, &write_at(&[4])).await, Outcome::Declined));
+        assert!(matches!(
+            ring.write(&disk, &file, &write_at(&[4])).await,
+            Outcome::Declined
+        ));
 
-        assert_eq!(disk.read(FILE, 0, 9).unwrap(), [0, 1, 2, 3].map(block).concat());
+        assert_eq!(
+            disk.read(FILE, 0, 9).unwrap(),
+            [0, 1, 2, 3].map(block).concat()
+        );
     }
 
     #[tokio::test]
     async fn it_leaves_alone_a_file_that_has_been_replaced() {
-        let Some((directory, disk, mut ring, file)) = disk_with_ring() else { return };
+        let Some((directory, disk, mut ring, file)) = disk_with_ring() else {
+            return;
+        };
         let [path, old] = [&FILE.to_string(), "old"].map(|name| directory.path().join(name));
         fs::rename(&path, &old).unwrap();
         fs::copy(&old, &path).unwrap();
 
-        assert!(matches!(ring.write(&disk, &file, &write_at(&[1])).await, Outcome::Declined));
+        assert!(matches!(
+            ring.write(&disk, &file, &write_at(&[1])).await,
+            Outcome::Declined
+        ));
 
         assert_eq!(fs::read(old).unwrap(), [0, 0, 0, 3].map(block).concat());
     }
@@ -221,7 +274,9 @@ mod tests {
     async fn assert_declined_after(disturb: impl Fn(&TempDir, &FileDisk)) {
         // A file system in memory may finish a write at once, and then there is nothing to test.
         for _ in 0..100 {
-            let Some((directory, disk, mut ring, file)) = disk_with_ring() else { return };
+            let Some((directory, disk, mut ring, file)) = disk_with_ring() else {
+                return;
+            };
             let write = write_at(&[1]);
             let mut in_flight = Box::pin(ring.write(&disk, &file, &write));
             if (&mut in_flight).now_or_never().is_none() {
@@ -241,8 +296,10 @@ mod tests {
 
     #[tokio::test]
     async fn a_write_in_flight_during_another_threads_failed_flush_is_not_called_durable() {
-        assert_declined_after(|_, disk| drop(disk.unflushed.flush(FILE, || Err(io::Error::other("EIO")))))
-            .await;
+        assert_declined_after(|_, disk| {
+            drop(disk.unflushed.flush(FILE, || Err(io::Error::other("EIO"))))
+        })
+        .await;
     }
 
     #[test]
@@ -255,13 +312,18 @@ mod tests {
 
     #[tokio::test]
     async fn a_directory_is_not_opened_again_until_its_last_ring_has_gone() {
-        let Some((directory, disk, ring, _file)) = disk_with_ring() else { return };
+        let Some((directory, disk, ring, _file)) = disk_with_ring() else {
+            return;
+        };
         drop(disk);
         let has_ring = AtomicBool::new(true);
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 FileDisk::open(directory.path()).unwrap();
-                assert!(!has_ring.load(Ordering::SeqCst), "the ring could still be writing");
+                assert!(
+                    !has_ring.load(Ordering::SeqCst),
+                    "the ring could still be writing"
+                );
             });
             std::thread::sleep(Duration::from_millis(200));
             has_ring.store(false, Ordering::SeqCst);

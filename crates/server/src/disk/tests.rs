@@ -1,12 +1,16 @@
 use std::fs;
 
-use mendlog_store::{BLOCK_SIZE, VolumeKind, VolumeName};
+use mendlog_store::{BLOCK_SIZE, TableKind, TableName};
 use tempfile::TempDir;
 
 use super::*;
 
-const FILE: FileName = FileName::Segment(0);
-const VOLUME: FileName = FileName::Volume(VolumeName { kind: VolumeKind::Run, first: 0, end: 1 });
+const FILE: FileName = FileName::LogFile(0);
+const TABLE: FileName = FileName::Table(TableName {
+    kind: TableKind::Run,
+    first: 0,
+    end: 1,
+});
 
 fn block(byte: u8) -> Bytes {
     vec![byte; BLOCK_SIZE].into()
@@ -21,16 +25,22 @@ fn disk() -> (TempDir, FileDisk) {
 #[test]
 fn holes_read_as_zeros_and_a_read_is_short_where_the_file_ends() {
     let (directory, disk) = disk();
-    assert!(disk.read(VOLUME, 0, 1).unwrap().is_empty());
+    assert!(disk.read(TABLE, 0, 1).unwrap().is_empty());
     assert_eq!(disk.list().unwrap(), []);
 
-    disk.write(VOLUME, 1, &[block(1), block(2)]).unwrap();
-    assert_eq!(disk.read(VOLUME, 0, 9).unwrap(), [block(0), block(1), block(2)].concat());
+    disk.write(TABLE, 1, &[block(1), block(2)]).unwrap();
+    assert_eq!(
+        disk.read(TABLE, 0, 9).unwrap(),
+        [block(0), block(1), block(2)].concat()
+    );
 
-    let file = fs::File::options().write(true).open(directory.path().join(VOLUME.to_string())).unwrap();
+    let file = fs::File::options()
+        .write(true)
+        .open(directory.path().join(TABLE.to_string()))
+        .unwrap();
     file.set_len(BLOCK_SIZE as u64 + 7).unwrap();
-    assert_eq!(disk.read(VOLUME, 1, 2).unwrap(), [1; 7][..]);
-    assert!(disk.read(VOLUME, u64::MAX, 1).is_err());
+    assert_eq!(disk.read(TABLE, 1, 2).unwrap(), [1; 7][..]);
+    assert!(disk.read(TABLE, u64::MAX, 1).is_err());
 }
 
 #[test]
@@ -41,18 +51,22 @@ fn a_buffered_read_gives_whole_blocks_and_follows_writes_and_replacements() {
     assert_eq!(disk.list().unwrap(), []);
 
     for byte in 1..40 {
-        disk.write(VOLUME, 0, &[block(0), block(byte)]).unwrap();
-        disk.prefetch(VOLUME, 1);
-        assert_eq!(disk.read_buffered(VOLUME, 1), Some(block(byte)));
+        disk.write(TABLE, 0, &[block(0), block(byte)]).unwrap();
+        disk.prefetch(TABLE, 1);
+        assert_eq!(disk.read_buffered(TABLE, 1), Some(block(byte)));
     }
     for beyond in [2, u64::MAX] {
-        disk.prefetch(VOLUME, beyond);
-        assert_eq!(disk.read_buffered(VOLUME, beyond), None);
+        disk.prefetch(TABLE, beyond);
+        assert_eq!(disk.read_buffered(TABLE, beyond), None);
     }
 
     fs::write(directory.path().join("copy"), block(99)).unwrap();
-    fs::rename(directory.path().join("copy"), directory.path().join(VOLUME.to_string())).unwrap();
-    assert_eq!(disk.read_buffered(VOLUME, 0), Some(block(99)));
+    fs::rename(
+        directory.path().join("copy"),
+        directory.path().join(TABLE.to_string()),
+    )
+    .unwrap();
+    assert_eq!(disk.read_buffered(TABLE, 0), Some(block(99)));
 }
 
 #[test]
@@ -62,7 +76,11 @@ fn a_file_that_is_replaced_under_it_is_read_anew() {
     disk.flush(FILE).unwrap();
 
     fs::write(directory.path().join("copy"), block(2)).unwrap();
-    fs::rename(directory.path().join("copy"), directory.path().join(FILE.to_string())).unwrap();
+    fs::rename(
+        directory.path().join("copy"),
+        directory.path().join(FILE.to_string()),
+    )
+    .unwrap();
 
     assert_eq!(disk.read(FILE, 0, 1).unwrap(), block(2));
     disk.flush(FILE).unwrap();
@@ -84,13 +102,14 @@ fn a_write_to_a_file_that_is_then_deleted_is_not_called_durable() {
 #[test]
 fn handles_are_bounded_but_one_with_unflushed_writes_is_kept() {
     let (_directory, disk) = disk();
-    disk.write(FileName::Record, 0, &[block(1)]).unwrap();
+    disk.write(FileName::Superblock, 0, &[block(1)]).unwrap();
     for number in 0..MAX_HANDLES as u64 + 10 {
-        disk.handle(FileName::Segment(number), Access::Create).unwrap();
+        disk.handle(FileName::LogFile(number), Access::Create)
+            .unwrap();
     }
     let handles = disk.handles.lock();
     assert_eq!(handles.len(), MAX_HANDLES);
-    assert!(handles.contains_key(&FileName::Record));
+    assert!(handles.contains_key(&FileName::Superblock));
 }
 
 #[test]
@@ -100,25 +119,33 @@ fn zeros_written_ahead_of_the_log_never_land_on_another_writers_blocks() {
     std::thread::scope(|scope| {
         for writer in 0..4 {
             let disk = &disk;
-            scope.spawn(move || places(writer).for_each(|at| disk.write(FILE, at, &[block(1)]).unwrap()));
+            scope.spawn(move || {
+                places(writer).for_each(|at| disk.write(FILE, at, &[block(1)]).unwrap())
+            });
         }
     });
 
     let file = disk.read(FILE, 0, 10_000).unwrap();
-    let written: Vec<_> =
-        (0..).zip(file.chunks(BLOCK_SIZE)).filter(|(_, it)| it[0] == 1).map(|(at, _)| at).collect();
+    let written: Vec<_> = (0..)
+        .zip(file.chunks(BLOCK_SIZE))
+        .filter(|(_, it)| it[0] == 1)
+        .map(|(at, _)| at)
+        .collect();
     assert_eq!(written, (0..200).map(|nth| nth * 40).collect::<Vec<_>>());
-    assert!(file.len() > (199 * 40 + 1) * BLOCK_SIZE, "the last append took zeros with it");
+    assert!(
+        file.len() > (199 * 40 + 1) * BLOCK_SIZE,
+        "the last append took zeros with it"
+    );
 }
 
 #[test]
 fn removing_a_large_file_spares_a_hard_link_to_it() {
     let (directory, disk) = disk();
-    disk.write(VOLUME, 10_000, &[block(1)]).unwrap();
+    disk.write(TABLE, 10_000, &[block(1)]).unwrap();
     let link = directory.path().join("backup");
-    fs::hard_link(directory.path().join(VOLUME.to_string()), &link).unwrap();
+    fs::hard_link(directory.path().join(TABLE.to_string()), &link).unwrap();
 
-    disk.remove(VOLUME).unwrap();
+    disk.remove(TABLE).unwrap();
 
     assert_eq!(disk.list().unwrap(), []);
     assert_eq!(link.metadata().unwrap().len(), 10_001 * BLOCK_SIZE as u64);
@@ -127,9 +154,18 @@ fn removing_a_large_file_spares_a_hard_link_to_it() {
 #[test]
 fn a_directory_in_use_can_only_be_peeked_at() {
     let (directory, disk) = disk();
-    assert!(matches!(FileDisk::open(directory.path()), Err(DirectoryError::InUse)));
-    assert!(matches!(FileDisk::open_stopped(directory.path()), Err(DirectoryError::InUse)));
-    FileDisk::peek(directory.path()).unwrap().write(FILE, 0, &[block(1)]).unwrap_err();
+    assert!(matches!(
+        FileDisk::open(directory.path()),
+        Err(DirectoryError::InUse)
+    ));
+    assert!(matches!(
+        FileDisk::open_stopped(directory.path()),
+        Err(DirectoryError::InUse)
+    ));
+    FileDisk::peek(directory.path())
+        .unwrap()
+        .write(FILE, 0, &[block(1)])
+        .unwrap_err();
 
     drop(disk);
     FileDisk::open(directory.path()).unwrap();
@@ -147,40 +183,51 @@ fn a_directory_of_other_things_is_refused_but_a_new_file_system_is_not() {
     );
 }
 
-const NEXT: FileName = FileName::Volume(VolumeName { kind: VolumeKind::Run, first: 1, end: 2 });
+const NEXT: FileName = FileName::Table(TableName {
+    kind: TableKind::Run,
+    first: 1,
+    end: 2,
+});
 
-/// A disk on which `VOLUME` had two blocks, and has been removed.
-fn disk_with_a_spent_volume(before_removal: impl FnOnce(&Path)) -> (TempDir, FileDisk) {
+/// A disk on which `TABLE` had two blocks, and has been removed.
+fn disk_with_a_spent_table(before_removal: impl FnOnce(&Path)) -> (TempDir, FileDisk) {
     let (directory, disk) = disk();
-    disk.write(VOLUME, 0, &[block(1), block(2)]).unwrap();
-    disk.flush(VOLUME).unwrap();
+    disk.write(TABLE, 0, &[block(1), block(2)]).unwrap();
+    disk.flush(TABLE).unwrap();
     before_removal(directory.path());
-    disk.remove(VOLUME).unwrap();
+    disk.remove(TABLE).unwrap();
     assert_eq!(disk.list().unwrap(), []);
-    assert!(disk.read(VOLUME, 0, 1).unwrap().is_empty());
+    assert!(disk.read(TABLE, 0, 1).unwrap().is_empty());
     (directory, disk)
 }
 
 #[test]
-fn a_spent_volumes_space_goes_to_the_next_of_its_size_even_after_a_restart() {
-    let (directory, disk) = disk_with_a_spent_volume(|_| {});
+fn a_spent_tables_space_goes_to_the_next_of_its_size_even_after_a_restart() {
+    let (directory, disk) = disk_with_a_spent_table(|_| {});
     drop(disk);
     let disk = FileDisk::open(directory.path()).unwrap();
 
-    let larger = FileName::Volume(VolumeName { kind: VolumeKind::Run, first: 0, end: 8 });
+    let larger = FileName::Table(TableName {
+        kind: TableKind::Run,
+        first: 0,
+        end: 8,
+    });
     disk.write(larger, 0, &[block(3)]).unwrap();
     disk.write(NEXT, 0, &[block(4)]).unwrap();
     disk.flush(NEXT).unwrap();
 
     assert_eq!(disk.read(larger, 0, 9).unwrap(), block(3));
-    assert_eq!(disk.read(NEXT, 0, 9).unwrap(), [block(4), block(2)].concat());
+    assert_eq!(
+        disk.read(NEXT, 0, 9).unwrap(),
+        [block(4), block(2)].concat()
+    );
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
 }
 
 #[test]
 fn a_spent_file_may_be_deleted_by_hand() {
-    let (directory, disk) = disk_with_a_spent_volume(|_| {});
-    fs::remove_file(directory.path().join(format!("spent-{VOLUME}"))).unwrap();
+    let (directory, disk) = disk_with_a_spent_table(|_| {});
+    fs::remove_file(directory.path().join(format!("spent-{TABLE}"))).unwrap();
 
     disk.write(NEXT, 0, &[block(4)]).unwrap();
     disk.flush(NEXT).unwrap();
@@ -190,8 +237,8 @@ fn a_spent_file_may_be_deleted_by_hand() {
 }
 
 #[test]
-fn a_spent_volume_is_given_back_only_when_room_is_short() {
-    let (directory, disk) = disk_with_a_spent_volume(|_| {});
+fn a_spent_table_is_given_back_only_when_room_is_short() {
+    let (directory, disk) = disk_with_a_spent_table(|_| {});
     disk.tend_space(0);
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
     disk.tend_space(u64::MAX);
@@ -199,21 +246,25 @@ fn a_spent_volume_is_given_back_only_when_room_is_short() {
 }
 
 #[test]
-fn a_volume_that_was_backed_up_by_a_hard_link_is_never_written_over() {
-    let link = |path: &Path| fs::hard_link(path.join(VOLUME.to_string()), path.join("backup")).unwrap();
-    let (directory, disk) = disk_with_a_spent_volume(link);
+fn a_table_that_was_backed_up_by_a_hard_link_is_never_written_over() {
+    let link =
+        |path: &Path| fs::hard_link(path.join(TABLE.to_string()), path.join("backup")).unwrap();
+    let (directory, disk) = disk_with_a_spent_table(link);
 
     disk.write(NEXT, 0, &[block(4)]).unwrap();
 
-    assert_eq!(fs::read(directory.path().join("backup")).unwrap(), [block(1), block(2)].concat());
+    assert_eq!(
+        fs::read(directory.path().join("backup")).unwrap(),
+        [block(1), block(2)].concat()
+    );
 }
 
 #[test]
-fn a_volume_that_is_still_open_when_it_is_removed_is_never_written_over() {
+fn a_table_that_is_still_open_when_it_is_removed_is_never_written_over() {
     let (_directory, disk) = disk();
-    disk.write(VOLUME, 0, &[block(1)]).unwrap();
-    let straggler = disk.find(VOLUME).unwrap().unwrap();
-    disk.remove(VOLUME).unwrap();
+    disk.write(TABLE, 0, &[block(1)]).unwrap();
+    let straggler = disk.find(TABLE).unwrap().unwrap();
+    disk.remove(TABLE).unwrap();
 
     disk.write(NEXT, 0, &[block(4)]).unwrap();
     straggler.write(0, &[block(1)]).unwrap();
@@ -225,6 +276,6 @@ fn a_volume_that_is_still_open_when_it_is_removed_is_never_written_over() {
 fn a_write_that_is_made_in_pieces_is_all_there() {
     let (_directory, disk) = disk();
     let blocks: Vec<_> = (0..100).map(block).collect();
-    disk.write(VOLUME, 3, &blocks).unwrap();
-    assert_eq!(disk.read(VOLUME, 3, 200).unwrap(), blocks.concat());
+    disk.write(TABLE, 3, &blocks).unwrap();
+    assert_eq!(disk.read(TABLE, 3, 200).unwrap(), blocks.concat());
 }

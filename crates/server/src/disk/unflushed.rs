@@ -1,8 +1,9 @@
 //! Who has written what since the last flush, so that all of them hear when it is lost.
 //!
-//! A flush that fails loses the writes of every job that was using the file, but the kernel says so once:
-//! the next flush succeeds, with nothing left to write. If a repair's flush took the blame for an append,
-//! the append would be acknowledged. So a loss is told to the next flush, and to each thread that wrote.
+//! A flush that fails loses the writes of every job that was using the file, but the kernel says so
+//! once: the next flush succeeds, with nothing left to write. If a repair's flush took the blame
+//! for an append, the append would be acknowledged. So a loss is told to the next flush, and to
+//! each thread that wrote.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -31,7 +32,9 @@ struct Writers {
 impl Writers {
     fn lose(&mut self) {
         self.untold |= !self.waiting.is_empty();
-        take(&mut self.waiting).into_iter().for_each(|writer| insert(&mut self.let_down, writer));
+        take(&mut self.waiting)
+            .into_iter()
+            .for_each(|writer| insert(&mut self.let_down, writer));
     }
 }
 
@@ -43,11 +46,17 @@ fn insert(threads: &mut Vec<ThreadId>, thread: ThreadId) {
 
 impl Unflushed {
     pub fn note_write(&self, file: FileName) {
-        insert(&mut self.files.lock().entry(file).or_default().waiting, thread::current().id());
+        insert(
+            &mut self.files.lock().entry(file).or_default().waiting,
+            thread::current().id(),
+        );
     }
 
     pub fn has(&self, file: FileName) -> bool {
-        self.files.lock().get(&file).is_some_and(|writers| !writers.waiting.is_empty())
+        self.files
+            .lock()
+            .get(&file)
+            .is_some_and(|writers| !writers.waiting.is_empty())
     }
 
     /// How many flushes have failed, of any file.
@@ -55,7 +64,8 @@ impl Unflushed {
         self.failures.load(Ordering::SeqCst)
     }
 
-    /// The file was deleted or replaced by someone else, or a flush that was not made here has failed.
+    /// The file was deleted or replaced by someone else, or a flush that was not made here has
+    /// failed.
     pub fn lose(&self, file: FileName) {
         self.files.lock().entry(file).and_modify(Writers::lose);
     }
@@ -67,7 +77,11 @@ impl Unflushed {
 
     /// Runs a flush, and fails if it does or if the caller's writes were lost earlier.
     pub fn flush(&self, file: FileName, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let covered = self.files.lock().get_mut(&file).map(|writers| take(&mut writers.waiting));
+        let covered = self
+            .files
+            .lock()
+            .get_mut(&file)
+            .map(|writers| take(&mut writers.waiting));
         let result = flush();
 
         let mut files = self.files.lock();
@@ -84,7 +98,13 @@ impl Unflushed {
             files.remove(&file);
         }
         result?;
-        if lost { Err(io::Error::other(format!("recent writes to {file} were lost"))) } else { Ok(()) }
+        if lost {
+            Err(io::Error::other(format!(
+                "recent writes to {file} were lost"
+            )))
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -92,14 +112,18 @@ impl Unflushed {
 mod tests {
     use super::*;
 
-    const FILE: FileName = FileName::Segment(0);
+    const FILE: FileName = FileName::LogFile(0);
 
     #[test]
     fn a_failure_that_another_thread_was_told_of_is_told_to_the_writer_too() {
         let unflushed = Unflushed::default();
         unflushed.note_write(FILE);
         thread::scope(|scope| {
-            scope.spawn(|| unflushed.flush(FILE, || Err(io::Error::other("EIO"))).unwrap_err());
+            scope.spawn(|| {
+                unflushed
+                    .flush(FILE, || Err(io::Error::other("EIO")))
+                    .unwrap_err()
+            });
         });
 
         unflushed.flush(FILE, || Ok(())).unwrap_err();

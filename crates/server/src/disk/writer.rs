@@ -1,8 +1,10 @@
-//! Carries out the replica's durable writes: appends to the log, and the records that follow them.
+//! Carries out the replica's durable writes: appends to the log, and the superblocks that follow
+//! them.
 //!
-//! The writer is a task on the driver's thread, and makes one write at a time. It offers each to the
-//! [ring](super::ring), if there is one. Whatever the ring declines goes to one thread, which makes ordinary blocking
-//! calls to the [`FileDisk`]. So every rare case, such as a new file or a full disk, has only one implementation.
+//! The writer is a task on the driver's thread, and makes one write at a time. It offers each to
+//! the [ring](super::ring), if there is one. Whatever the ring declines goes to one thread, which
+//! makes ordinary blocking calls to the [`FileDisk`]. So every rare case, such as a new file or a
+//! full disk, has only one implementation.
 
 use std::sync::{Arc, mpsc};
 use std::{fmt, io, thread};
@@ -15,9 +17,9 @@ use tokio::sync::{mpsc as async_mpsc, oneshot};
 use super::FileDisk;
 use super::file::RingFile;
 use super::ring::{Outcome, Ring};
-use crate::threads::Urgency;
+use crate::threads::ThreadPriority;
 
-/// How the log and the record are to be written.
+/// How the log and the superblock are to be written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IoMode {
     /// Through io_uring if the kernel allows it, and otherwise on a thread.
@@ -63,9 +65,18 @@ impl Writer {
             None => (None, IoInUse::Thread),
             Some(Ok(ring)) => (Some(ring), IoInUse::Uring),
             Some(Err(error)) if mode == IoMode::Auto => (None, IoInUse::Fallback(error)),
-            Some(Err(error)) => return Err(io::Error::other(format!("io_uring is unavailable: {error}"))),
+            Some(Err(error)) => {
+                return Err(io::Error::other(format!(
+                    "io_uring is unavailable: {error}"
+                )));
+            }
         };
-        let mut task = Task { thread: spawn_thread(disk.clone())?, disk, ring, files: RingFiles::default() };
+        let mut task = Task {
+            thread: spawn_thread(disk.clone())?,
+            disk,
+            ring,
+            files: RingFiles::default(),
+        };
         let (sender, mut writes) = async_mpsc::unbounded_channel();
         runtime.spawn(async move {
             while let Some(write) = writes.recv().await {
@@ -78,7 +89,9 @@ impl Writer {
 
     /// Queues a write. It never blocks.
     pub fn submit(&self, write: Write) {
-        self.0.send(write).expect("the task runs for as long as its handle lives");
+        self.0
+            .send(write)
+            .expect("the task runs for as long as its handle lives");
     }
 }
 
@@ -89,11 +102,12 @@ struct Task {
     thread: mpsc::Sender<BlockingWrite>,
 }
 
-/// The files that the ring may write. Opening and closing can block, so only the thread changes these.
+/// The files that the ring may write. Opening and closing can block, so only the thread changes
+/// these.
 #[derive(Default)]
 struct RingFiles {
     log: Option<RingFile>,
-    record: Option<RingFile>,
+    superblock: Option<RingFile>,
 }
 
 /// A write for the thread, which borrows the ring's files meanwhile if there is a ring.
@@ -119,7 +133,13 @@ impl Task {
         }
         let (reply, replied) = oneshot::channel();
         let files = self.ring.is_some().then(|| std::mem::take(&mut self.files));
-        self.thread.send(BlockingWrite { write, files, reply }).expect("the thread outlives the task");
+        self.thread
+            .send(BlockingWrite {
+                write,
+                files,
+                reply,
+            })
+            .expect("the thread outlives the task");
         let (done, files) = replied.await.expect("the thread answers every write");
         if let Some(files) = files {
             self.files = files;
@@ -130,28 +150,44 @@ impl Task {
 
 impl RingFiles {
     fn slot(&mut self, name: FileName) -> &mut Option<RingFile> {
-        if name == FileName::Record { &mut self.record } else { &mut self.log }
+        if name == FileName::Superblock {
+            &mut self.superblock
+        } else {
+            &mut self.log
+        }
     }
 }
 
 /// The file that the next write of this kind will most likely go to.
 fn last_file(write: &Write) -> FileName {
-    write.data().extents.last().expect("a write is never empty").file
+    write
+        .data()
+        .extents
+        .last()
+        .expect("a write is never empty")
+        .file
 }
 
 fn spawn_thread(disk: Arc<FileDisk>) -> io::Result<mpsc::Sender<BlockingWrite>> {
     let (sender, writes) = mpsc::channel();
-    thread::Builder::new().name("writer".into()).spawn(move || {
-        Urgency::Commit.declare();
-        for BlockingWrite { write, mut files, reply } in writes {
-            let result = write.data().perform(&*disk);
-            if let Some(files) = &mut files {
-                let name = last_file(&write);
-                let slot = files.slot(name);
-                *slot = disk.open_for_ring(name, slot.take());
+    thread::Builder::new()
+        .name("writer".into())
+        .spawn(move || {
+            ThreadPriority::Commit.declare();
+            for BlockingWrite {
+                write,
+                mut files,
+                reply,
+            } in writes
+            {
+                let result = write.data().perform(&*disk);
+                if let Some(files) = &mut files {
+                    let name = last_file(&write);
+                    let slot = files.slot(name);
+                    *slot = disk.open_for_ring(name, slot.take());
+                }
+                reply.send((write.finish(result), files)).ok();
             }
-            reply.send((write.finish(result), files)).ok();
-        }
-    })?;
+        })?;
     Ok(sender)
 }

@@ -1,21 +1,23 @@
 //! Interrupt coalescing for a client thread.
 //!
-//! At the peak a request reaches each client thread every 80 µs. Sleeping and being woken for it costs more than
-//! serving it, and the thread then wakes the driver too. So while calls are that frequent, the thread looks at its
-//! sockets at most once in a [`GAP`], and takes several requests in each turn. Replies never wait for that.
-//! `journal/wake-ups.md` has the measurements.
+//! At the peak a request reaches each client thread every 80 µs. Sleeping and being woken for it
+//! costs more than serving it, and the thread then wakes the driver too. So while calls are that
+//! frequent, the thread looks at its sockets at most once in a [`GAP`], and takes several requests
+//! in each turn. Replies never wait for that. `journal/wake-ups.md` has the measurements.
 
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-/// From the start of one turn to the start of the next. On average a request waits for less than half of it.
+/// From the start of one turn to the start of the next. On average a request waits for less than
+/// half of it.
 const GAP: Duration = Duration::from_micros(250);
 
 /// The rate of calls is measured over this time.
 const PERIOD: Duration = Duration::from_millis(10);
 
-/// With fewer calls than this in a period, a gap would seldom gather two, and would only add a wake-up of its own.
+/// With fewer calls than this in a period, a gap would seldom gather two, and would only add a
+/// wake-up of its own.
 const MIN_CALLS: usize = 50;
 
 /// Decides when one client thread rests.
@@ -34,7 +36,13 @@ struct State {
 
 impl State {
     fn new(now: Instant) -> Self {
-        Self { turn_began: now, period_began: now, calls: 0, is_busy: false, has_replies: false }
+        Self {
+            turn_began: now,
+            period_began: now,
+            calls: 0,
+            is_busy: false,
+            has_replies: false,
+        }
     }
 
     fn begin_turn(&mut self, now: Instant) {
@@ -55,7 +63,10 @@ impl State {
 
 impl Default for Coalescer {
     fn default() -> Self {
-        Self { state: Mutex::new(State::new(Instant::now())), interrupted: Condvar::new() }
+        Self {
+            state: Mutex::new(State::new(Instant::now())),
+            interrupted: Condvar::new(),
+        }
     }
 }
 
@@ -70,7 +81,8 @@ impl Coalescer {
         self.state.lock().calls += calls;
     }
 
-    /// For the client thread, when it has run out of tasks. Blocks for what is left of the gap, if any.
+    /// For the client thread, when it has run out of tasks. Blocks for what is left of the gap, if
+    /// any.
     pub fn end_turn(&self) {
         let mut state = self.state.lock();
         if let Some(until) = state.rests_until().filter(|&until| until > Instant::now()) {

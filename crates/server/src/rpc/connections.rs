@@ -1,9 +1,10 @@
-//! Connection limits: how many connections and open calls each bank may have, and how fast it may connect
-//! and send control frames.
+//! Connection limits: how many connections and open calls each bank may have, and how fast it may
+//! connect and send control frames.
 //!
-//! [`Connections`] registers every authenticated connection, and keeps what a bank's connections share: its
-//! [`MemoryQuota`] and its [`BankLimits`]. That state outlives the connections, so reconnecting gains a bank
-//! nothing. The operator is trusted, and is bound only by the replica's total.
+//! [`Connections`] registers every authenticated connection, and keeps what a bank's connections
+//! share: its [`MemoryQuota`] and its [`BankLimits`]. That state outlives the connections, so
+//! reconnecting gains a bank nothing. The operator is trusted, and is bound only by the replica's
+//! total.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -14,46 +15,59 @@ use connectrpc::ConnectError;
 use hyper::Request;
 use hyper::header::{HeaderName, HeaderValue};
 use mendlog_ledger::Caller;
-use mendlog_replica::{Overload, Refusal};
+use mendlog_replica::{Overload, Rejection};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::quota::{BANKS_POOL_BYTES, Charge, MemoryPool, MemoryQuota, NEVER_RECLAIMED, OPERATOR_POOL_BYTES};
-use super::{MAX_HEADER_BYTES, Visitor, encode};
-use crate::monitor::CallerMetrics;
+use super::quota::{
+    BANKS_POOL_BYTES, MemoryPool, MemoryQuota, NEVER_RECLAIMED, OPERATOR_POOL_BYTES, Reservation,
+};
+use super::{CallerContext, MAX_HEADER_BYTES, encode};
+use crate::observe::CallerMetrics;
 
 /// For all callers together.
 const MAX_CONNECTIONS: u64 = 16_384;
 
-/// One connection carries a bank's whole traffic, so this allows for 64 of its machines at one replica.
+/// One connection carries a bank's whole traffic, so this allows for 64 of its machines at one
+/// replica.
 const MAX_BANK_CONNECTIONS: usize = 64;
 
-/// A bank's first few connections are charged for what their TLS and HTTP buffers usually take, so that all the
-/// banks fit. Any more are charged for the most that those can take.
+/// A bank's first few connections are charged for what their TLS and HTTP buffers usually take, so
+/// that all the banks fit. Any more are charged for the most that those can take.
 const USUAL_CONNECTIONS: usize = 6;
 const USUAL_CONNECTION_BYTES: usize = 64 << 10;
 const FULL_CONNECTION_BYTES: usize = 192 << 10;
 
 /// A bank can open all its connections four times at once, and then 50 a second.
-const HANDSHAKES: Rate = Rate { per_second: 50, burst: 4 * MAX_BANK_CONNECTIONS as u32 };
+const HANDSHAKES: Rate = Rate {
+    per_second: 50,
+    burst: 4 * MAX_BANK_CONNECTIONS as u32,
+};
 
 /// Over all of a bank's connections. A stream is one call, however many requests it carries.
 const MAX_BANK_CALLS: usize = 2048;
 
-/// A call's task and its state in the libraries, with the first [`FREE_BYTES`](super::quota::FREE_BYTES) of its body.
+/// A call's task and its state in the libraries, with the first
+/// [`FREE_BYTES`](super::quota::FREE_BYTES) of its body.
 const CALL_BYTES: usize = 12 << 10;
 
-/// The memory that decoded headers take, as a multiple of their size by HTTP/2's rule (32 bytes more for each).
+/// The memory that decoded headers take, as a multiple of their size by HTTP/2's rule (32 bytes
+/// more for each).
 const HEADER_COST: usize = 6;
 
-/// Pings, resets, window updates and the like, over all of a bank's connections. gRPC clients send up to two for
-/// each round trip. Beyond this rate its connections are not read for a while.
-const CONTROL_FRAMES: Rate = Rate { per_second: 20_000, burst: 2 * MAX_BANK_CALLS as u32 };
+/// Pings, resets, window updates and the like, over all of a bank's connections. gRPC clients send
+/// up to two for each round trip. Beyond this rate its connections are not read for a while.
+const CONTROL_FRAMES: Rate = Rate {
+    per_second: 20_000,
+    burst: 2 * MAX_BANK_CALLS as u32,
+};
 
-/// A refused call counts as this many control frames, so a bank that keeps being refused is read more slowly.
+/// A refused call counts as this many control frames, so a bank that keeps being refused is read
+/// more slowly.
 const REFUSED_CALL_FRAMES: u32 = 10;
 
-/// A bank that is disconnected for its use of memory cannot connect for this long, or it would start again at once.
+/// A bank that is disconnected for its use of memory cannot connect for this long, or it would
+/// start again at once.
 const COOLING_OFF: Duration = Duration::from_secs(2);
 
 /// How often to look whether the banks' pool needs memory back.
@@ -97,8 +111,8 @@ pub(super) struct ConnectionSlot {
     connections: Arc<Connections>,
     id: u64,
     evicted: oneshot::Receiver<()>,
-    _buffers: Option<Charge>,
-    pub visitor: Visitor,
+    _buffers: Option<Reservation>,
+    pub caller_context: CallerContext,
 }
 
 /// What one caller holds at the moment.
@@ -141,15 +155,19 @@ impl Connections {
             label: it.metrics.label.clone(),
             connections: it.open.len(),
             open_calls: it.limits.open_calls.load(Relaxed),
-            memory: if *caller == Caller::Operator { self.operator_pool.used() } else { it.quota.used() },
+            memory: if *caller == Caller::Operator {
+                self.operator_pool.used()
+            } else {
+                it.quota.used()
+            },
         };
         self.register.lock().callers.iter().map(usage).collect()
     }
 
     /// Admits a connection, or counts its refusal.
     ///
-    /// At a limit on their number it is the oldest connection that goes, since a machine that has crashed leaves
-    /// connections behind which look open.
+    /// At a limit on their number it is the oldest connection that goes, since a machine that has
+    /// crashed leaves connections behind which look open.
     pub(super) fn register(
         self: &Arc<Self>,
         caller: Caller,
@@ -157,15 +175,21 @@ impl Connections {
         now: Instant,
     ) -> Option<ConnectionSlot> {
         let mut register = self.register.lock();
-        let own = register.callers.entry(caller).or_insert_with(|| CallerConnections {
-            metrics: metrics.clone(),
-            quota: self.banks_pool.quota(metrics.clone()),
-            limits: Arc::new(BankLimits::new(now)),
-            open: BTreeMap::new(),
-        });
+        let own = register
+            .callers
+            .entry(caller)
+            .or_insert_with(|| CallerConnections {
+                metrics: metrics.clone(),
+                quota: self.banks_pool.quota(metrics.clone()),
+                limits: Arc::new(BankLimits::new(now)),
+                open: BTreeMap::new(),
+            });
         metrics.handshakes.fetch_add(1, Relaxed);
-        let bytes =
-            if own.open.len() < USUAL_CONNECTIONS { USUAL_CONNECTION_BYTES } else { FULL_CONNECTION_BYTES };
+        let bytes = if own.open.len() < USUAL_CONNECTIONS {
+            USUAL_CONNECTION_BYTES
+        } else {
+            FULL_CONNECTION_BYTES
+        };
         let (quota, buffers) = match caller {
             Caller::Operator => (self.operator_pool.quota(metrics), None),
             Caller::Bank(_) if !own.limits.handshakes.lock().try_take(now) => {
@@ -174,7 +198,11 @@ impl Connections {
             }
             Caller::Bank(_) => (own.quota.clone(), Some(own.quota.charge(bytes)?)),
         };
-        let visitor = Visitor { caller, quota, limits: own.limits.clone() };
+        let caller_context = CallerContext {
+            caller,
+            quota,
+            limits: own.limits.clone(),
+        };
 
         if caller != Caller::Operator && own.open.len() >= MAX_BANK_CONNECTIONS {
             register.close_oldest(caller, "bank_connections");
@@ -187,8 +215,19 @@ impl Connections {
         let (id, (keep_open, evicted)) = (register.next_id, oneshot::channel());
         register.next_id += 1;
         register.count += 1;
-        register.callers.get_mut(&caller).expect("it was entered above").open.insert(id, keep_open);
-        Some(ConnectionSlot { connections: self.clone(), id, evicted, _buffers: buffers, visitor })
+        register
+            .callers
+            .get_mut(&caller)
+            .expect("it was entered above")
+            .open
+            .insert(id, keep_open);
+        Some(ConnectionSlot {
+            connections: self.clone(),
+            id,
+            evicted,
+            _buffers: buffers,
+            caller_context,
+        })
     }
 
     /// Closes all of a caller's connections.
@@ -201,21 +240,26 @@ impl Connections {
         loop {
             tokio::time::sleep(RECLAIM_PERIOD).await;
             let faded = self.recent_bank_memory() / 1024 * 1023;
-            self.recent_bank_memory.store(faded.max(self.banks_pool.used()), Relaxed);
+            self.recent_bank_memory
+                .store(faded.max(self.banks_pool.used()), Relaxed);
             self.reclaim();
         }
     }
 
     /// While the banks' pool is nearly full, disconnects the bank that holds most of it.
     ///
-    /// Refusing new charges is not enough: banks that took their memory early could keep it for ever.
+    /// Refusing new charges is not enough: banks that took their memory early could keep it for
+    /// ever.
     fn reclaim(&self) {
         if !self.banks_pool.needs_reclaiming(0) {
             return;
         }
         let mut register = self.register.lock();
-        let mut holders: Vec<_> =
-            register.callers.iter().map(|(&bank, it)| (it.quota.used(), bank)).collect();
+        let mut holders: Vec<_> = register
+            .callers
+            .iter()
+            .map(|(&bank, it)| (it.quota.used(), bank))
+            .collect();
         holders.sort_by_key(|&(held, _)| std::cmp::Reverse(held));
         let mut being_freed = 0;
         for (held, bank) in holders {
@@ -230,9 +274,16 @@ impl Connections {
 
 impl Register {
     fn close_all(&mut self, caller: Caller, reason: &'static str) {
-        if let Some(own) = self.callers.get_mut(&caller).filter(|own| !own.open.is_empty()) {
+        if let Some(own) = self
+            .callers
+            .get_mut(&caller)
+            .filter(|own| !own.open.is_empty())
+        {
             own.metrics.refused(reason);
-            own.limits.handshakes.lock().empty_until(Instant::now() + COOLING_OFF);
+            own.limits
+                .handshakes
+                .lock()
+                .empty_until(Instant::now() + COOLING_OFF);
             self.count -= std::mem::take(&mut own.open).len();
         }
     }
@@ -257,7 +308,11 @@ impl ConnectionSlot {
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
         let mut register = self.connections.register.lock();
-        if register.callers.get_mut(&self.visitor.caller).and_then(|own| own.open.remove(&self.id)).is_some()
+        if register
+            .callers
+            .get_mut(&self.caller_context.caller)
+            .and_then(|own| own.open.remove(&self.id))
+            .is_some()
         {
             register.count -= 1;
         }
@@ -274,7 +329,8 @@ impl BankLimits {
         }
     }
 
-    /// Counts control frames that have been read. If they are too many, gives the time until which to stop reading.
+    /// Counts control frames that have been read. If they are too many, gives the time until which
+    /// to stop reading.
     pub fn spend_control_frames(&self, frames: u32, now: Instant) -> Option<Instant> {
         self.control_frames.lock().borrow(frames, now)
     }
@@ -283,25 +339,37 @@ impl BankLimits {
 /// One call's place among its caller's open calls, which is given up when this is dropped.
 pub(super) struct OpenCall {
     limits: Arc<BankLimits>,
-    charge: Charge,
+    charge: Reservation,
 }
 
 impl OpenCall {
-    /// Counts a call that has arrived. A bank's is charged for, and may have to be refused. Even then it stays
-    /// counted until the refusal has been sent.
-    pub fn begin<B>(visitor: &Visitor, request: &Request<B>) -> (Self, Result<(), ConnectError>) {
-        let others = visitor.limits.open_calls.fetch_add(1, Relaxed);
-        let mut call = Self { limits: visitor.limits.clone(), charge: visitor.quota.overdraw(0) };
-        if !visitor.is_bank() {
+    /// Counts a call that has arrived. A bank's is charged for, and may have to be refused. Even
+    /// then it stays counted until the refusal has been sent.
+    pub fn begin<B>(
+        caller_context: &CallerContext,
+        request: &Request<B>,
+    ) -> (Self, Result<(), ConnectError>) {
+        let others = caller_context.limits.open_calls.fetch_add(1, Relaxed);
+        let mut call = Self {
+            limits: caller_context.limits.clone(),
+            charge: caller_context.quota.overdraw(0),
+        };
+        if !caller_context.is_bank() {
             return (call, Ok(()));
         }
-        let field_size = |(name, value): (&HeaderName, &HeaderValue)| name.as_str().len() + value.len() + 32;
-        let path_bytes = request.uri().path_and_query().map_or(0, |path| path.as_str().len());
+        let field_size =
+            |(name, value): (&HeaderName, &HeaderValue)| name.as_str().len() + value.len() + 32;
+        let path_bytes = request
+            .uri()
+            .path_and_query()
+            .map_or(0, |path| path.as_str().len());
         let header_bytes = path_bytes + request.headers().iter().map(field_size).sum::<usize>();
         let bytes = CALL_BYTES + HEADER_COST * header_bytes;
         let refusal = if header_bytes > MAX_HEADER_BYTES {
             call.charge.metrics().refused("headers_too_large");
-            ConnectError::resource_exhausted(format!("a call's headers may have {MAX_HEADER_BYTES} bytes"))
+            ConnectError::resource_exhausted(format!(
+                "a call's headers may have {MAX_HEADER_BYTES} bytes"
+            ))
         } else if others >= MAX_BANK_CALLS {
             call.charge.metrics().refused("open_calls");
             ConnectError::resource_exhausted(format!(
@@ -310,10 +378,12 @@ impl OpenCall {
         } else if call.charge.grow(bytes) {
             return (call, Ok(()));
         } else {
-            encode::refusal(Refusal::Overloaded(Overload::Memory))
+            encode::refusal(Rejection::Overloaded(Overload::Memory))
         };
         call.charge.set(bytes);
-        visitor.limits.spend_control_frames(REFUSED_CALL_FRAMES, Instant::now());
+        caller_context
+            .limits
+            .spend_control_frames(REFUSED_CALL_FRAMES, Instant::now());
         (call, Err(refusal))
     }
 }
@@ -345,7 +415,8 @@ impl TokenBucket {
         Duration::from_secs(tokens.into()) / self.rate.per_second
     }
 
-    /// Takes tokens whether or not they are there. If not, gives the time at which they will have been earned.
+    /// Takes tokens whether or not they are there. If not, gives the time at which they will have
+    /// been earned.
     fn borrow(&mut self, tokens: u32, now: Instant) -> Option<Instant> {
         self.full_at = self.full_at.max(now) + self.time_to_earn(tokens);
         let debt = (self.full_at - now).checked_sub(self.time_to_earn(self.rate.burst))?;
@@ -389,7 +460,9 @@ mod tests {
     fn a_caller_that_fills_the_replica_crowds_out_only_itself() {
         let connections = Connections::within(30);
         let mut early = connect(&connections, MODEST).unwrap();
-        let mut flood: Vec<_> = (0..100).map(|_| connect(&connections, GREEDY).unwrap()).collect();
+        let mut flood: Vec<_> = (0..100)
+            .map(|_| connect(&connections, GREEDY).unwrap())
+            .collect();
         let mut late = connect(&connections, MODEST).unwrap();
 
         flood.retain_mut(is_open);
@@ -403,8 +476,9 @@ mod tests {
     fn a_bank_is_limited_in_connections_and_handshakes_and_the_operator_is_not() {
         let (connections, now) = (Connections::within(u64::MAX), Instant::now());
         let flood = |caller, now| {
-            let mut slots: Vec<_> =
-                (0..5000).filter_map(|_| connections.register(caller, Arc::default(), now)).collect();
+            let mut slots: Vec<_> = (0..5000)
+                .filter_map(|_| connections.register(caller, Arc::default(), now))
+                .collect();
             let admitted = slots.len();
             slots.retain_mut(is_open);
             (admitted, slots.len())
@@ -422,19 +496,34 @@ mod tests {
         connections.disconnect(GREEDY, "memory_overdraft");
 
         assert!(!is_open(&mut slot));
-        assert!(connections.register(GREEDY, Arc::default(), before + COOLING_OFF / 2).is_none());
-        assert!(connections.register(GREEDY, Arc::default(), Instant::now() + 2 * COOLING_OFF).is_some());
+        assert!(
+            connections
+                .register(GREEDY, Arc::default(), before + COOLING_OFF / 2)
+                .is_none()
+        );
+        assert!(
+            connections
+                .register(GREEDY, Arc::default(), Instant::now() + 2 * COOLING_OFF)
+                .is_some()
+        );
     }
 
     #[test]
     fn more_connections_do_not_give_a_bank_more_memory() {
         let connections = Connections::within(30);
         let [first, second] = [(); 2].map(|()| connect(&connections, GREEDY).unwrap());
-        let _all: Vec<_> = std::iter::from_fn(|| first.visitor.quota.charge(4096)).collect();
+        let _all: Vec<_> = std::iter::from_fn(|| first.caller_context.quota.charge(4096)).collect();
 
-        assert!(second.visitor.quota.charge(4096).is_none());
+        assert!(second.caller_context.quota.charge(4096).is_none());
         assert!(connect(&connections, GREEDY).is_none());
-        assert!(connect(&connections, MODEST).unwrap().visitor.quota.charge(4096).is_some());
+        assert!(
+            connect(&connections, MODEST)
+                .unwrap()
+                .caller_context
+                .quota
+                .charge(4096)
+                .is_some()
+        );
     }
 
     #[test]
@@ -444,13 +533,14 @@ mod tests {
         let mut hostile = Vec::new();
         for bank in 1..=100 {
             let slot = connect(&connections, Caller::Bank(BankId(bank))).unwrap();
-            let held: Vec<_> = std::iter::from_fn(|| slot.visitor.quota.charge(16 << 10)).collect();
+            let held: Vec<_> =
+                std::iter::from_fn(|| slot.caller_context.quota.charge(16 << 10)).collect();
             hostile.push((slot, held));
             connections.reclaim();
             hostile.retain_mut(|(slot, _)| is_open(slot));
 
             assert!(is_open(&mut honest));
-            assert!(honest.visitor.quota.charge(8 << 20).is_some());
+            assert!(honest.caller_context.quota.charge(8 << 20).is_some());
         }
     }
 
@@ -458,10 +548,12 @@ mod tests {
     fn nine_hundred_banks_fit_with_three_connections_each_and_full_quotas() {
         let connections = Connections::within(u64::MAX);
         let banks = (1..=900).flat_map(|bank| [Caller::Bank(BankId(bank)); 3]);
-        let mut slots: Vec<_> = banks.map(|bank| connect(&connections, bank).unwrap()).collect();
+        let mut slots: Vec<_> = banks
+            .map(|bank| connect(&connections, bank).unwrap())
+            .collect();
         connections.reclaim();
 
         assert!(slots.iter_mut().all(is_open));
-        assert!(slots[0].visitor.quota.charge(40 << 20).is_some());
+        assert!(slots[0].caller_context.quota.charge(40 << 20).is_some());
     }
 }

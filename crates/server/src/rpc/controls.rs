@@ -1,14 +1,20 @@
 //! Controls and limits, to and from the API's messages. The calls that use them are in `ledger.rs`.
 
 use mendlog_api as api;
-use mendlog_books::BankLimits;
 use mendlog_ledger::{BankId, Control, Limit, Operation, SetLimit};
+use mendlog_state::BankLimits;
 
 /// An error begins with the rest of the field's name, as in `decode.rs`.
 pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
-    let control = match control.kind.as_ref().ok_or(".kind must be one that this version knows")? {
+    let control = match control
+        .kind
+        .as_ref()
+        .ok_or(".kind must be one that this version knows")?
+    {
         api::control::KindView::SetLimit(change) => {
-            let limit = u8::try_from(change.limit.to_i32()).ok().and_then(Limit::from_number);
+            let limit = u8::try_from(change.limit.to_i32())
+                .ok()
+                .and_then(Limit::from_number);
             Control::SetLimit(SetLimit {
                 bank: change.bank.map(BankId),
                 limit: limit.ok_or(".set_limit.limit must be one that this version knows")?,
@@ -28,10 +34,19 @@ pub fn encode(control: Control) -> api::Control {
             ..Default::default()
         },
     };
-    api::Control { kind: kind.into(), ..Default::default() }
+    api::Control {
+        kind: kind.into(),
+        ..Default::default()
+    }
 }
 
-pub fn encode_limits(BankLimits { bank, limits, open_holds }: BankLimits) -> api::BankLimits {
+pub fn encode_limits(
+    BankLimits {
+        bank,
+        limits,
+        open_holds,
+    }: BankLimits,
+) -> api::BankLimits {
     let values = limits.into_iter().map(|it| api::LimitValue {
         limit: i32::from(it.limit as u8).into(),
         value: it.value,

@@ -1,25 +1,29 @@
-//! Keeps banks that are catching up on their feeds together, so that they share their reads of the log.
+//! Keeps banks that are catching up on their feeds together, so that they share their reads of the
+//! log.
 //!
-//! A log block holds entries of dozens of banks. If they read it at about the same time, it is read from the disk once
-//! and is then in the cache. But after an outage they reconnect at different moments, and would stay that far apart.
-//! So a bank that is a little ahead of a crowd lets the crowd catch up. This changes only when a page is read.
+//! A log block holds entries of dozens of banks. If they read it at about the same time, it is read
+//! from the disk once and is then in the cache. But after an outage they reconnect at different
+//! moments, and would stay that far apart. So a bank that is a little ahead of a crowd lets the
+//! crowd catch up. This changes only when a page is read.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::Position;
-use mendlog_books::feed::WINDOW_POSITIONS;
 use mendlog_ledger::BankId;
+use mendlog_state::feed::WINDOW_POSITIONS;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::monitor::QueueMeter;
+use crate::observe::QueueMeter;
 
-/// How many banks make a crowd. Fewer share few blocks, and one bank cannot hold up another however many feeds it opens.
+/// How many banks make a crowd. Fewer share few blocks, and one bank cannot hold up another however
+/// many feeds it opens.
 const CROWD_BANKS: usize = 8;
 
-/// A crowd that is more windows behind than this is not waited for. It is half a minute of the log at the peak.
+/// A crowd that is more windows behind than this is not waited for. It is half a minute of the log
+/// at the peak.
 const MAX_LEAD_WINDOWS: u64 = 64;
 
 /// The longest that one page is held back.
@@ -28,8 +32,8 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 /// How often a bank that is waiting looks again. A crowd needs several times this for a window.
 const POLL_PERIOD: Duration = Duration::from_millis(10);
 
-/// The pages of banks' history that are being read at this moment. A slow consumer is rarely among them, and so holds
-/// up nobody.
+/// The pages of banks' history that are being read at this moment. A slow consumer is rarely among
+/// them, and so holds up nobody.
 #[derive(Default)]
 pub struct Convoy {
     /// How many reads there are, by window of the log and by bank.
@@ -46,7 +50,10 @@ pub struct ConvoyRead<'a> {
 impl Convoy {
     /// Reports the banks that are held back to `meter`.
     pub fn new(meter: Arc<QueueMeter>) -> Self {
-        Self { meter, ..Self::default() }
+        Self {
+            meter,
+            ..Self::default()
+        }
     }
 
     /// Waits until a bank should read the page after `after`.
@@ -75,7 +82,9 @@ impl Convoy {
 impl Drop for ConvoyRead<'_> {
     fn drop(&mut self) {
         let mut reads = self.convoy.reads.lock();
-        let count = reads.get_mut(&self.key).expect("it was counted when it began");
+        let count = reads
+            .get_mut(&self.key)
+            .expect("it was counted when it began");
         *count -= 1;
         if *count == 0 {
             reads.remove(&self.key);
@@ -89,10 +98,13 @@ mod tests {
 
     use super::*;
 
-    async fn reads_at(convoy: &Convoy, reads: impl Iterator<Item = (u32, u64)>) -> Vec<ConvoyRead<'_>> {
-        join_all(
-            reads.map(|(bank, window)| convoy.begin_read(BankId(bank), Position(window * WINDOW_POSITIONS))),
-        )
+    async fn reads_at(
+        convoy: &Convoy,
+        reads: impl Iterator<Item = (u32, u64)>,
+    ) -> Vec<ConvoyRead<'_>> {
+        join_all(reads.map(|(bank, window)| {
+            convoy.begin_read(BankId(bank), Position(window * WINDOW_POSITIONS))
+        }))
         .await
     }
 

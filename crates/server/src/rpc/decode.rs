@@ -1,17 +1,17 @@
 //! From the API's messages to the ledger's types.
 //!
-//! This checks only what the ledger's types cannot express, such as an ID that is no UUID or a timeout on
-//! something that is not a hold. The rest of the rules of form are [`Request::new`]'s. Every error begins
-//! with the name of its field.
+//! This checks only what the ledger's types cannot express, such as an ID that is no UUID or a
+//! timeout on something that is not a hold. The rest of the rules of form are [`Request::new`]'s.
+//! Every error begins with the name of its field.
 
 use connectrpc::ConnectError;
 use mendlog_api as api;
 use mendlog_base::Position;
-use mendlog_books::Query;
 use mendlog_ledger::{
-    Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Reference, Request,
-    RequestId, Transfer, TransferId, TransferKind,
+    Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Reference,
+    Request, RequestId, Transfer, TransferId, TransferKind,
 };
+use mendlog_state::Query;
 
 const DEFAULT_STATEMENT: usize = 100;
 
@@ -32,15 +32,18 @@ pub fn transfers(caller: Caller, request: &api::CreateTransfersRequestView) -> R
 
 pub fn controls(caller: Caller, request: &api::ApplyControlsRequestView) -> Result<Request> {
     let id = request_id(caller, request.client_id, request.request_number)?;
-    write(id, &list("controls", &request.controls, super::controls::decode)?)
+    write(
+        id,
+        &list("controls", &request.controls, super::controls::decode)?,
+    )
 }
 
 pub fn limits(caller: Caller, request: &api::GetLimitsRequestView) -> Result<Query> {
     match (caller, request.bank.map(BankId)) {
         (_, Some(BankId(0))) => Err(ConnectError::invalid_argument("bank must not be 0")),
-        (Caller::Bank(own), Some(other)) if other != own => {
-            Err(ConnectError::permission_denied("only the operator may read another bank's limits"))
-        }
+        (Caller::Bank(own), Some(other)) if other != own => Err(ConnectError::permission_denied(
+            "only the operator may read another bank's limits",
+        )),
         (_, bank) => Ok(Query::Limits(bank)),
     }
 }
@@ -50,14 +53,20 @@ pub fn account_ids(request: &api::GetAccountsRequestView) -> Result<Query> {
 }
 
 pub fn transfer_ids(caller: Caller, request: &api::GetTransfersRequestView) -> Result<Query> {
-    let id = |text: &&str| api::id::parse(text).map(TransferId).ok_or(" must be a UUID, with its hyphens");
+    let id = |text: &&str| {
+        api::id::parse(text)
+            .map(TransferId)
+            .ok_or(" must be a UUID, with its hyphens")
+    };
     let ids = list("ids", &request.ids, id)?;
     match (request.own_only, request.sender_bank) {
         (false, None) => Ok(Query::Transfers(ids)),
         (true, None) => Ok(Query::TransfersFrom(caller, ids)),
         (false, Some(0)) => Ok(Query::TransfersFrom(Caller::Operator, ids)),
         (false, Some(bank)) => Ok(Query::TransfersFrom(Caller::Bank(BankId(bank)), ids)),
-        (true, Some(_)) => Err(ConnectError::invalid_argument("sender_bank must not be set with own_only")),
+        (true, Some(_)) => Err(ConnectError::invalid_argument(
+            "sender_bank must not be set with own_only",
+        )),
     }
 }
 
@@ -65,10 +74,18 @@ pub fn statement(request: &api::GetStatementRequestView) -> Result<Query> {
     let limit = match request.limit as usize {
         0 => DEFAULT_STATEMENT,
         limit @ ..=MAX_ITEMS => limit,
-        _ => return Err(ConnectError::invalid_argument(format!("limit must be at most {MAX_ITEMS}"))),
+        _ => {
+            return Err(ConnectError::invalid_argument(format!(
+                "limit must be at most {MAX_ITEMS}"
+            )));
+        }
     };
     let before = (request.before_position != 0).then_some(Position(request.before_position));
-    Ok(Query::Statement { account: AccountId(request.account), before, limit })
+    Ok(Query::Statement {
+        account: AccountId(request.account),
+        before,
+        limit,
+    })
 }
 
 fn write(id: RequestId, operations: &[Operation]) -> Result<Request> {
@@ -76,9 +93,14 @@ fn write(id: RequestId, operations: &[Operation]) -> Result<Request> {
 }
 
 fn request_id(caller: Caller, client: &str, number: u64) -> Result<RequestId> {
-    let client = api::id::parse(client)
-        .ok_or_else(|| ConnectError::invalid_argument("client_id must be a UUID, with its hyphens"))?;
-    Ok(RequestId { caller, client: ClientId(client), number })
+    let client = api::id::parse(client).ok_or_else(|| {
+        ConnectError::invalid_argument("client_id must be a UUID, with its hyphens")
+    })?;
+    Ok(RequestId {
+        caller,
+        client: ClientId(client),
+        number,
+    })
 }
 
 fn list<T, U>(
@@ -87,7 +109,10 @@ fn list<T, U>(
     decode: impl Fn(&T) -> std::result::Result<U, Flaw>,
 ) -> Result<Vec<U>> {
     if !(1..=MAX_ITEMS).contains(&items.len()) {
-        let message = format!("{field} must have from 1 to {MAX_ITEMS} items, not {}", items.len());
+        let message = format!(
+            "{field} must have from 1 to {MAX_ITEMS} items, not {}",
+            items.len()
+        );
         return Err(ConnectError::invalid_argument(message));
     }
     let mut decoded = Vec::with_capacity(items.len());
@@ -103,7 +128,9 @@ fn account(account: &api::AccountView) -> std::result::Result<Operation, Flaw> {
     Ok(Operation::Account(Account {
         id: AccountId(account.id),
         bank: BankId(account.bank),
-        currency: Currency(currency.map_err(|_| ".currency must be three capital letters, such as GBP")?),
+        currency: Currency(
+            currency.map_err(|_| ".currency must be three capital letters, such as GBP")?,
+        ),
         overdraft_limit: account.overdraft_limit,
     }))
 }
@@ -116,7 +143,8 @@ fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, Flaw
         credit: AccountId(transfer.credit_account),
         amount: transfer.amount,
         linked: transfer.linked,
-        reference: Reference::new(transfer.reference).ok_or(".reference must be at most 35 bytes")?,
+        reference: Reference::new(transfer.reference)
+            .ok_or(".reference must be at most 35 bytes")?,
     }))
 }
 
@@ -127,12 +155,20 @@ fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw>
             .map(TransferId)
             .ok_or(".hold_id must be the UUID of the hold to close")
     };
-    let kind = match transfer.kind.as_known().ok_or(".kind is not one that this version knows")? {
+    let kind = match transfer
+        .kind
+        .as_known()
+        .ok_or(".kind is not one that this version knows")?
+    {
         TRANSFER_KIND_IMMEDIATE => TransferKind::Immediate,
-        TRANSFER_KIND_HOLD => TransferKind::Hold { timeout_seconds: transfer.timeout_seconds },
+        TRANSFER_KIND_HOLD => TransferKind::Hold {
+            timeout_seconds: transfer.timeout_seconds,
+        },
         TRANSFER_KIND_POST => TransferKind::Post { hold: hold()? },
         TRANSFER_KIND_VOID => TransferKind::Void { hold: hold()? },
-        TRANSFER_KIND_EXPIRE => return Err(".kind must not be an expiry, which only the cluster logs"),
+        TRANSFER_KIND_EXPIRE => {
+            return Err(".kind must not be an expiry, which only the cluster logs");
+        }
     };
     if kind.closes().is_none() && !transfer.hold_id.is_empty() {
         Err(".hold_id must be set only on a post or a void")

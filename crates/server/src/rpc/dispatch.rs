@@ -1,29 +1,31 @@
 //! Where a client thread's calls leave for the driver, and its replies come back.
 //!
-//! Waking another thread costs a system call on one side and a trip through the scheduler on the other.
-//! So calls gather until the thread has run out of ready connections, and a turn's replies come back as one
-//! list. Every call passes here once each way, which makes it the place to charge and to time them.
+//! Waking another thread costs a system call on one side and a trip through the scheduler on the
+//! other. So calls gather until the thread has run out of ready connections, and a turn's replies
+//! come back as one list. Every call passes here once each way, which makes it the place to charge
+//! and to time them.
 
 use std::mem::swap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mendlog_books::{BankLimits, Entry, Query};
 use mendlog_ledger::{AccountState, RequestId};
-use mendlog_replica::{Call, Overload, Refusal, Reply, Unavailability};
+use mendlog_replica::{Call, Overload, Rejection, Reply, Unavailability};
+use mendlog_state::{BankLimits, Entry, Query};
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::coalesce::Coalescer;
-use super::quota::Charge;
-use super::{House, Visitor};
-use crate::monitor::CallKind;
+use super::quota::Reservation;
+use super::{CallerContext, Shared};
+use crate::observe::CallKind;
 
 /// Roughly what a call holds besides its items, here and in the replica.
 const OVERHEAD: usize = 512;
 
-/// The buffers that carry calls and replies between threads keep room for this many. What a burst adds is given back.
+/// The buffers that carry calls and replies between threads keep room for this many. What a burst
+/// adds is given back.
 pub const BUFFERED_CALLS: usize = 4096;
 
 /// A call that has been charged for, and whose clock has started.
@@ -31,13 +33,13 @@ pub struct Accepted {
     call: Call,
     kind: CallKind,
     since: Instant,
-    pub charge: Charge,
+    pub charge: Reservation,
 }
 
 /// A reply, which stays charged to its caller until its connection's task has taken it.
 pub struct Answered {
-    pub reply: Result<Reply, Refusal>,
-    pub charge: Charge,
+    pub reply: Result<Reply, Rejection>,
+    pub charge: Reservation,
 }
 
 pub enum ReplyTo {
@@ -51,7 +53,7 @@ pub struct Waiter {
     to: ReplyTo,
     kind: CallKind,
     since: Instant,
-    charge: Charge,
+    charge: Reservation,
 }
 
 impl Waiter {
@@ -61,14 +63,15 @@ impl Waiter {
     }
 }
 
-type Turn = Vec<(Waiter, Result<Reply, Refusal>)>;
+type Turn = Vec<(Waiter, Result<Reply, Rejection>)>;
 
-/// The driver's end of the dispatchers. For each thread, it gathers a turn's replies and hands them over at once.
+/// The driver's end of the dispatchers. For each thread, it gathers a turn's replies and hands them
+/// over at once.
 #[derive(Default)]
 pub struct Replies(Vec<(Turn, Arc<Dispatcher>)>);
 
 impl Replies {
-    pub fn push(&mut self, waiter: Waiter, reply: Result<Reply, Refusal>) {
+    pub fn push(&mut self, waiter: Waiter, reply: Result<Reply, Rejection>) {
         self.0[waiter.thread].0.push((waiter, reply));
     }
 
@@ -82,11 +85,11 @@ impl Replies {
     }
 }
 
-/// The buffers on both sides are used again in each turn. Allocating them on one thread and freeing them on
-/// another is the allocator's slowest case.
+/// The buffers on both sides are used again in each turn. Allocating them on one thread and freeing
+/// them on another is the allocator's slowest case.
 pub struct Dispatcher {
     thread: usize,
-    house: Arc<House>,
+    shared: Arc<Shared>,
     coalescer: Arc<Coalescer>,
     calls: Mutex<Vec<(Call, Waiter)>>,
     called: Notify,
@@ -97,14 +100,14 @@ pub struct Dispatcher {
 impl Dispatcher {
     /// `coalescer` is that of the runtime's thread.
     pub(super) fn open(
-        house: &Arc<House>,
+        shared: &Arc<Shared>,
         runtime: &runtime::Handle,
         coalescer: Arc<Coalescer>,
         replies: &mut Replies,
     ) -> Arc<Self> {
         let dispatcher = Arc::new(Self {
             thread: replies.0.len(),
-            house: house.clone(),
+            shared: shared.clone(),
             coalescer,
             calls: Mutex::default(),
             called: Notify::new(),
@@ -119,30 +122,64 @@ impl Dispatcher {
 
     /// How long the replica lets a call wait before it refuses it.
     pub(super) fn call_deadline(&self) -> Duration {
-        self.house.config.tuning.patience
+        self.shared.config.tuning.patience
     }
 
-    pub(super) async fn call(&self, visitor: &Visitor, call: Call) -> Result<Reply, Refusal> {
+    pub(super) async fn call(
+        &self,
+        caller_context: &CallerContext,
+        call: Call,
+    ) -> Result<Reply, Rejection> {
         let (sender, answered) = oneshot::channel();
-        self.submit(self.accept(visitor, call)?, ReplyTo::Call(sender));
-        answered.await.map_err(|_| Refusal::Unavailable(Unavailability::Disconnected))?.reply
+        self.submit(self.accept(caller_context, call)?, ReplyTo::Call(sender));
+        answered
+            .await
+            .map_err(|_| Rejection::Unavailable(Unavailability::Disconnected))?
+            .reply
     }
 
-    pub(super) fn accept(&self, visitor: &Visitor, call: Call) -> Result<Accepted, Refusal> {
+    pub(super) fn accept(
+        &self,
+        caller_context: &CallerContext,
+        call: Call,
+    ) -> Result<Accepted, Rejection> {
         let (kind, bytes) = size_up(&call);
-        let Some(charge) = visitor.quota.charge(OVERHEAD + bytes) else {
-            self.house.monitor.calls.answered(
+        let Some(charge) = caller_context.quota.charge(OVERHEAD + bytes) else {
+            self.shared.monitor.calls.answered(
                 kind,
                 Duration::ZERO,
-                &Err(Refusal::Overloaded(Overload::Memory)),
+                &Err(Rejection::Overloaded(Overload::Memory)),
             );
-            return Err(Refusal::Overloaded(Overload::Memory));
+            return Err(Rejection::Overloaded(Overload::Memory));
         };
-        Ok(Accepted { call, kind, since: Instant::now(), charge })
+        Ok(Accepted {
+            call,
+            kind,
+            since: Instant::now(),
+            charge,
+        })
     }
 
-    pub(super) fn submit(&self, Accepted { call, kind, since, charge }: Accepted, to: ReplyTo) {
-        self.calls.lock().push((call, Waiter { thread: self.thread, to, kind, since, charge }));
+    pub(super) fn submit(
+        &self,
+        Accepted {
+            call,
+            kind,
+            since,
+            charge,
+        }: Accepted,
+        to: ReplyTo,
+    ) {
+        self.calls.lock().push((
+            call,
+            Waiter {
+                thread: self.thread,
+                to,
+                kind,
+                since,
+                charge,
+            },
+        ));
         self.called.notify_one();
     }
 
@@ -153,7 +190,7 @@ impl Dispatcher {
             let mut calls = self.calls.lock();
             if !calls.is_empty() {
                 self.coalescer.count_calls(calls.len());
-                self.house.replica.send_calls(&mut calls);
+                self.shared.replica.send_calls(&mut calls);
                 calls.shrink_to(BUFFERED_CALLS);
             }
         }
@@ -166,8 +203,21 @@ impl Dispatcher {
             self.replied.notified().await;
             swap(&mut *self.replies.lock(), &mut turn);
             let now = Instant::now();
-            for (Waiter { to, kind, since, charge, .. }, reply) in turn.drain(..) {
-                self.house.monitor.calls.answered(kind, now - since, &reply);
+            for (
+                Waiter {
+                    to,
+                    kind,
+                    since,
+                    charge,
+                    ..
+                },
+                reply,
+            ) in turn.drain(..)
+            {
+                self.shared
+                    .monitor
+                    .calls
+                    .answered(kind, now - since, &reply);
                 match &reply {
                     Ok(reply) => charge.metrics().answered(reply),
                     Err(refusal) => charge.metrics().refused(refusal.reason()),
@@ -175,7 +225,9 @@ impl Dispatcher {
                 // The caller may have gone.
                 match to {
                     ReplyTo::Call(call) => drop(call.send(Answered { reply, charge })),
-                    ReplyTo::Stream(id, stream) => drop(stream.send((id, Answered { reply, charge }))),
+                    ReplyTo::Stream(id, stream) => {
+                        drop(stream.send((id, Answered { reply, charge })))
+                    }
                 }
             }
         }
@@ -187,7 +239,9 @@ fn size_up(call: &Call) -> (CallKind, usize) {
     let entries = |count: usize| count * size_of::<Entry>();
     match call {
         Call::Write(request) => (CallKind::Write, request.size()),
-        Call::Read(_, Query::Accounts(ids)) => (CallKind::Read, ids.len() * size_of::<AccountState>()),
+        Call::Read(_, Query::Accounts(ids)) => {
+            (CallKind::Read, ids.len() * size_of::<AccountState>())
+        }
         Call::Read(_, Query::Transfers(ids) | Query::TransfersFrom(_, ids)) => {
             (CallKind::Read, entries(ids.len()))
         }

@@ -1,8 +1,10 @@
-//! Charges an answer to the memory quota until it has left for the socket, and counts the errors in answers.
+//! Charges an answer to the memory quota until it has left for the socket, and counts the errors in
+//! answers.
 //!
-//! HTTP keeps an answer for as long as its caller leaves no room for it. Unmetered, one connection could
-//! ask for a thousand of the largest, read none, and hold a gigabyte. An answer that has been made is never
-//! refused: it is the caller's next calls that are, until it has read what it asked for.
+//! HTTP keeps an answer for as long as its caller leaves no room for it. Unmetered, one connection
+//! could ask for a thousand of the largest, read none, and hold a gigabyte. An answer that has been
+//! made is never refused: it is the caller's next calls that are, until it has read what it asked
+//! for.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -13,7 +15,7 @@ use hyper::body::{Body, Frame, SizeHint};
 use hyper::{HeaderMap, Response, StatusCode};
 
 use super::connections::OpenCall;
-use super::quota::{Charge, MemoryQuota};
+use super::quota::{MemoryQuota, Reservation};
 
 /// What HTTP/2 takes to queue a frame, and to keep its stream after the call has ended.
 const FRAME_OVERHEAD: usize = 1 << 10;
@@ -25,24 +27,32 @@ pub(super) struct Download<B> {
     _call: OpenCall,
 }
 
-/// Part of an answer. The charge goes with the bytes, since HTTP holds them for longer than it holds the body.
+/// Part of an answer. The charge goes with the bytes, since HTTP holds them for longer than it
+/// holds the body.
 #[derive(Default)]
 pub struct Unsent {
     bytes: Bytes,
-    _charge: Option<Charge>,
+    _charge: Option<Reservation>,
 }
 
 impl<B> Download<B> {
     /// Wraps the body of a response.
     pub fn of(response: Response<B>, quota: Arc<MemoryQuota>, call: OpenCall) -> Response<Self> {
-        if let Some(reason) = http_error(response.status()).or_else(|| grpc_error(response.headers())) {
+        if let Some(reason) =
+            http_error(response.status()).or_else(|| grpc_error(response.headers()))
+        {
             quota.metrics().refused(reason);
         }
-        response.map(|body| Self { body, quota, _call: call })
+        response.map(|body| Self {
+            body,
+            quota,
+            _call: call,
+        })
     }
 }
 
-/// The errors that say that a call was wrong in itself. The others are counted where they are decided.
+/// The errors that say that a call was wrong in itself. The others are counted where they are
+/// decided.
 fn grpc_error(headers: &HeaderMap) -> Option<&'static str> {
     match headers.get("grpc-status")?.as_bytes() {
         b"3" => Some("invalid_argument"),
@@ -92,8 +102,10 @@ impl<B: Body<Data = Bytes> + Unpin> Body for Download<B> {
         if let Some(reason) = frame.trailers_ref().and_then(grpc_error) {
             self.quota.metrics().refused(reason);
         }
-        let charge =
-            |bytes: Bytes| Unsent { _charge: Some(self.quota.overdraw(bytes.len() + FRAME_OVERHEAD)), bytes };
+        let charge = |bytes: Bytes| Unsent {
+            _charge: Some(self.quota.overdraw(bytes.len() + FRAME_OVERHEAD)),
+            bytes,
+        };
         Poll::Ready(Some(Ok(frame.map_data(charge))))
     }
 

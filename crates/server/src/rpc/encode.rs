@@ -3,21 +3,22 @@
 use buffa::EnumValue;
 use connectrpc::{ConnectError, ErrorCode};
 use mendlog_api as api;
-use mendlog_books::Entry;
 use mendlog_ledger::{
-    Account, AccountState, Caller, Operation, Outcome, RequestId, Transfer, TransferId, TransferKind,
+    Account, AccountState, Caller, Operation, Outcome, RequestId, Transfer, TransferId,
+    TransferKind,
 };
-use mendlog_replica::{Refusal, Reply};
+use mendlog_replica::{Rejection, Reply};
+use mendlog_state::Entry;
 
-pub fn refusal(refusal: Refusal) -> ConnectError {
+pub fn refusal(refusal: Rejection) -> ConnectError {
     let code = match refusal {
-        Refusal::NumberUsed => ErrorCode::AlreadyExists,
-        Refusal::Overloaded(_)
-        | Refusal::DisksFull
-        | Refusal::TransferRateLimit
-        | Refusal::NewClientLimit => ErrorCode::ResourceExhausted,
-        Refusal::Unavailable(_) => ErrorCode::Unavailable,
-        Refusal::DataLoss => ErrorCode::DataLoss,
+        Rejection::NumberUsed => ErrorCode::AlreadyExists,
+        Rejection::Overloaded(_)
+        | Rejection::DisksFull
+        | Rejection::TransferRateLimit
+        | Rejection::NewClientLimit => ErrorCode::ResourceExhausted,
+        Rejection::Unavailable(_) => ErrorCode::Unavailable,
+        Rejection::DataLoss => ErrorCode::DataLoss,
     };
     ConnectError::new(code, refusal.to_string())
 }
@@ -27,8 +28,13 @@ pub fn mismatch() -> ConnectError {
     ConnectError::internal("the replica's reply does not fit the call")
 }
 
-pub fn written(id: RequestId, reply: Result<Reply, Refusal>) -> Result<api::WriteResponse, ConnectError> {
-    let Reply::Written(receipt) = reply.map_err(refusal)? else { return Err(mismatch()) };
+pub fn written(
+    id: RequestId,
+    reply: Result<Reply, Rejection>,
+) -> Result<api::WriteResponse, ConnectError> {
+    let Reply::Written(receipt) = reply.map_err(refusal)? else {
+        return Err(mismatch());
+    };
     Ok(api::WriteResponse {
         client_id: api::id::format(id.client.0),
         request_number: id.number,
@@ -40,7 +46,12 @@ pub fn written(id: RequestId, reply: Result<Reply, Refusal>) -> Result<api::Writ
 
 pub fn account_state(state: AccountState) -> api::AccountState {
     let AccountState { balance, held, .. } = state;
-    api::AccountState { account: account(state.account).into(), balance, held, ..Default::default() }
+    api::AccountState {
+        account: account(state.account).into(),
+        balance,
+        held,
+        ..Default::default()
+    }
 }
 
 pub fn entries(entries: Vec<Entry>) -> Vec<api::Entry> {
@@ -48,7 +59,11 @@ pub fn entries(entries: Vec<Entry>) -> Vec<api::Entry> {
 }
 
 fn entry(entry: Entry) -> api::Entry {
-    let mut message = api::Entry { position: entry.position.0, time: entry.time.0, ..Default::default() };
+    let mut message = api::Entry {
+        position: entry.position.0,
+        time: entry.time.0,
+        ..Default::default()
+    };
     if let Some(request) = entry.request {
         // It is nil if it was redacted.
         if request.client.0 != 0 {
@@ -93,7 +108,13 @@ fn transfer(transfer: Transfer) -> api::Transfer {
         TransferKind::Void { .. } => (TRANSFER_KIND_VOID, 0),
         TransferKind::Expire { .. } => (TRANSFER_KIND_EXPIRE, 0),
     };
-    let spell = |id: TransferId| if id == TransferId::NIL { String::new() } else { api::id::format(id.0) };
+    let spell = |id: TransferId| {
+        if id == TransferId::NIL {
+            String::new()
+        } else {
+            api::id::format(id.0)
+        }
+    };
     api::Transfer {
         id: spell(transfer.id),
         kind: kind.into(),

@@ -1,8 +1,9 @@
 //! `ReadLog`: one consumer's stream of pages.
 //!
-//! A [`Cursor`] decides what comes next. This module fetches it, from the shared tail of [`Followers`] or with an
-//! ordinary query, and waits when there is nothing. A page is made only when HTTP/2 has room for it, and only a
-//! position is kept between pages. So a stalled consumer holds one page, charged to its quota, and delays nobody.
+//! A [`Cursor`] decides what comes next. This module fetches it, from the shared tail of
+//! [`Followers`] or with an ordinary query, and waits when there is nothing. A page is made only
+//! when HTTP/2 has room for it, and only a position is kept between pages. So a stalled consumer
+//! holds one page, charged to its quota, and delays nobody.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,68 +12,81 @@ use connectrpc::ConnectError;
 use futures::{Stream, stream};
 use mendlog_api as api;
 use mendlog_base::Position;
-use mendlog_books::feed::{Cursor, Page};
 use mendlog_ledger::{BankId, Caller};
-use mendlog_replica::{Call, Overload, Refusal, Reply};
+use mendlog_replica::{Call, Overload, Rejection, Reply};
+use mendlog_state::feed::{Cursor, Page};
 use tokio::time::{Instant, sleep};
 
 use super::dispatch::Dispatcher;
 use super::followers::{Followers, MAX_FOLLOWERS_PER_BANK, Subscription};
-use super::quota::Charge;
-use super::{Visitor, encode};
-use crate::monitor::PageSource;
+use super::quota::Reservation;
+use super::{CallerContext, encode};
+use crate::observe::PageSource;
 
 /// How long a feed waits before it tries again for a page that found no room in a quota or a queue.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
 
-/// A feed that has found no room for this long is ended, so that its consumer can try another replica. Ending it
-/// sooner would only add reconnections to a short overload.
+/// A feed that has found no room for this long is ended, so that its consumer can try another
+/// replica. Ending it sooner would only add reconnections to a short overload.
 const OVERLOAD_LIMIT: Duration = Duration::from_secs(4);
 
 /// The state of one `ReadLog` call.
 pub struct Feed {
     dispatcher: Arc<Dispatcher>,
     followers: Arc<Followers>,
-    visitor: Visitor,
+    caller_context: CallerContext,
     cursor: Cursor,
     /// `None` without `follow`.
     subscription: Option<Subscription>,
     last_source: PageSource,
     /// For the page that the consumer has yet to take.
-    charge: Option<Charge>,
+    charge: Option<Reservation>,
 }
 
 impl Feed {
     pub(super) fn open(
         dispatcher: Arc<Dispatcher>,
         followers: &Arc<Followers>,
-        visitor: Visitor,
+        caller_context: CallerContext,
         request: &api::ReadLogRequestView,
     ) -> Result<Self, ConnectError> {
         let feed = match request.bank {
-            0 => visitor.caller,
+            0 => caller_context.caller,
             bank => Caller::Bank(BankId(bank)),
         };
-        if visitor.caller != Caller::Operator && visitor.caller != feed {
-            return Err(ConnectError::permission_denied("only the operator may read another bank's feed"));
+        if caller_context.caller != Caller::Operator && caller_context.caller != feed {
+            return Err(ConnectError::permission_denied(
+                "only the operator may read another bank's feed",
+            ));
         }
         let too_many = || {
-            visitor.quota.metrics().refused("open_feeds");
+            caller_context.quota.metrics().refused("open_feeds");
             ConnectError::resource_exhausted(format!(
                 "a bank may follow its feed {MAX_FOLLOWERS_PER_BANK} times at once on one replica; close one"
             ))
         };
         let subscription = request
             .follow
-            .then(|| followers.subscribe(visitor.caller, feed).ok_or_else(too_many))
+            .then(|| {
+                followers
+                    .subscribe(caller_context.caller, feed)
+                    .ok_or_else(too_many)
+            })
             .transpose()?;
-        let limit = usize::try_from(request.limit).ok().filter(|&limit| limit > 0);
-        let cursor = Cursor::new(feed, Position(request.after_position), limit, request.follow);
+        let limit = usize::try_from(request.limit)
+            .ok()
+            .filter(|&limit| limit > 0);
+        let cursor = Cursor::new(
+            feed,
+            Position(request.after_position),
+            limit,
+            request.follow,
+        );
         let last_source = PageSource::History;
         Ok(Self {
             dispatcher,
             followers: followers.clone(),
-            visitor,
+            caller_context,
             cursor,
             subscription,
             last_source,
@@ -84,15 +98,23 @@ impl Feed {
         stream::try_unfold(self, |mut feed| async {
             while !feed.cursor.is_finished() {
                 let page = feed.next_page().await.map_err(|refusal| {
-                    feed.followers.monitor.feeds.cut_off(feed.visitor.caller, refusal);
+                    feed.followers
+                        .monitor
+                        .feeds
+                        .cut_off(feed.caller_context.caller, refusal);
                     encode::refusal(refusal)
                 })?;
-                // The whole log has an entry at every position, so an empty page would tell its reader nothing.
+                // The whole log has an entry at every position, so an empty page would tell its
+                // reader nothing.
                 if !page.entries.is_empty() || feed.cursor.feed() != Caller::Operator {
                     let entries = encode::entries(page.entries);
                     let through_position = page.through.0;
                     return Ok(Some((
-                        api::ReadLogResponse { entries, through_position, ..Default::default() },
+                        api::ReadLogResponse {
+                            entries,
+                            through_position,
+                            ..Default::default()
+                        },
                         feed,
                     )));
                 }
@@ -101,7 +123,7 @@ impl Feed {
         })
     }
 
-    async fn next_page(&mut self) -> Result<Page, Refusal> {
+    async fn next_page(&mut self) -> Result<Page, Rejection> {
         self.charge = None;
         match &mut self.subscription {
             Some(subscription) if self.cursor.is_caught_up() => subscription.wait().await?,
@@ -111,7 +133,7 @@ impl Feed {
         let give_up_at = Instant::now() + OVERLOAD_LIMIT;
         loop {
             match self.read_page().await {
-                Err(Refusal::Overloaded(_)) if Instant::now() < give_up_at => {
+                Err(Rejection::Overloaded(_)) if Instant::now() < give_up_at => {
                     self.cursor.shrink_pages();
                     sleep(OVERLOAD_PAUSE).await;
                 }
@@ -121,30 +143,53 @@ impl Feed {
     }
 
     /// The cursor moves only if the page is returned, so a failed attempt can be repeated.
-    async fn read_page(&mut self) -> Result<Page, Refusal> {
+    async fn read_page(&mut self) -> Result<Page, Rejection> {
         let mut cursor = self.cursor.clone();
-        let (page, source) = match self.subscription.as_ref().and_then(|it| it.read(&mut cursor)) {
+        let (page, source) = match self
+            .subscription
+            .as_ref()
+            .and_then(|it| it.read(&mut cursor))
+        {
             Some(page) => (page, PageSource::Tail),
             None => (self.read_history(&mut cursor).await?, PageSource::History),
         };
-        let charge = self.visitor.quota.charge(size_of_val(&page.entries[..]));
-        self.charge = Some(charge.ok_or(Refusal::Overloaded(Overload::Memory))?);
+        let charge = self
+            .caller_context
+            .quota
+            .charge(size_of_val(&page.entries[..]));
+        self.charge = Some(charge.ok_or(Rejection::Overloaded(Overload::Memory))?);
         self.cursor = cursor;
-        self.followers.monitor.feeds.sent(&page, source, self.last_source);
+        self.followers
+            .monitor
+            .feeds
+            .sent(&page, source, self.last_source);
         self.last_source = source;
         Ok(page)
     }
 
-    async fn read_history(&self, cursor: &mut Cursor) -> Result<Page, Refusal> {
+    async fn read_history(&self, cursor: &mut Cursor) -> Result<Page, Rejection> {
         let _read = match cursor.feed() {
-            Caller::Bank(bank) if cursor.is_far_behind() => {
-                Some(self.followers.convoy.begin_read(bank, cursor.position()).await)
-            }
+            Caller::Bank(bank) if cursor.is_far_behind() => Some(
+                self.followers
+                    .convoy
+                    .begin_read(bank, cursor.position())
+                    .await,
+            ),
             _ => None,
         };
         let began = Instant::now();
-        let reply = self.dispatcher.call(&self.visitor, Call::Read(cursor.feed(), cursor.query())).await?;
-        let page = if let Reply::Read(answer) = reply { cursor.on_answer(answer) } else { None };
+        let reply = self
+            .dispatcher
+            .call(
+                &self.caller_context,
+                Call::Read(cursor.feed(), cursor.query()),
+            )
+            .await?;
+        let page = if let Reply::Read(answer) = reply {
+            cursor.on_answer(answer)
+        } else {
+            None
+        };
         cursor.fit_to_deadline(began.elapsed(), self.dispatcher.call_deadline());
         Ok(page.expect("a query for a page of the log is answered with one"))
     }

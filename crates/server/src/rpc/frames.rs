@@ -20,18 +20,21 @@ const PRIORITY: u8 = 0x20;
 /// The most that one call's headers may take on the wire: twice what they may be once decoded.
 const MAX_HEADER_BLOCK: usize = 2 * super::MAX_HEADER_BYTES;
 
-/// What a slice of one of the connection's read buffers can keep alive. The library keeps a pseudo-header such as
-/// `:path` as such a slice, even in HPACK's table, where it counts as 40 bytes.
+/// What a slice of one of the connection's read buffers can keep alive. The library keeps a
+/// pseudo-header such as `:path` as such a slice, even in HPACK's table, where it counts as 40
+/// bytes.
 pub const PINNED_BUFFER_BYTES: usize = 32 << 10;
 
-/// One byte can be a whole header, which takes as long to decode as a ping. So each of a call's headers beyond this
-/// number counts as a control frame.
+/// One byte can be a whole header, which takes as long to decode as a ping. So each of a call's
+/// headers beyond this number counts as a control frame.
 const USUAL_HEADERS: usize = 32;
 
-/// An honest client has its authority and a few paths in the table. The connection's fixed charge covers those.
+/// An honest client has its authority and a few paths in the table. The connection's fixed charge
+/// covers those.
 const USUAL_PSEUDO_HEADERS: u32 = 8;
 
-/// HPACK's static table has the pseudo-headers first. The dynamic table follows it, newest entry first.
+/// HPACK's static table has the pseudo-headers first. The dynamic table follows it, newest entry
+/// first.
 const LAST_STATIC_PSEUDO_HEADER: usize = 14;
 const FIRST_DYNAMIC_INDEX: usize = 62;
 
@@ -44,8 +47,8 @@ pub struct FrameScanner {
     /// The present frame, if it is part of a header block.
     fragment: Option<Fragment>,
     block: Vec<u8>,
-    /// For each of the last 128 entries of the dynamic table, which is all that it can hold: whether that is a
-    /// pseudo-header. The newest is the lowest bit.
+    /// For each of the last 128 entries of the dynamic table, which is all that it can hold:
+    /// whether that is a pseudo-header. The newest is the lowest bit.
     pseudo_headers: u128,
 }
 
@@ -58,7 +61,8 @@ struct Fragment {
 /// What some bytes held.
 #[derive(Debug, Default, PartialEq)]
 pub struct Seen {
-    /// Frames that carry no part of a request: pings, resets, settings, window updates, empty or unknown ones.
+    /// Frames that carry no part of a request: pings, resets, settings, window updates, empty or
+    /// unknown ones.
     pub control_frames: u32,
     /// The reason to give if they are too many, which is named after the last of them.
     pub control_reason: &'static str,
@@ -94,7 +98,9 @@ impl FrameScanner {
             }
             let missing = FRAME_HEAD_BYTES - self.head.len();
             self.head.extend_from_slice(take(&mut bytes, missing));
-            let &[a, b, c, kind, flags, _, _, _, _] = &self.head[..] else { return Ok(seen) };
+            let &[a, b, c, kind, flags, _, _, _, _] = &self.head[..] else {
+                return Ok(seen);
+            };
             self.head.clear();
             self.remaining = u32::from_be_bytes([0, a, b, c]) as usize;
             self.begin_frame(kind, flags, &mut seen)?;
@@ -103,7 +109,10 @@ impl FrameScanner {
 
     /// The memory that HPACK's table may be keeping alive, beyond the usual.
     pub fn header_table_bytes(&self) -> usize {
-        self.pseudo_headers.count_ones().saturating_sub(USUAL_PSEUDO_HEADERS) as usize * PINNED_BUFFER_BYTES
+        self.pseudo_headers
+            .count_ones()
+            .saturating_sub(USUAL_PSEUDO_HEADERS) as usize
+            * PINNED_BUFFER_BYTES
     }
 
     fn begin_frame(&mut self, kind: u8, flags: u8, seen: &mut Seen) -> Result<(), &'static str> {
@@ -114,8 +123,15 @@ impl FrameScanner {
                 if self.block.len() + self.remaining > MAX_HEADER_BLOCK {
                     return Err("headers_too_large");
                 }
-                let flags = if kind == HEADERS { flags } else { flags & END_HEADERS };
-                self.fragment = Some(Fragment { flags, offset: self.block.len() });
+                let flags = if kind == HEADERS {
+                    flags
+                } else {
+                    flags & END_HEADERS
+                };
+                self.fragment = Some(Fragment {
+                    flags,
+                    offset: self.block.len(),
+                });
                 return Ok(());
             }
             PING => "ping_rate",
@@ -129,10 +145,16 @@ impl FrameScanner {
 
     fn end_fragment(&mut self, &Fragment { flags, offset }: &Fragment, seen: &mut Seen) {
         let is_padded = flags & PADDED != 0;
-        let padding = self.block.get(offset).filter(|_| is_padded).map_or(0, |&length| usize::from(length));
+        let padding = self
+            .block
+            .get(offset)
+            .filter(|_| is_padded)
+            .map_or(0, |&length| usize::from(length));
         let prefix = usize::from(is_padded) + if flags & PRIORITY != 0 { 5 } else { 0 };
-        self.block.truncate(self.block.len().saturating_sub(padding).max(offset));
-        self.block.drain(offset..self.block.len().min(offset + prefix));
+        self.block
+            .truncate(self.block.len().saturating_sub(padding).max(offset));
+        self.block
+            .drain(offset..self.block.len().min(offset + prefix));
         if flags & END_HEADERS != 0 {
             let block = std::mem::take(&mut self.block);
             let mut fields = &block[..];
@@ -193,7 +215,13 @@ fn read_string(bytes: &mut &[u8]) -> Option<bool> {
     let is_huffman = bytes.first()? & 0x80 != 0;
     let length = read_integer(bytes, 7)?;
     let first = take(bytes, length).first();
-    Some(first.is_some_and(|&byte| if is_huffman { byte >> 1 == HUFFMAN_COLON } else { byte == b':' }))
+    Some(first.is_some_and(|&byte| {
+        if is_huffman {
+            byte >> 1 == HUFFMAN_COLON
+        } else {
+            byte == b':'
+        }
+    }))
 }
 
 #[cfg(test)]
@@ -201,11 +229,19 @@ mod tests {
     use super::*;
 
     fn frame(kind: u8, flags: u8, payload: &[u8]) -> Vec<u8> {
-        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags, 0, 0, 0, 1], payload].concat()
+        [
+            &(payload.len() as u32).to_be_bytes()[1..],
+            &[kind, flags, 0, 0, 0, 1],
+            payload,
+        ]
+        .concat()
     }
 
     fn after_preface() -> FrameScanner {
-        FrameScanner { remaining: 0, ..FrameScanner::default() }
+        FrameScanner {
+            remaining: 0,
+            ..FrameScanner::default()
+        }
     }
 
     #[test]
@@ -213,7 +249,11 @@ mod tests {
         let ping = frame(PING, 0, &[0; 8]);
         let frames = [
             vec![0; PREFACE_BYTES],
-            frame(HEADERS, PADDED | PRIORITY, &[2, 0, 0, 0, 0, 9, 0x44, 2, 0x44, 0x44]),
+            frame(
+                HEADERS,
+                PADDED | PRIORITY,
+                &[2, 0, 0, 0, 0, 9, 0x44, 2, 0x44, 0x44],
+            ),
             frame(CONTINUATION, END_HEADERS, b"/a\x40\x01x\x01y"),
             frame(DATA, 0, &ping),
             frame(DATA, END_STREAM, &[]),
@@ -232,24 +272,44 @@ mod tests {
     #[test]
     fn a_header_block_is_bounded_over_all_its_frames() {
         let mut scanner = after_preface();
-        assert!(scanner.scan(&frame(HEADERS, 0, &[0x82; MAX_HEADER_BLOCK])).is_ok());
-        assert_eq!(scanner.scan(&frame(CONTINUATION, 0, &[0x82])), Err("headers_too_large"));
+        assert!(
+            scanner
+                .scan(&frame(HEADERS, 0, &[0x82; MAX_HEADER_BLOCK]))
+                .is_ok()
+        );
+        assert_eq!(
+            scanner.scan(&frame(CONTINUATION, 0, &[0x82])),
+            Err("headers_too_large")
+        );
     }
 
     #[test]
     fn only_headers_beyond_the_usual_number_count_as_control_frames() {
-        let count =
-            |headers| after_preface().scan(&frame(HEADERS, END_HEADERS, &vec![0x82; headers])).unwrap();
+        let count = |headers| {
+            after_preface()
+                .scan(&frame(HEADERS, END_HEADERS, &vec![0x82; headers]))
+                .unwrap()
+        };
         assert_eq!(count(USUAL_HEADERS), Seen::default());
-        assert_eq!(count(USUAL_HEADERS + 5), Seen { control_frames: 5, control_reason: "header_rate" });
+        assert_eq!(
+            count(USUAL_HEADERS + 5),
+            Seen {
+                control_frames: 5,
+                control_reason: "header_rate"
+            }
+        );
     }
 
     #[test]
     fn pseudo_headers_in_the_table_are_charged_however_they_are_named() {
         let table_bytes = |field: &[u8]| {
             let mut scanner = after_preface();
-            scanner.scan(&frame(HEADERS, END_HEADERS, b"\x44\x01/")).unwrap();
-            scanner.scan(&frame(HEADERS, END_HEADERS, field).repeat(500)).unwrap();
+            scanner
+                .scan(&frame(HEADERS, END_HEADERS, b"\x44\x01/"))
+                .unwrap();
+            scanner
+                .scan(&frame(HEADERS, END_HEADERS, field).repeat(500))
+                .unwrap();
             scanner.header_table_bytes()
         };
         let (by_index, by_name, by_entry) = (b"\x44\x01/", b"\x40\x05:path\x01/", b"\x7e\x01/");
@@ -266,7 +326,9 @@ mod tests {
         for seed in 0..20_000_u64 {
             let noise = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes();
             let payload = &noise[1..1 + seed as usize % 8];
-            after_preface().scan(&frame(HEADERS, noise[0], payload).repeat(2)).unwrap();
+            after_preface()
+                .scan(&frame(HEADERS, noise[0], payload).repeat(2))
+                .unwrap();
         }
     }
 }

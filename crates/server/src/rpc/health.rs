@@ -7,16 +7,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use connectrpc::{ConnectError, Router};
-use connectrpc_health::{Checker, HealthService, Status, StatusStream, apply_request_limits, request_limits};
+use connectrpc_health::{
+    Checker, HealthService, Status, StatusStream, apply_request_limits, request_limits,
+};
 use mendlog_api::{LEDGER_SERVICE_SERVICE_NAME, REPLICA_SERVICE_SERVICE_NAME};
 
-use crate::monitor::readiness;
+use crate::observe::readiness;
 use crate::status_cache::StatusCache;
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 
 pub fn install(router: Router, status: StatusCache) -> Router {
-    apply_request_limits(router.add_service(Arc::new(HealthService::new(Health(status)))), request_limits())
+    apply_request_limits(
+        router.add_service(Arc::new(HealthService::new(Health(status)))),
+        request_limits(),
+    )
 }
 
 #[derive(Clone)]
@@ -27,10 +32,16 @@ impl Health {
         match service {
             "" | LEDGER_SERVICE_SERVICE_NAME => {
                 let serving = readiness(&*self.0.no_older_than(max_age).await).is_ok();
-                Ok(if serving { Status::Serving } else { Status::NotServing })
+                Ok(if serving {
+                    Status::Serving
+                } else {
+                    Status::NotServing
+                })
             }
             REPLICA_SERVICE_SERVICE_NAME => Ok(Status::Serving),
-            _ => Err(ConnectError::not_found(format!("there is no service {service:?}"))),
+            _ => Err(ConnectError::not_found(format!(
+                "there is no service {service:?}"
+            ))),
         }
     }
 }
@@ -43,14 +54,17 @@ impl Checker for Health {
     async fn watch(&self, service: &str) -> Result<StatusStream, ConnectError> {
         self.check(service).await?;
         let start = (self.clone(), service.to_owned(), None);
-        Ok(StatusStream::new(futures::stream::unfold(start, |(health, service, told)| async move {
-            loop {
-                let status = health.status_of(&service, WATCH_EVERY).await.ok()?;
-                if told != Some(status) {
-                    return Some((status, (health, service, Some(status))));
+        Ok(StatusStream::new(futures::stream::unfold(
+            start,
+            |(health, service, told)| async move {
+                loop {
+                    let status = health.status_of(&service, WATCH_EVERY).await.ok()?;
+                    if told != Some(status) {
+                        return Some((status, (health, service, Some(status))));
+                    }
+                    tokio::time::sleep(WATCH_EVERY).await;
                 }
-                tokio::time::sleep(WATCH_EVERY).await;
-            }
-        })))
+            },
+        )))
     }
 }

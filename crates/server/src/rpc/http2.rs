@@ -1,9 +1,10 @@
 //! Serves an HTTP/2 connection, with every buffer in view of the memory quota.
 //!
-//! This uses the `h2` library directly. Under `hyper`, data that a call has not read yet waits out of sight, up
-//! to the whole window, and each frame of it keeps alive the buffer that it arrived in. Here a call's task takes
-//! its frames as they come. What the call does not read at once is copied and charged, and the sender gets its
-//! window back only when the call reads it, so back-pressure works as usual.
+//! This uses the `h2` library directly. Under `hyper`, data that a call has not read yet waits out
+//! of sight, up to the whole window, and each frame of it keeps alive the buffer that it arrived
+//! in. Here a call's task takes its frames as they come. What the call does not read at once is
+//! copied and charged, and the sender gets its window back only when the call reads it, so
+//! back-pressure works as usual.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -24,14 +25,15 @@ use tokio::time::{sleep, timeout};
 
 use super::download::Unsent;
 use super::metered::Metered;
-use super::quota::{Charge, MemoryQuota};
+use super::quota::{MemoryQuota, Reservation};
 use super::{MAX_HEADER_BYTES, SILENCE, Session};
 
 /// Windows in which the largest request crosses in one round trip.
 const STREAM_WINDOW: u32 = 2 << 20;
 const CONNECTION_WINDOW: u32 = 8 << 20;
 
-/// The library buffers a whole frame. A bank gets the protocol's default, which is also the size of a TLS record.
+/// The library buffers a whole frame. A bank gets the protocol's default, which is also the size of
+/// a TLS record.
 const BANK_MAX_FRAME: u32 = 16 << 10;
 const OPERATOR_MAX_FRAME: u32 = 256 << 10;
 
@@ -47,25 +49,41 @@ const USUAL_CHUNKS: usize = 64;
 
 /// Runs until the connection ends.
 pub(super) async fn serve(session: &Arc<Session>, wire: Metered) -> Result<(), h2::Error> {
-    let (heard, is_bank) = (wire.heard.clone(), session.visitor.is_bank());
+    let (heard, is_bank) = (wire.heard.clone(), session.caller_context.is_bank());
     let handshake = h2::server::Builder::new()
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
-        .max_frame_size(if is_bank { BANK_MAX_FRAME } else { OPERATOR_MAX_FRAME })
-        .max_concurrent_streams(if is_bank { BANK_MAX_STREAMS } else { OPERATOR_MAX_STREAMS })
-        // The library answers for itself beyond this. Leave room for our own limit, whose refusals are counted.
+        .max_frame_size(if is_bank {
+            BANK_MAX_FRAME
+        } else {
+            OPERATOR_MAX_FRAME
+        })
+        .max_concurrent_streams(if is_bank {
+            BANK_MAX_STREAMS
+        } else {
+            OPERATOR_MAX_STREAMS
+        })
+        // The library answers for itself beyond this. Leave room for our own limit, whose refusals
+        // are counted.
         .max_header_list_size(2 * MAX_HEADER_BYTES as u32)
         .handshake(wire);
-    let Ok(connection) = timeout(SILENCE, handshake).await else { return Ok(()) };
+    let Ok(connection) = timeout(SILENCE, handshake).await else {
+        return Ok(());
+    };
     let mut connection = connection?;
-    let pings = connection.ping_pong().expect("it has not been taken before");
+    let pings = connection
+        .ping_pong()
+        .expect("it has not been taken before");
     let accept = async {
         while let Some((mut request, respond)) = connection.accept().await.transpose()? {
             let (session, admission) = (session.clone(), session.admit(&mut request));
             tokio::spawn(async move {
                 let (head, stream) = request.into_parts();
                 let (mut receiver, body) = Receiver::new(stream, &session);
-                let call = pin!(answer(respond, session.route(admission, Request::from_parts(head, body))));
+                let call = pin!(answer(
+                    respond,
+                    session.route(admission, Request::from_parts(head, body))
+                ));
                 session.run(pin!(receiver.feed(call))).await.ok();
             });
         }
@@ -110,7 +128,9 @@ async fn answer<B: Body<Data = Unsent> + Unpin>(
     let mut stream = respond.send_response(Response::from_parts(head, ()), has_ended)?;
     while !has_ended {
         let next = poll_fn(|context| match stream.poll_reset(context) {
-            Poll::Ready(reset) => Poll::Ready(Err(reset.map_or_else(|error| error, h2::Error::from))),
+            Poll::Ready(reset) => {
+                Poll::Ready(Err(reset.map_or_else(|error| error, h2::Error::from)))
+            }
             Poll::Pending => Pin::new(&mut body)
                 .poll_frame(context)
                 .map(|frame| frame.transpose().map_err(|_| Reason::INTERNAL_ERROR.into())),
@@ -121,18 +141,23 @@ async fn answer<B: Body<Data = Unsent> + Unpin>(
                 wait_for_window(&mut stream).await?;
                 stream.send_data(data, has_ended)?;
             }
-            Some(Err(trailers)) => return stream.send_trailers(trailers.into_trailers().unwrap_or_default()),
+            Some(Err(trailers)) => {
+                return stream.send_trailers(trailers.into_trailers().unwrap_or_default());
+            }
             None => return stream.send_data(Unsent::default(), true),
         }
     }
     Ok(())
 }
 
-/// Claiming a single byte leaves the connection's window to the other streams. `send_data` claims the rest.
+/// Claiming a single byte leaves the connection's window to the other streams. `send_data` claims
+/// the rest.
 async fn wait_for_window(stream: &mut SendStream<Unsent>) -> Result<(), h2::Error> {
     stream.reserve_capacity(1);
     while stream.capacity() == 0 {
-        poll_fn(|context| stream.poll_capacity(context)).await.ok_or(Reason::CANCEL)??;
+        poll_fn(|context| stream.poll_capacity(context))
+            .await
+            .ok_or(Reason::CANCEL)??;
     }
     Ok(())
 }
@@ -144,7 +169,7 @@ struct Received {
     copies: usize,
     copied_bytes: usize,
     /// For the copies, and for the chunk that was read last.
-    charge: Charge,
+    charge: Reservation,
     end: Option<End>,
     reader: Option<Waker>,
 }
@@ -170,9 +195,19 @@ pub struct RequestBody {
 
 impl Receiver {
     fn new(mut stream: RecvStream, session: &Session) -> (Self, RequestBody) {
-        let received = Arc::new(Mutex::new(Received::new(&session.visitor.quota)));
-        let body = RequestBody { window: stream.flow_control().clone(), received: received.clone() };
-        (Self { stream, received, is_bank: session.visitor.is_bank() }, body)
+        let received = Arc::new(Mutex::new(Received::new(&session.caller_context.quota)));
+        let body = RequestBody {
+            window: stream.flow_control().clone(),
+            received: received.clone(),
+        };
+        (
+            Self {
+                stream,
+                received,
+                is_bank: session.caller_context.is_bank(),
+            },
+            body,
+        )
     }
 
     /// Runs a call, and receives its body meanwhile.
@@ -205,7 +240,9 @@ impl Receiver {
             }
         }
         if before != (received.chunks.len(), received.end)
-            && let Some(reader) = received.reader.take_if(|reader| !reader.will_wake(context.waker()))
+            && let Some(reader) = received
+                .reader
+                .take_if(|reader| !reader.will_wake(context.waker()))
         {
             reader.wake();
         }
@@ -243,7 +280,8 @@ impl Received {
             self.copied_bytes += bytes;
             self.charge.set(self.charge.bytes() + bytes);
         }
-        self.chunks.shrink_to(USUAL_CHUNKS.max(3 * self.chunks.len()));
+        self.chunks
+            .shrink_to(USUAL_CHUNKS.max(3 * self.chunks.len()));
     }
 
     fn poll_chunk(&mut self, context: &mut Context) -> Poll<Option<io::Result<Bytes>>> {
@@ -260,7 +298,9 @@ impl Received {
             Some(End::Complete) => Poll::Ready(None),
             Some(End::Broken) => Poll::Ready(Some(Err(io::ErrorKind::ConnectionReset.into()))),
             None => {
-                self.reader.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
+                self.reader
+                    .get_or_insert_with(|| context.waker().clone())
+                    .clone_from(context.waker());
                 Poll::Pending
             }
         }
@@ -271,7 +311,10 @@ impl Body for RequestBody {
     type Data = Bytes;
     type Error = io::Error;
 
-    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         let chunk = ready!(self.received.lock().poll_chunk(context));
         Poll::Ready(chunk.map(|chunk| {
             let chunk = chunk?;
@@ -290,7 +333,9 @@ mod tests {
         let (quota, buffer) = (MemoryQuota::alone(), Bytes::from(b"abcdef".repeat(1000)));
         let mut received = Received::new(&quota);
         for unread in [[0..1, 1..2], [2..3, 3..5]] {
-            received.chunks.extend(unread.map(|range| buffer.slice(range)));
+            received
+                .chunks
+                .extend(unread.map(|range| buffer.slice(range)));
             received.copy_unread();
         }
         assert!(buffer.is_unique());
@@ -299,7 +344,9 @@ mod tests {
         received.chunks.push_back(buffer.slice(5..6));
         received.end = Some(End::Complete);
         let mut read = Vec::new();
-        while let Poll::Ready(Some(chunk)) = received.poll_chunk(&mut Context::from_waker(Waker::noop())) {
+        while let Poll::Ready(Some(chunk)) =
+            received.poll_chunk(&mut Context::from_waker(Waker::noop()))
+        {
             read.extend(chunk.unwrap());
         }
         assert_eq!((&read[..], quota.used()), (&b"abcdef"[..], 0));

@@ -1,8 +1,10 @@
-//! What stands between a client's socket and HTTP: it counts bytes, and applies a bank's connection limits.
+//! What stands between a client's socket and HTTP: it counts bytes, and applies a bank's connection
+//! limits.
 //!
-//! The HTTP/2 library handles pings, resets and the like without telling us, and reads for as long as there is
-//! something to read. So for a bank, [`Metered`] looks at the frames as they pass (see [`frames`](super::frames)),
-//! and slows its reading down. It also closes a connection whose peer has stopped reading (see [`stall`](super::stall)).
+//! The HTTP/2 library handles pings, resets and the like without telling us, and reads for as long
+//! as there is something to read. So for a bank, [`Metered`] looks at the frames as they pass (see
+//! [`frames`](super::frames)), and slows its reading down. It also closes a connection whose peer
+//! has stopped reading (see [`stall`](super::stall)).
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -14,12 +16,12 @@ use std::time::Instant;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::time::Sleep;
 
-use super::Visitor;
+use super::CallerContext;
 use super::frames::FrameScanner;
-use super::quota::Charge;
+use super::quota::Reservation;
 use super::stall::WriteStall;
 use super::turns::TURN;
-use crate::security::Wire;
+use crate::net::security::Wire;
 
 /// How every HTTP/2 connection begins, and no HTTP/1 request.
 const HTTP2_START: [u8; 4] = *b"PRI ";
@@ -27,7 +29,7 @@ const HTTP2_START: [u8; 4] = *b"PRI ";
 /// A client's connection, with its use accounted for.
 pub struct Metered {
     wire: Box<dyn Wire>,
-    visitor: Visitor,
+    caller_context: CallerContext,
     /// The first bytes, which were read to tell the protocol, and have yet to be passed on.
     start: Vec<u8>,
     /// Set whenever something is read. The keep-alive clears it.
@@ -38,14 +40,17 @@ pub struct Metered {
     reading_since: Option<Instant>,
     /// Until the bank may send control frames again.
     pause: Option<Pin<Box<Sleep>>>,
-    header_table: Charge,
+    header_table: Reservation,
     /// For a bank, while its socket accepts no more bytes.
     stall: Option<WriteStall>,
 }
 
 impl Metered {
     /// Waits for the first bytes. Also says whether they are HTTP/2.
-    pub(super) async fn open(mut wire: Box<dyn Wire>, visitor: Visitor) -> io::Result<(Self, bool)> {
+    pub(super) async fn open(
+        mut wire: Box<dyn Wire>,
+        caller_context: CallerContext,
+    ) -> io::Result<(Self, bool)> {
         let mut start = [0; HTTP2_START.len()];
         wire.read_exact(&mut start).await?;
         let is_http2 = start == HTTP2_START;
@@ -53,20 +58,20 @@ impl Metered {
             wire,
             start: start.into(),
             heard: Arc::default(),
-            scanner: (is_http2 && visitor.is_bank()).then(FrameScanner::default),
+            scanner: (is_http2 && caller_context.is_bank()).then(FrameScanner::default),
             reading_since: None,
             pause: None,
-            header_table: visitor.quota.overdraw(0),
+            header_table: caller_context.quota.overdraw(0),
             stall: None,
-            visitor,
+            caller_context,
         };
         Ok((metered, is_http2))
     }
 
-    /// A bank's connection lets other tasks run once it has read for a turn, and waits while the bank is beyond
-    /// its rate of control frames.
+    /// A bank's connection lets other tasks run once it has read for a turn, and waits while the
+    /// bank is beyond its rate of control frames.
     fn poll_may_read(&mut self, context: &mut Context) -> Poll<()> {
-        while self.visitor.is_bank() {
+        while self.caller_context.is_bank() {
             if let Some(pause) = &mut self.pause {
                 ready!(pause.as_mut().poll(context));
             }
@@ -75,7 +80,7 @@ impl Metered {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
-            let paused_until = self.visitor.limits.spend_control_frames(0, now);
+            let paused_until = self.caller_context.limits.spend_control_frames(0, now);
             self.pause = paused_until.map(|until| Box::pin(tokio::time::sleep_until(until.into())));
             if self.pause.is_none() {
                 break;
@@ -95,10 +100,14 @@ impl Metered {
     }
 
     fn on_read(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let metrics = self.visitor.quota.metrics();
-        metrics.received_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        let metrics = self.caller_context.quota.metrics();
+        metrics
+            .received_bytes
+            .fetch_add(bytes.len() as u64, Relaxed);
         self.heard.store(true, Relaxed);
-        let Some(scanner) = &mut self.scanner else { return Ok(()) };
+        let Some(scanner) = &mut self.scanner else {
+            return Ok(());
+        };
 
         let seen = scanner.scan(bytes).map_err(|reason| {
             metrics.refused(reason);
@@ -106,29 +115,46 @@ impl Metered {
         })?;
         self.header_table.set(scanner.header_table_bytes());
         if seen.control_frames > 0
-            && self.visitor.limits.spend_control_frames(seen.control_frames, Instant::now()).is_some()
+            && self
+                .caller_context
+                .limits
+                .spend_control_frames(seen.control_frames, Instant::now())
+                .is_some()
         {
             metrics.refused(seen.control_reason);
         }
         Ok(())
     }
 
-    fn on_write(&mut self, context: &mut Context, poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
-        let Poll::Ready(bytes) = poll? else { return self.poll_stall(context).map(Err) };
-        self.visitor.quota.metrics().sent_bytes.fetch_add(bytes as u64, Relaxed);
+    fn on_write(
+        &mut self,
+        context: &mut Context,
+        poll: Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        let Poll::Ready(bytes) = poll? else {
+            return self.poll_stall(context).map(Err);
+        };
+        self.caller_context
+            .quota
+            .metrics()
+            .sent_bytes
+            .fetch_add(bytes as u64, Relaxed);
         if let Some(stall) = &mut self.stall {
             stall.on_progress();
         }
         Poll::Ready(Ok(bytes))
     }
 
-    /// Called when a write or a flush would block. Ready with an error once the connection must be closed.
+    /// Called when a write or a flush would block. Ready with an error once the connection must be
+    /// closed.
     fn poll_stall(&mut self, context: &mut Context) -> Poll<io::Error> {
-        if !self.visitor.is_bank() {
+        if !self.caller_context.is_bank() {
             return Poll::Pending;
         }
-        let quota = &self.visitor.quota;
-        let stall = self.stall.get_or_insert_with(|| WriteStall::new(quota.clone()));
+        let quota = &self.caller_context.quota;
+        let stall = self
+            .stall
+            .get_or_insert_with(|| WriteStall::new(quota.clone()));
         let reason = ready!(stall.poll_expired(context));
         quota.metrics().refused(reason);
         Poll::Ready(io::Error::new(io::ErrorKind::TimedOut, reason))
@@ -136,7 +162,11 @@ impl Metered {
 }
 
 impl AsyncRead for Metered {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         if self.poll_wire(cx, buffer)?.is_pending() {
             self.reading_since = None;
@@ -147,7 +177,11 @@ impl AsyncRead for Metered {
 }
 
 impl AsyncWrite for Metered {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
         let poll = Pin::new(&mut self.wire).poll_write(cx, bytes);
         self.on_write(cx, poll)
     }

@@ -1,10 +1,11 @@
 //! `StreamTransfers`: many requests under way at once, each answered as soon as it can be.
 //!
-//! Each request goes straight to the replica, whose admission stage treats it like any single call. A stream
-//! that has its fill under way is not read, so HTTP/2 holds its sender back.
+//! Each request goes straight to the replica, whose admission stage treats it like any single call.
+//! A stream that has its fill under way is not read, so HTTP/2 holds its sender back.
 //!
-//! An error ends the stream, but first the other requests get a moment to be answered: each one that is not will be sent again.
-//! Under overload they get as long as they need, since copies of them are the last thing that the cluster needs.
+//! An error ends the stream, but first the other requests get a moment to be answered: each one
+//! that is not will be sent again. Under overload they get as long as they need, since copies of
+//! them are the last thing that the cluster needs.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use tokio::sync::mpsc;
 use tokio::time::Sleep;
 
 use super::dispatch::{Answered, Dispatcher, ReplyTo};
-use super::{Visitor, encode};
+use super::{CallerContext, encode};
 
 /// In the quota's bytes: about 15,000 single transfers, or 16 full requests.
 const MAX_UNDER_WAY: usize = 8 << 20;
@@ -31,9 +32,9 @@ const TURN: usize = 128 << 10;
 const GRACE: Duration = Duration::from_millis(100);
 const LONG_GRACE: Duration = Duration::from_secs(2);
 
-pub struct Pipeline<Requests> {
+pub struct TransferStream<Requests> {
     dispatcher: Arc<Dispatcher>,
-    visitor: Visitor,
+    caller_context: CallerContext,
     /// `None` once no more will be read.
     requests: Option<Requests>,
     /// The bytes of the requests that have not been answered.
@@ -44,16 +45,28 @@ pub struct Pipeline<Requests> {
     failure: Option<(ConnectError, Pin<Box<Sleep>>)>,
 }
 
-impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Requests> {
-    pub(super) fn new(dispatcher: Arc<Dispatcher>, visitor: Visitor, requests: Requests) -> Self {
+impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> TransferStream<Requests> {
+    pub(super) fn new(
+        dispatcher: Arc<Dispatcher>,
+        caller_context: CallerContext,
+        requests: Requests,
+    ) -> Self {
         let (sender, answers) = mpsc::unbounded_channel();
-        Self { dispatcher, visitor, requests: Some(requests), under_way: 0, sender, answers, failure: None }
+        Self {
+            dispatcher,
+            caller_context,
+            requests: Some(requests),
+            under_way: 0,
+            sender,
+            answers,
+            failure: None,
+        }
     }
 
     fn take_requests(&mut self, context: &mut Context) {
         let turn_ends = self.under_way + TURN;
         while self.under_way < MAX_UNDER_WAY
-            && (self.under_way == 0 || self.visitor.quota.has_room())
+            && (self.under_way == 0 || self.caller_context.quota.has_room())
             && let Some(requests) = &mut self.requests
             && let Poll::Ready(next) = requests.poll_next_unpin(context)
         {
@@ -70,20 +83,31 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Pipeline<Re
 
     fn submit(&mut self, request: Request) -> Result<(), ConnectError> {
         let id = request.id();
-        let call = self.dispatcher.accept(&self.visitor, Call::Write(request)).map_err(encode::refusal)?;
+        let call = self
+            .dispatcher
+            .accept(&self.caller_context, Call::Write(request))
+            .map_err(encode::refusal)?;
         self.under_way += call.charge.bytes();
-        self.dispatcher.submit(call, ReplyTo::Stream(id, self.sender.clone()));
+        self.dispatcher
+            .submit(call, ReplyTo::Stream(id, self.sender.clone()));
         Ok(())
     }
 
     fn fail(&mut self, error: ConnectError) {
         self.requests = None;
-        let grace = if error.code == ErrorCode::ResourceExhausted { LONG_GRACE } else { GRACE };
-        self.failure.get_or_insert_with(|| (error, Box::pin(tokio::time::sleep(grace))));
+        let grace = if error.code == ErrorCode::ResourceExhausted {
+            LONG_GRACE
+        } else {
+            GRACE
+        };
+        self.failure
+            .get_or_insert_with(|| (error, Box::pin(tokio::time::sleep(grace))));
     }
 }
 
-impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream for Pipeline<Requests> {
+impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream
+    for TransferStream<Requests>
+{
     type Item = Result<api::WriteResponse, ConnectError>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
@@ -96,7 +120,9 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream for 
         }
         self.take_requests(context);
         if self.requests.is_some() || self.under_way > 0 {
-            let Some((_, grace)) = &mut self.failure else { return Poll::Pending };
+            let Some((_, grace)) = &mut self.failure else {
+                return Poll::Pending;
+            };
             ready!(grace.as_mut().poll(context));
         }
         Poll::Ready(self.failure.take().map(|(error, _)| Err(error)))
@@ -105,6 +131,8 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream for 
 
 /// Says which of a stream's requests an error is about.
 fn naming(id: RequestId, mut error: ConnectError) -> ConnectError {
-    error.message = error.message.map(|message| format!("request {}: {message}", id.number));
+    error.message = error
+        .message
+        .map(|message| format!("request {}: {message}", id.number));
     error
 }

@@ -1,17 +1,19 @@
 //! The memory quota: a bound on the bytes that each caller can make this replica hold.
 //!
-//! A bank has one [`MemoryQuota`] for all its connections, and the banks' quotas draw on one [`MemoryPool`]. The
-//! operator has a pool of its own and a quota for each connection, because without TLS everyone is the operator.
+//! A bank has one [`MemoryQuota`] for all its connections, and the banks' quotas draw on one
+//! [`MemoryPool`]. The operator has a pool of its own and a quota for each connection, because
+//! without TLS everyone is the operator.
 //!
-//! Memory is charged in two ways. [`MemoryQuota::charge`] comes before the memory is used, and may refuse.
-//! [`MemoryQuota::overdraw`] is for bytes that exist already, such as an answer. A bank that is overdrawn too far
-//! loses the connection. As the pool fills, each quota shrinks, so that the last of the pool goes to those who
-//! hold little. `docs/design/caller-limits.md` lists all that is charged.
+//! Memory is charged in two ways. [`MemoryQuota::charge`] comes before the memory is used, and may
+//! refuse. [`MemoryQuota::overdraw`] is for bytes that exist already, such as an answer. A bank
+//! that is overdrawn too far loses the connection. As the pool fills, each quota shrinks, so that
+//! the last of the pool goes to those who hold little. `docs/design/caller-limits.md` lists all
+//! that is charged.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use crate::monitor::CallerMetrics;
+use crate::observe::CallerMetrics;
 
 /// For all banks together. Three connections and a feed for each of 900 banks take about half.
 pub const BANKS_POOL_BYTES: usize = 512 << 20;
@@ -34,7 +36,8 @@ pub const NEVER_RECLAIMED: usize = 4 << 20;
 /// Beyond this a bank is disconnected. An honest bank reads its answers, and stays well below it.
 const OVERDRAFT_LIMIT: usize = FULL_QUOTA / 2 * 3;
 
-/// Charges up to this size may use the last quarter of a quota, so that huge calls cannot shut small ones out.
+/// Charges up to this size may use the last quarter of a quota, so that huge calls cannot shut
+/// small ones out.
 const SMALL: usize = 16 << 10;
 
 /// This much of a request is covered by the fixed charge for its call.
@@ -58,7 +61,7 @@ pub struct MemoryQuota {
 }
 
 /// Bytes taken from a quota, and given back when this is dropped.
-pub struct Charge {
+pub struct Reservation {
     quota: Arc<MemoryQuota>,
     bytes: usize,
     is_unread: bool,
@@ -67,7 +70,10 @@ pub struct Charge {
 impl MemoryPool {
     /// An empty pool of `size` bytes.
     pub fn new(size: usize) -> Arc<Self> {
-        Arc::new(Self { size, used: 0.into() })
+        Arc::new(Self {
+            size,
+            used: 0.into(),
+        })
     }
 
     /// A new quota, whose refusals are counted in `metrics`.
@@ -104,30 +110,38 @@ impl MemoryPool {
 
 impl MemoryQuota {
     /// Takes `bytes` if they fit. If not, the refusal is counted and logged here.
-    pub fn charge(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
+    pub fn charge(self: &Arc<Self>, bytes: usize) -> Option<Reservation> {
         let mut charge = self.overdraw(0);
         charge.grow(bytes).then_some(charge)
     }
 
     /// For memory that is in use already, and so is charged whether or not it fits.
-    pub fn overdraw(self: &Arc<Self>, bytes: usize) -> Charge {
-        let mut charge = Charge { quota: self.clone(), bytes: 0, is_unread: false };
+    pub fn overdraw(self: &Arc<Self>, bytes: usize) -> Reservation {
+        let mut charge = Reservation {
+            quota: self.clone(),
+            bytes: 0,
+            is_unread: false,
+        };
         charge.set(bytes);
         charge
     }
 
     /// An empty charge, for requests that wait in HTTP/2's window.
-    pub fn unread(self: &Arc<Self>) -> Charge {
-        Charge { quota: self.clone(), bytes: 0, is_unread: true }
+    pub fn unread(self: &Arc<Self>) -> Reservation {
+        Reservation {
+            quota: self.clone(),
+            bytes: 0,
+            is_unread: true,
+        }
     }
 
-    /// Whether a request of any size would probably fit. A stream that has requests under way should wait for
-    /// their answers rather than read another while this is false.
+    /// Whether a request of any size would probably fit. A stream that has requests under way
+    /// should wait for their answers rather than read another while this is false.
     pub fn has_room(&self) -> bool {
         let (used, pool_used) = (self.used(), self.pool.used());
         let quota = self.pool.quota_at(pool_used);
-        // Unread requests hardly count here, since only reading them makes them fewer. And streams slow down
-        // before the pool's last eighth, in which they would be refused.
+        // Unread requests hardly count here, since only reading them makes them fewer. And streams
+        // slow down before the pool's last eighth, in which they would be refused.
         used.saturating_sub(self.unread.load(Relaxed)) < quota / 2
             && used + SMALL < quota
             && pool_used < self.pool.size / 16 * 13
@@ -155,7 +169,7 @@ impl MemoryQuota {
     }
 }
 
-impl Charge {
+impl Reservation {
     /// Its size.
     pub fn bytes(&self) -> usize {
         self.bytes
@@ -170,11 +184,16 @@ impl Charge {
     pub fn grow(&mut self, bytes: usize) -> bool {
         let (quota, total) = (&self.quota, self.bytes + bytes);
         let usable = |limit: usize| if total <= SMALL { limit } else { limit / 4 * 3 };
-        // Threads may pass this test together, which overdraws the quota by one charge each at most.
+        // Threads may pass this test together, which overdraws the quota by one charge each at
+        // most.
         let used = quota.used() + bytes;
         if used > usable(quota.pool.quota_at(quota.pool.used() + bytes)) {
             quota.refusals.fetch_add(1, Relaxed);
-            quota.metrics.refused(if used > usable(FULL_QUOTA) { "memory_quota" } else { "memory_pool" });
+            quota.metrics.refused(if used > usable(FULL_QUOTA) {
+                "memory_quota"
+            } else {
+                "memory_pool"
+            });
             return false;
         }
         self.set(total);
@@ -196,7 +215,7 @@ impl Charge {
     }
 }
 
-impl Drop for Charge {
+impl Drop for Reservation {
     fn drop(&mut self) {
         self.set(0);
     }
@@ -216,7 +235,7 @@ mod tests {
 
     const HUGE: usize = 1 << 20;
 
-    fn exhaust(quota: &Arc<MemoryQuota>, bytes: usize) -> Vec<Charge> {
+    fn exhaust(quota: &Arc<MemoryQuota>, bytes: usize) -> Vec<Reservation> {
         std::iter::from_fn(|| quota.charge(bytes)).collect()
     }
 
@@ -251,7 +270,9 @@ mod tests {
             under_way
         };
 
-        let held: Vec<_> = (0..2700).map(|_| backlog(pool.quota(Arc::default()))).collect();
+        let held: Vec<_> = (0..2700)
+            .map(|_| backlog(pool.quota(Arc::default())))
+            .collect();
         assert!(held.iter().map(Vec::len).sum::<usize>() > 300_000);
     }
 
@@ -270,7 +291,9 @@ mod tests {
     #[test]
     fn a_dozen_banks_that_take_all_they_can_leave_room_for_the_largest_request() {
         let pool = MemoryPool::new(BANKS_POOL_BYTES);
-        let _held: Vec<_> = (0..12).flat_map(|_| exhaust(&pool.quota(Arc::default()), SMALL)).collect();
+        let _held: Vec<_> = (0..12)
+            .flat_map(|_| exhaust(&pool.quota(Arc::default()), SMALL))
+            .collect();
 
         assert!(pool.quota(Arc::default()).charge(8 << 20).is_some());
     }

@@ -1,6 +1,9 @@
 //! `ReplicaService`: one replica's own condition.
 
-#![allow(refining_impl_trait, reason = "naming the messages is clearer than the generated bounds")]
+#![allow(
+    refining_impl_trait,
+    reason = "naming the messages is clearer than the generated bounds"
+)]
 
 use std::sync::Arc;
 
@@ -9,19 +12,23 @@ use mendlog_api as api;
 use mendlog_replica::{Call, CatchUp, Config, PeerStatus, Reply, Role, Status};
 
 use super::dispatch::Dispatcher;
-use super::{House, Visitor, encode};
+use super::{CallerContext, Shared, encode};
 use crate::status_cache::StatusCache;
 
 pub struct Replica {
-    pub house: Arc<House>,
+    pub shared: Arc<Shared>,
     pub dispatcher: Arc<Dispatcher>,
     pub status: StatusCache,
 }
 
 impl Replica {
     async fn call(&self, context: &RequestContext, call: Call) -> Result<Reply, ConnectError> {
-        let visitor = Visitor::operator(context, "scrub a replica or read its state hash")?;
-        self.dispatcher.call(visitor, call).await.map_err(encode::refusal)
+        let caller_context =
+            CallerContext::operator(context, "scrub a replica or read its state hash")?;
+        self.dispatcher
+            .call(caller_context, call)
+            .await
+            .map_err(encode::refusal)
     }
 }
 
@@ -31,7 +38,10 @@ impl api::ReplicaService for Replica {
         _: RequestContext,
         _: ServiceRequest<'_, api::GetStatusRequest>,
     ) -> ServiceResult<api::GetStatusResponse> {
-        Response::ok(status(&self.house.config, Arc::unwrap_or_clone(self.status.fresh().await)))
+        Response::ok(status(
+            &self.shared.config,
+            Arc::unwrap_or_clone(self.status.fresh().await),
+        ))
     }
 
     async fn get_state_hash(
@@ -89,16 +99,31 @@ fn status(config: &Config, status: Status) -> api::GetStatusResponse {
         stored_bytes: status.stored_bytes,
         free_bytes: status.free_bytes,
         peers: status.peers.into_iter().map(peer).collect(),
-        founding: status.founding.map(|founding| founding.to_string()).unwrap_or_default(),
-        diverged_replicas: status.diverged_peers.iter().map(|peer| peer.0.into()).collect(),
-        foreign_replicas: status.foreign_peers.iter().map(|peer| peer.0.into()).collect(),
+        founding: status
+            .founding
+            .map(|founding| founding.to_string())
+            .unwrap_or_default(),
+        diverged_replicas: status
+            .diverged_peers
+            .iter()
+            .map(|peer| peer.0.into())
+            .collect(),
+        foreign_replicas: status
+            .foreign_peers
+            .iter()
+            .map(|peer| peer.0.into())
+            .collect(),
         ..Default::default()
     }
 }
 
 fn catch_up(catch_up: CatchUp) -> api::CatchUp {
     let seconds_left = catch_up.time_left.map(|left| left.as_secs());
-    api::CatchUp { progress: catch_up.progress, seconds_left, ..Default::default() }
+    api::CatchUp {
+        progress: catch_up.progress,
+        seconds_left,
+        ..Default::default()
+    }
 }
 
 fn peer(peer: PeerStatus) -> api::PeerStatus {

@@ -1,4 +1,5 @@
-//! One authenticated connection: serves its HTTP, admits each call, and routes it to the code that answers it.
+//! One authenticated connection: serves its HTTP, admits each call, and routes it to the code that
+//! answers it.
 
 use std::convert::Infallible;
 use std::error::Error;
@@ -17,14 +18,14 @@ use hyper::{Request, Response, StatusCode, Uri};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tower_service::Service;
 
-use super::back_room::BackRoom;
 use super::connections::OpenCall;
 use super::download::Download;
 use super::metered::Metered;
+use super::offload_thread::OffloadThread;
 use super::turns::Turns;
-use super::upload::Meter;
-use super::{ClientThread, MAX_HEADER_BYTES, SILENCE, Visitor, express, http2};
-use crate::security::Wire;
+use super::upload::BodyAccount;
+use super::{CallerContext, ClientThread, MAX_HEADER_BYTES, SILENCE, grpc_stream, http2};
+use crate::net::security::Wire;
 
 /// What HTTP/1 buffers in each direction. A request's head must fit.
 const HTTP1_BUFFER: usize = 4 * MAX_HEADER_BYTES;
@@ -32,10 +33,10 @@ const HTTP1_BUFFER: usize = 4 * MAX_HEADER_BYTES;
 /// What the tasks of one connection share.
 pub(super) struct Session {
     pub thread: Arc<ClientThread>,
-    pub visitor: Visitor,
+    pub caller_context: CallerContext,
     /// `None` for the operator.
     pub turns: Option<Arc<Turns>>,
-    pub back_room: BackRoom,
+    pub offload_thread: OffloadThread,
 }
 
 /// A call that has been counted, and whether it may go on.
@@ -45,41 +46,57 @@ impl Session {
     /// Runs until the connection ends.
     pub async fn serve(self: &Arc<Self>, wire: Box<dyn Wire>) {
         let Ok(Ok((wire, is_http2))) =
-            tokio::time::timeout(SILENCE, Metered::open(wire, self.visitor.clone())).await
+            tokio::time::timeout(SILENCE, Metered::open(wire, self.caller_context.clone())).await
         else {
             return;
         };
         let violation = if is_http2 {
             let error = self.run(pin!(http2::serve(self, wire))).await.err();
-            error.filter(h2::Error::is_library).map(|error| match error.reason() {
-                Some(h2::Reason::ENHANCE_YOUR_CALM) => "http2_abuse",
-                _ => "http_protocol_error",
-            })
+            error
+                .filter(h2::Error::is_library)
+                .map(|error| match error.reason() {
+                    Some(h2::Reason::ENHANCE_YOUR_CALM) => "http2_abuse",
+                    _ => "http_protocol_error",
+                })
         } else {
             let error = self.run(pin!(self.serve_http1(wire))).await.err();
             error.filter(hyper::Error::is_parse).map(|error| {
-                if error.is_parse_too_large() { "headers_too_large" } else { "http_protocol_error" }
+                if error.is_parse_too_large() {
+                    "headers_too_large"
+                } else {
+                    "http_protocol_error"
+                }
             })
         };
         if let Some(reason) = violation {
-            self.visitor.quota.metrics().refused(reason);
+            self.caller_context.quota.metrics().refused(reason);
         }
     }
 
     async fn serve_http1(&self, wire: Metered) -> hyper::Result<()> {
-        let route =
-            service_fn(|mut request| self.route(self.admit(&mut request), request).map(Ok::<_, Infallible>));
+        let route = service_fn(|mut request| {
+            self.route(self.admit(&mut request), request)
+                .map(Ok::<_, Infallible>)
+        });
         let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(SILENCE).max_buf_size(HTTP1_BUFFER);
+        http.timer(TokioTimer::new())
+            .header_read_timeout(SILENCE)
+            .max_buf_size(HTTP1_BUFFER);
         http.serve_connection(TokioIo::new(wire), route).await
     }
 
-    /// Runs one of the connection's tasks. A bank's take turns, and it is disconnected if one overdraws its quota.
+    /// Runs one of the connection's tasks. A bank's take turns, and it is disconnected if one
+    /// overdraws its quota.
     pub async fn run<Task: Future>(&self, task: Pin<&mut Task>) -> Task::Output {
-        let Some(turns) = &self.turns else { return task.await };
+        let Some(turns) = &self.turns else {
+            return task.await;
+        };
         let check_quota = || {
-            if self.visitor.quota.is_overdrawn() {
-                self.thread.house.connections.disconnect(self.visitor.caller, "memory_overdraft");
+            if self.caller_context.quota.is_overdrawn() {
+                self.thread
+                    .shared
+                    .connections
+                    .disconnect(self.caller_context.caller, "memory_overdraft");
             }
         };
         turns.run(task, check_quota).await
@@ -87,12 +104,16 @@ impl Session {
 
     /// Counts a call as soon as its head has arrived.
     pub fn admit<B>(&self, request: &mut Request<B>) -> Admission {
-        if self.visitor.is_bank() {
-            // The original is a slice of one of the connection's buffers, and would keep all of that alive.
-            let copy = request.uri().path_and_query().and_then(|path| Uri::try_from(path.as_str()).ok());
+        if self.caller_context.is_bank() {
+            // The original is a slice of one of the connection's buffers, and would keep all of
+            // that alive.
+            let copy = request
+                .uri()
+                .path_and_query()
+                .and_then(|path| Uri::try_from(path.as_str()).ok());
             *request.uri_mut() = copy.unwrap_or_default();
         }
-        OpenCall::begin(&self.visitor, request)
+        OpenCall::begin(&self.caller_context, request)
     }
 
     /// Answers a call.
@@ -100,20 +121,28 @@ impl Session {
         &self,
         (call, admitted): Admission,
         request: Request<B>,
-    ) -> Response<Download<Either<express::Answers<B>, ConnectRpcBody>>>
+    ) -> Response<Download<Either<grpc_stream::Answers<B>, ConnectRpcBody>>>
     where
         B: Body<Data = Bytes, Error: Error + Send + Sync + 'static> + Send + Unpin + 'static,
     {
         let response = match admitted {
-            Err(refusal) => refusal.into_http_response(request.headers()).map(Either::Right),
-            Ok(()) if express::takes(&request) => {
-                let (dispatcher, back_room) = (self.thread.dispatcher.clone(), self.back_room.clone());
-                express::serve(dispatcher, back_room, self.visitor.clone(), request.into_body())
-                    .map(Either::Left)
+            Err(refusal) => refusal
+                .into_http_response(request.headers())
+                .map(Either::Right),
+            Ok(()) if grpc_stream::takes(&request) => {
+                let (dispatcher, offload_thread) =
+                    (self.thread.dispatcher.clone(), self.offload_thread.clone());
+                grpc_stream::serve(
+                    dispatcher,
+                    offload_thread,
+                    self.caller_context.clone(),
+                    request.into_body(),
+                )
+                .map(Either::Left)
             }
             Ok(()) => self.call_library(request).await.map(Either::Right),
         };
-        Download::of(response, self.visitor.quota.clone(), call)
+        Download::of(response, self.caller_context.quota.clone(), call)
     }
 
     async fn call_library<B>(&self, request: Request<B>) -> Response<ConnectRpcBody>
@@ -122,21 +151,24 @@ impl Session {
     {
         let is_for_console = request.uri().path() == "/";
         let content_type = request.headers().get(CONTENT_TYPE).cloned();
-        let meter = Meter::new(&self.visitor, content_type.as_ref().map_or(b"", HeaderValue::as_bytes));
-        let mut request = request.map(|body| meter.watch(body, &self.visitor));
-        request.extensions_mut().insert(self.visitor.clone());
+        let meter = BodyAccount::new(
+            &self.caller_context,
+            content_type.as_ref().map_or(b"", HeaderValue::as_bytes),
+        );
+        let mut request = request.map(|body| meter.watch(body, &self.caller_context));
+        request.extensions_mut().insert(self.caller_context.clone());
         request.extensions_mut().insert(meter.clone());
         let call = self.thread.service.clone().call(request);
-        let Ok(mut response) = self.back_room.run_if(|| meter.is_bulky(), call).await;
-        // The library calls any body that fails an internal error, which a client would not send again.
+        let Ok(mut response) = self.offload_thread.run_if(|| meter.is_bulky(), call).await;
+        // The library calls any body that fails an internal error, which a client would not send
+        // again.
         if let Some(failure) = meter.failure() {
             let protocol = HeaderMap::from_iter(content_type.map(|value| (CONTENT_TYPE, value)));
             response = failure.into_http_response(&protocol);
         }
         // The library gives no body for this one, and `curl` then shows nothing at all.
         if response.status() == StatusCode::UNSUPPORTED_MEDIA_TYPE {
-            let why =
-                "content-type must be application/grpc or, for a call that is no stream, application/json";
+            let why = "content-type must be application/grpc or, for a call that is no stream, application/json";
             *response.body_mut() = explanation(ConnectError::invalid_argument(why));
         } else if is_for_console {
             let why = "this port serves the API; the console is on the port of --http";

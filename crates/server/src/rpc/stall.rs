@@ -1,11 +1,12 @@
 //! The write timeout for a bank's connection whose peer has stopped reading.
 //!
-//! Unsent answers are charged to the bank's memory quota, and only reading frees them. Without this timeout one
-//! stuck process could keep the whole quota, and all the bank's other connections would be refused for ever. The
-//! keep-alive does not cover this, because a peer can go on sending while it reads nothing.
+//! Unsent answers are charged to the bank's memory quota, and only reading frees them. Without this
+//! timeout one stuck process could keep the whole quota, and all the bank's other connections would
+//! be refused for ever. The keep-alive does not cover this, because a peer can go on sending while
+//! it reads nothing.
 //!
-//! [`Metered`](super::metered::Metered) creates a [`WriteStall`] when a write would block, and drops it when a flush
-//! completes.
+//! [`Metered`](super::metered::Metered) creates a [`WriteStall`] when a write would block, and
+//! drops it when a flush completes.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -14,17 +15,18 @@ use std::time::Duration;
 
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::quota::{Charge, MemoryQuota};
+use super::quota::{MemoryQuota, Reservation};
 
-/// What can wait in TLS, in HTTP/2 and in the kernel while a bank does not read, besides the bodies of answers:
-/// mostly the headers of a full connection's finished calls.
+/// What can wait in TLS, in HTTP/2 and in the kernel while a bank does not read, besides the bodies
+/// of answers: mostly the headers of a full connection's finished calls.
 const STALLED_BYTES: usize = 512 << 10;
 
-/// How long a socket may accept nothing while its bank is short of memory. This outlasts a garbage collection or a
-/// few TCP retransmissions.
+/// How long a socket may accept nothing while its bank is short of memory. This outlasts a garbage
+/// collection or a few TCP retransmissions.
 const WRITE_TIMEOUT_UNDER_PRESSURE: Duration = Duration::from_secs(5);
 
-/// How long a socket may accept nothing in any case. The keep-alive closes a silent connection no later than this.
+/// How long a socket may accept nothing in any case. The keep-alive closes a silent connection no
+/// later than this.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How often a stalled connection checks the two timeouts.
@@ -37,7 +39,7 @@ pub struct WriteStall {
     /// The quota's count of refusals at `last_progress`.
     refusals: usize,
     next_check: Pin<Box<Sleep>>,
-    _queued: Charge,
+    _queued: Reservation,
 }
 
 impl WriteStall {
@@ -63,14 +65,17 @@ impl WriteStall {
         loop {
             ready!(self.next_check.as_mut().poll(context));
             let stalled_for = self.last_progress.elapsed();
-            let is_short_of_memory = !self.quota.has_room() || self.quota.refusals() != self.refusals;
+            let is_short_of_memory =
+                !self.quota.has_room() || self.quota.refusals() != self.refusals;
             if is_short_of_memory && stalled_for >= WRITE_TIMEOUT_UNDER_PRESSURE {
                 return Poll::Ready("memory_reclaimed");
             }
             if stalled_for >= WRITE_TIMEOUT {
                 return Poll::Ready("write_timeout");
             }
-            self.next_check.as_mut().reset(Instant::now() + STALL_CHECK_PERIOD);
+            self.next_check
+                .as_mut()
+                .reset(Instant::now() + STALL_CHECK_PERIOD);
         }
     }
 }
@@ -81,70 +86,81 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
     use tokio::task::JoinHandle;
 
-    use super::super::Visitor;
+    use super::super::CallerContext;
     use super::super::metered::Metered;
     use super::*;
 
     const BANK: Caller = Caller::Bank(BankId(1));
     const SOCKET_BUFFER: usize = 1000;
 
-    /// Returns the client's end of a connection, and a task that writes to it until the write fails.
-    async fn connect(visitor: &Visitor) -> (DuplexStream, JoinHandle<()>) {
+    /// Returns the client's end of a connection, and a task that writes to it until the write
+    /// fails.
+    async fn connect(caller_context: &CallerContext) -> (DuplexStream, JoinHandle<()>) {
         let (mut client, server) = tokio::io::duplex(SOCKET_BUFFER);
         client.write_all(b"POST").await.unwrap();
-        let (mut server, _) = Metered::open(Box::new(server), visitor.clone()).await.unwrap();
-        let writer = tokio::spawn(async move { while server.write_all(&[0; 100]).await.is_ok() {} });
+        let (mut server, _) = Metered::open(Box::new(server), caller_context.clone())
+            .await
+            .unwrap();
+        let writer =
+            tokio::spawn(async move { while server.write_all(&[0; 100]).await.is_ok() {} });
         (client, writer)
     }
 
-    fn fill(quota: &Arc<MemoryQuota>) -> Charge {
+    fn fill(quota: &Arc<MemoryQuota>) -> Reservation {
         quota.overdraw(60 << 20)
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_stalled_connection_is_closed_soon_if_its_bank_is_short_of_memory_without_being_overdrawn() {
-        let visitor = Visitor::alone(BANK);
-        let _held = fill(&visitor.quota);
-        let (_client, writer) = connect(&visitor).await;
-        assert!(!visitor.quota.is_overdrawn());
+    async fn a_stalled_connection_is_closed_soon_if_its_bank_is_short_of_memory_without_being_overdrawn()
+     {
+        let caller_context = CallerContext::alone(BANK);
+        let _held = fill(&caller_context.quota);
+        let (_client, writer) = connect(&caller_context).await;
+        assert!(!caller_context.quota.is_overdrawn());
 
         sleep(WRITE_TIMEOUT_UNDER_PRESSURE - STALL_CHECK_PERIOD).await;
         assert!(!writer.is_finished());
         sleep(2 * STALL_CHECK_PERIOD).await;
         assert!(writer.is_finished());
-        assert_eq!(visitor.quota.metrics().refusals(), [("memory_reclaimed", 1)]);
+        assert_eq!(
+            caller_context.quota.metrics().refusals(),
+            [("memory_reclaimed", 1)]
+        );
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_stalled_connection_is_closed_once_its_bank_is_refused() {
-        let visitor = Visitor::alone(BANK);
-        let (_client, writer) = connect(&visitor).await;
+        let caller_context = CallerContext::alone(BANK);
+        let (_client, writer) = connect(&caller_context).await;
         sleep(WRITE_TIMEOUT / 2).await;
         assert!(!writer.is_finished());
 
-        assert!(visitor.quota.charge(100 << 20).is_none());
+        assert!(caller_context.quota.charge(100 << 20).is_none());
         sleep(2 * STALL_CHECK_PERIOD).await;
         assert!(writer.is_finished());
-        assert_eq!(visitor.quota.used(), 0);
+        assert_eq!(caller_context.quota.used(), 0);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_stalled_connection_is_closed_in_the_end_though_memory_is_plentiful() {
-        let visitor = Visitor::alone(BANK);
-        let (_client, writer) = connect(&visitor).await;
+        let caller_context = CallerContext::alone(BANK);
+        let (_client, writer) = connect(&caller_context).await;
 
         sleep(WRITE_TIMEOUT - STALL_CHECK_PERIOD).await;
         assert!(!writer.is_finished());
         sleep(2 * STALL_CHECK_PERIOD).await;
         assert!(writer.is_finished());
-        assert_eq!(visitor.quota.metrics().refusals(), [("write_timeout", 1)]);
+        assert_eq!(
+            caller_context.quota.metrics().refusals(),
+            [("write_timeout", 1)]
+        );
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_reader_stays_connected_though_its_bank_is_short_of_memory() {
-        let visitor = Visitor::alone(BANK);
-        let _held = fill(&visitor.quota);
-        let (mut client, writer) = connect(&visitor).await;
+        let caller_context = CallerContext::alone(BANK);
+        let _held = fill(&caller_context.quota);
+        let (mut client, writer) = connect(&caller_context).await;
 
         for _ in 0..100 {
             sleep(WRITE_TIMEOUT_UNDER_PRESSURE - STALL_CHECK_PERIOD).await;

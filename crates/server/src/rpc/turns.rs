@@ -1,8 +1,9 @@
 //! Shares a thread's time equally among banks, however many connections and calls each has.
 //!
-//! Tokio shares a thread among tasks, and a bank can have thousands. So all of a bank's tasks on one thread pass
-//! through one [`Turns`]. When they have run for [`TURN`] together, they all wait until the thread's other tasks
-//! have run. Nothing is refused, and a bank that is alone on a thread still gets all of it.
+//! Tokio shares a thread among tasks, and a bank can have thousands. So all of a bank's tasks on
+//! one thread pass through one [`Turns`]. When they have run for [`TURN`] together, they all wait
+//! until the thread's other tasks have run. Nothing is refused, and a bank that is alone on a
+//! thread still gets all of it.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -12,28 +13,38 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::Mutex as FifoMutex;
 
-use crate::monitor::CallerMetrics;
+use crate::observe::CallerMetrics;
 
-/// Each busy bank delays another's call by about this much, at each of the few steps that the call takes.
+/// Each busy bank delays another's call by about this much, at each of the few steps that the call
+/// takes.
 pub const TURN: Duration = Duration::from_micros(200);
 
 /// One bank's use of one thread.
 pub struct Turns {
-    /// The time that its tasks have run for, less a [`TURN`] for each time that they have let others run.
+    /// The time that its tasks have run for, less a [`TURN`] for each time that they have let
+    /// others run.
     used: FifoMutex<Duration>,
     longest_step: Duration,
     metrics: Arc<CallerMetrics>,
 }
 
 impl Turns {
-    /// A step that takes more than `longest_step` counts as that long. It was probably preempted, which is not
-    /// the bank's fault.
+    /// A step that takes more than `longest_step` counts as that long. It was probably preempted,
+    /// which is not the bank's fault.
     pub fn new(longest_step: Duration, metrics: Arc<CallerMetrics>) -> Arc<Self> {
-        Arc::new(Self { used: FifoMutex::default(), longest_step, metrics })
+        Arc::new(Self {
+            used: FifoMutex::default(),
+            longest_step,
+            metrics,
+        })
     }
 
     /// Runs one of the bank's tasks, and calls `after_step` each time that it has been polled.
-    pub async fn run<Task: Future>(&self, mut task: Pin<&mut Task>, after_step: impl Fn()) -> Task::Output {
+    pub async fn run<Task: Future>(
+        &self,
+        mut task: Pin<&mut Task>,
+        after_step: impl Fn(),
+    ) -> Task::Output {
         loop {
             let mut used = self.used.lock().await;
             while *used >= TURN {
@@ -45,7 +56,9 @@ impl Turns {
             let step = began.elapsed().min(self.longest_step);
             *used += step;
             drop(used);
-            self.metrics.busy_nanoseconds.fetch_add(step.as_nanos() as u64, Relaxed);
+            self.metrics
+                .busy_nanoseconds
+                .fetch_add(step.as_nanos() as u64, Relaxed);
             after_step();
             if let Poll::Ready(output) = poll {
                 return output;
@@ -75,7 +88,10 @@ mod tests {
             tokio::spawn(async move { greedy.run(pin!(work), || ()).await });
         }
 
-        let last = tokio::spawn(async move { modest.run(pin!(async { done.load(Relaxed) }), || ()).await });
+        let last =
+            tokio::spawn(
+                async move { modest.run(pin!(async { done.load(Relaxed) }), || ()).await },
+            );
         assert!(last.await.unwrap() < 50);
     }
 }

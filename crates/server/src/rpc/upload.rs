@@ -1,8 +1,9 @@
 //! Charges a call's body to the memory quota as it arrives.
 //!
-//! The RPC library gathers and decodes a whole request before any of our code sees it. Unmetered, one connection
-//! could begin a thousand of the largest, finish none, and hold gigabytes. So [`Upload`] follows the outline of
-//! the messages as they pass, charges for what the library will make of them, and cuts short a body that is too dear.
+//! The RPC library gathers and decodes a whole request before any of our code sees it. Unmetered,
+//! one connection could begin a thousand of the largest, finish none, and hold gigabytes. So
+//! [`Upload`] follows the outline of the messages as they pass, charges for what the library will
+//! make of them, and cuts short a body that is too dear.
 
 use std::io;
 use std::pin::Pin;
@@ -13,25 +14,27 @@ use bytes::Bytes;
 use connectrpc::ConnectError;
 use hyper::body::{Body, Frame, SizeHint};
 use mendlog_ledger::MAX_ITEMS;
-use mendlog_replica::{Overload, Refusal};
+use mendlog_replica::{Overload, Rejection};
 use parking_lot::Mutex;
 
-use super::back_room::BULKY_BYTES;
-use super::quota::{Charge, FREE_BYTES};
-use super::{MAX_MESSAGE, Visitor, encode};
+use super::offload_thread::BULKY_BYTES;
+use super::quota::{FREE_BYTES, Reservation};
+use super::{CallerContext, MAX_MESSAGE, encode};
 
-/// A bank's message is charged at a multiple of its size, since it is held in decoded form too. Protobuf is the
-/// denser of the two encodings, and its unknown fields are kept.
+/// A bank's message is charged at a multiple of its size, since it is held in decoded form too.
+/// Protobuf is the denser of the two encodings, and its unknown fields are kept.
 const JSON_COST: usize = 2;
 const PROTOBUF_COST: usize = 4;
 
 /// What it takes to keep a chunk of a body, besides its bytes.
 const CHUNK_OVERHEAD: usize = 64;
 
-/// The library reads two messages of a stream ahead, and keeps a buffer that is large enough for a third.
+/// The library reads two messages of a stream ahead, and keeps a buffer that is large enough for a
+/// third.
 const MESSAGES_HELD: usize = 3;
 
-/// Three bytes of JSON, `{},`, decode to a transfer of some 200. No valid request comes near these counts.
+/// Three bytes of JSON, `{},`, decode to a transfer of some 200. No valid request comes near these
+/// counts.
 const MAX_JSON_OBJECTS: usize = 2 * MAX_ITEMS;
 const MAX_JSON_VALUES: usize = 20 * MAX_ITEMS;
 
@@ -40,10 +43,10 @@ const PREFIX: usize = 5;
 
 /// What one body has been charged. It is given back when the last clone goes.
 #[derive(Clone)]
-pub struct Meter(Arc<Mutex<Reading>>);
+pub struct BodyAccount(Arc<Mutex<Reading>>);
 
 struct Reading {
-    charge: Charge,
+    charge: Reservation,
     cost: usize,
     outline: Outline,
     /// With [`CHUNK_OVERHEAD`] for each chunk.
@@ -77,20 +80,20 @@ struct Message {
 /// A request's body on its way to the RPC library.
 pub struct Upload<B> {
     body: B,
-    meter: Meter,
+    meter: BodyAccount,
     is_bank: bool,
 }
 
-impl Meter {
+impl BodyAccount {
     /// For a call with this `content-type`.
-    pub(super) fn new(visitor: &Visitor, content_type: &[u8]) -> Self {
+    pub(super) fn new(caller_context: &CallerContext, content_type: &[u8]) -> Self {
         let is_json = content_type.windows(4).any(|word| word == b"json");
         let media_type = content_type.trim_ascii_start();
-        let has_prefixes =
-            media_type.starts_with(b"application/grpc") || media_type.starts_with(b"application/connect+");
+        let has_prefixes = media_type.starts_with(b"application/grpc")
+            || media_type.starts_with(b"application/connect+");
         Self(Arc::new(Mutex::new(Reading {
-            charge: visitor.quota.overdraw(0),
-            cost: match (visitor.is_bank(), is_json) {
+            charge: caller_context.quota.overdraw(0),
+            cost: match (caller_context.is_bank(), is_json) {
                 (false, _) => 1,
                 (true, true) => JSON_COST,
                 (true, false) => PROTOBUF_COST,
@@ -108,8 +111,12 @@ impl Meter {
         })))
     }
 
-    pub(super) fn watch<B>(&self, body: B, visitor: &Visitor) -> Upload<B> {
-        Upload { body, meter: self.clone(), is_bank: visitor.is_bank() }
+    pub(super) fn watch<B>(&self, body: B, caller_context: &CallerContext) -> Upload<B> {
+        Upload {
+            body,
+            meter: self.clone(),
+            is_bank: caller_context.is_bank(),
+        }
     }
 
     /// Why the body was cut short, if it was.
@@ -157,12 +164,15 @@ impl Reading {
         self.arrived += chunk.len() + CHUNK_OVERHEAD;
         self.largest_chunk = self.largest_chunk.max(chunk.len());
         let held = if self.is_stream {
-            self.arrived.min(MESSAGES_HELD * self.outline.largest_message + self.largest_chunk)
+            self.arrived
+                .min(MESSAGES_HELD * self.outline.largest_message + self.largest_chunk)
         } else {
             self.arrived * self.cost
         };
-        if held > FREE_BYTES.max(self.charge.bytes()) && !self.charge.grow(held - self.charge.bytes()) {
-            return Err(encode::refusal(Refusal::Overloaded(Overload::Memory)));
+        if held > FREE_BYTES.max(self.charge.bytes())
+            && !self.charge.grow(held - self.charge.bytes())
+        {
+            return Err(encode::refusal(Rejection::Overloaded(Overload::Memory)));
         }
         Ok(())
     }
@@ -171,7 +181,11 @@ impl Reading {
 impl Outline {
     fn follow(&mut self, mut bytes: &[u8]) -> Result<(), ConnectError> {
         while !bytes.is_empty() {
-            let wanted = if self.remaining == 0 { PREFIX - self.prefix.len() } else { self.remaining };
+            let wanted = if self.remaining == 0 {
+                PREFIX - self.prefix.len()
+            } else {
+                self.remaining
+            };
             let (part, rest) = bytes.split_at(wanted.min(bytes.len()));
             bytes = rest;
             if self.remaining == 0 {
@@ -225,18 +239,29 @@ where
     type Data = Bytes;
     type Error = io::Error;
 
-    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         if self.meter.turns_bulky() {
-            // A call can change threads only while it is paused, and all of its body may be here already.
+            // A call can change threads only while it is paused, and all of its body may be here
+            // already.
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
         Poll::Ready(frame.map(|frame| {
-            let chunk = frame.map_err(io::Error::other)?.into_data().unwrap_or_default();
+            let chunk = frame
+                .map_err(io::Error::other)?
+                .into_data()
+                .unwrap_or_default();
             self.meter.count(&chunk)?;
             // A chunk of one byte could otherwise keep a whole buffer of the connection alive.
-            Ok(Frame::data(if self.is_bank { Bytes::copy_from_slice(&chunk) } else { chunk }))
+            Ok(Frame::data(if self.is_bank {
+                Bytes::copy_from_slice(&chunk)
+            } else {
+                chunk
+            }))
         }))
     }
 
@@ -264,11 +289,11 @@ mod tests {
 
     #[test]
     fn bodies_that_are_held_use_up_the_quota_until_they_are_let_go() {
-        let visitor = Visitor::alone(Caller::Operator);
+        let caller_context = CallerContext::alone(Caller::Operator);
         let large = Bytes::from(vec![0; MAX_MESSAGE - CHUNK_OVERHEAD]);
         let upload = |body: Bytes| {
-            let meter = Meter::new(&visitor, b"application/proto");
-            let arrived = block_on(meter.watch(Full::new(body), &visitor).collect()).is_ok();
+            let meter = BodyAccount::new(&caller_context, b"application/proto");
+            let arrived = block_on(meter.watch(Full::new(body), &caller_context).collect()).is_ok();
             assert_eq!(meter.failure().is_some(), !arrived);
             arrived.then_some(meter)
         };
@@ -283,32 +308,48 @@ mod tests {
 
     #[test]
     fn a_stream_is_charged_for_its_largest_messages_and_not_for_its_length() {
-        let visitor = Visitor::alone(Caller::Bank(BankId(1)));
-        let meter = Meter::new(&visitor, b"application/connect+proto");
+        let caller_context = CallerContext::alone(Caller::Bank(BankId(1)));
+        let meter = BodyAccount::new(&caller_context, b"application/connect+proto");
         meter.expect_stream();
         let message = prefixed(&vec![0; 1 << 20]);
         for chunk in (0..100).flat_map(|_| message.chunks(1000)) {
             meter.count(chunk).unwrap();
         }
 
-        assert_eq!(visitor.quota.used(), (3 << 20) + 1000);
+        assert_eq!(caller_context.quota.used(), (3 << 20) + 1000);
     }
 
     #[test]
     fn json_is_cut_short_for_its_number_of_values_and_not_for_what_is_in_its_strings() {
         let outcome = |content_type: &str, body: &[u8]| {
-            let meter = Meter::new(&Visitor::alone(Caller::Bank(BankId(1))), content_type.as_bytes());
-            body.chunks(999).try_for_each(|chunk| meter.count(chunk)).ok();
+            let meter = BodyAccount::new(
+                &CallerContext::alone(Caller::Bank(BankId(1))),
+                content_type.as_bytes(),
+            );
+            body.chunks(999)
+                .try_for_each(|chunk| meter.count(chunk))
+                .ok();
             meter.failure().map(|failure| failure.code)
         };
-        let (bomb, invalid) = ("{},".repeat(100_000).into_bytes(), Some(ErrorCode::InvalidArgument));
-        let honest = r#"{"reference": "\"{,{,{,{,{,{,{,{,{,{,{,{,{,{,{,\\"},"#.repeat(MAX_ITEMS).into_bytes();
+        let (bomb, invalid) = (
+            "{},".repeat(100_000).into_bytes(),
+            Some(ErrorCode::InvalidArgument),
+        );
+        let honest = r#"{"reference": "\"{,{,{,{,{,{,{,{,{,{,{,{,{,{,{,\\"},"#
+            .repeat(MAX_ITEMS)
+            .into_bytes();
         // Its length is a quotation mark.
         let decoy = prefixed(&[b' '; b'"' as usize]);
 
         assert_eq!(outcome("application/json", &bomb), invalid);
         assert_eq!(outcome("application/json", &honest), None);
-        assert_eq!(outcome("application/grpc+json", &[decoy, prefixed(&bomb)].concat()), invalid);
-        assert_eq!(outcome("application/grpc+json", &prefixed(&honest).repeat(3)), None);
+        assert_eq!(
+            outcome("application/grpc+json", &[decoy, prefixed(&bomb)].concat()),
+            invalid
+        );
+        assert_eq!(
+            outcome("application/grpc+json", &prefixed(&honest).repeat(3)),
+            None
+        );
     }
 }

@@ -1,8 +1,9 @@
 //! Decides when each feed with new entries is woken.
 //!
-//! A page costs a wake-up, a TLS record and a system call, however few entries it has. So only a few feeds are
-//! woken on each tick, in the order in which their entries came, and the others gather more meanwhile. When the log
-//! is quiet nobody waits, and when it is busy the writes are spread evenly between the payments' own.
+//! A page costs a wake-up, a TLS record and a system call, however few entries it has. So only a
+//! few feeds are woken on each tick, in the order in which their entries came, and the others
+//! gather more meanwhile. When the log is quiet nobody waits, and when it is busy the writes are
+//! spread evenly between the payments' own.
 
 use std::collections::{HashSet, VecDeque};
 use std::hash::Hash;
@@ -11,16 +12,17 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::monitor::QueueMeter;
+use crate::observe::QueueMeter;
 
-/// The least time between two reads of the tail, and two rounds of wake-ups. The timer adds up to a millisecond.
+/// The least time between two reads of the tail, and two rounds of wake-ups. The timer adds up to a
+/// millisecond.
 pub const TICK: Duration = Duration::from_millis(3);
 
 /// About 6,000 pages a second, which takes a tenth of a core.
 const WAKES_PER_TICK: usize = 24;
 
-/// A feed that has waited this long is woken at the next tick, however many are. With the commit and two ticks,
-/// this keeps well within the 50 ms in which an entry should reach its bank.
+/// A feed that has waited this long is woken at the next tick, however many are. With the commit
+/// and two ticks, this keeps well within the 50 ms in which an entry should reach its bank.
 const MAX_DELAY: Duration = Duration::from_millis(20);
 
 /// Feeds that have entries which their followers have not been told of.
@@ -39,7 +41,11 @@ impl<Feed> Default for WakeQueue<Feed> {
 impl<Feed> WakeQueue<Feed> {
     /// An empty queue that reports to `meter`.
     pub fn new(meter: Arc<QueueMeter>) -> Self {
-        Self { waiting: VecDeque::new(), members: HashSet::new(), meter }
+        Self {
+            waiting: VecDeque::new(),
+            members: HashSet::new(),
+            meter,
+        }
     }
 }
 
@@ -58,7 +64,9 @@ impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
 
     /// Removes the feeds that are to be woken on this tick.
     pub fn take_due(&mut self, now: Instant) -> Vec<Feed> {
-        let overdue = self.waiting.partition_point(|&(_, since)| now - since >= MAX_DELAY);
+        let overdue = self
+            .waiting
+            .partition_point(|&(_, since)| now - since >= MAX_DELAY);
         let count = overdue.max(WAKES_PER_TICK).min(self.waiting.len());
         if let Some(&(_, since)) = self.waiting.front() {
             self.meter.leave(count, now - since);
@@ -75,7 +83,8 @@ impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
 mod tests {
     use super::*;
 
-    /// With entries for all of `feeds` on every tick: the longest delay, and the wake-ups for each tick.
+    /// With entries for all of `feeds` on every tick: the longest delay, and the wake-ups for each
+    /// tick.
     fn run(feeds: usize) -> (Duration, usize) {
         const TICKS: u32 = 1000;
         let mut queue = WakeQueue::default();
@@ -92,7 +101,11 @@ mod tests {
                 oldest_entry[feed] = None;
                 wakes += 1;
             }
-            longest = oldest_entry.iter().flatten().map(|&since| now + TICK - since).fold(longest, Ord::max);
+            longest = oldest_entry
+                .iter()
+                .flatten()
+                .map(|&since| now + TICK - since)
+                .fold(longest, Ord::max);
         }
         (longest, wakes / TICKS as usize)
     }

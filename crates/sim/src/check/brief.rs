@@ -2,9 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use mendlog_books::Query;
 use mendlog_ledger::RequestId;
 use mendlog_replica::{Call, Reply};
+use mendlog_state::Query;
 
 use crate::Response;
 
@@ -12,14 +12,23 @@ pub(crate) struct Brief<'a, T>(pub(crate) &'a T);
 
 impl Display for Brief<'_, RequestId> {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        write!(f, "request {:04x}/{}", self.0.client.0 as u16, self.0.number)
+        write!(
+            f,
+            "request {:04x}/{}",
+            self.0.client.0 as u16, self.0.number
+        )
     }
 }
 
 impl Display for Brief<'_, Call> {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         match self.0 {
-            Call::Write(request) => write!(f, "{}, of {} entries", Brief(&request.id()), request.count()),
+            Call::Write(request) => write!(
+                f,
+                "{}, of {} entries",
+                Brief(&request.id()),
+                request.count()
+            ),
             Call::Read(_, Query::Accounts(ids)) => write!(f, "look up {} accounts", ids.len()),
             Call::Read(_, Query::Transfers(ids) | Query::TransfersFrom(_, ids)) => {
                 write!(f, "look up {} transfers", ids.len())
@@ -35,7 +44,9 @@ impl Display for Brief<'_, Response> {
         match self.0 {
             Ok(Reply::Written(receipt)) => write!(f, "a receipt from position {}", receipt.first),
             Ok(Reply::Read(answer)) => write!(f, "an answer as of position {}", answer.position),
-            Ok(Reply::Tail(Some(chunk))) => write!(f, "the tail through position {}", chunk.through()),
+            Ok(Reply::Tail(Some(chunk))) => {
+                write!(f, "the tail through position {}", chunk.through())
+            }
             Ok(other) => write!(f, "{other:?}"),
             Err(refusal) => write!(f, "{refusal:?}"),
         }

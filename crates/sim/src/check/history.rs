@@ -1,27 +1,27 @@
 //! All that clients sent and got back, held to the promises.
 //!
-//! Every answer names a position, so linearizability needs no search. As answers arrive, each is checked
-//! against the furthest position that any client had seen when its call began. At the end the whole log is
-//! read as a client would read it and run through the model, and every answer that was ever given must be
-//! what the model has at its position.
+//! Every answer names a position, so linearizability needs no search. As answers arrive, each is
+//! checked against the furthest position that any client had seen when its call began. At the end
+//! the whole log is read as a client would read it and run through the model, and every answer that
+//! was ever given must be what the model has at its position.
 
 use std::collections::BTreeMap;
 
 use mendlog_base::{Hash, Position, ReplicaId, Timestamp};
-use mendlog_books::feed::Page;
-use mendlog_books::{Answer, Entry, Query, Receipt};
 use mendlog_ledger::{Caller, Operation, Outcome, Request, RequestId, TransferKind};
-use mendlog_replica::{Call, Refusal, Reply, Ticket};
+use mendlog_replica::{Call, CallToken, Rejection, Reply};
+use mendlog_state::feed::Page;
+use mendlog_state::{Answer, Entry, Query, Receipt};
 
 use super::model::Model;
 use super::{Brief, Promise, ensure, reads};
-use crate::{Mark, Response, Tally};
+use crate::{Coverage, Mark, Response};
 
 #[derive(Default)]
 pub struct History {
     calls: Vec<Begun>,
     writes: BTreeMap<RequestId, Write>,
-    reads: Vec<(Ticket, Answer)>,
+    reads: Vec<(CallToken, Answer)>,
     hashes: BTreeMap<Position, Hash>,
     /// For each follower, whose feed it read from the start of the log, and all its pages joined.
     feeds: Vec<(Caller, Page)>,
@@ -50,20 +50,30 @@ impl History {
         self.seen
     }
 
-    pub(crate) fn begin(&mut self, replica: ReplicaId, call: Call) -> Ticket {
+    pub(crate) fn begin(&mut self, replica: ReplicaId, call: Call) -> CallToken {
         if let Call::Write(request) = &call {
             let contents = &mut self.writes.entry(request.id()).or_default().contents;
             if contents.iter().all(|(earlier, _)| earlier != request) {
                 contents.push((request.clone(), self.seen));
             }
         }
-        self.calls.push(Begun { replica, call, seen: self.seen });
-        Ticket(self.calls.len() as u64 - 1)
+        self.calls.push(Begun {
+            replica,
+            call,
+            seen: self.seen,
+        });
+        CallToken(self.calls.len() as u64 - 1)
     }
 
     /// Gives the number by which a new follower reports its pages.
     pub(crate) fn begin_feed(&mut self, feed: Caller) -> usize {
-        self.feeds.push((feed, Page { entries: Vec::new(), through: Position(0) }));
+        self.feeds.push((
+            feed,
+            Page {
+                entries: Vec::new(),
+                through: Position(0),
+            },
+        ));
         self.feeds.len() - 1
     }
 
@@ -81,12 +91,16 @@ impl History {
         self.seen = self.seen.max(page.through);
     }
 
-    pub(crate) fn end(&mut self, ticket: Ticket, response: &Response, tally: &mut Tally) {
-        let Begun { replica, ref call, seen } = self.calls[ticket.0 as usize];
+    pub(crate) fn end(&mut self, token: CallToken, response: &Response, coverage: &mut Coverage) {
+        let Begun {
+            replica,
+            ref call,
+            seen,
+        } = self.calls[token.0 as usize];
         match (call, response) {
             (Call::Write(request), Ok(Reply::Written(receipt))) => {
                 let write = self.writes.get_mut(&request.id()).expect("it was sent");
-                tally.reach(if write.acknowledged.is_some() {
+                coverage.reach(if write.acknowledged.is_some() {
                     Mark::RetryAnswered
                 } else {
                     Mark::WriteAcknowledged
@@ -94,21 +108,25 @@ impl History {
                 write.acknowledge(request, receipt);
                 self.seen = self.seen.max(receipt.first + (request.count() as u64 - 1));
             }
-            (Call::Write(request), Err(Refusal::NumberUsed)) => {
-                tally.reach(Mark::RefusedNumberUsed);
-                self.writes.entry(request.id()).or_default().told_number_used.push(request.clone());
+            (Call::Write(request), Err(Rejection::NumberUsed)) => {
+                coverage.reach(Mark::RefusedNumberUsed);
+                self.writes
+                    .entry(request.id())
+                    .or_default()
+                    .told_number_used
+                    .push(request.clone());
             }
             (Call::Read(..), Ok(Reply::Read(answer))) => {
-                tally.reach(Mark::ReadAnswered);
+                coverage.reach(Mark::ReadAnswered);
                 ensure!(
                     answer.position >= seen,
                     Promise::Ordered,
                     "replica {replica} answered call {} as of position {}, but {seen} was seen before it began",
-                    ticket.0,
+                    token.0,
                     answer.position
                 );
                 self.seen = self.seen.max(answer.position);
-                self.reads.push((ticket, answer.clone()));
+                self.reads.push((token, answer.clone()));
             }
             (Call::StateHash, &Ok(Reply::StateHash(position, hash))) => {
                 let agreed = *self.hashes.entry(position).or_insert(hash) == hash;
@@ -119,52 +137,83 @@ impl History {
                 );
             }
             (Call::Tail(_), Ok(Reply::Tail(_))) | (Call::Scrub, Ok(Reply::Scrubbed(_))) => {}
-            (_, &Err(refusal @ (Refusal::TransferRateLimit | Refusal::NewClientLimit))) => {
+            (_, &Err(refusal @ (Rejection::TransferRateLimit | Rejection::NewClientLimit))) => {
                 let is_banks_write =
                     matches!(call, Call::Write(request) if request.id().caller != Caller::Operator);
-                ensure!(is_banks_write, Promise::Prompt, "{} has no limit, but got {refusal:?}", Brief(call));
-                tally.reach(Mark::of_refusal(refusal));
+                ensure!(
+                    is_banks_write,
+                    Promise::Prompt,
+                    "{} has no limit, but got {refusal:?}",
+                    Brief(call)
+                );
+                coverage.reach(Mark::of_refusal(refusal));
             }
-            (_, &Err(refusal)) if refusal != Refusal::NumberUsed => tally.reach(Mark::of_refusal(refusal)),
-            _ => {
-                Promise::Prompt.broken(format_args!("{} was answered with {}", Brief(call), Brief(response)))
+            (_, &Err(refusal)) if refusal != Rejection::NumberUsed => {
+                coverage.reach(Mark::of_refusal(refusal))
             }
+            _ => Promise::Prompt.broken(format_args!(
+                "{} was answered with {}",
+                Brief(call),
+                Brief(response)
+            )),
         }
     }
 
-    /// An operator has given up the entries from this position on, so the answers that spoke of them are void.
+    /// An operator has given up the entries from this position on, so the answers that spoke of
+    /// them are void.
     pub(crate) fn forget_from(&mut self, lost: Position) {
         let last = Position(lost.0 - 1);
         self.seen = self.seen.min(last);
         self.reads.retain(|(_, answer)| answer.position <= last);
         self.hashes.split_off(&lost);
         for write in self.writes.values_mut() {
-            write.acknowledged.take_if(|(_, receipt)| receipt.first > last);
-            write.contents.iter_mut().for_each(|(_, seen)| *seen = last.min(*seen));
+            write
+                .acknowledged
+                .take_if(|(_, receipt)| receipt.first > last);
+            write
+                .contents
+                .iter_mut()
+                .for_each(|(_, seen)| *seen = last.min(*seen));
             if write.acknowledged.is_none() {
                 write.told_number_used.clear();
             }
         }
     }
 
-    /// Checks every answer so far against the whole log, which must have been read after them all. No hold
-    /// may still be open whose deadline is before `overdue`.
-    pub(crate) fn check(&self, log: &[Entry], overdue: Timestamp, tally: &mut Tally) {
+    /// Checks every answer so far against the whole log, which must have been read after them all.
+    /// No hold may still be open whose deadline is before `overdue`.
+    pub(crate) fn check(&self, log: &[Entry], overdue: Timestamp, coverage: &mut Coverage) {
         let end = Position(log.len() as u64);
-        ensure!(end >= self.seen, Promise::Durable, "the log ends at {end}, but {} was seen", self.seen);
-        let mut replay =
-            Replay { history: self, log, model: Model::default(), ran: BTreeMap::new(), done: 0 };
+        ensure!(
+            end >= self.seen,
+            Promise::Durable,
+            "the log ends at {end}, but {} was seen",
+            self.seen
+        );
+        let mut replay = Replay {
+            history: self,
+            log,
+            model: Model::default(),
+            ran: BTreeMap::new(),
+            done: 0,
+        };
         let mut reads: Vec<_> = self.reads.iter().collect();
         reads.sort_by_key(|(_, answer)| answer.position);
-        for (ticket, answer) in reads {
-            replay.run_to(answer.position, tally);
-            let Call::Read(caller, query) = &self.calls[ticket.0 as usize].call else { unreachable!() };
-            replay.check_read(*ticket, (*caller, query), answer);
+        for (token, answer) in reads {
+            replay.run_to(answer.position, coverage);
+            let Call::Read(caller, query) = &self.calls[token.0 as usize].call else {
+                unreachable!()
+            };
+            replay.check_read(*token, (*caller, query), answer);
         }
-        replay.run_to(end, tally);
+        replay.run_to(end, coverage);
         for (feed, Page { entries, through }) in &self.feeds {
             let due = reads::feed(&replay.model, &log[..through.0 as usize], *feed);
-            let same = due.iter().zip(entries).take_while(|(due, got)| due == got).count();
+            let same = due
+                .iter()
+                .zip(entries)
+                .take_while(|(due, got)| due == got)
+                .count();
             ensure!(
                 due == *entries,
                 Promise::Ordered,
@@ -176,9 +225,15 @@ impl History {
         for (id, write) in &self.writes {
             write.check(id, replay.ran.get(id));
         }
-        if let Some((hold, _)) = replay.model.deadlines().find(|&(_, deadline)| deadline < overdue) {
-            Promise::Ledger
-                .broken(format_args!("hold {:x} is long past its timeout, and still open", hold.0));
+        if let Some((hold, _)) = replay
+            .model
+            .deadlines()
+            .find(|&(_, deadline)| deadline < overdue)
+        {
+            Promise::Ledger.broken(format_args!(
+                "hold {:x} is long past its timeout, and still open",
+                hold.0
+            ));
         }
     }
 }
@@ -186,10 +241,26 @@ impl History {
 impl Write {
     fn acknowledge(&mut self, request: &Request, receipt: &Receipt) {
         let (id, first) = (request.id(), receipt.first);
-        let (ran, original) = self.acknowledged.get_or_insert_with(|| (request.clone(), receipt.clone()));
-        ensure!(ran == request, Promise::Once, "{} was acknowledged for two different contents", Brief(&id));
-        ensure!(original == receipt, Promise::Once, "{} got {original:?}, and then {receipt:?}", Brief(&id));
-        let &(_, seen) = self.contents.iter().find(|(sent, _)| sent == request).expect("it was sent");
+        let (ran, original) = self
+            .acknowledged
+            .get_or_insert_with(|| (request.clone(), receipt.clone()));
+        ensure!(
+            ran == request,
+            Promise::Once,
+            "{} was acknowledged for two different contents",
+            Brief(&id)
+        );
+        ensure!(
+            original == receipt,
+            Promise::Once,
+            "{} got {original:?}, and then {receipt:?}",
+            Brief(&id)
+        );
+        let &(_, seen) = self
+            .contents
+            .iter()
+            .find(|(sent, _)| sent == request)
+            .expect("it was sent");
         ensure!(
             first > seen,
             Promise::Ordered,
@@ -231,16 +302,20 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
-    fn run_to(&mut self, position: Position, tally: &mut Tally) {
+    fn run_to(&mut self, position: Position, coverage: &mut Coverage) {
         while self.done < position.0 as usize {
             let entry = &self.log[self.done];
             let count = match (entry.request, entry.result) {
-                (Some(id), Some(_)) => self.run_request(id, tally),
-                (None, Some(_)) => self.run_expiry(tally),
+                (Some(id), Some(_)) => self.run_request(id, coverage),
+                (None, Some(_)) => self.run_expiry(coverage),
                 (id, None) => {
-                    tally.reach(Mark::RetryReachedLog);
+                    coverage.reach(Mark::RetryReachedLog);
                     let is_retry = id.is_none_or(|id| self.ran.contains_key(&id));
-                    ensure!(is_retry, Promise::Once, "{entry:?} holds a place for a request that never ran");
+                    ensure!(
+                        is_retry,
+                        Promise::Once,
+                        "{entry:?} holds a place for a request that never ran"
+                    );
                     1
                 }
             };
@@ -252,61 +327,101 @@ impl Replay<'_> {
                     "{entry:?} is entry {}",
                     nth + 1
                 );
-                ensure!(entry.time >= before.time, Promise::Ordered, "time runs backward at {entry:?}");
+                ensure!(
+                    entry.time >= before.time,
+                    Promise::Ordered,
+                    "time runs backward at {entry:?}"
+                );
             }
             self.done += count;
         }
     }
 
-    fn run_request(&mut self, id: RequestId, tally: &mut Tally) -> usize {
+    fn run_request(&mut self, id: RequestId, coverage: &mut Coverage) -> usize {
         let (rest, first) = (&self.log[self.done..], self.log[self.done].position);
-        ensure!(!self.ran.contains_key(&id), Promise::Once, "{} ran again, at position {first}", Brief(&id));
+        ensure!(
+            !self.ran.contains_key(&id),
+            Promise::Once,
+            "{} ran again, at position {first}",
+            Brief(&id)
+        );
         let entries = rest.iter().take_while(|entry| entry.request == Some(id));
         let operations: Vec<Operation> = entries.map_while(|entry| Some(entry.result?.0)).collect();
-        let mut sent = self.history.writes.get(&id).into_iter().flat_map(|write| &write.contents);
+        let mut sent = self
+            .history
+            .writes
+            .get(&id)
+            .into_iter()
+            .flat_map(|write| &write.contents);
         let Some((request, _)) =
             sent.find(|(request, _)| request.operations().eq(operations.iter().copied()))
         else {
-            Promise::Verified.broken(format_args!("no client sent the request at position {first}"));
+            Promise::Verified.broken(format_args!(
+                "no client sent the request at position {first}"
+            ));
         };
-        let outcomes = self.run(id.caller, &operations, tally);
+        let outcomes = self.run(id.caller, &operations, coverage);
         if outcomes.contains(&Outcome::ChainFailed) {
-            tally.reach(Mark::ChainUndone);
+            coverage.reach(Mark::ChainUndone);
         }
         if outcomes.len() == mendlog_ledger::MAX_ITEMS {
-            tally.reach(Mark::LargestRequest);
+            coverage.reach(Mark::LargestRequest);
         }
-        self.ran.insert(id, (request.clone(), Receipt { first, outcomes: outcomes.into() }));
+        self.ran.insert(
+            id,
+            (
+                request.clone(),
+                Receipt {
+                    first,
+                    outcomes: outcomes.into(),
+                },
+            ),
+        );
         operations.len()
     }
 
-    fn run_expiry(&mut self, tally: &mut Tally) -> usize {
+    fn run_expiry(&mut self, coverage: &mut Coverage) -> usize {
         let entry = &self.log[self.done];
         let Some((operation @ Operation::Transfer(transfer), _)) = entry.result else {
             Promise::Verified.broken(format_args!("no client sent {entry:?}"));
         };
-        let is_due =
-            matches!(transfer.kind, TransferKind::Expire { .. }) && self.model.was_due(transfer, entry.time);
-        ensure!(is_due, Promise::Ledger, "the cluster wrote {entry:?}, which is not an expiry that was due");
-        if self.run(Caller::Operator, &[operation], tally) == [Outcome::Accepted] {
-            tally.reach(Mark::HoldExpired);
+        let is_due = matches!(transfer.kind, TransferKind::Expire { .. })
+            && self.model.was_due(transfer, entry.time);
+        ensure!(
+            is_due,
+            Promise::Ledger,
+            "the cluster wrote {entry:?}, which is not an expiry that was due"
+        );
+        if self.run(Caller::Operator, &[operation], coverage) == [Outcome::Accepted] {
+            coverage.reach(Mark::HoldExpired);
         }
         1
     }
 
-    fn run(&mut self, caller: Caller, operations: &[Operation], tally: &mut Tally) -> Vec<Outcome> {
+    fn run(
+        &mut self,
+        caller: Caller,
+        operations: &[Operation],
+        coverage: &mut Coverage,
+    ) -> Vec<Outcome> {
         let entries = &self.log[self.done..];
-        let outcomes = self.model.run(caller, (entries[0].position, entries[0].time), operations);
+        let outcomes = self
+            .model
+            .run(caller, (entries[0].position, entries[0].time), operations);
         for (entry, &outcome) in entries.iter().zip(&outcomes) {
-            tally.check(outcome);
+            coverage.check(outcome);
             let agrees = entry.result.is_some_and(|(_, logged)| logged == outcome);
-            ensure!(agrees, Promise::Ledger, "the model gives {outcome:?} for {entry:?}");
+            ensure!(
+                agrees,
+                Promise::Ledger,
+                "the model gives {outcome:?} for {entry:?}"
+            );
         }
         outcomes
     }
 
-    fn check_read(&self, ticket: Ticket, (caller, query): (Caller, &Query), answer: &Answer) {
-        let (Answer { position, found }, call) = (answer, ticket.0);
+    fn check_read(&self, token: CallToken, (caller, query): (Caller, &Query), answer: &Answer) {
+        let (Answer { position, found }, call) = (answer, token.0);
         ensure!(
             position.0 == self.done as u64,
             Promise::Ordered,

@@ -1,9 +1,9 @@
 //! The checkers. They are always on, in scripted tests as in random runs.
 //!
-//! [`History`] knows only what clients sent and got back, and holds that to a plain [`model`] of the
-//! ledger. [`Truth`] looks where no client can, at the bytes on the disks, to know when service is owed
-//! and to catch a fork in the moment that it happens. The [`Stopwatch`] knows the real time.
-//! A broken promise is a panic that names it.
+//! [`History`] knows only what clients sent and got back, and holds that to a plain [`model`] of
+//! the ledger. [`Truth`] looks where no client can, at the bytes on the disks, to know when service
+//! is owed and to catch a fork in the moment that it happens. The [`Stopwatch`] knows the real
+//! time. A broken promise is a panic that names it.
 
 mod brief;
 mod history;

@@ -1,15 +1,16 @@
 //! The ledger as `ledger.proto` tells it, written to be obviously right rather than quick.
 //!
-//! It shares the product's vocabulary and none of its rules. A chain is undone by putting back a copy.
+//! It shares the product's vocabulary and none of its rules. A chain is undone by putting back a
+//! copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_books::{BankLimits, LimitValue};
 use mendlog_ledger::{
-    Account, AccountId, AccountState, BankId, Caller, Control, Limit, Operation, Outcome, SetLimit, Transfer,
-    TransferId, TransferKind,
+    Account, AccountId, AccountState, BankId, Caller, Control, Limit, Operation, Outcome, SetLimit,
+    Transfer, TransferId, TransferKind,
 };
+use mendlog_state::{BankLimits, LimitValue};
 
 use crate::seconds;
 
@@ -28,7 +29,11 @@ pub(crate) type HoldName = (TransferId, AccountId, AccountId);
 
 /// The hold that a transfer closes or, if it closes none, the one that it would be.
 pub(crate) fn hold_name(transfer: Transfer) -> HoldName {
-    (transfer.kind.closes().unwrap_or(transfer.id), transfer.debit, transfer.credit)
+    (
+        transfer.kind.closes().unwrap_or(transfer.id),
+        transfer.debit,
+        transfer.credit,
+    )
 }
 
 /// The most that a bank may move or hold in one chain, or overdraw an account by.
@@ -53,12 +58,17 @@ impl Model {
 
     /// When each open hold times out.
     pub(crate) fn deadlines(&self) -> impl Iterator<Item = (TransferId, Timestamp)> {
-        self.money.open_holds.iter().map(|(&(id, ..), &(.., deadline))| (id, deadline))
+        self.money
+            .open_holds
+            .iter()
+            .map(|(&(id, ..), &(.., deadline))| (id, deadline))
     }
 
     /// Whether a hold that `expiry` names had timed out by `time`. It may have been closed since.
     pub(crate) fn was_due(&self, expiry: Transfer, time: Timestamp) -> bool {
-        self.timeouts.get(&hold_name(expiry)).is_some_and(|deadlines| deadlines.iter().any(|&it| it <= time))
+        self.timeouts
+            .get(&hold_name(expiry))
+            .is_some_and(|deadlines| deadlines.iter().any(|&it| it <= time))
     }
 
     /// Each sender that has used the ID, with the position of its first entry. Oldest first.
@@ -84,8 +94,9 @@ impl Model {
             (Caller::Operator, None) => {
                 let changed = money.limit_changes.iter().filter_map(|change| change.bank);
                 let banks: BTreeSet<BankId> = changed.chain(money.hold_senders()).collect();
-                let is_listed =
-                    |it: &BankLimits| it.open_holds > 0 || it.limits.iter().any(|limit| limit.is_set);
+                let is_listed = |it: &BankLimits| {
+                    it.open_holds > 0 || it.limits.iter().any(|limit| limit.is_set)
+                };
                 [view(None)]
                     .into_iter()
                     .chain(banks.into_iter().map(Some).map(view).filter(is_listed))
@@ -101,16 +112,22 @@ impl Model {
         (first, time): (Position, Timestamp),
         operations: &[Operation],
     ) -> Vec<Outcome> {
-        let is_linked = |operation: &Operation| matches!(operation, Operation::Transfer(t) if t.linked);
+        let is_linked =
+            |operation: &Operation| matches!(operation, Operation::Transfer(t) if t.linked);
         let mut outcomes = Vec::new();
         for chain in operations.split_inclusive(|operation| !is_linked(operation)) {
-            let (start, before) = (outcomes.len(), (chain.len() > 1).then(|| self.money.clone()));
+            let (start, before) = (
+                outcomes.len(),
+                (chain.len() > 1).then(|| self.money.clone()),
+            );
             let mut failed = false;
             let mut chain_total = 0;
             for operation in chain {
                 let outcome = match *operation {
                     Operation::Account(account) => {
-                        self.opened_at.entry(account.id).or_insert(first + outcomes.len() as u64);
+                        self.opened_at
+                            .entry(account.id)
+                            .or_insert(first + outcomes.len() as u64);
                         self.money.open(account)
                     }
                     Operation::Control(control) => self.money.control(caller, control),
@@ -132,7 +149,9 @@ impl Model {
             }
             if let Some(before) = before.filter(|_| failed) {
                 self.money = before;
-                let undone = outcomes[start..].iter_mut().filter(|outcome| **outcome == Outcome::Accepted);
+                let undone = outcomes[start..]
+                    .iter_mut()
+                    .filter(|outcome| **outcome == Outcome::Accepted);
                 undone.for_each(|outcome| *outcome = Outcome::ChainFailed);
             }
         }
@@ -150,9 +169,15 @@ impl Model {
     }
 
     fn claim(&mut self, caller: Caller, transfer: Transfer, position: Position) -> bool {
-        let is_new = self.owners(transfer.id).iter().all(|&(sender, _)| sender != caller);
+        let is_new = self
+            .owners(transfer.id)
+            .iter()
+            .all(|&(sender, _)| sender != caller);
         if is_new && transfer.id != TransferId::NIL {
-            self.owners.entry(transfer.id).or_default().push((caller, position));
+            self.owners
+                .entry(transfer.id)
+                .or_default()
+                .push((caller, position));
         }
         is_new
     }
@@ -167,7 +192,14 @@ impl Money {
         if self.accounts.contains_key(&account.id) {
             return Outcome::DuplicateId;
         }
-        self.accounts.insert(account.id, AccountState { account, balance: 0, held: 0 });
+        self.accounts.insert(
+            account.id,
+            AccountState {
+                account,
+                balance: 0,
+                held: 0,
+            },
+        );
         Outcome::Accepted
     }
 
@@ -180,28 +212,39 @@ impl Money {
     }
 
     fn setting(&self, bank: Option<BankId>, limit: Limit) -> Option<u64> {
-        self.limit_changes.iter().rfind(|change| change.bank == bank && change.limit == limit)?.value
+        self.limit_changes
+            .iter()
+            .rfind(|change| change.bank == bank && change.limit == limit)?
+            .value
     }
 
     fn limit(&self, bank: Option<BankId>, limit: Limit) -> u64 {
-        self.setting(bank, limit).or(self.setting(None, limit)).unwrap_or(limit.built_in())
+        self.setting(bank, limit)
+            .or(self.setting(None, limit))
+            .unwrap_or(limit.built_in())
     }
 
     /// The bank that sent each open hold, leaving out the operator's.
     fn hold_senders(&self) -> impl Iterator<Item = BankId> {
-        self.open_holds.values().filter_map(|&(sender, ..)| match sender {
-            Caller::Bank(bank) => Some(bank),
-            Caller::Operator => None,
-        })
+        self.open_holds
+            .values()
+            .filter_map(|&(sender, ..)| match sender {
+                Caller::Bank(bank) => Some(bank),
+                Caller::Operator => None,
+            })
     }
 
     /// How many open holds one bank has sent, or with `None` all banks.
     fn holds_of(&self, bank: Option<BankId>) -> u64 {
-        self.hold_senders().filter(|&sender| bank.is_none_or(|bank| bank == sender)).count() as u64
+        self.hold_senders()
+            .filter(|&sender| bank.is_none_or(|bank| bank == sender))
+            .count() as u64
     }
 
     fn is_at_hold_limit(&self, caller: Caller) -> bool {
-        let Caller::Bank(bank) = caller else { return false };
+        let Caller::Bank(bank) = caller else {
+            return false;
+        };
         let has_reached = |limit| self.holds_of(Some(bank)) >= self.limit(Some(bank), limit);
         let total_reached = self.holds_of(None) >= self.limit(None, Limit::TotalOpenHolds);
         has_reached(Limit::OpenHolds) || has_reached(Limit::ReservedHolds) && total_reached
@@ -215,26 +258,36 @@ impl Money {
         transfer: Transfer,
         chain_total: i128,
     ) -> Outcome {
-        let accounts = (self.accounts.get(&transfer.debit), self.accounts.get(&transfer.credit));
-        let (Some(&(mut debit)), Some(&(mut credit))) = accounts else { return Outcome::AccountNotFound };
+        let accounts = (
+            self.accounts.get(&transfer.debit),
+            self.accounts.get(&transfer.credit),
+        );
+        let (Some(&(mut debit)), Some(&(mut credit))) = accounts else {
+            return Outcome::AccountNotFound;
+        };
         if let Some(refusal) = self.refusal((caller, time), transfer, debit, credit, chain_total) {
             return refusal;
         }
-        if let Some((_, hold, _)) =
-            transfer.kind.closes().and_then(|_| self.open_holds.remove(&hold_name(transfer)))
+        if let Some((_, hold, _)) = transfer
+            .kind
+            .closes()
+            .and_then(|_| self.open_holds.remove(&hold_name(transfer)))
         {
             debit.held -= hold.amount;
         }
         if let TransferKind::Hold { timeout_seconds } = transfer.kind {
             debit.held += transfer.amount;
-            self.open_holds
-                .insert(hold_name(transfer), (caller, transfer, time + seconds(timeout_seconds.into())));
+            self.open_holds.insert(
+                hold_name(transfer),
+                (caller, transfer, time + seconds(timeout_seconds.into())),
+            );
         }
         if moves_money(transfer) {
             debit.balance -= transfer.amount as i64;
             credit.balance += transfer.amount as i64;
         }
-        self.accounts.extend([(transfer.debit, debit), (transfer.credit, credit)]);
+        self.accounts
+            .extend([(transfer.debit, debit), (transfer.credit, credit)]);
         Outcome::Accepted
     }
 
@@ -250,7 +303,9 @@ impl Money {
         let (closes, amount) = (transfer.kind.closes(), i128::from(transfer.amount));
         let named = self.open_holds.get(&hold_name(transfer));
         let own = || {
-            self.open_holds.values().find(|(sender, hold, _)| (*sender, Some(hold.id)) == (caller, closes))
+            self.open_holds
+                .values()
+                .find(|(sender, hold, _)| (*sender, Some(hold.id)) == (caller, closes))
         };
         let hold = match transfer.kind {
             TransferKind::Immediate | TransferKind::Hold { .. } => None,
@@ -263,29 +318,49 @@ impl Money {
             (hold.debit, hold.credit) == (transfer.debit, transfer.credit)
                 && (in_part || transfer.amount == hold.amount)
         };
-        let available =
-            i128::from(debit.balance) - i128::from(debit.held) + i128::from(debit.account.overdraft_limit);
+        let available = i128::from(debit.balance) - i128::from(debit.held)
+            + i128::from(debit.account.overdraft_limit);
         let room = i128::from(i64::MAX) - i128::from(credit.balance);
         let overdrawn = amount + i128::from(debit.held) - i128::from(debit.balance);
         let beyond_banks = chain_total > BANK_RANGE || closes.is_none() && overdrawn > BANK_RANGE;
         let refusals = [
-            (Outcome::NotPermitted, !(owns(caller, debit) || closes.is_some() && owns(caller, credit))),
-            (Outcome::CurrencyMismatch, debit.account.currency != credit.account.currency),
+            (
+                Outcome::NotPermitted,
+                !(owns(caller, debit) || closes.is_some() && owns(caller, credit)),
+            ),
+            (
+                Outcome::CurrencyMismatch,
+                debit.account.currency != credit.account.currency,
+            ),
             (Outcome::HoldNotOpen, closes.is_some() && hold.is_none()),
             (Outcome::HoldMismatch, hold.is_some_and(|hold| !fits(hold))),
-            (Outcome::InsufficientFunds, closes.is_none() && amount > available),
+            (
+                Outcome::InsufficientFunds,
+                closes.is_none() && amount > available,
+            ),
             (Outcome::Overflow, moves_money(transfer) && amount > room),
-            (Outcome::Overflow, caller != Caller::Operator && beyond_banks),
+            (
+                Outcome::Overflow,
+                caller != Caller::Operator && beyond_banks,
+            ),
             (
                 Outcome::TooManyHolds,
                 matches!(transfer.kind, TransferKind::Hold { .. }) && self.is_at_hold_limit(caller),
             ),
-            (Outcome::HoldIdInUse, matches!(transfer.kind, TransferKind::Hold { .. }) && named.is_some()),
+            (
+                Outcome::HoldIdInUse,
+                matches!(transfer.kind, TransferKind::Hold { .. }) && named.is_some(),
+            ),
         ];
-        refusals.into_iter().find_map(|(outcome, applies)| applies.then_some(outcome))
+        refusals
+            .into_iter()
+            .find_map(|(outcome, applies)| applies.then_some(outcome))
     }
 }
 
 fn moves_money(transfer: Transfer) -> bool {
-    matches!(transfer.kind, TransferKind::Immediate | TransferKind::Post { .. })
+    matches!(
+        transfer.kind,
+        TransferKind::Immediate | TransferKind::Post { .. }
+    )
 }

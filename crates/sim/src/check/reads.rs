@@ -1,17 +1,25 @@
 //! What each kind of read should have found, given the log up to its position and the model there.
 
 use mendlog_base::Position;
-use mendlog_books::{Entry, Found, Query};
 use mendlog_ledger::{AccountId, Caller, ClientId, Operation, Outcome, RequestId, TransferId};
+use mendlog_state::{Entry, Found, Query};
 
 use super::model::Model;
 
 /// Whether `found` is a right answer. `log` ends at the answer's position.
-pub(crate) fn is_right(model: &Model, log: &[Entry], caller: Caller, query: &Query, found: &Found) -> bool {
+pub(crate) fn is_right(
+    model: &Model,
+    log: &[Entry],
+    caller: Caller,
+    query: &Query,
+    found: &Found,
+) -> bool {
     match (query, found) {
         (Query::Accounts(ids), Found::Accounts(states)) => {
             let visible = ids.iter().filter(|&&id| model.may_see(caller, id));
-            visible.filter_map(|&id| model.account(id)).eq(states.iter().copied())
+            visible
+                .filter_map(|&id| model.account(id))
+                .eq(states.iter().copied())
         }
         (Query::Transfers(ids), Found::Transfers(entries)) => {
             look_up(model, log, caller, None, ids) == *entries
@@ -20,14 +28,26 @@ pub(crate) fn is_right(model: &Model, log: &[Entry], caller: Caller, query: &Que
             look_up(model, log, caller, Some(*sender), ids) == *entries
         }
         (&Query::Statement { account, .. }, Found::NoAccount) => !model.may_see(caller, account),
-        (&Query::Statement { account, before, limit }, Found::Statement(state, entries)) => {
-            let earlier =
-                log.iter().rev().filter(|entry| before.is_none_or(|before| entry.position < before));
-            let lines =
-                earlier.filter(|entry| is_accepted_transfer(entry) && names(entry, |id| id == account));
+        (
+            &Query::Statement {
+                account,
+                before,
+                limit,
+            },
+            Found::Statement(state, entries),
+        ) => {
+            let earlier = log
+                .iter()
+                .rev()
+                .filter(|entry| before.is_none_or(|before| entry.position < before));
+            let lines = earlier
+                .filter(|entry| is_accepted_transfer(entry) && names(entry, |id| id == account));
             model.may_see(caller, account)
                 && model.account(account) == Some(*state)
-                && lines.take(limit).map(|entry| shown_to(caller, entry)).eq(entries.iter().cloned())
+                && lines
+                    .take(limit)
+                    .map(|entry| shown_to(caller, entry))
+                    .eq(entries.iter().cloned())
         }
         (&Query::Log { after, limit }, Found::Log { entries, through }) => {
             let end = Position(log.len() as u64);
@@ -53,9 +73,15 @@ fn look_up(
     let mut answer = Vec::new();
     for (nth, &id) in ids.iter().enumerate() {
         let owners = model.owners(id);
-        let only = sender.or(owners.iter().map(|&(owner, _)| owner).find(|&owner| owner == caller));
+        let only = sender.or(owners
+            .iter()
+            .map(|&(owner, _)| owner)
+            .find(|&owner| owner == caller));
         let mut found = Vec::new();
-        for &(owner, position) in owners.iter().filter(|&&(owner, _)| only.is_none_or(|only| only == owner)) {
+        for &(owner, position) in owners
+            .iter()
+            .filter(|&&(owner, _)| only.is_none_or(|only| only == owner))
+        {
             let entry = &log[position.0 as usize - 1];
             let is_theirs = names(entry, |id| model.may_see(caller, id));
             let is_wanted = only.is_some() || is_accepted_transfer(entry);
@@ -72,31 +98,49 @@ fn look_up(
 
 /// A bank is told who sent another's entry, but not under which client ID and request number.
 fn shown_to(caller: Caller, entry: &Entry) -> Entry {
-    let request = entry.request.map(|id| match caller == Caller::Operator || caller == id.caller {
-        true => id,
-        false => RequestId { caller: id.caller, client: ClientId(0), number: 0 },
-    });
-    Entry { request, ..entry.clone() }
+    let request = entry.request.map(
+        |id| match caller == Caller::Operator || caller == id.caller {
+            true => id,
+            false => RequestId {
+                caller: id.caller,
+                client: ClientId(0),
+                number: 0,
+            },
+        },
+    );
+    Entry {
+        request,
+        ..entry.clone()
+    }
 }
 
-/// A caller's feed over a stretch of the log. A bank's has exactly the entries, accepted or not, that name an
-/// account which was the bank's at their position.
+/// A caller's feed over a stretch of the log. A bank's has exactly the entries, accepted or not,
+/// that name an account which was the bank's at their position.
 pub(crate) fn feed(model: &Model, stretch: &[Entry], caller: Caller) -> Vec<Entry> {
     let is_due = |entry: &&Entry| {
         let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= entry.position;
         caller == Caller::Operator || names(entry, was_theirs)
     };
-    stretch.iter().filter(is_due).map(|entry| shown_to(caller, entry)).collect()
+    stretch
+        .iter()
+        .filter(is_due)
+        .map(|entry| shown_to(caller, entry))
+        .collect()
 }
 
 fn is_accepted_transfer(entry: &Entry) -> bool {
-    matches!(entry.result, Some((Operation::Transfer(_), Outcome::Accepted)))
+    matches!(
+        entry.result,
+        Some((Operation::Transfer(_), Outcome::Accepted))
+    )
 }
 
 fn names(entry: &Entry, wanted: impl Fn(AccountId) -> bool) -> bool {
     match entry.result {
         Some((Operation::Account(account), _)) => wanted(account.id),
-        Some((Operation::Transfer(transfer), _)) => wanted(transfer.debit) || wanted(transfer.credit),
+        Some((Operation::Transfer(transfer), _)) => {
+            wanted(transfer.debit) || wanted(transfer.credit)
+        }
         Some((Operation::Control(_), _)) | None => false,
     }
 }

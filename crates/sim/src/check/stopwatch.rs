@@ -1,18 +1,19 @@
 //! The log's times against real time, which no replica can know.
 //!
-//! A hold can be right by the times in the log and still be cut short, if those stood still and then leapt.
-//! This holds the cluster to what it promises for as long as only a minority of the clocks have ever been wrong.
+//! A hold can be right by the times in the log and still be cut short, if those stood still and
+//! then leapt. This holds the cluster to what it promises for as long as only a minority of the
+//! clocks have ever been wrong.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
-use mendlog_books::Entry;
 use mendlog_ledger::{Operation, Outcome, RequestId, TransferKind};
+use mendlog_state::Entry;
 
 use super::model::hold_name;
 use super::{Promise, ensure};
-use crate::{Clock, Mark, Setup, Tally, millis, seconds};
+use crate::{Clock, Coverage, Mark, Setup, millis, seconds};
 
 /// A clock that is further out than this is wrong.
 const RIGHT: Duration = millis(250);
@@ -55,19 +56,28 @@ impl Stopwatch {
         }
     }
 
-    /// An operator has given up the entries from this position on, and the positions will be used again.
+    /// An operator has given up the entries from this position on, and the positions will be used
+    /// again.
     pub(crate) fn forget_from(&mut self, lost: Position) {
         self.committed.split_off(&lost);
     }
 
-    pub(crate) fn check(&self, log: &[Entry], tally: &mut Tally) {
+    pub(crate) fn check(&self, log: &[Entry], coverage: &mut Coverage) {
         let mut deadlines = BTreeMap::new();
         for entry in log {
-            let Some((_, &committed)) = self.committed.range(entry.position..).next() else { return };
+            let Some((_, &committed)) = self.committed.range(entry.position..).next() else {
+                return;
+            };
             let lead = entry.time - Clock::TRUE.wall(committed);
-            ensure!(lead <= LEAD + self.error, Promise::Ledger, "{entry:?} is {lead:?} ahead of real time");
+            ensure!(
+                lead <= LEAD + self.error,
+                Promise::Ledger,
+                "{entry:?} is {lead:?} ahead of real time"
+            );
 
-            let Some((Operation::Transfer(transfer), Outcome::Accepted)) = entry.result else { continue };
+            let Some((Operation::Transfer(transfer), Outcome::Accepted)) = entry.result else {
+                continue;
+            };
             match (transfer.kind, entry.request) {
                 (TransferKind::Hold { timeout_seconds }, Some(request)) => {
                     deadlines.insert(
@@ -83,7 +93,7 @@ impl Stopwatch {
                         "entry {} expired a hold {early:?} early in real time",
                         entry.position
                     );
-                    tally.reach(Mark::ExpiryTimed);
+                    coverage.reach(Mark::ExpiryTimed);
                 }
                 _ => {}
             }

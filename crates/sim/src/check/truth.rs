@@ -1,11 +1,11 @@
 //! What is really committed, and where its bytes really are.
 //!
-//! Every log block that becomes durable anywhere is noted, with who could have acknowledged it. When a
-//! replica takes a head for committed, that head must lie on the one committed chain, and a quorum of
-//! confirmed replicas must have flushed both its blocks and, in one and the same view, a record that covers
-//! it. Blocks alone are not enough, because a restart ignores those beyond the record's head. Every view must
-//! start from all that earlier views commit. So a mistake is caught when it is made, and not only if later
-//! faults happen to expose it to a client.
+//! Every log block that becomes durable anywhere is noted, with who could have acknowledged it.
+//! When a replica takes a head for committed, that head must lie on the one committed chain, and a
+//! quorum of confirmed replicas must have flushed both its blocks and, in one and the same view, a
+//! superblock that covers it. Blocks alone are not enough, because a restart ignores those beyond
+//! the superblock's head. Every view must start from all that earlier views commit. So a mistake is
+//! caught when it is made, and not only if later faults happen to expose it to a client.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -25,8 +25,8 @@ pub struct Truth {
     blocks: BTreeMap<Hash, (LogBlock, ReplicaSet)>,
     /// For each replica, what it has flushed since it was last confirmed.
     unvouched: Vec<Vec<Hash>>,
-    /// For each replica, the last record that it has flushed, until it is seen to be confirmed.
-    flushed_records: Vec<Option<RecordedLog>>,
+    /// For each replica, the last superblock that it has flushed, until it is seen to be confirmed.
+    flushed_superblocks: Vec<Option<RecordedLog>>,
     /// For each view, the furthest head that each replica has recorded in it while confirmed.
     recorded: BTreeMap<View, BTreeMap<ReplicaId, Head>>,
     committed: Vec<LogBlock>,
@@ -52,7 +52,7 @@ impl Truth {
             quorum: setup.quorum(),
             blocks: BTreeMap::new(),
             unvouched: vec![Vec::new(); usize::from(setup.replicas)],
-            flushed_records: vec![None; usize::from(setup.replicas)],
+            flushed_superblocks: vec![None; usize::from(setup.replicas)],
             recorded: BTreeMap::new(),
             committed: Vec::new(),
             starts: BTreeMap::new(),
@@ -76,39 +76,64 @@ impl Truth {
     pub(crate) fn observe_durable(&mut self, replica: ReplicaId, bytes: Bytes) {
         let claimed = Hash(*bytes.first_chunk().expect("a block starts with its hash"));
         if !self.blocks.contains_key(&claimed) {
-            self.blocks.extend(parse(bytes.clone()).map(|block| (claimed, (block, ReplicaSet::NONE))));
+            self.blocks
+                .extend(parse(bytes.clone()).map(|block| (claimed, (block, ReplicaSet::NONE))));
         }
         // Otherwise it is torn.
-        if self.blocks.get(&claimed).is_some_and(|(block, _)| is_copy(&bytes, block)) {
+        if self
+            .blocks
+            .get(&claimed)
+            .is_some_and(|(block, _)| is_copy(&bytes, block))
+        {
             self.unvouched[replica.index()].push(claimed);
         }
     }
 
-    pub(crate) fn observe_flushed_record(&mut self, replica: ReplicaId, block: &[u8]) {
-        self.flushed_records[replica.index()] = RecordedLog::decode(block);
+    pub(crate) fn observe_flushed_superblock(&mut self, replica: ReplicaId, block: &[u8]) {
+        self.flushed_superblocks[replica.index()] = RecordedLog::decode(block);
     }
 
     /// From now on its word counts for all that it has flushed.
     pub(crate) fn observe_confirmed(&mut self, replica: ReplicaId) {
         for hash in self.unvouched[replica.index()].drain(..) {
-            self.blocks.entry(hash).and_modify(|(_, holders)| holders.insert(replica));
+            self.blocks
+                .entry(hash)
+                .and_modify(|(_, holders)| holders.insert(replica));
         }
-        // A record counts only for the view that the replica had installed, and had not yet left.
-        let flushed = self.flushed_records[replica.index()].take();
-        if let Some(record) = flushed.filter(|record| record.log_view == record.view) {
-            let head = self.recorded.entry(record.view).or_default().entry(replica).or_insert(record.head);
-            *head = record.head.max(*head);
+        // A superblock counts only for the view that the replica had installed, and had not yet
+        // left.
+        let flushed = self.flushed_superblocks[replica.index()].take();
+        if let Some(superblock) =
+            flushed.filter(|superblock| superblock.log_view == superblock.view)
+        {
+            let head = self
+                .recorded
+                .entry(superblock.view)
+                .or_default()
+                .entry(replica)
+                .or_insert(superblock.head);
+            *head = superblock.head.max(*head);
         }
     }
 
-    /// An operator has made this the committed log. Gives how many blocks it shares with the one that was.
+    /// An operator has made this the committed log. Gives how many blocks it shares with the one
+    /// that was.
     pub(crate) fn observe_recovery(&mut self, kept: Head) -> usize {
-        let blocks =
-            std::iter::successors(self.blocks.get(&kept.hash), |it| self.blocks.get(&it.0.block().parent()));
+        let blocks = std::iter::successors(self.blocks.get(&kept.hash), |it| {
+            self.blocks.get(&it.0.block().parent())
+        });
         let mut log: Vec<LogBlock> = blocks.map(|it| it.0.clone()).collect();
         log.reverse();
-        ensure!(log.len() as u64 == kept.blocks, Promise::Durable, "no replica has flushed all of {kept:?}");
-        let shared = log.iter().zip(&self.committed).take_while(|(a, b)| a.head() == b.head()).count();
+        ensure!(
+            log.len() as u64 == kept.blocks,
+            Promise::Durable,
+            "no replica has flushed all of {kept:?}"
+        );
+        let shared = log
+            .iter()
+            .zip(&self.committed)
+            .take_while(|(a, b)| a.head() == b.head())
+            .count();
         self.committed = log;
         self.starts.clear();
         self.commits = BTreeMap::from([(View(0), kept)]);
@@ -117,7 +142,11 @@ impl Truth {
 
     pub(crate) fn observe_start(&mut self, view: View, start: Head) {
         let earlier = self.starts.insert(view, start);
-        ensure!(earlier.is_none(), Promise::Wary, "view {view} has been started twice");
+        ensure!(
+            earlier.is_none(),
+            Promise::Wary,
+            "view {view} has been started twice"
+        );
         for (_, &commit) in self.commits.range(..view).rev().take(1) {
             self.check_start(view, start, commit);
         }
@@ -125,19 +154,31 @@ impl Truth {
 
     /// Whether the log that ends at `log` begins with the log that ends at `prefix`.
     fn includes(&self, log: Head, prefix: Head) -> bool {
-        let mut chain =
-            std::iter::successors(Some(log.hash), |hash| Some(self.blocks.get(hash)?.0.block().parent()));
-        log.blocks.checked_sub(prefix.blocks).and_then(|beyond| chain.nth(beyond as usize))
+        let mut chain = std::iter::successors(Some(log.hash), |hash| {
+            Some(self.blocks.get(hash)?.0.block().parent())
+        });
+        log.blocks
+            .checked_sub(prefix.blocks)
+            .and_then(|beyond| chain.nth(beyond as usize))
             == Some(prefix.hash)
     }
 
-    /// The most replicas whose flushed records covered `head` in any one view up to `latest`.
+    /// The most replicas whose flushed superblocks covered `head` in any one view up to `latest`.
     fn covered_by(&self, head: Head, latest: View) -> ReplicaSet {
         let in_view = |heads: &BTreeMap<ReplicaId, Head>| -> ReplicaSet {
-            heads.iter().filter(|&(_, &log)| self.includes(log, head)).map(|(&replica, _)| replica).collect()
+            heads
+                .iter()
+                .filter(|&(_, &log)| self.includes(log, head))
+                .map(|(&replica, _)| replica)
+                .collect()
         };
-        let in_each_view = self.recorded.range(..=latest).map(|(_, heads)| in_view(heads));
-        in_each_view.max_by_key(|replicas| replicas.len()).unwrap_or(ReplicaSet::NONE)
+        let in_each_view = self
+            .recorded
+            .range(..=latest)
+            .map(|(_, heads)| in_view(heads));
+        in_each_view
+            .max_by_key(|replicas| replicas.len())
+            .unwrap_or(ReplicaSet::NONE)
     }
 
     fn check_start(&self, view: View, start: Head, commit: Head) {
@@ -149,10 +190,18 @@ impl Truth {
     }
 
     /// `view` is asked for only if this is news, which it can be only to one that counts acks.
-    pub(crate) fn observe_commit(&mut self, replica: ReplicaId, head: Head, view: impl FnOnce() -> View) {
+    pub(crate) fn observe_commit(
+        &mut self,
+        replica: ReplicaId,
+        head: Head,
+        view: impl FnOnce() -> View,
+    ) {
         let (mut blocks, mut hash, mut newly) = (head.blocks as usize, head.hash, Vec::new());
         while blocks > self.committed.len() {
-            let holders = self.blocks.get(&hash).map_or(ReplicaSet::NONE, |&(_, holders)| holders);
+            let holders = self
+                .blocks
+                .get(&hash)
+                .map_or(ReplicaSet::NONE, |&(_, holders)| holders);
             ensure!(
                 holders.len() >= self.quorum,
                 Promise::Durable,
@@ -164,7 +213,9 @@ impl Truth {
             hash = block.block().parent();
             newly.push(block.clone());
         }
-        let agreed = blocks.checked_sub(1).map_or(Hash::ZERO, |last| self.committed[last].block().hash());
+        let agreed = blocks
+            .checked_sub(1)
+            .map_or(Hash::ZERO, |last| self.committed[last].block().hash());
         ensure!(
             hash == agreed,
             Promise::Durable,
@@ -197,44 +248,80 @@ fn parse(bytes: Bytes) -> Option<LogBlock> {
 }
 
 impl World {
-    /// Those of `among` that wrote a block and have not since replaced it, whatever damage it has come to.
+    /// Those of `among` that wrote a block and have not since replaced it, whatever damage it has
+    /// come to.
     pub fn holders(&self, block: &LogBlock, among: ReplicaSet) -> ReplicaSet {
         let spot = self.truth.spot(block);
-        let holds = |replica| self.drive(replica).medium.intended(spot).is_some_and(|it| is_copy(it, block));
+        let holds = |replica| {
+            self.drive(replica)
+                .medium
+                .intended(spot)
+                .is_some_and(|it| is_copy(it, block))
+        };
         among.iter().filter(|&replica| holds(replica)).collect()
     }
 
     /// Those of `among` that would read all of a block back just as it should be.
     pub fn intact(&self, block: &LogBlock, among: ReplicaSet) -> ReplicaSet {
-        among.iter().filter(|&replica| is_copy(&self.copy(block, replica), block)).collect()
+        among
+            .iter()
+            .filter(|&replica| is_copy(&self.copy(block, replica), block))
+            .collect()
     }
 
     fn copy(&self, block: &LogBlock, replica: ReplicaId) -> Bytes {
         let (file, index) = self.truth.spot(block);
-        self.drive(replica).medium.read(file, index, 1).unwrap_or_default()
+        self.drive(replica)
+            .medium
+            .read(file, index, 1)
+            .unwrap_or_default()
     }
 
     /// The entries of a block that are intact on none of `among`.
     pub fn losses(&self, block: &LogBlock, among: ReplicaSet) -> Vec<Loss> {
         let right = block.block().bytes();
-        if among.iter().any(|replica| is_copy(&self.copy(block, replica), block)) {
+        if among
+            .iter()
+            .any(|replica| is_copy(&self.copy(block, replica), block))
+        {
             return Vec::new();
         }
-        let copies: Vec<Bytes> = among.iter().map(|replica| self.copy(block, replica)).collect();
+        let copies: Vec<Bytes> = among
+            .iter()
+            .map(|replica| self.copy(block, replica))
+            .collect();
         let (spot, holders) = (self.truth.spot(block), self.holders(block, among));
-        let survives =
-            |span: &Range<usize>| copies.iter().any(|copy| copy.get(span.clone()) == right.get(span.clone()));
+        let survives = |span: &Range<usize>| {
+            copies
+                .iter()
+                .any(|copy| copy.get(span.clone()) == right.get(span.clone()))
+        };
         let lost = block.entries().filter(|entry| !survives(&entry.span));
-        lost.map(|entry| Loss { position: entry.position, spot, span: entry.span, holders }).collect()
+        lost.map(|entry| Loss {
+            position: entry.position,
+            spot,
+            span: entry.span,
+            holders,
+        })
+        .collect()
     }
 
     pub fn put_back(&mut self, holder: ReplicaId, loss: &Loss) {
-        self.tell(format_args!("entry {} is put back on r{holder}", loss.position));
-        self.drive(holder).medium.put_back(loss.spot, loss.span.clone());
+        self.tell(format_args!(
+            "entry {} is put back on r{holder}",
+            loss.position
+        ));
+        self.drive(holder)
+            .medium
+            .put_back(loss.spot, loss.span.clone());
     }
 
     pub fn committed_losses(&self, among: ReplicaSet) -> Vec<Loss> {
-        self.truth.committed.iter().flat_map(|block| self.losses(block, among)).collect()
+        self.truth
+            .committed
+            .iter()
+            .flat_map(|block| self.losses(block, among))
+            .collect()
     }
 
     /// The blocks that any of `among` has written past the end of what is known to be committed.
@@ -244,7 +331,9 @@ impl World {
             let medium = &self.drive(replica).medium;
             let spots = (self.truth.committed.len() as u64..)
                 .map(|index| self.setup.geometry.place(Address::Log(index)));
-            let written = spots.map_while(|spot| medium.intended(spot).cloned()).filter_map(parse);
+            let written = spots
+                .map_while(|spot| medium.intended(spot).cloned())
+                .filter_map(parse);
             found.extend(written.map(|block| (block.block().hash(), block)));
         }
         found.into_values().collect()
@@ -252,21 +341,38 @@ impl World {
 
     /// The log block that a replica has written in some place, if it is one.
     pub fn log_block(&self, replica: ReplicaId, spot: Spot) -> Option<LogBlock> {
-        let FileName::Segment(_) = spot.0 else { return None };
+        let FileName::LogFile(_) = spot.0 else {
+            return None;
+        };
         parse(self.drive(replica).medium.intended(spot)?.clone())
     }
 
-    /// The block in which a replica has written an entry, committed or not, and the entry's own bytes in it.
-    pub fn find_entry(&self, replica: ReplicaId, position: Position) -> Option<(Spot, Range<usize>)> {
+    /// The block in which a replica has written an entry, committed or not, and the entry's own
+    /// bytes in it.
+    pub fn find_entry(
+        &self,
+        replica: ReplicaId,
+        position: Position,
+    ) -> Option<(Spot, Range<usize>)> {
         let only = ReplicaSet::NONE.with(replica);
-        // A lost write or an old image can leave the right block in a place where another was last written.
-        let has =
-            |block: &&LogBlock| !self.holders(block, only).is_empty() || !self.intact(block, only).is_empty();
+        // A lost write or an old image can leave the right block in a place where another was last
+        // written.
+        let has = |block: &&LogBlock| {
+            !self.holders(block, only).is_empty() || !self.intact(block, only).is_empty()
+        };
         let committed = self.truth.committed.iter().filter(has);
         let blocks = self.uncommitted(only);
-        let mut blocks = committed.chain(&blocks).filter(|block| block.last() >= position);
+        let mut blocks = committed
+            .chain(&blocks)
+            .filter(|block| block.last() >= position);
         blocks.find_map(|block| {
-            Some((self.truth.spot(block), block.entries().find(|entry| entry.position == position)?.span))
+            Some((
+                self.truth.spot(block),
+                block
+                    .entries()
+                    .find(|entry| entry.position == position)?
+                    .span,
+            ))
         })
     }
 
@@ -276,7 +382,9 @@ impl World {
         self.truth.committed.iter().all(|block| {
             let spot = self.truth.spot(block);
             let holds = |bytes: Option<&Bytes>| bytes.is_some_and(|bytes| is_copy(bytes, block));
-            others.iter().any(|other| holds(self.drive(other).medium.durably_intended(spot)))
+            others
+                .iter()
+                .any(|other| holds(self.drive(other).medium.durably_intended(spot)))
         })
     }
 }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet, Timestamp};
-use mendlog_books::{Found, Query};
 use mendlog_ledger::{AccountId, Caller, Operation, Outcome};
 use mendlog_replica::{Call, Place, Reply, Role, ScrubReport, Status, Verification};
+use mendlog_state::{Found, Query};
 
 use super::{Cluster, Paid, transfer};
 use crate::check::{Brief, Promise, ensure};
-use crate::{Dice, SimulatedDisk, millis, replicas, seconds};
+use crate::{Rng, SimulatedDisk, millis, replicas, seconds};
 
 impl Cluster {
     /// A write and a read get through.
@@ -44,32 +44,60 @@ impl Cluster {
     pub fn assert_refused(&mut self, among: ReplicaSet, call: &Call) -> &mut Self {
         let until = self.world.now() + seconds(3);
         while self.world.now() < until {
-            let tickets: Vec<_> =
-                among.iter().map(|replica| self.world.call(replica, call.clone())).collect();
-            for ticket in tickets {
-                let response = self.response(ticket);
-                ensure!(response.is_err(), Promise::Verified, "{} got {}", Brief(call), Brief(&response));
+            let tokens: Vec<_> = among
+                .iter()
+                .map(|replica| self.world.call(replica, call.clone()))
+                .collect();
+            for token in tokens {
+                let response = self.response(token);
+                ensure!(
+                    response.is_err(),
+                    Promise::Verified,
+                    "{} got {}",
+                    Brief(call),
+                    Brief(&response)
+                );
             }
             self.run_for(seconds(1));
         }
         self
     }
 
-    /// The running replicas all come to count, with no known damage or gap, and with one state hash.
+    /// The running replicas all come to count, with no known damage or gap, and with one state
+    /// hash.
     #[track_caller]
     pub fn assert_converges(&mut self) -> &mut Self {
         let (running, deadline) = (self.running(), self.world.now() + Self::RECOVERY * 2);
         loop {
-            let level = self.wait(deadline.saturating_sub(self.world.now()), millis(10), Self::is_level);
-            ensure!(level, Promise::Convergent, "the replicas did not come level\n{}", self.describe());
-            let tickets: Vec<_> =
-                running.iter().map(|replica| self.world.call(replica, Call::StateHash)).collect();
-            // The history compares hashes that have the same position. An expiry may come between them.
-            let hashes: Vec<_> = tickets.into_iter().map(|ticket| self.response(ticket)).collect();
+            let level = self.wait(
+                deadline.saturating_sub(self.world.now()),
+                millis(10),
+                Self::is_level,
+            );
+            ensure!(
+                level,
+                Promise::Convergent,
+                "the replicas did not come level\n{}",
+                self.describe()
+            );
+            let tokens: Vec<_> = running
+                .iter()
+                .map(|replica| self.world.call(replica, Call::StateHash))
+                .collect();
+            // The history compares hashes that have the same position. An expiry may come between
+            // them.
+            let hashes: Vec<_> = tokens
+                .into_iter()
+                .map(|token| self.response(token))
+                .collect();
             if hashes.iter().all(|hash| hash.is_ok() && *hash == hashes[0]) {
                 return self;
             }
-            ensure!(self.world.now() < deadline, Promise::Convergent, "no one state hash: {hashes:?}");
+            ensure!(
+                self.world.now() < deadline,
+                Promise::Convergent,
+                "no one state hash: {hashes:?}"
+            );
             self.run_for(millis(10));
         }
     }
@@ -82,21 +110,31 @@ impl Cluster {
                 && (status.damaged_blocks, status.missing_blocks) == (0, 0)
                 && status.trouble.is_empty()
         };
-        self.running().iter().all(|replica| is_level(self.status(replica.0)))
+        self.running()
+            .iter()
+            .all(|replica| is_level(self.status(replica.0)))
     }
 
-    /// Each running replica has the payment at its position, and every answer so far has been right.
+    /// Each running replica has the payment at its position, and every answer so far has been
+    /// right.
     #[track_caller]
     pub fn assert_holds(&mut self, paid: Paid) -> &mut Self {
         let call = Call::Read(Caller::Operator, Query::Transfers(vec![paid.transfer.id]));
-        let expected = (paid.position, Some((Operation::Transfer(paid.transfer), Outcome::Accepted)));
+        let expected = (
+            paid.position,
+            Some((Operation::Transfer(paid.transfer), Outcome::Accepted)),
+        );
         for replica in self.running().iter() {
             let Reply::Read(answer) = self.insist(ReplicaSet::NONE.with(replica), &call) else {
                 unreachable!()
             };
             let holds = matches!(&answer.found, Found::Transfers(entries)
                 if entries.iter().map(|entry| (entry.position, entry.result)).eq([expected]));
-            ensure!(holds, Promise::Durable, "replica {replica} should have {paid:?}, and has {answer:?}");
+            ensure!(
+                holds,
+                Promise::Durable,
+                "replica {replica} should have {paid:?}, and has {answer:?}"
+            );
         }
         self.assert_promises_kept()
     }
@@ -110,8 +148,10 @@ impl Cluster {
     #[track_caller]
     pub(crate) fn check_history(&mut self, overdue: Timestamp) -> &mut Self {
         let log = self.read_log();
-        self.world.history.check(&log, overdue, &mut self.world.tally);
-        self.world.stopwatch.check(&log, &mut self.world.tally);
+        self.world
+            .history
+            .check(&log, overdue, &mut self.world.coverage);
+        self.world.stopwatch.check(&log, &mut self.world.coverage);
         self
     }
 
@@ -119,19 +159,28 @@ impl Cluster {
     pub fn scrub(&mut self, replica: u8) -> ScrubReport {
         match self.ask(replica, Call::Scrub) {
             Ok(Reply::Scrubbed(report)) => report,
-            other => Promise::Convergent.broken(format_args!("replica {replica} would not scrub: {other:?}")),
+            other => Promise::Convergent
+                .broken(format_args!("replica {replica} would not scrub: {other:?}")),
         }
     }
 
-    /// After a scrub, each running replica has every committed block byte for byte, and `verify` agrees.
+    /// After a scrub, each running replica has every committed block byte for byte, and `verify`
+    /// agrees.
     #[track_caller]
     pub fn assert_mends(&mut self) -> &mut Self {
         self.assert_converges();
         let (running, committed) = (self.running(), self.world.truth.committed().to_vec());
-        let scrubs: Vec<_> = running.iter().map(|replica| self.world.call(replica, Call::Scrub)).collect();
-        for ticket in scrubs {
-            let response = self.response(ticket);
-            ensure!(response.is_ok(), Promise::Convergent, "a scrub ended with {response:?}");
+        let scrubs: Vec<_> = running
+            .iter()
+            .map(|replica| self.world.call(replica, Call::Scrub))
+            .collect();
+        for token in scrubs {
+            let response = self.response(token);
+            ensure!(
+                response.is_ok(),
+                Promise::Convergent,
+                "a scrub ended with {response:?}"
+            );
         }
         self.assert_converges();
         for block in &committed {
@@ -143,7 +192,9 @@ impl Cluster {
                 block.block()
             );
         }
-        running.iter().fold(self, |cluster, replica| cluster.assert_verifies(replica.0))
+        running
+            .iter()
+            .fold(self, |cluster, replica| cluster.assert_verifies(replica.0))
     }
 
     #[track_caller]
@@ -160,7 +211,8 @@ impl Cluster {
     /// `mendlog verify`, on the disk as it is now.
     #[track_caller]
     pub fn verify(&self, replica: u8) -> Verification {
-        self.offline(replica, |disk| mendlog_replica::verify(disk)).expect("verify would not open the disk")
+        self.offline(replica, |disk| mendlog_replica::verify(disk))
+            .expect("verify would not open the disk")
     }
 
     /// `mendlog inspect`, on the disk as it is now.
@@ -172,14 +224,20 @@ impl Cluster {
 
     fn offline<T>(&self, replica: u8, tool: impl FnOnce(Arc<SimulatedDisk>) -> T) -> T {
         let medium = self.world.drive(ReplicaId(replica)).medium.clone();
-        let copy = Arc::new(SimulatedDisk::new(medium, Dice::new(0)));
+        let copy = Arc::new(SimulatedDisk::new(medium, Rng::new(0)));
         copy.drive().fuse = Some(0);
         let result = tool(copy.clone());
-        assert!(!copy.drive().dead, "a tool that must change nothing tried to write");
+        assert!(
+            !copy.drive().dead,
+            "a tool that must change nothing tried to write"
+        );
         result
     }
 }
 
 fn look_up() -> Call {
-    Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(1), AccountId(2)]))
+    Call::Read(
+        Caller::Operator,
+        Query::Accounts(vec![AccountId(1), AccountId(2)]),
+    )
 }

@@ -3,19 +3,24 @@
 use std::time::Duration;
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
-use mendlog_books::{Entry, Found, Query, Receipt};
 use mendlog_ledger::{
-    Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Outcome, Reference,
-    Request, RequestId, Transfer, TransferId, TransferKind,
+    Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Outcome,
+    Reference, Request, RequestId, Transfer, TransferId, TransferKind,
 };
-use mendlog_replica::{Call, Reply, Ticket};
+use mendlog_replica::{Call, CallToken, Reply};
+use mendlog_state::{Entry, Found, Query, Receipt};
 
 use super::Cluster;
 use crate::check::{Brief, Promise, ensure};
 use crate::{Response, millis};
 
 pub fn account(id: u64) -> Account {
-    Account { id: AccountId(id), bank: BankId(1), currency: Currency(*b"GBP"), overdraft_limit: 1 << 50 }
+    Account {
+        id: AccountId(id),
+        bank: BankId(1),
+        currency: Currency(*b"GBP"),
+        overdraft_limit: 1 << 50,
+    }
 }
 
 /// It is given a fresh ID when it is sent.
@@ -32,7 +37,10 @@ pub fn transfer(debit: u64, credit: u64, amount: u64) -> Transfer {
 }
 
 pub fn hold(debit: u64, credit: u64, amount: u64, timeout_seconds: u32) -> Transfer {
-    Transfer { kind: TransferKind::Hold { timeout_seconds }, ..transfer(debit, credit, amount) }
+    Transfer {
+        kind: TransferKind::Hold { timeout_seconds },
+        ..transfer(debit, credit, amount)
+    }
 }
 
 /// A transfer that a client has been told is settled.
@@ -60,10 +68,17 @@ impl Cluster {
 
     pub fn request_all(&mut self, operations: impl IntoIterator<Item = Operation>) -> Request {
         self.requests += 1;
-        let id = RequestId { caller: Caller::Operator, client: ClientId(1), number: self.requests };
+        let id = RequestId {
+            caller: Caller::Operator,
+            client: ClientId(1),
+            number: self.requests,
+        };
         let name = |operation| match operation {
             Operation::Transfer(transfer) if transfer.id == TransferId::NIL => {
-                Operation::Transfer(Transfer { id: TransferId(self.world.dice.uuid()), ..transfer })
+                Operation::Transfer(Transfer {
+                    id: TransferId(self.world.rng.uuid()),
+                    ..transfer
+                })
             }
             other => other,
         };
@@ -72,51 +87,61 @@ impl Cluster {
     }
 
     /// Sends a transfer to one replica, and does not wait.
-    pub fn submit(&mut self, replica: u8, transfer: Transfer) -> Ticket {
+    pub fn submit(&mut self, replica: u8, transfer: Transfer) -> CallToken {
         let request = self.request(transfer);
         self.call(replica, Call::Write(request))
     }
 
     /// Makes a call, and does not wait.
-    pub fn call(&mut self, replica: u8, call: Call) -> Ticket {
+    pub fn call(&mut self, replica: u8, call: Call) -> CallToken {
         self.world.call(ReplicaId(replica), call)
     }
 
-    pub fn is_answered(&self, ticket: Ticket) -> bool {
-        self.world.responses.contains_key(&ticket)
+    pub fn is_answered(&self, token: CallToken) -> bool {
+        self.world.responses.contains_key(&token)
     }
 
     /// Waits for a call's response.
     #[track_caller]
-    pub fn response(&mut self, ticket: Ticket) -> Response {
+    pub fn response(&mut self, token: CallToken) -> Response {
         let longest = Self::RECOVERY * 4;
-        self.wait(longest, longest, |cluster| cluster.is_answered(ticket));
-        self.world.responses.remove(&ticket).unwrap_or_else(|| {
-            Promise::Live.broken(format_args!("call {} was never answered\n{}", ticket.0, self.describe()))
+        self.wait(longest, longest, |cluster| cluster.is_answered(token));
+        self.world.responses.remove(&token).unwrap_or_else(|| {
+            Promise::Live.broken(format_args!(
+                "call {} was never answered\n{}",
+                token.0,
+                self.describe()
+            ))
         })
     }
 
     /// Makes a call of one replica, once, and waits.
     #[track_caller]
     pub fn ask(&mut self, replica: u8, call: Call) -> Response {
-        let ticket = self.call(replica, call);
-        self.response(ticket)
+        let token = self.call(replica, call);
+        self.response(token)
     }
 
     /// Makes a call of one replica after another, as a good client does, until one answers it.
     #[track_caller]
     pub fn insist(&mut self, among: ReplicaSet, call: &Call) -> Reply {
         const SILENCE: Duration = millis(300);
-        let (deadline, mut tickets) = (self.world.now() + Self::RECOVERY, Vec::new());
-        let first = self.world.dice.below(among.len().max(1));
+        let (deadline, mut tokens) = (self.world.now() + Self::RECOVERY, Vec::new());
+        let first = self.world.rng.below(among.len().max(1));
         for replica in among.iter().cycle().skip(first) {
-            tickets.push(self.world.call(replica, call.clone()));
+            tokens.push(self.world.call(replica, call.clone()));
             let succeeded =
-                |cluster: &Self, ticket| matches!(cluster.world.responses.get(&ticket), Some(Ok(_)));
-            // Not at a fixed pace, which could keep step with a flapping link and always find it down.
-            let silence = self.world.dice.about(SILENCE);
-            self.wait(silence, silence, |cluster| tickets.iter().any(|&ticket| succeeded(cluster, ticket)));
-            if let Some(reply) = tickets.iter().find_map(|ticket| self.world.responses.remove(ticket)?.ok()) {
+                |cluster: &Self, token| matches!(cluster.world.responses.get(&token), Some(Ok(_)));
+            // Not at a fixed pace, which could keep step with a flapping link and always find it
+            // down.
+            let silence = self.world.rng.about(SILENCE);
+            self.wait(silence, silence, |cluster| {
+                tokens.iter().any(|&token| succeeded(cluster, token))
+            });
+            if let Some(reply) = tokens
+                .iter()
+                .find_map(|token| self.world.responses.remove(token)?.ok())
+            {
                 return reply;
             }
             if self.world.now() >= deadline {
@@ -177,11 +202,20 @@ impl Cluster {
     pub fn read_log(&mut self) -> Vec<Entry> {
         let mut log: Vec<Entry> = Vec::new();
         loop {
-            let page = self.read(Query::Log { after: Position(log.len() as u64), limit: MAX_ITEMS });
-            let Found::Log { entries, .. } = page else { panic!("asked for the log, and got {page:?}") };
+            let page = self.read(Query::Log {
+                after: Position(log.len() as u64),
+                limit: MAX_ITEMS,
+            });
+            let Found::Log { entries, .. } = page else {
+                panic!("asked for the log, and got {page:?}")
+            };
             if entries.is_empty() {
                 let seen = self.world.history.seen();
-                ensure!(log.len() as u64 >= seen.0, Promise::Durable, "the log ends before {seen}");
+                ensure!(
+                    log.len() as u64 >= seen.0,
+                    Promise::Durable,
+                    "the log ends before {seen}"
+                );
                 return log;
             }
             log.extend(entries);

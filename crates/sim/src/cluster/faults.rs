@@ -9,7 +9,8 @@ use mendlog_store::{BLOCK_SIZE, FileName};
 
 use super::Cluster;
 use crate::{
-    Dice, Drive, Ending, Fate, Fault, Files, Image, Lie, Link, Medium, Messages, Outage, Packet, Spot, World,
+    Drive, Ending, Fate, Fault, Files, Image, Lie, Link, Medium, Messages, Outage, Packet, Rng,
+    Spot, World,
 };
 use crate::{SECTOR_SIZE, Setup, Trace, replicas};
 
@@ -26,12 +27,14 @@ pub enum Harm {
 }
 
 impl Harm {
-    pub fn apply(self, medium: &mut Medium, spot: Spot, span: Range<usize>, dice: &mut Dice) {
-        let byte = span.start + dice.below(span.len());
+    pub fn apply(self, medium: &mut Medium, spot: Spot, span: Range<usize>, rng: &mut Rng) {
+        let byte = span.start + rng.below(span.len());
         match self {
-            Self::FlipBit => medium.edit(spot, |bytes| bytes[byte] ^= 1 << dice.below(8)),
+            Self::FlipBit => medium.edit(spot, |bytes| bytes[byte] ^= 1 << rng.below(8)),
             Self::GarbleSector => {
-                medium.edit(spot, |bytes| dice.fill(&mut bytes[byte - byte % SECTOR_SIZE..][..SECTOR_SIZE]));
+                medium.edit(spot, |bytes| {
+                    rng.fill(&mut bytes[byte - byte % SECTOR_SIZE..][..SECTOR_SIZE])
+                });
             }
             Self::Zero => medium.edit(spot, |bytes| bytes.fill(0)),
             Self::Unreadable => medium.make_unreadable(spot),
@@ -47,8 +50,16 @@ impl World {
             Harm::Zero => Fault::ZeroedBlock,
             Harm::Unreadable => Fault::UnreadableSector,
         };
-        self.inject(fault, format_args!("r{replica}, block {} of {}", spot.1, spot.0));
-        harm.apply(&mut self.machines[replica.index()].disk.drive().medium, spot, span, &mut self.dice);
+        self.inject(
+            fault,
+            format_args!("r{replica}, block {} of {}", spot.1, spot.0),
+        );
+        harm.apply(
+            &mut self.machines[replica.index()].disk.drive().medium,
+            spot,
+            span,
+            &mut self.rng,
+        );
     }
 }
 
@@ -59,7 +70,8 @@ impl Cluster {
         whom: impl IntoIterator<Item = u8>,
         mut act: impl FnMut(&mut World, ReplicaId),
     ) -> &mut Self {
-        whom.into_iter().for_each(|replica| act(&mut self.world, ReplicaId(replica)));
+        whom.into_iter()
+            .for_each(|replica| act(&mut self.world, ReplicaId(replica)));
         self
     }
 
@@ -67,7 +79,8 @@ impl Cluster {
         self.each(whom, World::start)
     }
 
-    /// Kills them. Their unflushed writes stay unflushed, and their peers see the connections close.
+    /// Kills them. Their unflushed writes stay unflushed, and their peers see the connections
+    /// close.
     pub fn stop(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         self.each(whom, |world, replica| world.end(replica, Ending::Kill))
     }
@@ -125,29 +138,46 @@ impl Cluster {
         harm: Harm,
     ) -> &mut Self {
         self.each(whom, |world, replica| {
-            let (spot, span) =
-                world.find_entry(replica, position).expect("the replica never wrote that entry");
+            let (spot, span) = world
+                .find_entry(replica, position)
+                .expect("the replica never wrote that entry");
             world.harm(replica, harm, spot, span);
         })
     }
 
     /// Damages a block of any file.
-    pub fn damage_block(&mut self, whom: impl IntoIterator<Item = u8>, spot: Spot, harm: Harm) -> &mut Self {
-        self.each(whom, |world, replica| world.harm(replica, harm, spot, 0..BLOCK_SIZE))
+    pub fn damage_block(
+        &mut self,
+        whom: impl IntoIterator<Item = u8>,
+        spot: Spot,
+        harm: Harm,
+    ) -> &mut Self {
+        self.each(whom, |world, replica| {
+            world.harm(replica, harm, spot, 0..BLOCK_SIZE)
+        })
     }
 
     /// Undoes the damage to an entry's own bytes, and to no others.
-    pub fn put_back(&mut self, whom: impl IntoIterator<Item = u8>, position: Position) -> &mut Self {
+    pub fn put_back(
+        &mut self,
+        whom: impl IntoIterator<Item = u8>,
+        position: Position,
+    ) -> &mut Self {
         self.each(whom, |world, replica| {
-            let (spot, span) =
-                world.find_entry(replica, position).expect("the replica never wrote that entry");
+            let (spot, span) = world
+                .find_entry(replica, position)
+                .expect("the replica never wrote that entry");
             world.tell(format_args!("entry {position} is put back on r{replica}"));
             world.drive(replica).medium.put_back(spot, span);
         })
     }
 
     /// Does anything else to their disks: `tamper([0], |drive| drive.medium.lose_file(name))`.
-    pub fn tamper(&mut self, whom: impl IntoIterator<Item = u8>, act: impl Fn(&mut Drive)) -> &mut Self {
+    pub fn tamper(
+        &mut self,
+        whom: impl IntoIterator<Item = u8>,
+        act: impl Fn(&mut Drive),
+    ) -> &mut Self {
         self.each(whom, |world, replica| {
             world.tell(format_args!("r{replica}'s disk is tampered with"));
             act(&mut world.drive(replica));
@@ -156,16 +186,33 @@ impl Cluster {
 
     /// Lets them give up their disks as damaged beyond repair, which otherwise fails a test.
     pub fn may_be_empty(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
-        self.each(whom, |world, replica| world.machine(replica).condition.empty = true)
+        self.each(whom, |world, replica| {
+            world.machine(replica).condition.empty = true
+        })
     }
 
     /// Has the next fitting call to each of their disks be lost, misdirected or failed.
-    pub fn lie(&mut self, whom: impl IntoIterator<Item = u8>, fault: Fault, files: Files) -> &mut Self {
-        self.each(whom, |world, replica| world.drive(replica).lies.push(Lie { fault, after: 0, files }))
+    pub fn lie(
+        &mut self,
+        whom: impl IntoIterator<Item = u8>,
+        fault: Fault,
+        files: Files,
+    ) -> &mut Self {
+        self.each(whom, |world, replica| {
+            world.drive(replica).lies.push(Lie {
+                fault,
+                after: 0,
+                files,
+            })
+        })
     }
 
     /// Has calls to their disks fail, across restarts too. `None` ends that.
-    pub fn outage(&mut self, whom: impl IntoIterator<Item = u8>, outage: Option<Outage>) -> &mut Self {
+    pub fn outage(
+        &mut self,
+        whom: impl IntoIterator<Item = u8>,
+        outage: Option<Outage>,
+    ) -> &mut Self {
         self.each(whom, |world, replica| match outage {
             Some(outage) => world.begin_outage(replica, outage),
             None => world.drive(replica).outage = None,
@@ -182,7 +229,10 @@ impl Cluster {
     /// Leaves them only so many bytes free.
     pub fn leave_room(&mut self, whom: impl IntoIterator<Item = u8>, bytes: u64) -> &mut Self {
         self.each(whom, |world, replica| {
-            world.inject(Fault::FullDisk, format_args!("r{replica}, with {bytes} bytes free"));
+            world.inject(
+                Fault::FullDisk,
+                format_args!("r{replica}, with {bytes} bytes free"),
+            );
             let drive = &mut *world.drive(replica);
             drive.capacity = drive.medium.used_bytes() + bytes;
         })
@@ -198,17 +248,35 @@ impl Cluster {
         self.each(whom, World::format)
     }
 
-    /// The disks of an earlier founding under the same name, whose log grew by so many blocks before it was stopped.
+    /// The disks of an earlier founding under the same name, whose log grew by so many blocks
+    /// before it was stopped.
     pub fn rehearsal(&self, blocks: usize) -> Vec<Image> {
         let setup = &self.world.setup;
-        let mut earlier = Self::with(Setup { seed: !setup.seed, trace: Trace::Off, ..setup.clone() });
-        earlier.pass_blocks(blocks).assert_converges().settle().crash(self.all());
-        self.all().into_iter().map(|replica| earlier.snapshot(replica)).collect()
+        let mut earlier = Self::with(Setup {
+            seed: !setup.seed,
+            trace: Trace::Off,
+            ..setup.clone()
+        });
+        earlier
+            .pass_blocks(blocks)
+            .assert_converges()
+            .settle()
+            .crash(self.all());
+        self.all()
+            .into_iter()
+            .map(|replica| earlier.snapshot(replica))
+            .collect()
     }
 
     /// Cuts their power, and gives each its disk from among those of another ledger.
-    pub fn mount_foreign(&mut self, whom: impl IntoIterator<Item = u8>, disks: &[Image]) -> &mut Self {
-        self.each(whom, |world, replica| world.mount_foreign(replica, &disks[replica.index()]))
+    pub fn mount_foreign(
+        &mut self,
+        whom: impl IntoIterator<Item = u8>,
+        disks: &[Image],
+    ) -> &mut Self {
+        self.each(whom, |world, replica| {
+            world.mount_foreign(replica, &disks[replica.index()])
+        })
     }
 
     /// A copy of a disk as it is now, running or not.
@@ -230,9 +298,14 @@ impl Cluster {
 /// The network. What is already on its way still arrives.
 impl Cluster {
     /// Loses all that some send to others, but not the answers.
-    pub fn cut(&mut self, from: impl IntoIterator<Item = u8>, to: impl IntoIterator<Item = u8>) -> &mut Self {
+    pub fn cut(
+        &mut self,
+        from: impl IntoIterator<Item = u8>,
+        to: impl IntoIterator<Item = u8>,
+    ) -> &mut Self {
         let (from, to) = (replicas(from), replicas(to));
-        self.world.tell(format_args!("{from:?} can no longer reach {to:?}"));
+        self.world
+            .tell(format_args!("{from:?} can no longer reach {to:?}"));
         self.world.network.change(from, to, |link| link.cut = true);
         self
     }
@@ -244,7 +317,9 @@ impl Cluster {
         to: impl IntoIterator<Item = u8>,
         by: Duration,
     ) -> &mut Self {
-        self.world.network.change(replicas(from), replicas(to), |link| link.delay = by);
+        self.world
+            .network
+            .change(replicas(from), replicas(to), |link| link.delay = by);
         self
     }
 
@@ -259,7 +334,9 @@ impl Cluster {
     pub fn heal(&mut self) -> &mut Self {
         let everyone = self.world.setup.everyone();
         self.world.tell(format_args!("the network heals"));
-        self.world.network.change(everyone, everyone, |link| *link = Link::default());
+        self.world
+            .network
+            .change(everyone, everyone, |link| *link = Link::default());
         self.world.network.rules.clear();
         self
     }
@@ -285,19 +362,27 @@ impl Cluster {
     }
 
     fn rule(&mut self, messages: Messages, fate: Fate) -> &mut Self {
-        self.world.tell(format_args!("from now on, {messages:?} are {fate:?}"));
+        self.world
+            .tell(format_args!("from now on, {messages:?} are {fate:?}"));
         self.world.network.rules.push((messages, fate));
         self
     }
 
     pub fn held(&self, messages: &Messages) -> usize {
-        self.world.network.held.iter().filter(|packet| messages.matches(packet)).count()
+        self.world
+            .network
+            .held
+            .iter()
+            .filter(|packet| messages.matches(packet))
+            .count()
     }
 
     /// Waits until such a message is being held.
     #[track_caller]
     pub fn run_until_held(&mut self, messages: Messages) -> &mut Self {
-        self.run_until(&format!("one of {messages:?} is held"), |cluster| cluster.held(&messages) > 0)
+        self.run_until(&format!("one of {messages:?} is held"), |cluster| {
+            cluster.held(&messages) > 0
+        })
     }
 
     /// Sends these held messages on, to whichever boot is there now. The rules stay as they are.
@@ -308,13 +393,20 @@ impl Cluster {
 
     /// Takes held messages out of the network, to be [delivered](Self::deliver) later or never.
     pub fn take_held(&mut self, messages: Messages) -> Vec<Packet> {
-        self.world.network.held.extract_if(.., |packet| messages.matches(packet)).collect()
+        self.world
+            .network
+            .held
+            .extract_if(.., |packet| messages.matches(packet))
+            .collect()
     }
 
     /// Sends messages on, past every rule and cut link.
     pub fn deliver(&mut self, packets: impl IntoIterator<Item = Packet>) -> &mut Self {
         for packet in packets {
-            self.world.tell(format_args!("r{} <- r{} at last: {:?}", packet.to, packet.from, packet.message));
+            self.world.tell(format_args!(
+                "r{} <- r{} at last: {:?}",
+                packet.to, packet.from, packet.message
+            ));
             self.world.deliver(packet, Duration::ZERO);
         }
         self

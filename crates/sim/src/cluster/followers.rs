@@ -1,20 +1,22 @@
-//! Consumers that follow a feed, as the server runs them: with the product's own [`Tail`] and [`Cursor`].
+//! Consumers that follow a feed, as the server runs them: with the product's own [`Tail`] and
+//! [`Cursor`].
 //!
-//! Each replica that has a follower keeps a tail, fed by [`Call::Tail`]. A follower reads its pages from there, or
-//! from history when it has fallen out, and after a refusal resumes on another replica from the last position that
-//! it was told. All that it gets goes in the [`History`](crate::History), to be checked against the model.
+//! Each replica that has a follower keeps a tail, fed by [`Call::Tail`]. A follower reads its pages
+//! from there, or from history when it has fallen out, and after a refusal resumes on another
+//! replica from the last position that it was told. All that it gets goes in the
+//! [`History`](crate::History), to be checked against the model.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mendlog_base::{Position, ReplicaId};
-use mendlog_books::feed::{Cursor, Page, Tail};
 use mendlog_ledger::Caller;
-use mendlog_replica::{Call, Reply, Ticket};
+use mendlog_replica::{Call, CallToken, Reply};
+use mendlog_state::feed::{Cursor, Page, Tail};
 
 use super::Cluster;
 use crate::check::{Promise, ensure};
-use crate::{Dice, Mark, Setup, World, millis};
+use crate::{Mark, Rng, Setup, World, millis};
 
 /// How long to leave a replica alone after it has refused a call.
 const RETRY_PAUSE: Duration = millis(200);
@@ -34,7 +36,7 @@ pub struct FollowerSpec {
 
 /// All of a cluster's followers.
 pub(crate) struct Followers {
-    dice: Dice,
+    rng: Rng,
     tail_capacity: usize,
     tails: BTreeMap<ReplicaId, ReplicaTail>,
     followers: Vec<Follower>,
@@ -62,47 +64,70 @@ struct Follower {
 #[derive(Clone, Copy)]
 enum Next {
     Time(Duration),
-    Response(Ticket),
+    Response(CallToken),
 }
 
 impl Followers {
     pub(crate) fn new(seed: u64) -> Self {
-        let mut dice = Dice::new(seed.rotate_left(17));
-        let tail_capacity = dice.of(&[2, 20, 200]);
-        Self { dice, tail_capacity, tails: BTreeMap::new(), followers: Vec::new() }
+        let mut rng = Rng::new(seed.rotate_left(17));
+        let tail_capacity = rng.of(&[2, 20, 200]);
+        Self {
+            rng,
+            tail_capacity,
+            tails: BTreeMap::new(),
+            followers: Vec::new(),
+        }
     }
 
     pub(crate) fn next_due(&self) -> Duration {
-        let all = self.tails.values().map(|it| it.next).chain(self.followers.iter().map(|it| it.next));
-        let times = all.filter_map(|next| if let Next::Time(time) = next { Some(time) } else { None });
+        let all = self
+            .tails
+            .values()
+            .map(|it| it.next)
+            .chain(self.followers.iter().map(|it| it.next));
+        let times = all.filter_map(|next| {
+            if let Next::Time(time) = next {
+                Some(time)
+            } else {
+                None
+            }
+        });
         times.min().unwrap_or(Duration::MAX)
     }
 
     pub(crate) fn act(&mut self, world: &mut World) {
-        self.tails.retain(|&replica, _| self.followers.iter().any(|follower| follower.replica == replica));
+        self.tails.retain(|&replica, _| {
+            self.followers
+                .iter()
+                .any(|follower| follower.replica == replica)
+        });
         for follower in &mut self.followers {
             let new = || ReplicaTail {
                 tail: Tail::with_capacity(self.tail_capacity),
                 next: Next::Time(world.now()),
             };
             let shared = self.tails.entry(follower.replica).or_insert_with(new);
-            shared.act(world, follower.replica, &mut self.dice);
-            follower.act(world, &shared.tail, &mut self.dice);
+            shared.act(world, follower.replica, &mut self.rng);
+            follower.act(world, &shared.tail, &mut self.rng);
         }
     }
 }
 
 impl ReplicaTail {
-    fn act(&mut self, world: &mut World, replica: ReplicaId, dice: &mut Dice) {
+    fn act(&mut self, world: &mut World, replica: ReplicaId, rng: &mut Rng) {
         if matches!(self.next, Next::Time(time) if time <= world.now()) {
             self.next = Next::Response(world.call(replica, Call::Tail(self.tail.through())));
         }
-        let Next::Response(ticket) = self.next else { return };
-        let pause = match world.responses.remove(&ticket) {
+        let Next::Response(token) = self.next else {
+            return;
+        };
+        let pause = match world.responses.remove(&token) {
             None => return,
             Some(Ok(Reply::Tail(chunk))) => {
-                chunk.into_iter().for_each(|chunk| _ = self.tail.push(chunk));
-                dice.span(millis(1), millis(100))
+                chunk
+                    .into_iter()
+                    .for_each(|chunk| _ = self.tail.push(chunk));
+                rng.span(millis(1), millis(100))
             }
             Some(_) => {
                 self.tail.clear();
@@ -114,67 +139,81 @@ impl ReplicaTail {
 }
 
 impl Follower {
-    fn act(&mut self, world: &mut World, tail: &Tail, dice: &mut Dice) {
+    fn act(&mut self, world: &mut World, tail: &Tail, rng: &mut Rng) {
         if matches!(self.next, Next::Time(time) if time <= world.now()) {
             if let Some(page) = self.cursor.read_tail(tail) {
                 if !page.entries.is_empty() {
-                    world.tally.reach(Mark::FeedReadTail);
+                    world.coverage.reach(Mark::FeedReadTail);
                 }
                 self.was_in_tail = true;
-                return self.receive(world, page, dice);
+                return self.receive(world, page, rng);
             }
             if std::mem::take(&mut self.was_in_tail) {
-                world.tally.reach(Mark::FeedFellBack);
+                world.coverage.reach(Mark::FeedFellBack);
             }
             self.asked_at = world.now();
-            self.next =
-                Next::Response(world.call(self.replica, Call::Read(self.spec.feed, self.cursor.query())));
+            self.next = Next::Response(world.call(
+                self.replica,
+                Call::Read(self.spec.feed, self.cursor.query()),
+            ));
         }
-        let Next::Response(ticket) = self.next else { return };
-        match world.responses.remove(&ticket) {
+        let Next::Response(token) = self.next else {
+            return;
+        };
+        match world.responses.remove(&token) {
             None => {}
             Some(Ok(Reply::Read(answer))) => {
                 let page = self.cursor.on_answer(answer).expect("it asked for a page");
-                self.cursor.fit_to_deadline(world.now() - self.asked_at, world.setup.tuning.patience);
-                self.receive(world, page, dice);
+                self.cursor
+                    .fit_to_deadline(world.now() - self.asked_at, world.setup.tuning.patience);
+                self.receive(world, page, rng);
             }
             Some(_) => {
-                self.reconnect(world, dice);
+                self.reconnect(world, rng);
                 self.next = Next::Time(world.now() + RETRY_PAUSE);
             }
         }
     }
 
-    fn receive(&mut self, world: &mut World, page: Page, dice: &mut Dice) {
+    fn receive(&mut self, world: &mut World, page: Page, rng: &mut Rng) {
         self.through = page.through;
         world.history.receive_page(self.number, page);
-        let pause = if self.cursor.is_caught_up() { dice.about(self.spec.pause) } else { millis(1) };
+        let pause = if self.cursor.is_caught_up() {
+            rng.about(self.spec.pause)
+        } else {
+            millis(1)
+        };
         self.next = Next::Time(world.now() + pause);
-        // A replica that is cut off still has a tail. The server's health check sends its followers away.
-        if self.cursor.is_finished() || dice.one_in(20) {
-            self.reconnect(world, dice);
+        // A replica that is cut off still has a tail. The server's health check sends its followers
+        // away.
+        if self.cursor.is_finished() || rng.one_in(20) {
+            self.reconnect(world, rng);
         }
     }
 
-    /// The extra time that it needs to reach `end`, if it asks for only a few entries in each call. A call is up
-    /// to two linearizable reads of two round trips each, and a few reads of the disk for each entry.
+    /// The extra time that it needs to reach `end`, if it asks for only a few entries in each call.
+    /// A call is up to two linearizable reads of two round trips each, and a few reads of the disk
+    /// for each entry.
     fn time_for_calls(&self, setup: &Setup, end: Position) -> Duration {
-        let Some(limit) = self.spec.limit else { return Duration::ZERO };
+        let Some(limit) = self.spec.limit else {
+            return Duration::ZERO;
+        };
         let calls = end.0.saturating_sub(self.through.0).div_ceil(limit as u64);
-        let each =
-            (setup.longest_latency() + setup.tuning.linger) * 8 + setup.disk_latency * 2 * limit as u32;
+        let each = (setup.longest_latency() + setup.tuning.linger) * 8
+            + setup.disk_latency * 2 * limit as u32;
         each * calls as u32
     }
 
-    fn reconnect(&mut self, world: &World, dice: &mut Dice) {
-        self.replica = ReplicaId(dice.below(world.machines.len()) as u8);
+    fn reconnect(&mut self, world: &World, rng: &mut Rng) {
+        self.replica = ReplicaId(rng.below(world.machines.len()) as u8);
         self.cursor = Cursor::new(self.spec.feed, self.through, self.spec.limit, true);
         self.was_in_tail = false;
     }
 }
 
 impl Cluster {
-    /// Starts a consumer that follows a feed from the start of the log, whatever else the script does.
+    /// Starts a consumer that follows a feed from the start of the log, whatever else the script
+    /// does.
     pub fn follow(&mut self, spec: FollowerSpec) -> &mut Self {
         self.followers.followers.push(Follower {
             spec,
@@ -196,20 +235,36 @@ impl Cluster {
         self
     }
 
-    /// Waits until every follower has read all that any client has seen, and then stops them. What they got is
-    /// checked with the rest of the history.
+    /// Waits until every follower has read all that any client has seen, and then stops them. What
+    /// they got is checked with the rest of the history.
     #[track_caller]
     pub fn assert_followers_catch_up(&mut self) -> &mut Self {
         let end = self.world.history.seen();
         let began = self.world.now();
-        let deadline =
-            |follower: &Follower| Self::RECOVERY * 2 + follower.time_for_calls(&self.world.setup, end);
-        let mut deadlines: Vec<_> = self.followers.followers.iter().map(deadline).zip(0..).collect();
+        let deadline = |follower: &Follower| {
+            Self::RECOVERY * 2 + follower.time_for_calls(&self.world.setup, end)
+        };
+        let mut deadlines: Vec<_> = self
+            .followers
+            .followers
+            .iter()
+            .map(deadline)
+            .zip(0..)
+            .collect();
         deadlines.sort_unstable();
         for (deadline, nth) in deadlines {
             let has = |cluster: &Self| cluster.followers.followers[nth].through >= end;
-            let caught_up = self.wait((began + deadline).saturating_sub(self.world.now()), millis(100), has);
-            ensure!(caught_up, Promise::Live, "a follower never reached position {end}\n{}", self.describe());
+            let caught_up = self.wait(
+                (began + deadline).saturating_sub(self.world.now()),
+                millis(100),
+                has,
+            );
+            ensure!(
+                caught_up,
+                Promise::Live,
+                "a follower never reached position {end}\n{}",
+                self.describe()
+            );
         }
         self.followers.followers.clear();
         self

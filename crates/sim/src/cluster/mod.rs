@@ -11,9 +11,10 @@
 //! cluster.start([1]).assert_converges().assert_holds(paid);
 //! ```
 //!
-//! Faults take effect at once, and time passes only in `run_for`, `run_until`, calls and assertions.
-//! A test that fails prints the end of its trace. For every message and job as well, give it a [`Setup`]
-//! with [`Trace::Everything`](crate::Trace). Whatever a script lacks, it can do to the [`World`] itself.
+//! Faults take effect at once, and time passes only in `run_for`, `run_until`, calls and
+//! assertions. A test that fails prints the end of its trace. For every message and job as well,
+//! give it a [`Setup`] with [`Trace::Everything`](crate::Trace). Whatever a script lacks, it can do
+//! to the [`World`] itself.
 
 mod assertions;
 mod calls;
@@ -30,7 +31,7 @@ pub use followers::FollowerSpec;
 use followers::Followers;
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::Operation;
-use mendlog_replica::{Note, Role, Status};
+use mendlog_replica::{Event, Role, Status};
 
 use crate::check::{Promise, ensure};
 use crate::random::Clients;
@@ -49,7 +50,8 @@ impl Cluster {
     /// The longest that a cluster may take to serve again, when the contract says that it must.
     pub const RECOVERY: Duration = seconds(30);
 
-    /// A working cluster with the server's own sizes. Accounts 1 to 4 are open, and cannot run out of money.
+    /// A working cluster with the server's own sizes. Accounts 1 to 4 are open, and cannot run out
+    /// of money.
     pub fn of(replicas: u8) -> Self {
         Self::with(Setup::of(replicas))
     }
@@ -62,13 +64,19 @@ impl Cluster {
     }
 
     fn open_accounts(&mut self) -> &mut Self {
-        self.start(self.all()).commit_all((1..=4).map(|id| Operation::Account(account(id))));
+        self.start(self.all())
+            .commit_all((1..=4).map(|id| Operation::Account(account(id))));
         self.assert_converges()
     }
 
     /// A cluster that has never been started.
     pub fn formatted(setup: Setup) -> Self {
-        Self { followers: Followers::new(setup.seed), world: World::new(setup), clients: None, requests: 0 }
+        Self {
+            followers: Followers::new(setup.seed),
+            world: World::new(setup),
+            clients: None,
+            requests: 0,
+        }
     }
 
     pub fn all(&self) -> Vec<u8> {
@@ -85,14 +93,21 @@ impl Cluster {
 
     #[track_caller]
     pub fn status(&self, replica: u8) -> Status {
-        self.world.machines[usize::from(replica)].status().expect("the replica is down")
+        self.world.machines[usize::from(replica)]
+            .status()
+            .expect("the replica is down")
     }
 
     /// The running replica that believes that it leads the latest view, if any does.
     pub fn leader(&self) -> Option<u8> {
-        let statuses = self.running().iter().map(|replica| (self.status(replica.0), replica.0));
+        let statuses = self
+            .running()
+            .iter()
+            .map(|replica| (self.status(replica.0), replica.0));
         let primaries = statuses.filter(|(status, _)| status.role == Role::Primary);
-        primaries.max_by_key(|(status, _)| status.view).map(|(_, replica)| replica)
+        primaries
+            .max_by_key(|(status, _)| status.view)
+            .map(|(_, replica)| replica)
     }
 
     /// The [`leader`](Self::leader), once there is one.
@@ -103,13 +118,20 @@ impl Cluster {
     }
 
     /// All that a replica has noted, in all its boots.
-    pub fn notes(&self, replica: u8) -> impl Iterator<Item = &Note> {
-        self.world.notes.iter().filter(move |(by, _)| *by == ReplicaId(replica)).map(|(_, note)| note)
+    pub fn replica_events(&self, replica: u8) -> impl Iterator<Item = &Event> {
+        self.world
+            .replica_events
+            .iter()
+            .filter(move |(by, _)| *by == ReplicaId(replica))
+            .map(|(_, event)| event)
     }
 
     /// Whether any replica has noted such a thing.
-    pub fn noted(&self, wanted: impl Fn(&Note) -> bool) -> bool {
-        self.world.notes.iter().any(|(_, note)| wanted(note))
+    pub fn noted(&self, wanted: impl Fn(&Event) -> bool) -> bool {
+        self.world
+            .replica_events
+            .iter()
+            .any(|(_, event)| wanted(event))
     }
 
     pub fn run_for(&mut self, span: Duration) -> &mut Self {
@@ -117,12 +139,21 @@ impl Cluster {
         self
     }
 
-    /// Fails the test if it has not come about within [`RECOVERY`](Self::RECOVERY). It looks after each
-    /// note and response, and otherwise more often than a message can cross the network.
+    /// Fails the test if it has not come about within [`RECOVERY`](Self::RECOVERY). It looks after
+    /// each note and response, and otherwise more often than a message can cross the network.
     #[track_caller]
     pub fn run_until(&mut self, what: &str, has_come: impl Fn(&Self) -> bool) -> &mut Self {
-        let came = self.wait(Self::RECOVERY, self.world.setup.network_latency / 2, has_come);
-        ensure!(came, Promise::Live, "it never came about that {what}\n{}", self.describe());
+        let came = self.wait(
+            Self::RECOVERY,
+            self.world.setup.network_latency / 2,
+            has_come,
+        );
+        ensure!(
+            came,
+            Promise::Live,
+            "it never came about that {what}\n{}",
+            self.describe()
+        );
         self
     }
 
@@ -130,7 +161,7 @@ impl Cluster {
     pub(crate) fn wait(
         &mut self,
         longest: Duration,
-        glance: Duration,
+        stats: Duration,
         has_come: impl Fn(&Self) -> bool,
     ) -> bool {
         let deadline = self.world.now() + longest;
@@ -138,15 +169,19 @@ impl Cluster {
             if self.world.now() >= deadline {
                 return false;
             }
-            self.step(deadline.min(self.world.now() + glance));
+            self.step(deadline.min(self.world.now() + stats));
         }
         true
     }
 
     /// Lets time pass until `limit`, or until something happens.
     pub(crate) fn step(&mut self, limit: Duration) {
-        let clients_due = self.clients.as_ref().map_or(Duration::MAX, Clients::next_due);
-        self.world.advance(limit.min(clients_due).min(self.followers.next_due()));
+        let clients_due = self
+            .clients
+            .as_ref()
+            .map_or(Duration::MAX, Clients::next_due);
+        self.world
+            .advance(limit.min(clients_due).min(self.followers.next_due()));
         if let Some(clients) = &mut self.clients {
             clients.act(&mut self.world);
         }
@@ -155,14 +190,26 @@ impl Cluster {
 
     /// Lets the messages and writes that are under way arrive.
     pub fn settle(&mut self) -> &mut Self {
-        self.run_for(millis(10) + (self.world.setup.longest_latency() + self.world.setup.disk_latency) * 20)
+        self.run_for(
+            millis(10) + (self.world.setup.longest_latency() + self.world.setup.disk_latency) * 20,
+        )
     }
 
     /// A line on each replica, for a complaint.
     pub fn describe(&self) -> String {
         let line = |(replica, machine): (usize, &Machine)| {
-            let Some(status) = machine.status() else { return format!("  r{replica}: down") };
-            let Status { role, view, durable, commit, applied, checkpoint, .. } = status;
+            let Some(status) = machine.status() else {
+                return format!("  r{replica}: down");
+            };
+            let Status {
+                role,
+                view,
+                durable,
+                commit,
+                applied,
+                checkpoint,
+                ..
+            } = status;
             format!(
                 "  r{replica}: {role:?} in view {view}; durable {durable}, commit {commit}, applied {applied}, \
                  checkpoint {checkpoint}; {} damaged, {} missing{}{}{} {}",
@@ -170,10 +217,20 @@ impl Cluster {
                 status.missing_blocks,
                 if machine.is_running() { "" } else { "; paused" },
                 if machine.condition.old { "; old" } else { "" },
-                if machine.condition.empty { "; empty" } else { "" },
+                if machine.condition.empty {
+                    "; empty"
+                } else {
+                    ""
+                },
                 status.trouble,
             )
         };
-        self.world.machines.iter().enumerate().map(line).collect::<Vec<_>>().join("\n")
+        self.world
+            .machines
+            .iter()
+            .enumerate()
+            .map(line)
+            .collect::<Vec<_>>()
+            .join("\n")
     }
 }

@@ -1,21 +1,25 @@
-//! A script as an operator who runs `mendlog recover`, with the checkers holding each report to the truth.
+//! A script as an operator who runs `mendlog recover`, with the checkers holding each report to the
+//! truth.
 
 use std::sync::Arc;
 
 use mendlog_base::{ReplicaId, ReplicaSet};
-use mendlog_replica::recovery::{Applied, Assignment, Plan, RecoveryError, Report, Survey, Verdict};
+use mendlog_replica::recovery::{
+    Applied, Assignment, Plan, RecoveryError, Report, Survey, Verdict,
+};
 use mendlog_store::{Address, Block, FileName, LogBlock};
 
 use super::Cluster;
 use crate::check::{Promise, ensure};
-use crate::{Dice, Machine, Mark, SimulatedDisk, World, numbers};
+use crate::{Machine, Mark, Rng, SimulatedDisk, World, numbers};
 
 impl Cluster {
-    /// Surveys a stopped replica's disk, which must not be written to, and carries the survey off as a file.
+    /// Surveys a stopped replica's disk, which must not be written to, and carries the survey off
+    /// as a file.
     pub fn survey(&self, replica: u8) -> Result<Survey, RecoveryError> {
         let machine = &self.world.machines[usize::from(replica)];
         assert!(!machine.is_up(), "replica {replica} is running");
-        let copy = Arc::new(SimulatedDisk::new(machine.image().medium, Dice::new(0)));
+        let copy = Arc::new(SimulatedDisk::new(machine.image().medium, Rng::new(0)));
         copy.drive().fuse = Some(0);
         let survey = Survey::take(copy.clone(), Some(&self.assignment(replica)));
         assert!(!copy.drive().dead, "a survey tried to write");
@@ -24,18 +28,30 @@ impl Cluster {
 
     /// Plans a recovery from the disks of these stopped replicas.
     pub fn plan_recovery(&self, whom: impl IntoIterator<Item = u8>) -> Result<Plan, RecoveryError> {
-        Plan::new(&whom.into_iter().map(|replica| self.survey(replica)).collect::<Result<Vec<_>, _>>()?)
+        Plan::new(
+            &whom
+                .into_iter()
+                .map(|replica| self.survey(replica))
+                .collect::<Result<Vec<_>, _>>()?,
+        )
     }
 
-    /// Applies a plan to one disk. Before any replica starts, call [`accept_recovery`](Self::accept_recovery).
+    /// Applies a plan to one disk. Before any replica starts, call
+    /// [`accept_recovery`](Self::accept_recovery).
     pub fn apply_recovery(&mut self, plan: &Plan, replica: u8) -> Result<Applied, RecoveryError> {
-        let applied =
-            plan.apply(self.world.machines[usize::from(replica)].disk.clone(), &self.assignment(replica));
-        self.world.tell(format_args!("plan {} is applied to r{replica}: {applied:?}", plan.token()));
+        let applied = plan.apply(
+            self.world.machines[usize::from(replica)].disk.clone(),
+            &self.assignment(replica),
+        );
+        self.world.tell(format_args!(
+            "plan {} is applied to r{replica}: {applied:?}",
+            plan.token()
+        ));
         applied
     }
 
-    /// Checks a report's claims, and has the checkers take its kept log for the committed one from now on.
+    /// Checks a report's claims, and has the checkers take its kept log for the committed one from
+    /// now on.
     #[track_caller]
     pub fn accept_recovery(&mut self, report: &Report) {
         self.world.tell(format_args!("== recovered: {report:?}"));
@@ -45,42 +61,66 @@ impl Cluster {
     /// Plans a recovery from these stopped replicas, and carries it out on all of them.
     #[track_caller]
     pub fn recover(&mut self, whom: impl IntoIterator<Item = u8> + Clone) -> Report {
-        let plan = self.plan_recovery(whom.clone()).expect("no plan could be made");
+        let plan = self
+            .plan_recovery(whom.clone())
+            .expect("no plan could be made");
         for replica in whom {
-            self.apply_recovery(&plan, replica).expect("the plan could not be applied");
+            self.apply_recovery(&plan, replica)
+                .expect("the plan could not be applied");
         }
         self.accept_recovery(plan.report());
         plan.report().clone()
     }
 
-    /// Cuts their power, and deletes both files of their records.
-    pub fn lose_records(&mut self, whom: impl IntoIterator<Item = u8> + Clone) -> &mut Self {
-        self.crash(whom.clone()).may_be_empty(whom.clone()).tamper(whom, |drive| {
-            drive.medium.lose_file(FileName::Record);
-            drive.medium.lose_file(FileName::SpareRecord);
-        })
+    /// Cuts their power, and deletes both files of their superblocks.
+    pub fn lose_superblocks(&mut self, whom: impl IntoIterator<Item = u8> + Clone) -> &mut Self {
+        self.crash(whom.clone())
+            .may_be_empty(whom.clone())
+            .tamper(whom, |drive| {
+                drive.medium.lose_file(FileName::Superblock);
+                drive.medium.lose_file(FileName::SpareSuperblock);
+            })
     }
 
     fn assignment(&self, replica: u8) -> Assignment {
-        // An operator's label changes when a disk is wiped, and here a replica has always run in between.
+        // An operator's label changes when a disk is wiped, and here a replica has always run in
+        // between.
         let label = self.world.machines[usize::from(replica)].boots();
-        Assignment { cluster: self.world.setup.cluster(), replica: ReplicaId(replica), label }
+        Assignment {
+            cluster: self.world.setup.cluster(),
+            replica: ReplicaId(replica),
+            label,
+        }
     }
 }
 
 impl World {
     fn accept_recovery(&mut self, report: &Report) {
-        assert!(self.those(Machine::is_up).is_empty(), "some replica is running");
+        assert!(
+            self.those(Machine::is_up).is_empty(),
+            "some replica is running"
+        );
         let members: ReplicaSet = report.disks.iter().map(|disk| disk.replica).collect();
         let before = self.truth.committed().to_vec();
         let lost = &before[self.truth.observe_recovery(report.kept)..];
         self.check_losses(report, lost, members);
         self.check_dropped(report);
-        for block in self.truth.committed().iter().skip(report.committed.blocks as usize) {
+        for block in self
+            .truth
+            .committed()
+            .iter()
+            .skip(report.committed.blocks as usize)
+        {
             let gone = self.losses(block, members);
-            let survives =
-                gone.is_empty() || members.iter().any(|replica| self.has_saved_copy(replica, block));
-            ensure!(survives, Promise::Verified, "recovery keeps entries that no disk has: {gone:?}");
+            let survives = gone.is_empty()
+                || members
+                    .iter()
+                    .any(|replica| self.has_saved_copy(replica, block));
+            ensure!(
+                survives,
+                Promise::Verified,
+                "recovery keeps entries that no disk has: {gone:?}"
+            );
         }
 
         self.recovered = Some(report.founding);
@@ -95,16 +135,20 @@ impl World {
             machine.condition.old = false;
             machine.condition.empty = !report.holders.contains(replica);
         }
-        self.tally.reach(match report.verdict {
+        self.coverage.reach(match report.verdict {
             _ if !lost.is_empty() => Mark::RecoveryLostEntries,
             Verdict::Proven { .. } => Mark::RecoveryProven,
             Verdict::NotProven => Mark::RecoveryUnprovenButWhole,
         });
-        if report.disks.iter().any(|disk| disk.dropped.intact_blocks > 0) {
-            self.tally.reach(Mark::RecoveryDroppedBlocks);
+        if report
+            .disks
+            .iter()
+            .any(|disk| disk.dropped.intact_blocks > 0)
+        {
+            self.coverage.reach(Mark::RecoveryDroppedBlocks);
         }
         if report.recovered_before {
-            self.tally.reach(Mark::RecoveredAgain);
+            self.coverage.reach(Mark::RecoveredAgain);
         }
     }
 
@@ -112,13 +156,19 @@ impl World {
     fn has_saved_copy(&self, replica: ReplicaId, block: &LogBlock) -> bool {
         let medium = &self.drive(replica).medium;
         medium.list().into_iter().any(|file| {
-            let FileName::Repair { blocks, .. } = file else { return false };
-            (0..blocks.into())
-                .any(|index| medium.read(file, index, 1).is_ok_and(|it| it == block.block().bytes()))
+            let FileName::Repair { blocks, .. } = file else {
+                return false;
+            };
+            (0..blocks.into()).any(|index| {
+                medium
+                    .read(file, index, 1)
+                    .is_ok_and(|it| it == block.block().bytes())
+            })
         })
     }
 
-    /// Whatever the report calls certain or proven must be so, and nothing may be lost that could have been kept.
+    /// Whatever the report calls certain or proven must be so, and nothing may be lost that could
+    /// have been kept.
     fn check_losses(&self, report: &Report, lost: &[LogBlock], members: ReplicaSet) {
         let Some(first) = lost.first() else { return };
         let position = first.stamp().first;
@@ -129,8 +179,13 @@ impl World {
             report.committed.position
         );
         match report.verdict {
-            Verdict::Proven { old_disks_tolerated } => {
-                let old = report.witnesses.iter().filter(|it| self.machines[it.index()].condition.old);
+            Verdict::Proven {
+                old_disks_tolerated,
+            } => {
+                let old = report
+                    .witnesses
+                    .iter()
+                    .filter(|it| self.machines[it.index()].condition.old);
                 ensure!(
                     old.count() > old_disks_tolerated,
                     Promise::Durable,
@@ -139,8 +194,13 @@ impl World {
                 );
             }
             Verdict::NotProven => {
-                let batch = lost.split_inclusive(LogBlock::ends_batch).next().unwrap_or(lost);
-                let is_intact = batch.iter().all(|block| !self.intact(block, members).is_empty());
+                let batch = lost
+                    .split_inclusive(LogBlock::ends_batch)
+                    .next()
+                    .unwrap_or(lost);
+                let is_intact = batch
+                    .iter()
+                    .all(|block| !self.intact(block, members).is_empty());
                 ensure!(
                     !is_intact || report.kept.blocks > first.index(),
                     Promise::Durable,
@@ -150,16 +210,26 @@ impl World {
         }
     }
 
-    /// Each intact block beyond the commit point must be kept, or else be both reported and copied aside.
+    /// Each intact block beyond the commit point must be kept, or else be both reported and copied
+    /// aside.
     fn check_dropped(&self, report: &Report) {
         for disk in &report.disks {
             let medium = &self.drive(disk.replica).medium;
             let read = |(file, index)| medium.read(file, index, 1).ok();
-            let files = medium.list().into_iter().filter(|file| matches!(file, FileName::Segment(_)));
-            let spots =
-                files.flat_map(|file| medium.written(file).into_iter().map(move |index| (file, index)));
+            let files = medium
+                .list()
+                .into_iter()
+                .filter(|file| matches!(file, FileName::LogFile(_)));
+            let spots = files.flat_map(|file| {
+                medium
+                    .written(file)
+                    .into_iter()
+                    .map(move |index| (file, index))
+            });
             for spot in spots {
-                let Some(block) = read(spot).and_then(|it| LogBlock::parse(Block::verify(it).ok()?)) else {
+                let Some(block) =
+                    read(spot).and_then(|it| LogBlock::parse(Block::verify(it).ok()?))
+                else {
                     continue;
                 };
                 let is_in_place = self.setup.geometry.place(Address::Log(block.index())) == spot

@@ -2,14 +2,20 @@
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::Operation;
-use mendlog_store::{FileName, VolumeKind};
+use mendlog_store::{FileName, TableKind};
 
 use super::Layout;
-use crate::{Cluster, Dice, Harm, Medium, Setup, Trace, is_record, millis, numbers, transfer};
+use crate::{Cluster, Harm, Medium, Rng, Setup, Trace, is_superblock, millis, numbers, transfer};
 
 fn cluster_for(case: u64, setup: Setup) -> Cluster {
-    // Messages are put through their encoding by the other tests, and it would be a third of the time here.
-    Cluster::with(Setup { seed: case, encoded: 0.0, trace: Trace::Off, ..setup })
+    // Messages are put through their encoding by the other tests, and it would be a third of the
+    // time here.
+    Cluster::with(Setup {
+        seed: case,
+        encoded: 0.0,
+        trace: Trace::Off,
+        ..setup
+    })
 }
 
 fn pay(cluster: &mut Cluster, transfers: usize) {
@@ -23,9 +29,14 @@ fn come_to_rest(cluster: &mut Cluster) {
 }
 
 /// Each of them with even odds, but never all.
-fn all_but_some(dice: &mut Dice, among: ReplicaSet) -> Vec<u8> {
-    let spared = dice.pick(among.iter());
-    numbers(among.iter().filter(|&replica| Some(replica) != spared && dice.one_in(2)).collect())
+fn all_but_some(rng: &mut Rng, among: ReplicaSet) -> Vec<u8> {
+    let spared = rng.pick(among.iter());
+    numbers(
+        among
+            .iter()
+            .filter(|&replica| Some(replica) != spared && rng.one_in(2))
+            .collect(),
+    )
 }
 
 /// Each bit of `case` says whether one replica's copy of one entry is damaged.
@@ -48,7 +59,7 @@ pub(super) fn pattern(case: u64, replicas: u8, entries: u8, layout: Layout) -> C
 pub(super) fn bad_blocks(case: u64, harms: &[Harm]) -> Cluster {
     let mut cluster = cluster_for(case, Setup::of(3));
     for _ in 0..4 {
-        let transfers = 1 + cluster.world.dice.below(200);
+        let transfers = 1 + cluster.world.rng.below(200);
         pay(&mut cluster, transfers);
     }
     come_to_rest(&mut cluster);
@@ -56,16 +67,16 @@ pub(super) fn bad_blocks(case: u64, harms: &[Harm]) -> Cluster {
     cluster
 }
 
-/// The replicas stop in different views, with logs of different lengths. Some end in entries that were
-/// never committed, and those may be damaged too.
+/// The replicas stop in different views, with logs of different lengths. Some end in entries that
+/// were never committed, and those may be damaged too.
 pub(super) fn crashed_and_lagging(case: u64) -> Cluster {
     let mut cluster = cluster_for(case, Setup::of(3));
-    for _ in 0..=cluster.world.dice.below(4) {
-        let laggard = cluster.world.dice.below(3) as u8;
+    for _ in 0..=cluster.world.rng.below(4) {
+        let laggard = cluster.world.rng.below(3) as u8;
         cluster.start(cluster.all()).heal().crash([laggard]);
-        let blocks = 1 + cluster.world.dice.below(3);
+        let blocks = 1 + cluster.world.rng.below(3);
         let primary = cluster.pass_blocks(blocks).primary();
-        if cluster.world.dice.one_in(2) {
+        if cluster.world.rng.one_in(2) {
             cluster.strand(primary, [], transfer(1, 2, 7));
             cluster.crash([primary]);
         }
@@ -73,37 +84,48 @@ pub(super) fn crashed_and_lagging(case: u64) -> Cluster {
     cluster.crash(cluster.all()).heal();
     let everyone = cluster.world.setup.everyone();
     for block in cluster.world.uncommitted(everyone) {
-        let (holders, spot) = (cluster.world.holders(&block, everyone), cluster.world.truth.spot(&block));
-        if holders.len() == 1 && cluster.world.dice.one_in(2) {
+        let (holders, spot) = (
+            cluster.world.holders(&block, everyone),
+            cluster.world.truth.spot(&block),
+        );
+        if holders.len() == 1 && cluster.world.rng.one_in(2) {
             cluster.damage_block(numbers(holders), spot, Harm::Zero);
         }
     }
-    damage_committed(&mut cluster, &[Harm::GarbleSector, Harm::Zero, Harm::Unreadable]);
+    damage_committed(
+        &mut cluster,
+        &[Harm::GarbleSector, Harm::Zero, Harm::Unreadable],
+    );
     cluster
 }
 
 fn damage_committed(cluster: &mut Cluster, harms: &[Harm]) {
     for block in cluster.world.truth.committed().to_vec() {
         let world = &mut cluster.world;
-        let (holders, spot) = (world.intact(&block, world.setup.everyone()), world.truth.spot(&block));
-        let (victims, harm) = (all_but_some(&mut world.dice, holders), world.dice.of(harms));
+        let (holders, spot) = (
+            world.intact(&block, world.setup.everyone()),
+            world.truth.spot(&block),
+        );
+        let (victims, harm) = (all_but_some(&mut world.rng, holders), world.rng.of(harms));
         cluster.damage_block(victims, spot, harm);
     }
 }
 
-/// Replicas stop at different checkpoints. Each block of each snapshot and manifest is then damaged with
-/// even odds, so that often none of the three has it.
+/// Replicas stop at different checkpoints. Each block of each snapshot and manifest is then damaged
+/// with even odds, so that often none of the three has it.
 pub(super) fn damaged_snapshots(case: u64) -> Cluster {
     let mut cluster = with_checkpoints(case);
-    let (laggard, lag) = (cluster.world.dice.below(3) as u8, cluster.world.dice.below(6));
+    let (laggard, lag) = (cluster.world.rng.below(3) as u8, cluster.world.rng.below(6));
     come_to_rest(cluster.crash([laggard]).pass_blocks(lag));
     for replica in cluster.all() {
         for file in cluster.files(replica) {
-            let FileName::Volume(name) = file else { continue };
+            let FileName::Table(name) = file else {
+                continue;
+            };
             let blocks = cluster.world.drive(ReplicaId(replica)).medium.written(file);
             for block in blocks {
-                if matches!(name.kind, VolumeKind::Snapshot | VolumeKind::Manifest)
-                    && cluster.world.dice.one_in(2)
+                if matches!(name.kind, TableKind::Snapshot | TableKind::Manifest)
+                    && cluster.world.rng.one_in(2)
                 {
                     cluster.damage_block([replica], (file, block), Harm::GarbleSector);
                 }
@@ -113,34 +135,42 @@ pub(super) fn damaged_snapshots(case: u64) -> Cluster {
     cluster
 }
 
-/// Every file is missing, unreadable or of the wrong size on up to two replicas; the record's, on up to one.
+/// Every file is missing, unreadable or of the wrong size on up to two replicas; the superblock's,
+/// on up to one.
 pub(super) fn file_faults(case: u64) -> Cluster {
     let mut cluster = with_checkpoints(case);
     come_to_rest(&mut cluster);
-    let (mut dice, everyone) = (cluster.world.dice.fork(), cluster.world.setup.everyone());
-    let unlucky = dice.below(3) as u8;
+    let (mut rng, everyone) = (cluster.world.rng.fork(), cluster.world.setup.everyone());
+    let unlucky = rng.below(3) as u8;
     for file in cluster.may_be_empty([unlucky]).files(unlucky) {
-        let mut victims = all_but_some(&mut dice, everyone);
-        victims.retain(|&victim| victim == unlucky || !is_record(file));
+        let mut victims = all_but_some(&mut rng, everyone);
+        victims.retain(|&victim| victim == unlucky || !is_superblock(file));
         for victim in victims {
-            spoil_file(&mut cluster.world.drive(ReplicaId(victim)).medium, file, &mut dice);
+            spoil_file(
+                &mut cluster.world.drive(ReplicaId(victim)).medium,
+                file,
+                &mut rng,
+            );
         }
     }
     cluster
 }
 
-fn spoil_file(medium: &mut Medium, file: FileName, dice: &mut Dice) {
-    match dice.below(4) {
+fn spoil_file(medium: &mut Medium, file: FileName, rng: &mut Rng) {
+    match rng.below(4) {
         0 => medium.lose_file(file),
-        1 => medium.written(file).into_iter().for_each(|block| medium.make_unreadable((file, block))),
-        2 => medium.truncate(file, dice.below(medium.length(file).max(1) as usize) as u64),
-        _ => medium.lengthen(file, dice),
+        1 => medium
+            .written(file)
+            .into_iter()
+            .for_each(|block| medium.make_unreadable((file, block))),
+        2 => medium.truncate(file, rng.below(medium.length(file).max(1) as usize) as u64),
+        _ => medium.lengthen(file, rng),
     }
 }
 
 fn with_checkpoints(case: u64) -> Cluster {
     let mut cluster = cluster_for(case, Setup::of(3).tiny());
-    let blocks = 3 + cluster.world.dice.below(10);
+    let blocks = 3 + cluster.world.rng.below(10);
     cluster.pass_blocks(blocks).settle();
     cluster
 }

@@ -1,13 +1,14 @@
 //! The experiments of the PAR paper (Alagappan et al., FAST 2018, section 5), on these replicas.
 //!
-//! Each case stops a cluster, damages its disks, starts it again and offers it a payment. It is right if
-//! the cluster recovers whenever every committed entry has a copy left, and refuses otherwise. The
-//! checkers watch throughout, and a case that goes wrong panics. `docs/design/testing.md` has the results.
+//! Each case stops a cluster, damages its disks, starts it again and offers it a payment. It is
+//! right if the cluster recovers whenever every committed entry has a copy left, and refuses
+//! otherwise. The checkers watch throughout, and a case that goes wrong panics.
+//! `docs/design/testing.md` has the results.
 
 mod cases;
 
 use mendlog_ledger::Operation;
-use mendlog_replica::{Call, Refusal};
+use mendlog_replica::{Call, Rejection};
 use mendlog_store::BLOCK_SIZE;
 
 use crate::check::{Promise, ensure};
@@ -56,7 +57,9 @@ impl Experiment {
     /// All that there are, or as many as the paper ran.
     pub fn cases(self) -> u64 {
         match self {
-            Self::Patterns { replicas, entries, .. } => 1 << (replicas * entries),
+            Self::Patterns {
+                replicas, entries, ..
+            } => 1 << (replicas * entries),
             Self::DamagedBlocks | Self::UnreadableBlocks | Self::CrashedAndLagging => 5000,
             Self::DamagedSnapshots | Self::FileFaults => 1000,
         }
@@ -64,7 +67,11 @@ impl Experiment {
 
     pub fn run(self, case: u64) -> Verdict {
         judge(match self {
-            Self::Patterns { replicas, entries, layout } => cases::pattern(case, replicas, entries, layout),
+            Self::Patterns {
+                replicas,
+                entries,
+                layout,
+            } => cases::pattern(case, replicas, entries, layout),
             Self::DamagedBlocks => cases::bad_blocks(case, &[Harm::GarbleSector, Harm::Zero]),
             Self::UnreadableBlocks => cases::bad_blocks(case, &[Harm::Unreadable]),
             Self::CrashedAndLagging => cases::crashed_and_lagging(case),
@@ -74,12 +81,19 @@ impl Experiment {
     }
 }
 
-/// Starts a stopped cluster. The verdict is what it does; what is really on its disks says if that is right.
+/// Starts a stopped cluster. The verdict is what it does; what is really on its disks says if that
+/// is right.
 fn judge(mut cluster: Cluster) -> Verdict {
-    let losses = cluster.world.committed_losses(cluster.world.setup.everyone());
+    let losses = cluster
+        .world
+        .committed_losses(cluster.world.setup.everyone());
     let request = cluster.start(cluster.all()).request(transfer(1, 2, 1));
     let response = cluster.ask(0, Call::Write(request.clone()));
-    let owed = if losses.is_empty() { Ok(()) } else { Err(Refusal::DataLoss) };
+    let owed = if losses.is_empty() {
+        Ok(())
+    } else {
+        Err(Rejection::DataLoss)
+    };
     ensure!(
         response.clone().map(drop) == owed,
         Promise::Verified,
@@ -90,17 +104,28 @@ fn judge(mut cluster: Cluster) -> Verdict {
         let place = |(file, block): Spot| format!("byte {} of {file}", block * BLOCK_SIZE as u64);
         let names: Vec<_> = losses.iter().map(|loss| place(loss.spot)).collect();
         cluster.run_until("a replica says where an entry is lost", |cluster| {
-            let mut troubles = cluster.all().into_iter().map(|replica| cluster.status(replica).trouble);
+            let mut troubles = cluster
+                .all()
+                .into_iter()
+                .map(|replica| cluster.status(replica).trouble);
             troubles.any(|trouble| names.iter().any(|name| trouble.contains(name)))
         });
         for loss in &losses {
-            let holder = cluster.world.dice.pick(loss.holders.iter()).expect("somebody wrote it");
+            let holder = cluster
+                .world
+                .rng
+                .pick(loss.holders.iter())
+                .expect("somebody wrote it");
             cluster.world.put_back(holder, loss);
         }
         cluster.write(&request);
     }
     cluster.assert_mends().assert_promises_kept();
-    if response.is_ok() { Verdict::Recovered } else { Verdict::Refused }
+    if response.is_ok() {
+        Verdict::Recovered
+    } else {
+        Verdict::Refused
+    }
 }
 
 /// What crossed the network to mend one entry.
@@ -118,13 +143,24 @@ pub fn repair_cost() -> RepairCost {
         cluster.commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); 10_000]);
     }
     assert_eq!(cluster.world.truth.commit_position(), first + 29_999);
-    cluster.assert_converges().run_for(millis(100)).crash([0]).damage([0], first);
-    for kind in ["ask", "give", "pull", "pulled"] {
+    cluster
+        .assert_converges()
+        .run_for(millis(100))
+        .crash([0])
+        .damage([0], first);
+    for kind in ["request-blocks", "blocks", "pull", "pulled"] {
         cluster.tap(Messages::of(kind));
     }
     cluster.start([0]).assert_mends();
 
     let (packets, mut bytes) = (cluster.take_held(Messages::all()), Vec::new());
-    packets.iter().for_each(|packet| packet.message.encode(cluster.world.setup.cluster().id(), &mut bytes));
-    RepairCost { messages: packets.len(), bytes: bytes.len() }
+    packets.iter().for_each(|packet| {
+        packet
+            .message
+            .encode(cluster.world.setup.cluster().id(), &mut bytes)
+    });
+    RepairCost {
+        messages: packets.len(),
+        bytes: bytes.len(),
+    }
 }

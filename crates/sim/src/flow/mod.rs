@@ -1,8 +1,9 @@
 //! Tests of flow control in virtual time, where there is no noise.
 //!
-//! A [`Scenario`] is drawn from a seed: a mix of request sizes, a number of banks, a distance between sites,
-//! and the speeds of disks and links. The replicas run with the shipped timeouts and limits. Each
-//! [`Requirement`] first measures the best rate of that hardware, and then judges a load relative to it.
+//! A [`Scenario`] is drawn from a seed: a mix of request sizes, a number of banks, a distance
+//! between sites, and the speeds of disks and links. The replicas run with the shipped timeouts and
+//! limits. Each [`Requirement`] first measures the best rate of that hardware, and then judges a
+//! load relative to it.
 //!
 //! Processors are infinitely fast here, so a disk or a link is always the bottleneck.
 
@@ -12,9 +13,9 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use mendlog_replica::{Note, Tuning};
+use mendlog_replica::{Event, Tuning};
 
-use crate::{Cluster, Dice, Setup, Trace, micros, millis, seconds};
+use crate::{Cluster, Rng, Setup, Trace, micros, millis, seconds};
 use traffic::{Mix, Offer, Traffic};
 
 const REPLICAS: u8 = 6;
@@ -34,10 +35,11 @@ pub struct Scenario {
 pub enum Requirement {
     /// Half of the best rate is served in any mix, promptly and with no refusal.
     Rate,
-    /// Offered twice the best rate, the cluster keeps 90% of it. Banks that offer too much get equal
-    /// shares, and those within their share are served promptly and never refused.
+    /// Offered twice the best rate, the cluster keeps 90% of it. Banks that offer too much get
+    /// equal shares, and those within their share are served promptly and never refused.
     Overload,
-    /// A bank that floods keeps most of its rate beside a small bank, whose payments wait little longer.
+    /// A bank that floods keeps most of its rate beside a small bank, whose payments wait little
+    /// longer.
     Flood,
     /// The backlog of an outage is served at nearly the best rate.
     Drain,
@@ -50,24 +52,31 @@ impl Requirement {
 impl Scenario {
     /// The best rates are about 100,000 to 1,000,000 transfers a second.
     pub fn draw(seed: u64) -> Self {
-        let dice = &mut Dice::new(seed);
+        let rng = &mut Rng::new(seed);
         let setup = Setup {
             seed,
             tuning: Tuning::default(),
-            network_latency: dice.span(micros(50), micros(600)),
-            site_latency: micros(dice.of(&[0, 0, 500, 2_500, 5_000, 15_000])),
-            disk_latency: dice.span(micros(50), millis(1)),
-            block_time: dice.span(micros(80), micros(800)),
-            link_bytes_per_second: Some(dice.scale(60_000_000..=1_200_000_000)),
+            network_latency: rng.span(micros(50), micros(600)),
+            site_latency: micros(rng.of(&[0, 0, 500, 2_500, 5_000, 15_000])),
+            disk_latency: rng.span(micros(50), millis(1)),
+            block_time: rng.span(micros(80), micros(800)),
+            link_bytes_per_second: Some(rng.scale(60_000_000..=1_200_000_000)),
             trace: Trace::Off,
             encoded: 0.0,
             ..Setup::of(REPLICAS)
         };
-        let sizes = [1..=1, 2..=30, 31..=500, 501..=10_000].map(|range| dice.scale(range) as usize);
-        let weights = sizes.map(|_| dice.scale(1..=100) as f64);
+        let sizes = [1..=1, 2..=30, 31..=500, 501..=10_000].map(|range| rng.scale(range) as usize);
+        let weights = sizes.map(|_| rng.scale(1..=100) as f64);
         let total: f64 = weights.iter().sum();
-        let mix = sizes.into_iter().zip(weights.map(|weight| weight / total)).collect();
-        Self { setup, banks: dice.scale(6..=900) as u32, mix }
+        let mix = sizes
+            .into_iter()
+            .zip(weights.map(|weight| weight / total))
+            .collect();
+        Self {
+            setup,
+            banks: rng.scale(6..=900) as u32,
+            mix,
+        }
     }
 
     /// Runs the scenario, and gives a line of figures.
@@ -85,8 +94,10 @@ impl Scenario {
         };
         let cluster = &mut run.traffic.cluster;
         let has_kept_view = cluster.status(0).view == view || requirement == Requirement::Drain;
-        let resigned: Vec<_> =
-            cluster.notes(0).filter(|note| matches!(note, Note::Resigned { .. })).collect();
+        let resigned: Vec<_> = cluster
+            .replica_events(0)
+            .filter(|event| matches!(event, Event::Resigned { .. }))
+            .collect();
         assert!(has_kept_view, "the load caused a view change: {resigned:?}");
         cluster.assert_promises_kept();
         format!("best {:.0}/s; {figures}", run.best)
@@ -95,10 +106,23 @@ impl Scenario {
 
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Setup { site_latency, disk_latency, block_time, link_bytes_per_second, .. } = self.setup;
+        let Setup {
+            site_latency,
+            disk_latency,
+            block_time,
+            link_bytes_per_second,
+            ..
+        } = self.setup;
         let link = link_bytes_per_second.unwrap_or(0) / 1_000_000;
-        write!(f, "{} banks, sizes {:.2?}, sites {site_latency:?} apart, ", self.banks, self.mix)?;
-        write!(f, "disks {disk_latency:.0?} + {block_time:.0?} a block, links {link} MB/s")
+        write!(
+            f,
+            "{} banks, sizes {:.2?}, sites {site_latency:?} apart, ",
+            self.banks, self.mix
+        )?;
+        write!(
+            f,
+            "disks {disk_latency:.0?} + {block_time:.0?} a block, links {link} MB/s"
+        )
     }
 }
 
@@ -120,32 +144,66 @@ impl<'a> Run<'a> {
         traffic.abandon_backlogs(|_| true);
         traffic.finish();
         let best = traffic.rate(&span, |_| true);
-        Self { scenario, best_bytes: traffic.byte_rate(&span), traffic, best }
+        Self {
+            scenario,
+            best_bytes: traffic.byte_rate(&span),
+            traffic,
+            best,
+        }
     }
 
     fn check_rate(&mut self) -> String {
-        self.traffic.offer(self.uneven_banks(1..self.scenario.banks + 1, self.best / 2.0));
+        self.traffic
+            .offer(self.uneven_banks(1..self.scenario.banks + 1, self.best / 2.0));
         let span = self.traffic.run_for(seconds(2));
         self.traffic.finish();
         let p99 = self.traffic.p99(&span, |_| true);
         // Large requests come at random, so several may have to be served one after another.
-        let largest = self.scenario.mix.iter().map(|&(size, _)| size).max().unwrap_or(1);
+        let largest = self
+            .scenario
+            .mix
+            .iter()
+            .map(|&(size, _)| size)
+            .max()
+            .unwrap_or(1);
         let limit = self.commit_time() + self.time_for(8 * largest);
         assert_eq!(self.traffic.refusals(&span, |_| true), 0);
-        assert!(p99 <= limit, "p99 is {p99:.1?}, and should be at most {limit:.1?}");
+        assert!(
+            p99 <= limit,
+            "p99 is {p99:.1?}, and should be at most {limit:.1?}"
+        );
         format!("p99 {p99:.1?} of {limit:.1?}")
     }
 
     fn check_overload(&mut self) -> String {
-        // Three banks offer too much, in different ways. The rest have a tenth of the best rate between them.
+        // Three banks offer too much, in different ways. The rest have a tenth of the best rate
+        // between them.
         let rate = Some(self.best * 1.9 / 3.0);
         let greedy = [
-            Offer { bank: 1, mix: self.scenario.mix.clone(), rate, replicas: vec![1] },
-            Offer { bank: 2, mix: vec![(2_000, 1.0)], rate, replicas: (0..REPLICAS).collect() },
-            Offer { bank: 3, mix: vec![(40, 1.0)], rate, replicas: vec![1, 4] },
+            Offer {
+                bank: 1,
+                mix: self.scenario.mix.clone(),
+                rate,
+                replicas: vec![1],
+            },
+            Offer {
+                bank: 2,
+                mix: vec![(2_000, 1.0)],
+                rate,
+                replicas: (0..REPLICAS).collect(),
+            },
+            Offer {
+                bank: 3,
+                mix: vec![(40, 1.0)],
+                rate,
+                replicas: vec![1, 4],
+            },
         ];
         let modest = self.uneven_banks(4..self.scenario.banks + 1, self.best / 10.0);
-        let modest = modest.into_iter().map(|offer| Offer { mix: vec![(1, 0.5), (20, 0.5)], ..offer });
+        let modest = modest.into_iter().map(|offer| Offer {
+            mix: vec![(1, 0.5), (20, 0.5)],
+            ..offer
+        });
         self.traffic.offer(greedy.into_iter().chain(modest));
         let began = self.traffic.run_for(WARM_UP).start;
         let span = self.traffic.run_for(seconds(2));
@@ -156,16 +214,30 @@ impl<'a> Run<'a> {
         assert!(kept >= 0.9, "it kept only {kept:.2} of its best rate");
         let shares = [1, 2, 3].map(|greedy| self.traffic.rate(&span, |bank| bank == greedy));
         let mean = shares.iter().sum::<f64>() / 3.0;
-        assert!(shares.iter().all(|share| (share / mean - 1.0).abs() < 0.15), "unequal shares: {shares:.0?}");
-        assert_eq!(self.traffic.refusals(&(began..span.end), |bank| bank > 3), 0);
+        assert!(
+            shares.iter().all(|share| (share / mean - 1.0).abs() < 0.15),
+            "unequal shares: {shares:.0?}"
+        );
+        assert_eq!(
+            self.traffic.refusals(&(began..span.end), |bank| bank > 3),
+            0
+        );
         let p99 = self.traffic.p99(&span, |bank| bank > 3);
         let limit = self.commit_time() * 2 + self.time_for(30_000);
-        assert!(p99 <= limit, "the modest banks' p99 is {p99:.1?}, and should be at most {limit:.1?}");
+        assert!(
+            p99 <= limit,
+            "the modest banks' p99 is {p99:.1?}, and should be at most {limit:.1?}"
+        );
         format!("kept {kept:.2}; shares {shares:.0?}; modest banks' p99 {p99:.1?} of {limit:.1?}")
     }
 
     fn check_flood(&mut self) -> String {
-        let small = Offer { bank: 2, mix: vec![(1, 1.0)], rate: Some(2_000.0), replicas: vec![1] };
+        let small = Offer {
+            bank: 2,
+            mix: vec![(1, 1.0)],
+            rate: Some(2_000.0),
+            replicas: vec![1],
+        };
         self.traffic.offer([small.clone()]);
         let alone = self.traffic.run_for(seconds(1));
         self.traffic.offer([small, flood(1)]);
@@ -176,36 +248,55 @@ impl<'a> Run<'a> {
         let kept = self.traffic.rate(&span, |bank| bank == 1) / self.best;
         assert!(kept >= 0.7, "the flood kept only {kept:.2} of its rate");
         let [before, beside] = [alone, span].map(|span| self.traffic.p99(&span, |bank| bank == 2));
-        // A request is atomic, so a payment can find two full ones ahead of it, and a third in its link.
+        // A request is atomic, so a payment can find two full ones ahead of it, and a third in its
+        // link.
         let limit = before * 2 + millis(20).max(self.time_for(30_000));
         assert!(
             beside <= limit,
             "the small bank's p99 went from {before:.1?} to {beside:.1?}, past {limit:.1?}"
         );
-        format!("kept {kept:.2}; the small bank's p99 went from {before:.1?} to {beside:.1?} of {limit:.1?}")
+        format!(
+            "kept {kept:.2}; the small bank's p99 went from {before:.1?} to {beside:.1?} of {limit:.1?}"
+        )
     }
 
     fn check_drain(&mut self) -> String {
         let offered = self.best / 4.0;
-        self.traffic.offer(self.uneven_banks(1..self.scenario.banks + 1, offered));
+        self.traffic
+            .offer(self.uneven_banks(1..self.scenario.banks + 1, offered));
         let before = self.traffic.run_for(WARM_UP);
         let stopped = before.end;
-        let bytes_per_transfer = self.traffic.byte_rate(&before) / self.traffic.rate(&before, |_| true);
+        let bytes_per_transfer =
+            self.traffic.byte_rate(&before) / self.traffic.rate(&before, |_| true);
         let best_for_mix = self.best_bytes / bytes_per_transfer;
         self.traffic.cluster.crash(0..REPLICAS);
         self.traffic.run_for(seconds(3));
         self.traffic.cluster.start(0..REPLICAS);
         let restarted = self.traffic.now();
-        while self.traffic.rate(&(restarted..self.traffic.now() + millis(1)), |_| true) == 0.0 {
+        while self
+            .traffic
+            .rate(&(restarted..self.traffic.now() + millis(1)), |_| true)
+            == 0.0
+        {
             self.traffic.run_for(millis(10));
-            assert!(self.traffic.now() < stopped + Cluster::RECOVERY, "it never served again");
+            assert!(
+                self.traffic.now() < stopped + Cluster::RECOVERY,
+                "it never served again"
+            );
         }
         let resumed = self.traffic.now();
         let usual = self.commit_time() + self.time_for(30_000);
         let backlog = offered * (resumed - stopped).as_secs_f64();
         let limit = Duration::from_secs_f64(backlog / (0.8 * best_for_mix - offered)) + millis(500);
-        while self.traffic.oldest_unanswered().is_some_and(|due| due + usual < self.traffic.now()) {
-            assert!(self.traffic.now() < resumed + limit, "the backlog has not drained in {limit:.1?}");
+        while self
+            .traffic
+            .oldest_unanswered()
+            .is_some_and(|due| due + usual < self.traffic.now())
+        {
+            assert!(
+                self.traffic.now() < resumed + limit,
+                "the backlog has not drained in {limit:.1?}"
+            );
             self.traffic.run_for(millis(20));
         }
         let drained = self.traffic.now() - resumed;
@@ -225,7 +316,8 @@ impl<'a> Run<'a> {
         banks.zip(1..).map(offer).collect()
     }
 
-    /// The longest that a lone request should take: to the primary, through a relay, two flushes, and back.
+    /// The longest that a lone request should take: to the primary, through a relay, two flushes,
+    /// and back.
     fn commit_time(&self) -> Duration {
         let setup = &self.scenario.setup;
         setup.longest_latency() * 5 + setup.disk_latency * 20 + millis(10)
@@ -239,5 +331,10 @@ impl<'a> Run<'a> {
 
 /// A bank that sends full requests through one replica, as fast as they are answered.
 fn flood(bank: u32) -> Offer {
-    Offer { bank, mix: vec![(10_000, 1.0)], rate: None, replicas: vec![1] }
+    Offer {
+        bank,
+        mix: vec![(10_000, 1.0)],
+        rate: None,
+        replicas: vec![1],
+    }
 }

@@ -1,4 +1,5 @@
-//! Banks that send transfers to a simulated cluster, and a record of how each request was served.
+//! Banks that send transfers to a simulated cluster, and a superblock of how each request was
+//! served.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -8,11 +9,12 @@ use mendlog_base::ReplicaId;
 use mendlog_ledger::{
     Account, BankId, Caller, ClientId, Operation, Request, RequestId, Transfer, TransferId,
 };
-use mendlog_replica::{Call, Refusal, Ticket};
+use mendlog_replica::{Call, CallToken, Rejection};
 
-use crate::{Cluster, Dice, account, millis, transfer};
+use crate::{Cluster, Rng, account, millis, transfer};
 
-/// A bank keeps at most this many transfers in flight, as one stream would make it. The rest wait at the bank.
+/// A bank keeps at most this many transfers in flight, as one stream would make it. The rest wait
+/// at the bank.
 const CLIENT_WINDOW: usize = 130_000;
 /// How long a bank waits after an error, before it sends again.
 const BACK_OFF: Duration = millis(50);
@@ -46,9 +48,9 @@ struct Sample {
 /// A cluster, the banks that are sending to it, and all that they have seen.
 pub struct Traffic {
     pub cluster: Cluster,
-    dice: Dice,
+    rng: Rng,
     senders: BTreeMap<u32, Sender>,
-    in_flight: BTreeMap<Ticket, (u32, Pending)>,
+    in_flight: BTreeMap<CallToken, (u32, Pending)>,
     samples: Vec<Sample>,
     /// The bank of each request that was refused as overloaded, and when.
     refusals: Vec<(u32, Duration)>,
@@ -76,12 +78,17 @@ impl Traffic {
     /// Opens two accounts for each of the banks from 1 to `banks`.
     pub fn new(mut cluster: Cluster, banks: u32) -> Self {
         let accounts = (1..=banks).flat_map(|bank| {
-            accounts_of(bank).map(|id| Operation::Account(Account { bank: BankId(bank), ..account(id) }))
+            accounts_of(bank).map(|id| {
+                Operation::Account(Account {
+                    bank: BankId(bank),
+                    ..account(id)
+                })
+            })
         });
         cluster.commit_all(accounts);
         cluster.world.responses.clear();
         Self {
-            dice: cluster.world.dice.fork(),
+            rng: cluster.world.rng.fork(),
             cluster,
             senders: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -95,12 +102,15 @@ impl Traffic {
         self.cluster.world.now()
     }
 
-    /// From now on exactly these banks make new requests. Earlier ones are still sent until answered.
+    /// From now on exactly these banks make new requests. Earlier ones are still sent until
+    /// answered.
     pub fn offer(&mut self, offers: impl IntoIterator<Item = Offer>) {
-        self.senders.values_mut().for_each(|sender| sender.offer = None);
+        self.senders
+            .values_mut()
+            .for_each(|sender| sender.offer = None);
         for offer in offers {
             let sender = self.senders.entry(offer.bank).or_default();
-            sender.next_due = self.cluster.world.now() + gap(&offer, &mut self.dice);
+            sender.next_due = self.cluster.world.now() + gap(&offer, &mut self.rng);
             sender.replicas.clone_from(&offer.replicas);
             sender.offer = Some(offer);
         }
@@ -128,7 +138,11 @@ impl Traffic {
         self.offer([]);
         let deadline = self.now() + Cluster::RECOVERY;
         while self.oldest_unanswered().is_some() {
-            assert!(self.now() < deadline, "some requests are never answered\n{}", self.cluster.describe());
+            assert!(
+                self.now() < deadline,
+                "some requests are never answered\n{}",
+                self.cluster.describe()
+            );
             self.run_for(TICK * 10);
         }
     }
@@ -136,25 +150,37 @@ impl Traffic {
     /// When the oldest request that is still unanswered was due.
     pub fn oldest_unanswered(&self) -> Option<Duration> {
         let unsent = self.senders.values().flat_map(|sender| &sender.backlog);
-        unsent.chain(self.in_flight.values().map(|(_, pending)| pending)).map(|it| it.due).min()
+        unsent
+            .chain(self.in_flight.values().map(|(_, pending)| pending))
+            .map(|it| it.due)
+            .min()
     }
 
     /// The transfers a second that were answered to some banks during a span.
     pub fn rate(&self, span: &Range<Duration>, banks: impl Fn(u32) -> bool) -> f64 {
-        let answered = self.samples.iter().filter(|it| span.contains(&it.answered) && banks(it.bank));
-        answered.map(|it| it.transfers).sum::<usize>() as f64 / (span.end - span.start).as_secs_f64()
+        let answered = self
+            .samples
+            .iter()
+            .filter(|it| span.contains(&it.answered) && banks(it.bank));
+        answered.map(|it| it.transfers).sum::<usize>() as f64
+            / (span.end - span.start).as_secs_f64()
     }
 
-    /// The bytes of log a second that were answered during a span. Disks and links are limited in bytes, and a
-    /// single transfer takes more of them than one in a file, so this is how different mixes are compared.
+    /// The bytes of log a second that were answered during a span. Disks and links are limited in
+    /// bytes, and a single transfer takes more of them than one in a file, so this is how different
+    /// mixes are compared.
     pub fn byte_rate(&self, span: &Range<Duration>) -> f64 {
         let answered = self.samples.iter().filter(|it| span.contains(&it.answered));
         answered.map(|it| it.bytes).sum::<usize>() as f64 / (span.end - span.start).as_secs_f64()
     }
 
-    /// The p99 wait of some banks' transfers that were due during a span. Call [`finish`](Self::finish) first.
+    /// The p99 wait of some banks' transfers that were due during a span. Call
+    /// [`finish`](Self::finish) first.
     pub fn p99(&self, span: &Range<Duration>, banks: impl Fn(u32) -> bool) -> Duration {
-        let due = self.samples.iter().filter(|it| span.contains(&it.due) && banks(it.bank));
+        let due = self
+            .samples
+            .iter()
+            .filter(|it| span.contains(&it.due) && banks(it.bank));
         let mut waits: Vec<_> = due.map(|it| (it.answered - it.due, it.transfers)).collect();
         waits.sort_unstable();
         let mut slowest = waits.iter().map(|&(_, transfers)| transfers).sum::<usize>() / 100;
@@ -168,7 +194,10 @@ impl Traffic {
 
     /// How many of some banks' requests were refused as overloaded during a span.
     pub fn refusals(&self, span: &Range<Duration>, banks: impl Fn(u32) -> bool) -> usize {
-        self.refusals.iter().filter(|&&(bank, at)| span.contains(&at) && banks(bank)).count()
+        self.refusals
+            .iter()
+            .filter(|&&(bank, at)| span.contains(&at) && banks(bank))
+            .count()
     }
 
     fn tick(&mut self) {
@@ -179,9 +208,13 @@ impl Traffic {
                 && (offer.rate.is_some() || sender.unanswered() < CLIENT_WINDOW)
             {
                 self.requests += 1;
-                let request = draw_request(offer, self.requests, &mut self.dice);
-                let due = if offer.rate.is_some() { sender.next_due } else { now };
-                sender.next_due += gap(offer, &mut self.dice);
+                let request = draw_request(offer, self.requests, &mut self.rng);
+                let due = if offer.rate.is_some() {
+                    sender.next_due
+                } else {
+                    now
+                };
+                sender.next_due += gap(offer, &mut self.rng);
                 sender.backlog.push_back(Pending { request, due });
             }
             while now >= sender.resume_at
@@ -191,8 +224,11 @@ impl Traffic {
                 sender.in_flight += pending.request.count();
                 sender.sent += 1;
                 let replica = ReplicaId(sender.replicas[sender.sent % sender.replicas.len()]);
-                let ticket = self.cluster.world.call(replica, Call::Write(pending.request.clone()));
-                self.in_flight.insert(ticket, (bank, pending));
+                let token = self
+                    .cluster
+                    .world
+                    .call(replica, Call::Write(pending.request.clone()));
+                self.in_flight.insert(token, (bank, pending));
             }
         }
         while self.now() < now + TICK {
@@ -203,8 +239,10 @@ impl Traffic {
 
     fn collect_responses(&mut self) {
         let now = self.now();
-        while let Some((ticket, response)) = self.cluster.world.responses.pop_first() {
-            let Some((bank, pending)) = self.in_flight.remove(&ticket) else { continue };
+        while let Some((token, response)) = self.cluster.world.responses.pop_first() {
+            let Some((bank, pending)) = self.in_flight.remove(&token) else {
+                continue;
+            };
             let sender = self.senders.get_mut(&bank).expect("it sent the request");
             let transfers = pending.request.count();
             sender.in_flight -= transfers;
@@ -217,7 +255,8 @@ impl Traffic {
                     answered: now,
                 }),
                 Err(refusal) => {
-                    self.refusals.extend(matches!(refusal, Refusal::Overloaded(_)).then_some((bank, now)));
+                    self.refusals
+                        .extend(matches!(refusal, Rejection::Overloaded(_)).then_some((bank, now)));
                     sender.resume_at = now + BACK_OFF;
                     sender.backlog.push_front(pending);
                 }
@@ -228,7 +267,11 @@ impl Traffic {
 
 impl Sender {
     fn unanswered(&self) -> usize {
-        self.in_flight + self.backlog.back().map_or(0, |last| last.request.count() * self.backlog.len())
+        self.in_flight
+            + self
+                .backlog
+                .back()
+                .map_or(0, |last| last.request.count() * self.backlog.len())
     }
 }
 
@@ -247,24 +290,36 @@ fn requests_per_transfer(mix: &Mix) -> impl Iterator<Item = (usize, f64)> {
 }
 
 /// The time to a bank's next request.
-fn gap(offer: &Offer, dice: &mut Dice) -> Duration {
-    let requests: f64 = requests_per_transfer(&offer.mix).map(|(_, requests)| requests).sum();
-    offer
-        .rate
-        .map_or(Duration::ZERO, |rate| dice.exponential(Duration::from_secs_f64(1.0 / (rate * requests))))
+fn gap(offer: &Offer, rng: &mut Rng) -> Duration {
+    let requests: f64 = requests_per_transfer(&offer.mix)
+        .map(|(_, requests)| requests)
+        .sum();
+    offer.rate.map_or(Duration::ZERO, |rate| {
+        rng.exponential(Duration::from_secs_f64(1.0 / (rate * requests)))
+    })
 }
 
-fn draw_request(offer: &Offer, number: u64, dice: &mut Dice) -> Request {
-    let mut rest: f64 = requests_per_transfer(&offer.mix).map(|(_, requests)| requests).sum();
+fn draw_request(offer: &Offer, number: u64, rng: &mut Rng) -> Request {
+    let mut rest: f64 = requests_per_transfer(&offer.mix)
+        .map(|(_, requests)| requests)
+        .sum();
     let size = requests_per_transfer(&offer.mix).find(|&(_, requests)| {
-        let is_drawn = dice.chance(requests / rest);
+        let is_drawn = rng.chance(requests / rest);
         rest -= requests;
         is_drawn
     });
     let size = size.map_or(offer.mix[0].0, |(size, _)| size);
     let [debit, credit] = accounts_of(offer.bank);
-    let draw =
-        |_| Operation::Transfer(Transfer { id: TransferId(dice.uuid()), ..transfer(debit, credit, 1) });
-    let id = RequestId { caller: Caller::Bank(BankId(offer.bank)), client: ClientId(1), number };
+    let draw = |_| {
+        Operation::Transfer(Transfer {
+            id: TransferId(rng.uuid()),
+            ..transfer(debit, credit, 1)
+        })
+    };
+    let id = RequestId {
+        caller: Caller::Bank(BankId(offer.bank)),
+        client: ClientId(1),
+        number,
+    };
     Request::new(id, &(0..size).map(draw).collect::<Vec<_>>()).expect("a well-formed request")
 }

@@ -1,9 +1,10 @@
 //! Random runs that go beyond the contract, and then call for `mendlog recover`.
 //!
-//! A storm leaves the replicas' logs uneven. Then all stop, any number of disks are wrecked, and an operator recovers
-//! from any majority of them, being interrupted as it goes. [`Cluster::accept_recovery`] holds the report to the
-//! truth. The recovered cluster must then serve the kept log, and the replicas that were left out must stay out, with
-//! their committed entries unharmed. Some runs do it all twice.
+//! A storm leaves the replicas' logs uneven. Then all stop, any number of disks are wrecked, and an
+//! operator recovers from any majority of them, being interrupted as it goes.
+//! [`Cluster::accept_recovery`] holds the report to the truth. The recovered cluster must then
+//! serve the kept log, and the replicas that were left out must stay out, with their committed
+//! entries unharmed. Some runs do it all twice.
 
 use std::time::Duration;
 
@@ -14,37 +15,53 @@ use mendlog_store::{Address, FileName, LogBlock};
 use super::Clients;
 use super::nemesis::Nemesis;
 use crate::check::{Promise, ensure};
-use crate::{Cluster, Dice, Ending, Harm, Mark, Run, Setup, Trace, World, millis, numbers, seconds};
+use crate::{Cluster, Ending, Harm, Mark, Rng, Run, Setup, Trace, World, millis, numbers, seconds};
 
-/// Wrecks and recovers the cluster that a seed describes. It ends early if nothing is left to recover from.
+/// Wrecks and recovers the cluster that a seed describes. It ends early if nothing is left to
+/// recover from.
 ///
 /// # Panics
 ///
 /// If a report is untrue, a promise is broken, or a replica panics.
 pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
-    let mut dice = Dice::new(seed.rotate_left(32) ^ u64::from(replicas));
-    let mut cluster = Cluster::formatted(Setup { trace, ..Setup::draw(seed, replicas, &mut dice) });
+    let mut rng = Rng::new(seed.rotate_left(32) ^ u64::from(replicas));
+    let mut cluster = Cluster::formatted(Setup {
+        trace,
+        ..Setup::draw(seed, replicas, &mut rng)
+    });
     cluster.start(cluster.all()).assert_serves();
     let (mut entries_in_storms, mut slowest_recovery) = (0, Duration::ZERO);
-    for _ in 0..dice.of(&[1, 1, 2]) {
-        cluster.clients = Some(Clients::draw(dice.fork()));
-        let mut nemesis = Nemesis::draw(dice.fork(), replicas);
-        let before = cluster.run_for(dice.about(millis(300))).world.truth.commit_position();
-        nemesis.storm(&mut cluster, dice.span(millis(50), seconds(2)));
+    for _ in 0..rng.of(&[1, 1, 2]) {
+        cluster.clients = Some(Clients::draw(rng.fork()));
+        let mut nemesis = Nemesis::draw(rng.fork(), replicas);
+        let before = cluster
+            .run_for(rng.about(millis(300)))
+            .world
+            .truth
+            .commit_position();
+        nemesis.storm(&mut cluster, rng.span(millis(50), seconds(2)));
         entries_in_storms += cluster.world.truth.commit_position() - before;
         nemesis.wreck(&mut cluster);
-        let Some(plan) = nemesis.recover(&mut cluster) else { break };
+        let Some(plan) = nemesis.recover(&mut cluster) else {
+            break;
+        };
         let old_log = cluster.world.truth.committed().to_vec();
         cluster.accept_recovery(plan.report());
-        let Some(took) = nemesis.restart(&mut cluster, plan.report(), &old_log) else { break };
+        let Some(took) = nemesis.restart(&mut cluster, plan.report(), &old_log) else {
+            break;
+        };
         slowest_recovery = slowest_recovery.max(took);
     }
     let world = &cluster.world;
-    let (digest, tally, entries) = (world.digest(), world.tally.clone(), world.truth.commit_position().0);
+    let (digest, coverage, entries) = (
+        world.digest(),
+        world.coverage.clone(),
+        world.truth.commit_position().0,
+    );
     let shipped_timeouts = world.setup.has_shipped_timeouts();
     Run {
         digest,
-        tally,
+        coverage,
         simulated: world.now(),
         entries,
         entries_in_storms,
@@ -54,34 +71,47 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
 }
 
 impl Nemesis {
-    /// Stops every replica in the middle of its work, and then harms their disks with no regard to the contract.
+    /// Stops every replica in the middle of its work, and then harms their disks with no regard to
+    /// the contract.
     fn wreck(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         cluster.world.tell(format_args!("== a disaster"));
         self.stop_all(cluster);
         self.replace_foreign_disks(&mut cluster.world, everyone);
-        let odds = self.dice.of(&[1, 2, 2, 4]);
+        let odds = self.rng.of(&[1, 2, 2, 4]);
         for victim in everyone.iter() {
-            if self.dice.one_in(odds) {
+            if self.rng.one_in(odds) {
                 self.wreck_disk(cluster, victim);
             }
         }
-        if self.dice.one_in(3) {
-            let index = cluster.world.truth.committed().len() as u64 + self.dice.within(0..=3);
-            let harm = self.dice.of(&[Harm::FlipBit, Harm::GarbleSector, Harm::Zero, Harm::Unreadable]);
-            everyone
-                .iter()
-                .for_each(|victim| harm_log(&mut cluster.world, victim, index.saturating_sub(2), harm));
+        if self.rng.one_in(3) {
+            let index = cluster.world.truth.committed().len() as u64 + self.rng.within(0..=3);
+            let harm = self.rng.of(&[
+                Harm::FlipBit,
+                Harm::GarbleSector,
+                Harm::Zero,
+                Harm::Unreadable,
+            ]);
+            everyone.iter().for_each(|victim| {
+                harm_log(&mut cluster.world, victim, index.saturating_sub(2), harm)
+            });
         }
-        // An operator usually finds out by starting them. But they could rightly lose entries if more disks are old than
-        // any two quorums have to spare, and could found another ledger if no log is left.
+        // An operator usually finds out by starting them. But they could rightly lose entries if
+        // more disks are old than any two quorums have to spare, and could found another ledger if
+        // no log is left.
         let old = cluster.world.those(|machine| machine.condition.old).len();
         let overlap = 2 * cluster.world.setup.quorum() - everyone.len();
-        let has_log =
-            |replica| cluster.files(replica).iter().any(|file| matches!(file, FileName::Segment(_)));
+        let has_log = |replica| {
+            cluster
+                .files(replica)
+                .iter()
+                .any(|file| matches!(file, FileName::LogFile(_)))
+        };
         let is_safe = old < overlap && cluster.all().into_iter().any(has_log);
-        if is_safe && self.dice.one_in(2) {
-            cluster.start(cluster.all()).run_for(self.dice.span(millis(10), seconds(2)));
+        if is_safe && self.rng.one_in(2) {
+            cluster
+                .start(cluster.all())
+                .run_for(self.rng.span(millis(10), seconds(2)));
             self.stop_all(cluster);
         }
     }
@@ -89,43 +119,59 @@ impl Nemesis {
     fn stop_all(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         for replica in everyone.iter() {
-            cluster.world.end(replica, self.dice.of(&[Ending::Kill, Ending::PowerCut]));
+            cluster
+                .world
+                .end(replica, self.rng.of(&[Ending::Kill, Ending::PowerCut]));
         }
         self.spare(cluster, everyone);
     }
 
     fn wreck_disk(&mut self, cluster: &mut Cluster, victim: ReplicaId) {
         let end = cluster.world.truth.committed().len() as u64;
-        let has_whole_record = cluster.world.drive(victim).medium.record_is_whole();
-        match self.dice.below(8) {
+        let has_whole_superblock = cluster.world.drive(victim).medium.superblock_is_whole();
+        match self.rng.below(8) {
             0 | 1 => cluster.world.wipe(victim),
             2 => cluster.world.format(victim),
-            // A disk with no record and some foreign blocks can pass for another ledger's, and is then refused.
+            // A disk with no superblock and some foreign blocks can pass for another ledger's, and
+            // is then refused.
             3..=5 if self.given_foreign_blocks.contains(victim) => cluster.world.wipe(victim),
-            3 | 4 => _ = cluster.lose_records([victim.0]),
-            // With stray sectors as well, what is left of its record can pass for another replica's.
-            5 if has_whole_record => {
+            3 | 4 => _ = cluster.lose_superblocks([victim.0]),
+            // With stray sectors as well, what is left of its superblock can pass for another
+            // replica's.
+            5 if has_whole_superblock => {
                 cluster.crash([victim.0]).may_be_empty([victim.0]);
-                cluster.world.drive(victim).medium.lose_file(FileName::Record);
+                cluster
+                    .world
+                    .drive(victim)
+                    .medium
+                    .lose_file(FileName::Superblock);
             }
             6 => {
-                if let Some(image) = self.dice.pick(&self.images[victim.index()]) {
+                if let Some(image) = self.rng.pick(&self.images[victim.index()]) {
                     cluster.world.roll_back(victim, image);
                 }
             }
             _ => {}
         }
-        if self.dice.one_in(3) {
-            let index = end.saturating_sub(self.dice.scale(1..=8)) + 1;
-            harm_log(&mut cluster.world, victim, index, self.dice.of(&[Harm::FlipBit, Harm::GarbleSector]));
+        if self.rng.one_in(3) {
+            let index = end.saturating_sub(self.rng.scale(1..=8)) + 1;
+            harm_log(
+                &mut cluster.world,
+                victim,
+                index,
+                self.rng.of(&[Harm::FlipBit, Harm::GarbleSector]),
+            );
         }
     }
 
-    /// Recovers from a majority or more, starting again after each interruption. `None` if they hold no ledger.
+    /// Recovers from a majority or more, starting again after each interruption. `None` if they
+    /// hold no ledger.
     fn recover(&mut self, cluster: &mut Cluster) -> Option<Plan> {
         let (everyone, quorum) = (cluster.world.setup.everyone(), cluster.world.setup.quorum());
-        let count = self.dice.of(&[quorum, quorum + 1, everyone.len(), everyone.len()]);
-        let mut members = self.dice.several(count, cluster.all());
+        let count = self
+            .rng
+            .of(&[quorum, quorum + 1, everyone.len(), everyone.len()]);
+        let mut members = self.rng.several(count, cluster.all());
         // A disk that cannot be read is replaced.
         for &member in &members {
             if let Err(RecoveryError::Open(_)) = cluster.survey(member) {
@@ -136,25 +182,29 @@ impl Nemesis {
             let plan = match cluster.plan_recovery(members.clone()) {
                 Err(RecoveryError::NoLedger) => return None,
                 // The disk has lost all that could show which side of the last recovery it is on.
-                Err(RecoveryError::LeftOut { stale, .. }) if cluster.world.machine(stale).condition.empty => {
+                Err(RecoveryError::LeftOut { stale, .. })
+                    if cluster.world.machine(stale).condition.empty =>
+                {
                     cluster.world.wipe(stale);
                     continue;
                 }
-                planned => {
-                    planned.unwrap_or_else(|error| Promise::Live.broken(format_args!("no plan: {error}")))
-                }
+                planned => planned
+                    .unwrap_or_else(|error| Promise::Live.broken(format_args!("no plan: {error}"))),
             };
-            members = self.dice.several(members.len(), members);
-            if members.iter().all(|&member| self.apply(cluster, &plan, ReplicaId(member))) {
+            members = self.rng.several(members.len(), members);
+            if members
+                .iter()
+                .all(|&member| self.apply(cluster, &plan, ReplicaId(member)))
+            {
                 return Some(plan);
             }
-            cluster.world.tally.reach(Mark::RecoveryInterrupted);
+            cluster.world.coverage.reach(Mark::RecoveryInterrupted);
         }
     }
 
     /// Gives whether it ran to its end. Either way the machine may then lose its power.
     fn apply(&mut self, cluster: &mut Cluster, plan: &Plan, member: ReplicaId) -> bool {
-        cluster.world.drive(member).fuse = self.dice.one_in(8).then(|| self.dice.below(12) as u32);
+        cluster.world.drive(member).fuse = self.rng.one_in(8).then(|| self.rng.below(12) as u32);
         let applied = cluster.apply_recovery(plan, member.0);
         let was_interrupted = cluster.world.drive(member).dead;
         ensure!(
@@ -162,27 +212,43 @@ impl Nemesis {
             Promise::Live,
             "the plan failed on {member}: {applied:?}"
         );
-        cluster.world.end(member, self.dice.of(&[Ending::Kill, Ending::PowerCut]));
+        cluster
+            .world
+            .end(member, self.rng.of(&[Ending::Kill, Ending::PowerCut]));
         applied.is_ok()
     }
 
-    /// Starts the recovered cluster, not all at once and with some crashes. Gives how long it took to serve,
-    /// or `None` if it need not, because some committed entry has no intact copy left.
-    fn restart(&mut self, cluster: &mut Cluster, report: &Report, old_log: &[LogBlock]) -> Option<Duration> {
+    /// Starts the recovered cluster, not all at once and with some crashes. Gives how long it took
+    /// to serve, or `None` if it need not, because some committed entry has no intact copy left.
+    fn restart(
+        &mut self,
+        cluster: &mut Cluster,
+        report: &Report,
+        old_log: &[LogBlock],
+    ) -> Option<Duration> {
         let members = cluster.world.setup.everyone().minus(report.left_out);
-        let held: Vec<_> = report.left_out.iter().map(|it| intact_on(&cluster.world, it, old_log)).collect();
+        let held: Vec<_> = report
+            .left_out
+            .iter()
+            .map(|it| intact_on(&cluster.world, it, old_log))
+            .collect();
         let is_whole = cluster.world.committed_losses(members).is_empty();
-        for _ in 0..self.dice.below(4) {
-            let count = self.dice.below(members.len() + 1);
-            cluster.start(self.dice.several(count, numbers(members)));
-            cluster.run_for(self.dice.span(millis(5), seconds(2)));
-            let count = self.dice.below(3);
-            cluster.crash(self.dice.several(count, numbers(members)));
+        for _ in 0..self.rng.below(4) {
+            let count = self.rng.below(members.len() + 1);
+            cluster.start(self.rng.several(count, numbers(members)));
+            cluster.run_for(self.rng.span(millis(5), seconds(2)));
+            let count = self.rng.below(3);
+            cluster.crash(self.rng.several(count, numbers(members)));
         }
         let began = cluster.start(cluster.all()).world.now();
         let took = is_whole.then(|| cluster.assert_served_by(numbers(members)).world.now() - began);
         cluster.run_for(seconds(1));
-        for (replica, held) in report.left_out.iter().zip(held).filter(|(_, held)| !held.is_empty()) {
+        for (replica, held) in report
+            .left_out
+            .iter()
+            .zip(held)
+            .filter(|(_, held)| !held.is_empty())
+        {
             let is_unharmed = intact_on(&cluster.world, replica, &held).len() == held.len();
             let has_joined = cluster.status(replica.0).founding == Some(report.founding);
             ensure!(
@@ -190,20 +256,24 @@ impl Nemesis {
                 Promise::Durable,
                 "replica {replica} was left out, and taken over"
             );
-            cluster.world.tally.reach(Mark::RecoveryLeftOutReplica);
+            cluster.world.coverage.reach(Mark::RecoveryLeftOutReplica);
         }
         if is_whole {
-            let (everyone, refused) = (cluster.all(), cluster.world.those(|machine| machine.foreign));
+            let (everyone, refused) = (
+                cluster.all(),
+                cluster.world.those(|machine| machine.foreign),
+            );
             cluster.wipe(numbers(refused)).start(everyone.clone());
             cluster.run_until("all replicas count", |cluster| {
                 everyone.iter().all(|&it| cluster.is_confirmed(it))
             });
             cluster.clients.iter_mut().for_each(Clients::wind_down);
-            cluster
-                .run_until("the clients are done", |cluster| cluster.clients.iter().all(Clients::are_done));
+            cluster.run_until("the clients are done", |cluster| {
+                cluster.clients.iter().all(Clients::are_done)
+            });
             cluster.assert_serves().assert_promises_kept();
         } else {
-            cluster.world.tally.reach(Mark::RecoveryLeftNoIntactCopy);
+            cluster.world.coverage.reach(Mark::RecoveryLeftNoIntactCopy);
         }
         took
     }
@@ -212,17 +282,24 @@ impl Nemesis {
 /// Damages a log block, if the victim has written it.
 fn harm_log(world: &mut World, victim: ReplicaId, index: u64, harm: Harm) {
     let spot = world.setup.geometry.place(Address::Log(index));
-    let Some(block) = world.log_block(victim, spot) else { return };
+    let Some(block) = world.log_block(victim, spot) else {
+        return;
+    };
     let used = block.entries().last().map_or(1, |entry| entry.span.end);
-    // Zeros at the end of a log whose record is damaged make an old disk, since nothing shows what was there.
-    let has_whole_record = world.drive(victim).medium.record_is_whole();
+    // Zeros at the end of a log whose superblock is damaged make an old disk, since nothing shows
+    // what was there.
+    let has_whole_superblock = world.drive(victim).medium.superblock_is_whole();
     world.machine(victim).condition.old |=
-        !has_whole_record && matches!(harm, Harm::Zero | Harm::GarbleSector);
+        !has_whole_superblock && matches!(harm, Harm::Zero | Harm::GarbleSector);
     world.harm(victim, harm, spot, 0..used);
 }
 
 /// Those of these blocks that are intact on a replica's disk.
 fn intact_on(world: &World, replica: ReplicaId, blocks: &[LogBlock]) -> Vec<LogBlock> {
     let only = ReplicaSet::NONE.with(replica);
-    blocks.iter().filter(|block| !world.intact(block, only).is_empty()).cloned().collect()
+    blocks
+        .iter()
+        .filter(|block| !world.intact(block, only).is_empty())
+        .cloned()
+        .collect()
 }

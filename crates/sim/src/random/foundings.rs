@@ -1,44 +1,71 @@
-//! Faults that involve more than one founding: a founding that is interrupted, disks that are formatted by
-//! mistake, and disks and blocks from an earlier founding under the same name.
+//! Faults that involve more than one founding: a founding that is interrupted, disks that are
+//! formatted by mistake, and disks and blocks from an earlier founding under the same name.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 
 use super::nemesis::Nemesis;
 use super::trials::await_health;
 use crate::check::{Promise, ensure};
-use crate::{Cluster, Condition, Ending, Fault, Machine, Mark, World, is_record, millis, numbers, seconds};
+use crate::{
+    Cluster, Condition, Ending, Fault, Machine, Mark, World, is_superblock, millis, numbers,
+    seconds,
+};
 
-const EMPTY: Condition = Condition { old: false, empty: true };
+const EMPTY: Condition = Condition {
+    old: false,
+    empty: true,
+};
 
-/// The most blocks in the log of the earlier founding. Most runs' logs pass this length on their way.
+/// The most blocks in the log of the earlier founding. Most runs' logs pass this length on their
+/// way.
 const REHEARSAL_BLOCKS: u64 = 24;
 
 impl Nemesis {
-    /// Crashes, cuts off and wipes replicas while they found the cluster, and then lets them finish.
+    /// Crashes, cuts off and wipes replicas while they found the cluster, and then lets them
+    /// finish.
     pub(super) fn disturb_founding(&mut self, cluster: &mut Cluster) {
-        let (everyone, round_trip) = (cluster.world.setup.everyone(), Self::round_trip(&cluster.world));
-        for _ in 0..self.dice.within(1..=5) {
-            cluster.run_for(self.dice.span(round_trip / 8, round_trip * 2)).heal();
-            let victim = self.dice.pick(everyone.iter()).expect("there is a replica");
+        let (everyone, round_trip) = (
+            cluster.world.setup.everyone(),
+            Self::round_trip(&cluster.world),
+        );
+        for _ in 0..self.rng.within(1..=5) {
+            cluster
+                .run_for(self.rng.span(round_trip / 8, round_trip * 2))
+                .heal();
+            let victim = self.rng.pick(everyone.iter()).expect("there is a replica");
             let victims = self.company(&cluster.world, victim);
-            cluster.world.inject(Fault::InterruptedFounding, format_args!("{victims:?}"));
-            match self.dice.below(8) {
+            cluster
+                .world
+                .inject(Fault::InterruptedFounding, format_args!("{victims:?}"));
+            match self.rng.below(8) {
                 0 if cluster.world.may_worsen(victim, EMPTY) => cluster.world.wipe(victim),
                 1 | 2 => _ = cluster.partition(numbers(victims)),
-                3 | 4 => victims.iter().for_each(|victim| cluster.world.end(victim, Ending::Kill)),
-                _ => victims.iter().for_each(|victim| cluster.world.end(victim, Ending::PowerCut)),
+                3 | 4 => victims
+                    .iter()
+                    .for_each(|victim| cluster.world.end(victim, Ending::Kill)),
+                _ => victims
+                    .iter()
+                    .for_each(|victim| cluster.world.end(victim, Ending::PowerCut)),
             }
             cluster.start(cluster.all());
         }
 
         let members = |cluster: &Cluster| cluster.world.those(is_member);
-        let wiped = cluster.heal().world.those(|machine| machine.condition.empty);
-        if !wiped.is_empty() && !cluster.wait(seconds(1), millis(10), |cluster| !members(cluster).is_empty())
+        let wiped = cluster
+            .heal()
+            .world
+            .those(|machine| machine.condition.empty);
+        if !wiped.is_empty()
+            && !cluster.wait(seconds(1), millis(10), |cluster| {
+                !members(cluster).is_empty()
+            })
         {
             // An empty directory never founds a cluster, so the operator has to format it again.
             cluster.format(numbers(wiped)).start(numbers(wiped));
         }
-        cluster.run_until("the cluster is founded", |cluster| members(cluster) == everyone);
+        cluster.run_until("the cluster is founded", |cluster| {
+            members(cluster) == everyone
+        });
     }
 
     /// Deals [`Fault::MistakenFormat`], [`Fault::ForeignDisk`] or [`Fault::ForeignBlocks`].
@@ -50,10 +77,12 @@ impl Nemesis {
             return cluster.world.format(victim);
         }
         if self.rehearsal.is_empty() {
-            self.rehearsal = cluster.rehearsal(self.dice.scale(1..=REHEARSAL_BLOCKS) as usize);
+            self.rehearsal = cluster.rehearsal(self.rng.scale(1..=REHEARSAL_BLOCKS) as usize);
         }
         if fault == Fault::ForeignDisk {
-            cluster.world.mount_foreign(victim, &self.rehearsal[victim.index()]);
+            cluster
+                .world
+                .mount_foreign(victim, &self.rehearsal[victim.index()]);
         } else if !cluster.world.machine(victim).condition.empty {
             self.plant_foreign_blocks(&mut cluster.world, victim);
         }
@@ -62,15 +91,23 @@ impl Nemesis {
     /// Copies a block or a whole file of the earlier founding over the victim's own.
     fn plant_foreign_blocks(&mut self, world: &mut World, victim: ReplicaId) {
         let foreign = &self.rehearsal[victim.index()].medium;
-        let Some(file) = self.dice.pick(foreign.list().into_iter().filter(|&file| !is_record(file))) else {
+        let Some(file) = self.rng.pick(
+            foreign
+                .list()
+                .into_iter()
+                .filter(|&file| !is_superblock(file)),
+        ) else {
             return;
         };
-        let count = self.dice.of(&[1, usize::MAX]);
+        let count = self.rng.of(&[1, usize::MAX]);
         let own = world.drive(victim).medium.written(file);
         world.inject(Fault::ForeignBlocks, format_args!("r{victim}, {file}"));
-        for index in self.dice.several(count.min(own.len()), own) {
+        for index in self.rng.several(count.min(own.len()), own) {
             if let Some(block) = foreign.intended((file, index)) {
-                world.drive(victim).medium.edit((file, index), |bytes| bytes.copy_from_slice(block));
+                world
+                    .drive(victim)
+                    .medium
+                    .edit((file, index), |bytes| bytes.copy_from_slice(block));
             }
         }
         self.given_foreign_blocks.insert(victim);
@@ -81,34 +118,58 @@ impl Nemesis {
 
     /// Does what a replica with a foreign disk tells its operator to: starts it on an empty one.
     pub(super) fn replace_foreign_disks(&mut self, world: &mut World, among: ReplicaSet) {
-        for replica in world.those(|machine| machine.foreign).iter().filter(|&it| among.contains(it)) {
+        for replica in world
+            .those(|machine| machine.foreign)
+            .iter()
+            .filter(|&it| among.contains(it))
+        {
             world.wipe(replica);
         }
     }
 
-    /// Formats a majority, while the others are up, down or cut off. No write may get through until the real
-    /// disks are back, and then nothing may be missing.
+    /// Formats a majority, while the others are up, down or cut off. No write may get through until
+    /// the real disks are back, and then nothing may be missing.
     pub(super) fn format_a_majority(&mut self, cluster: &mut Cluster) {
         let (everyone, quorum) = (cluster.world.setup.everyone(), cluster.world.setup.quorum());
         if everyone.len() == quorum {
             return;
         }
-        let count = quorum + self.dice.below(everyone.len() - quorum);
-        let victims = numbers(self.dice.several(count, everyone.iter()).into_iter().collect());
-        cluster.world.tell(format_args!("== {victims:?} are to be formatted by mistake"));
+        let count = quorum + self.rng.below(everyone.len() - quorum);
+        let victims = numbers(
+            self.rng
+                .several(count, everyone.iter())
+                .into_iter()
+                .collect(),
+        );
+        cluster.world.tell(format_args!(
+            "== {victims:?} are to be formatted by mistake"
+        ));
         let founding = cluster.status(victims[0]).founding;
         cluster.crash(victims.clone());
-        let disks: Vec<_> = victims.iter().map(|&victim| cluster.snapshot(victim)).collect();
-        match self.dice.below(3) {
+        let disks: Vec<_> = victims
+            .iter()
+            .map(|&victim| cluster.snapshot(victim))
+            .collect();
+        match self.rng.below(3) {
             0 => cluster.crash(cluster.all()),
             1 => cluster.partition(victims.clone()),
             _ => cluster,
         };
-        cluster.format(victims.clone()).start(victims.clone()).run_for(self.dice.about(seconds(1)));
-        cluster.start(cluster.all()).heal().run_for(self.dice.about(seconds(1)));
+        cluster
+            .format(victims.clone())
+            .start(victims.clone())
+            .run_for(self.rng.about(seconds(1)));
+        cluster
+            .start(cluster.all())
+            .heal()
+            .run_for(self.rng.about(seconds(1)));
         for &victim in &victims {
             let joined = cluster.status(victim).founding;
-            ensure!(joined.is_none() || joined == founding, Promise::Durable, "a second ledger was founded");
+            ensure!(
+                joined.is_none() || joined == founding,
+                Promise::Durable,
+                "a second ledger was founded"
+            );
             ensure!(
                 !cluster.is_confirmed(victim),
                 Promise::Wary,
@@ -120,10 +181,12 @@ impl Nemesis {
         }
         self.restore(cluster, everyone);
         await_health(cluster);
-        cluster.world.tally.reach(Mark::SecondFoundingRefused);
+        cluster.world.coverage.reach(Mark::SecondFoundingRefused);
     }
 }
 
 fn is_member(machine: &Machine) -> bool {
-    machine.status().is_some_and(|status| status.founding.is_some())
+    machine
+        .status()
+        .is_some_and(|status| status.founding.is_some())
 }

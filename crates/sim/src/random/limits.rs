@@ -1,59 +1,91 @@
-//! An operator who keeps changing the banks' limits during a random run, often to values that they reach.
+//! An operator who keeps changing the banks' limits during a random run, often to values that they
+//! reach.
 
-use mendlog_books::Query;
-use mendlog_ledger::{BankId, Caller, ClientId, Control, Limit, Operation, Request, RequestId, SetLimit};
+use mendlog_ledger::{
+    BankId, Caller, ClientId, Control, Limit, Operation, Request, RequestId, SetLimit,
+};
+use mendlog_state::Query;
 
 use super::workload::BANKS;
-use crate::Dice;
+use crate::Rng;
 
 /// Makes the operator's requests, under a client ID of its own.
 pub(super) struct LimitChanges {
-    dice: Dice,
+    rng: Rng,
     last: RequestId,
 }
 
 impl LimitChanges {
-    pub(super) fn new(mut dice: Dice) -> Self {
-        let last = RequestId { caller: Caller::Operator, client: ClientId(dice.uuid()), number: 0 };
-        Self { dice, last }
+    pub(super) fn new(mut rng: Rng) -> Self {
+        let last = RequestId {
+            caller: Caller::Operator,
+            client: ClientId(rng.uuid()),
+            number: 0,
+        };
+        Self { rng, last }
     }
 
     pub(super) fn next_change(&mut self) -> Request {
-        let changes: Vec<SetLimit> = (0..self.dice.within(1..=4)).map(|_| self.change()).collect();
+        let changes: Vec<SetLimit> = (0..self.rng.within(1..=4)).map(|_| self.change()).collect();
         self.request(changes)
     }
 
     /// Returns both rates to their built-in values, for every bank.
     pub(super) fn lift_rates(&mut self) -> Request {
-        let banks = (1..=BANKS).map(|bank| Some(BankId(bank as u32))).chain([None]);
+        let banks = (1..=BANKS)
+            .map(|bank| Some(BankId(bank as u32)))
+            .chain([None]);
         let rates = [Limit::TransfersPerSecond, Limit::NewClientsPerHour];
         self.request(
-            banks.flat_map(|bank| rates.map(|limit| SetLimit { bank, limit, value: None })).collect(),
+            banks
+                .flat_map(|bank| {
+                    rates.map(|limit| SetLimit {
+                        bank,
+                        limit,
+                        value: None,
+                    })
+                })
+                .collect(),
         )
     }
 
     pub(super) fn read(&mut self) -> (Caller, Query) {
-        (self.bank().map_or(Caller::Operator, Caller::Bank), Query::Limits(self.bank()))
+        (
+            self.bank().map_or(Caller::Operator, Caller::Bank),
+            Query::Limits(self.bank()),
+        )
     }
 
     fn change(&mut self) -> SetLimit {
-        let limit = self.dice.of(&Limit::ALL);
+        let limit = self.rng.of(&Limit::ALL);
         let value = match limit {
-            Limit::OpenHolds | Limit::ReservedHolds | Limit::TotalOpenHolds => self.dice.scale(0..=12),
-            Limit::TransfersPerSecond => self.dice.of(&[0, 3, 20, 200, u64::MAX]),
-            Limit::NewClientsPerHour => self.dice.of(&[0, 1, 3600, u64::MAX]),
+            Limit::OpenHolds | Limit::ReservedHolds | Limit::TotalOpenHolds => {
+                self.rng.scale(0..=12)
+            }
+            Limit::TransfersPerSecond => self.rng.of(&[0, 3, 20, 200, u64::MAX]),
+            Limit::NewClientsPerHour => self.rng.of(&[0, 1, 3600, u64::MAX]),
         };
         let bank = self.bank().filter(|_| limit != Limit::TotalOpenHolds);
-        SetLimit { bank, limit, value: (!self.dice.one_in(4)).then_some(value) }
+        SetLimit {
+            bank,
+            limit,
+            value: (!self.rng.one_in(4)).then_some(value),
+        }
     }
 
     fn bank(&mut self) -> Option<BankId> {
-        self.dice.one_in(2).then(|| BankId(self.dice.within(1..=BANKS) as u32))
+        self.rng
+            .one_in(2)
+            .then(|| BankId(self.rng.within(1..=BANKS) as u32))
     }
 
     fn request(&mut self, changes: Vec<SetLimit>) -> Request {
         self.last.number += 1;
-        let controls: Vec<_> = changes.into_iter().map(Control::SetLimit).map(Operation::Control).collect();
+        let controls: Vec<_> = changes
+            .into_iter()
+            .map(Control::SetLimit)
+            .map(Operation::Control)
+            .collect();
         Request::new(self.last, &controls).expect("it is well-formed")
     }
 }

@@ -1,21 +1,23 @@
 //! The storm: which faults a seed has, when they strike, whom, and for how long.
 //!
-//! Each seed switches on only some kinds, since a fault that is always there hides the bugs that need
-//! its absence. Faults are aimed as well as scattered: at the primary, into a rush of writes, and at a
-//! replica that has just noted something delicate, such as a new view or a checkpoint.
+//! Each seed switches on only some kinds, since a fault that is always there hides the bugs that
+//! need its absence. Faults are aimed as well as scattered: at the primary, into a rush of writes,
+//! and at a replica that has just noted something delicate, such as a new view or a checkpoint.
 
 use std::time::Duration;
 
 use mendlog_base::{ReplicaId, ReplicaSet};
-use mendlog_replica::{Lane, Note};
+use mendlog_replica::{Event, Lane};
 
-use super::ambush::LANES;
+use super::targeted_faults::LANES;
 use crate::{
-    Cluster, Dice, Ending, Fault, Image, Link, Machine, Mark, Messages, SimulatedDisk, Weather, World,
+    Cluster, Ending, Fault, Image, Link, Machine, Mark, Messages, Rng, SimulatedDisk, Weather,
+    World,
 };
 use crate::{millis, numbers, seconds};
 
-/// The faults that are dealt one at a time, in families. The rest are weather, or follow from a crash.
+/// The faults that are dealt one at a time, in families. The rest are weather, or follow from a
+/// crash.
 #[rustfmt::skip]
 const DECK: [&[Fault]; 7] = {
     use Fault::*;
@@ -23,8 +25,8 @@ const DECK: [&[Fault]; 7] = {
         &[BitFlip, GarbledSector, ZeroedBlock, UnreadableSector, DamageOnEveryCopy, MissingFile, TruncatedFile,
           OverlongFile],
         &[LostWrite, MisdirectedWrite, MisdirectedRead, GarbledRead, FailedRead, FailedWrite, FailedFlush, FullDisk],
-        &[ReadOutage, UnopenableFiles, UnlistableDirectory, RuinedWrite, MissingMiddleFile, StrayRecordSector],
-        &[RuinedRecord, LostRecordWrites, WipedDisk, RolledBackDisk, RolledBackDisk, RolledBackFiles],
+        &[ReadOutage, UnopenableFiles, UnlistableDirectory, RuinedWrite, MissingMiddleFile, StraySuperblockSector],
+        &[RuinedSuperblock, LostSuperblockWrites, WipedDisk, RolledBackDisk, RolledBackDisk, RolledBackFiles],
         &[Kill, PowerCut, PowerCut, CrashMidWrite, Blackout, Retirement, Pause, ClockJump, SlowDisk, StalledDisk,
           StalledJobs],
         &[Partition, OneWayPartition, FlappingLink, SlowLink, StrandedPrimary, StrandedPrimary, HeldMessages,
@@ -35,7 +37,7 @@ const DECK: [&[Fault]; 7] = {
 const IMAGES: usize = 5;
 
 pub(super) struct Nemesis {
-    pub(super) dice: Dice,
+    pub(super) rng: Rng,
     /// This seed's faults, each as many times as it is likely.
     hand: Vec<Fault>,
     weather: Weather,
@@ -70,57 +72,70 @@ pub(super) enum Plan {
 }
 
 impl Nemesis {
-    pub(super) fn draw(mut dice: Dice, replicas: u8) -> Self {
-        let mut hand = vec![dice.of(&[Fault::Kill, Fault::PowerCut, Fault::CrashMidWrite])];
+    pub(super) fn draw(mut rng: Rng, replicas: u8) -> Self {
+        let mut hand = vec![rng.of(&[Fault::Kill, Fault::PowerCut, Fault::CrashMidWrite])];
         for family in DECK {
-            let odds = dice.of(&[1, 2, 3, u64::MAX]);
+            let odds = rng.of(&[1, 2, 3, u64::MAX]);
             for &fault in family {
-                let weight = if dice.one_in(odds) { dice.scale(1..=4) } else { 0 };
+                let weight = if rng.one_in(odds) {
+                    rng.scale(1..=4)
+                } else {
+                    0
+                };
                 hand.extend(std::iter::repeat_n(fault, weight as usize));
             }
         }
         let weather = Weather {
-            loss: dice.of(&[0.0, 0.0, 0.005, 0.03, 0.2]),
-            repetition: dice.of(&[0.0, 0.02, 0.02, 0.1]),
-            delay: dice.of(&[0.0, 0.0, 0.01, 0.1]),
-            garbling: dice.of(&[0.0, 0.0, 0.002]),
+            loss: rng.of(&[0.0, 0.0, 0.005, 0.03, 0.2]),
+            repetition: rng.of(&[0.0, 0.02, 0.02, 0.1]),
+            delay: rng.of(&[0.0, 0.0, 0.01, 0.1]),
+            garbling: rng.of(&[0.0, 0.0, 0.002]),
         };
         Self {
             hand,
             weather,
-            gap: dice.span(millis(30), millis(600)),
-            longest: millis(dice.of(&[100, 600, 600, 3000])),
-            reckless: dice.one_in(6),
+            gap: rng.span(millis(30), millis(600)),
+            longest: millis(rng.of(&[100, 600, 600, 3000])),
+            reckless: rng.one_in(6),
             images: vec![Vec::new(); usize::from(replicas)],
             rehearsal: Vec::new(),
             given_foreign_blocks: ReplicaSet::NONE,
             plans: Vec::new(),
-            dice,
+            rng,
         }
     }
 
     /// Deals faults for a while, and leaves in place those that have not run their course.
     pub(super) fn storm(&mut self, cluster: &mut Cluster, span: Duration) {
         let (mut next, end) = (cluster.world.now(), cluster.world.now() + span);
-        let mut heard = cluster.world.notes.len();
-        cluster.world.tell(format_args!("== a storm, with {:?}", self.weather));
+        let mut heard = cluster.world.replica_events.len();
+        cluster
+            .world
+            .tell(format_args!("== a storm, with {:?}", self.weather));
         cluster.world.network.weather = self.weather;
         while cluster.world.now() < end {
             cluster.step(self.next_plan().min(next).min(end));
             let now = cluster.world.now();
-            for nth in std::mem::replace(&mut heard, cluster.world.notes.len())..heard {
+            for nth in std::mem::replace(&mut heard, cluster.world.replica_events.len())..heard {
                 self.overhear(&cluster.world, nth);
             }
             if now >= next {
-                next = now + self.dice.about(self.gap);
+                next = now + self.rng.about(self.gap);
                 self.take_aim(cluster);
             }
             self.carry_out_plans(cluster);
             for replica in cluster.world.those(|machine| !machine.is_up()).iter() {
-                if self.plans.iter().all(|(_, plan)| *plan != Plan::Start(replica)) {
+                if self
+                    .plans
+                    .iter()
+                    .all(|(_, plan)| *plan != Plan::Start(replica))
+                {
                     // A quick restart meets the messages that were meant for the last boot.
-                    let longest = self.dice.of(&[self.longest, self.longest, millis(20)]);
-                    self.plans.push((now + self.dice.span(longest / 64, longest), Plan::Start(replica)));
+                    let longest = self.rng.of(&[self.longest, self.longest, millis(20)]);
+                    self.plans.push((
+                        now + self.rng.span(longest / 64, longest),
+                        Plan::Start(replica),
+                    ));
                 }
             }
         }
@@ -133,20 +148,32 @@ impl Nemesis {
         deadline: Duration,
         has_come: impl Fn(&World) -> bool,
     ) {
-        let glance = Self::round_trip(&cluster.world) / 4;
+        let stats = Self::round_trip(&cluster.world) / 4;
         while cluster.world.now() < deadline && !has_come(&cluster.world) {
-            cluster.step(self.next_plan().min(deadline).min(cluster.world.now() + glance));
+            cluster.step(
+                self.next_plan()
+                    .min(deadline)
+                    .min(cluster.world.now() + stats),
+            );
             self.carry_out_plans(cluster);
         }
     }
 
     fn next_plan(&self) -> Duration {
-        self.plans.iter().map(|&(time, _)| time).min().unwrap_or(Duration::MAX)
+        self.plans
+            .iter()
+            .map(|&(time, _)| time)
+            .min()
+            .unwrap_or(Duration::MAX)
     }
 
     fn carry_out_plans(&mut self, cluster: &mut Cluster) {
         let now = cluster.world.now();
-        for (_, plan) in self.plans.extract_if(.., |&mut (time, _)| time <= now).collect::<Vec<_>>() {
+        for (_, plan) in self
+            .plans
+            .extract_if(.., |&mut (time, _)| time <= now)
+            .collect::<Vec<_>>()
+        {
             self.carry_out(cluster, plan);
         }
     }
@@ -154,12 +181,19 @@ impl Nemesis {
     /// Ends every passing fault of these replicas and between them. Damage to their disks stays.
     pub(super) fn spare(&mut self, cluster: &mut Cluster, core: ReplicaSet) {
         let world = &mut cluster.world;
-        world.network.weather = Weather { repetition: self.weather.repetition, ..Weather::default() };
-        world.network.change(core, core, |link| *link = Link::default());
+        world.network.weather = Weather {
+            repetition: self.weather.repetition,
+            ..Weather::default()
+        };
+        world
+            .network
+            .change(core, core, |link| *link = Link::default());
         cluster.release(Messages::all()).world.network.rules.clear();
         let world = &mut cluster.world;
         for replica in core.iter() {
-            LANES.into_iter().for_each(|lane| world.stall(replica, lane, false));
+            LANES
+                .into_iter()
+                .for_each(|lane| world.stall(replica, lane, false));
             let machine = world.machine(replica);
             machine.slowness = 1;
             machine.stalled_until = Duration::ZERO;
@@ -170,7 +204,12 @@ impl Nemesis {
             drive.outage = None;
         }
         for replica in core.iter() {
-            if self.plans.extract_if(.., |(_, plan)| *plan == Plan::Kill(replica)).count() > 0 {
+            if self
+                .plans
+                .extract_if(.., |(_, plan)| *plan == Plan::Kill(replica))
+                .count()
+                > 0
+            {
                 cluster.world.end(replica, Ending::Kill);
             }
             self.carry_out(cluster, Plan::Resume(replica));
@@ -181,8 +220,12 @@ impl Nemesis {
         let machine = &cluster.world.machines[replica.index()];
         let merely_crashed =
             !machine.is_up() && !machine.condition.empty && !machine.disk.drive().medium.tampered;
-        if merely_crashed && self.dice.one_in(3) {
-            cluster.assert_verifies(replica.0).world.tally.reach(Mark::VerifiedAfterCrash);
+        if merely_crashed && self.rng.one_in(3) {
+            cluster
+                .assert_verifies(replica.0)
+                .world
+                .coverage
+                .reach(Mark::VerifiedAfterCrash);
         }
         cluster.world.start(replica);
     }
@@ -194,40 +237,58 @@ impl Nemesis {
 
     fn take_aim(&mut self, cluster: &mut Cluster) {
         let (now, round_trip) = (cluster.world.now(), Self::round_trip(&cluster.world));
-        let primary = cluster.leader().filter(|_| self.dice.one_in(4));
-        let victim = primary.map_or(ReplicaId(self.dice.below(self.images.len()) as u8), ReplicaId);
-        if self.dice.one_in(2) {
+        let primary = cluster.leader().filter(|_| self.rng.one_in(4));
+        let victim = primary.map_or(
+            ReplicaId(self.rng.below(self.images.len()) as u8),
+            ReplicaId,
+        );
+        if self.rng.one_in(2) {
             self.take_image(&cluster.world, victim);
         }
-        if let Some(clients) = cluster.clients.as_mut().filter(|_| self.dice.one_in(2)) {
+        if let Some(clients) = cluster.clients.as_mut().filter(|_| self.rng.one_in(2)) {
             clients.rush(now, round_trip, None);
         }
-        self.plans.push((now + self.dice.about(round_trip) - round_trip / 2, Plan::Strike(victim)));
+        self.plans.push((
+            now + self.rng.about(round_trip) - round_trip / 2,
+            Plan::Strike(victim),
+        ));
     }
 
     pub(super) fn take_image(&mut self, world: &World, replica: ReplicaId) {
         if world.machines[replica.index()].foreign {
             return;
         }
-        let (images, image) = (&mut self.images[replica.index()], world.machines[replica.index()].image());
+        let (images, image) = (
+            &mut self.images[replica.index()],
+            world.machines[replica.index()].image(),
+        );
         if images.len() == IMAGES {
-            images.remove(self.dice.below(IMAGES));
+            images.remove(self.rng.below(IMAGES));
         }
         images.push(image);
     }
 
     fn overhear(&mut self, world: &World, nth: usize) {
-        let (replica, note) = &world.notes[nth];
-        let odds = match note {
-            Note::Leading { .. } | Note::Adopting(_) | Note::Recomputing(_) | Note::SetAside(_) => 3,
-            Note::Truncated(_) | Note::Empty | Note::RecordRebuilt | Note::Resigned { .. } => 4,
-            Note::Following { .. } | Note::Confirmed(_) | Note::Damaged(_) => 16,
-            Note::Checkpointed(_) => 60,
+        let (replica, event) = &world.replica_events[nth];
+        let odds = match event {
+            Event::Leading { .. }
+            | Event::Adopting(_)
+            | Event::Recomputing(_)
+            | Event::SetAside(_) => 3,
+            Event::Truncated(_)
+            | Event::Empty
+            | Event::SuperblockRebuilt
+            | Event::Resigned { .. } => 4,
+            Event::Following { .. } | Event::Confirmed(_) | Event::Damaged(_) => 16,
+            Event::Checkpointed(_) => 60,
             _ => return,
         };
-        if self.dice.one_in(odds) {
-            let delay = self.dice.span(world.setup.disk_latency / 8, Self::round_trip(world));
-            self.plans.push((world.now() + delay, Plan::Strike(*replica)));
+        if self.rng.one_in(odds) {
+            let delay = self
+                .rng
+                .span(world.setup.disk_latency / 8, Self::round_trip(world));
+            self.plans
+                .push((world.now() + delay, Plan::Strike(*replica)));
         }
     }
 
@@ -236,7 +297,8 @@ impl Nemesis {
     }
 
     pub(super) fn later(&mut self, now: Duration, plan: Plan) {
-        self.plans.push((now + self.dice.span(self.longest / 64, self.longest), plan));
+        self.plans
+            .push((now + self.rng.span(self.longest / 64, self.longest), plan));
     }
 
     fn carry_out(&mut self, cluster: &mut Cluster, plan: Plan) {
@@ -246,11 +308,17 @@ impl Nemesis {
             Plan::Kill(replica) => world.end(replica, Ending::Kill),
             Plan::Start(replica) => self.start(cluster, replica),
             Plan::Pause(replica) => world.pause(replica),
-            Plan::Resume(replica) => world.resume(replica, self.dice.one_in(3)),
+            Plan::Resume(replica) => world.resume(replica, self.rng.one_in(3)),
             Plan::MendLinks(some, others) => {
-                world.tell(format_args!("the links between {some:?} and {others:?} are mended"));
-                world.network.change(some, others, |link| *link = Link::default());
-                world.network.change(others, some, |link| *link = Link::default());
+                world.tell(format_args!(
+                    "the links between {some:?} and {others:?} are mended"
+                ));
+                world
+                    .network
+                    .change(some, others, |link| *link = Link::default());
+                world
+                    .network
+                    .change(others, some, |link| *link = Link::default());
             }
             Plan::Unstall(replica, lane) => world.stall(replica, lane, false),
             Plan::Release(messages) => {
@@ -266,7 +334,7 @@ impl Nemesis {
 
     pub(super) fn strike(&mut self, cluster: &mut Cluster, victim: ReplicaId) {
         use Fault::*;
-        let (fault, now) = (self.dice.of(&self.hand), cluster.world.now());
+        let (fault, now) = (self.rng.of(&self.hand), cluster.world.now());
         match fault {
             Kill | PowerCut | CrashMidWrite | Blackout | Retirement | Pause => {
                 self.interrupt(&mut cluster.world, fault, victim);
@@ -274,7 +342,9 @@ impl Nemesis {
             Partition | OneWayPartition | FlappingLink | SlowLink => {
                 self.sever(&mut cluster.world, fault, victim)
             }
-            MistakenFormat | ForeignDisk | ForeignBlocks => self.mix_foundings(cluster, fault, victim),
+            MistakenFormat | ForeignDisk | ForeignBlocks => {
+                self.mix_foundings(cluster, fault, victim)
+            }
             ReadOutage | UnopenableFiles | UnlistableDirectory => {
                 self.begin_outage(&mut cluster.world, fault, victim)
             }
@@ -284,31 +354,40 @@ impl Nemesis {
             StalledJobs => self.stall_jobs(&mut cluster.world, victim),
             ReplayedMessage => {
                 let world = &mut cluster.world;
-                for packet in self.dice.several(12, world.network.echoes.clone()) {
+                for packet in self.rng.several(12, world.network.echoes.clone()) {
                     world.inject(
                         fault,
                         format_args!("r{} <- r{} {:?}", packet.to, packet.from, packet.message),
                     );
-                    world.deliver(packet, self.dice.span(Duration::ZERO, self.gap));
+                    world.deliver(packet, self.rng.span(Duration::ZERO, self.gap));
                 }
             }
             ClockJump => {
-                cluster.jump_clock([victim.0], self.dice.scale(1..=100_000) as i64 * self.dice.of(&[-1, 1]));
+                cluster.jump_clock(
+                    [victim.0],
+                    self.rng.scale(1..=100_000) as i64 * self.rng.of(&[-1, 1]),
+                );
             }
             SlowDisk => {
-                cluster.slow_disk([victim.0], self.dice.of(&[10, 100, 100]));
+                cluster.slow_disk([victim.0], self.rng.of(&[10, 100, 100]));
                 self.later(now, Plan::Hasten(victim));
             }
             StalledDisk => {
-                let stall = self.dice.span(millis(50), seconds(4));
-                cluster.world.inject(fault, format_args!("r{victim}, for {stall:.1?}"));
+                let stall = self.rng.span(millis(50), seconds(4));
+                cluster
+                    .world
+                    .inject(fault, format_args!("r{victim}, for {stall:.1?}"));
                 cluster.world.machine(victim).stalled_until = now + stall;
             }
             FullDisk => {
-                let (victims, reserve) =
-                    (self.company(&cluster.world, victim), cluster.world.setup.tuning.reserve_bytes);
-                cluster.leave_room(numbers(victims), self.dice.of(&[0, 3, 8, 14]) * reserve / 12);
-                victims.iter().for_each(|victim| self.later(now, Plan::MakeRoom(victim)));
+                let (victims, reserve) = (
+                    self.company(&cluster.world, victim),
+                    cluster.world.setup.tuning.reserve_bytes,
+                );
+                cluster.leave_room(numbers(victims), self.rng.of(&[0, 3, 8, 14]) * reserve / 12);
+                victims
+                    .iter()
+                    .for_each(|victim| self.later(now, Plan::MakeRoom(victim)));
             }
             _ => self.vandalize(&mut cluster.world, fault, victim),
         }
@@ -316,17 +395,33 @@ impl Nemesis {
 
     /// The victim, and as often as not some others.
     pub(super) fn company(&mut self, world: &World, victim: ReplicaId) -> ReplicaSet {
-        let others = if self.dice.one_in(2) { 0 } else { self.dice.below(world.machines.len()) };
-        self.dice.several(others, world.setup.everyone().iter()).into_iter().chain([victim]).collect()
+        let others = if self.rng.one_in(2) {
+            0
+        } else {
+            self.rng.below(world.machines.len())
+        };
+        self.rng
+            .several(others, world.setup.everyone().iter())
+            .into_iter()
+            .chain([victim])
+            .collect()
     }
 
     fn interrupt(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
-        let (now, ending) = (world.now(), if fault == Fault::Kill { Ending::Kill } else { Ending::PowerCut });
+        let (now, ending) = (
+            world.now(),
+            if fault == Fault::Kill {
+                Ending::Kill
+            } else {
+                Ending::PowerCut
+            },
+        );
         match fault {
             Fault::CrashMidWrite => {
                 world.machine(victim).doom =
-                    self.dice.of(&[Ending::Kill, Ending::PowerCut, Ending::PowerCut]);
-                world.drive(victim).fuse = Some(self.dice.scale(0..=40) as u32);
+                    self.rng
+                        .of(&[Ending::Kill, Ending::PowerCut, Ending::PowerCut]);
+                world.drive(victim).fuse = Some(self.rng.scale(0..=40) as u32);
                 return;
             }
             Fault::Retirement => {
@@ -338,7 +433,7 @@ impl Nemesis {
                 self.later(now, Plan::Resume(victim));
             }
             Fault::Blackout => {
-                let victims = if self.dice.one_in(2) {
+                let victims = if self.rng.one_in(2) {
                     world.those(Machine::is_up)
                 } else {
                     self.company(world, victim)

@@ -1,28 +1,40 @@
-//! Faults aimed at what a replica concludes from its own disk at a start: outages, writes that a power cut
-//! destroys, log files missing from the middle, and stray sectors in the record.
+//! Faults aimed at what a replica concludes from its own disk at a start: outages, writes that a
+//! power cut destroys, log files missing from the middle, and stray sectors in the superblock.
 
 use mendlog_base::ReplicaId;
 use mendlog_store::{BLOCK_SIZE, FileName};
 
 use super::nemesis::{Nemesis, Plan};
-use crate::{Cluster, Condition, Ending, Fault, Files, Outage, SECTOR_SIZE, World, is_record};
+use crate::{Cluster, Condition, Ending, Fault, Files, Outage, SECTOR_SIZE, World, is_superblock};
 
-/// The most reads that one outage fails. A starting replica makes more in the ten seconds after which it takes
-/// sectors for bad, so this is an outage that it must sit out.
+/// The most reads that one outage fails. A starting replica makes more in the ten seconds after
+/// which it takes sectors for bad, so this is an outage that it must sit out.
 const MOST_FAILED_READS: u64 = 300;
 
 impl Nemesis {
     /// Begins an outage on some disks or on all, and usually restarts their replicas into it.
     pub(super) fn begin_outage(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
-        let victims = if self.dice.one_in(3) { world.setup.everyone() } else { self.company(world, victim) };
-        let files = self.dice.of(&[Files::Any, Files::Any, Files::Record, Files::Log, Files::Volumes]);
-        let ending = self.dice.of(&[None, Some(Ending::Kill), Some(Ending::PowerCut)]);
+        let victims = if self.rng.one_in(3) {
+            world.setup.everyone()
+        } else {
+            self.company(world, victim)
+        };
+        let files = self.rng.of(&[
+            Files::Any,
+            Files::Any,
+            Files::Superblock,
+            Files::Log,
+            Files::Tables,
+        ]);
+        let ending = self
+            .rng
+            .of(&[None, Some(Ending::Kill), Some(Ending::PowerCut)]);
         for victim in victims.iter() {
             let outage = match fault {
                 Fault::ReadOutage => Outage::Reads {
                     files,
-                    failures: self.dice.scale(2..=MOST_FAILED_READS) as u32,
-                    spared: self.dice.of(&[u64::MAX, u64::MAX, 8, 3]),
+                    failures: self.rng.scale(2..=MOST_FAILED_READS) as u32,
+                    spared: self.rng.of(&[u64::MAX, u64::MAX, 8, 3]),
                 },
                 Fault::UnopenableFiles => Outage::Open(files),
                 _ => Outage::List,
@@ -36,65 +48,105 @@ impl Nemesis {
         }
     }
 
-    /// From now on, a power cut may destroy the blocks in flight on any disk. One comes soon, in a rush of writes.
+    /// From now on, a power cut may destroy the blocks in flight on any disk. One comes soon, in a
+    /// rush of writes.
     pub(super) fn ruin_writes(&mut self, cluster: &mut Cluster) {
         let (now, round_trip) = (cluster.world.now(), Self::round_trip(&cluster.world));
-        cluster.clients.iter_mut().for_each(|clients| clients.rush(now, round_trip, None));
+        cluster
+            .clients
+            .iter_mut()
+            .for_each(|clients| clients.rush(now, round_trip, None));
         let world = &mut cluster.world;
         for replica in world.setup.everyone().iter() {
             world.drive(replica).medium.ruins_writes = true;
-            // Each stops in the middle of a write of its own, so that all of them have something in flight.
-            if !self.dice.one_in(4) {
+            // Each stops in the middle of a write of its own, so that all of them have something in
+            // flight.
+            if !self.rng.one_in(4) {
                 world.machine(replica).doom = Ending::PowerCut;
-                world.drive(replica).fuse = Some(self.dice.scale(1..=12) as u32);
+                world.drive(replica).fuse = Some(self.rng.scale(1..=12) as u32);
             }
         }
     }
 
-    /// Takes a log file that is not the last, and the file `record` with it if the contract allows.
+    /// Takes a log file that is not the last, and the file `superblock` with it if the contract
+    /// allows.
     pub(super) fn lose_middle_file(&mut self, world: &mut World, victim: ReplicaId) {
         for victim in self.company(world, victim).iter() {
             let mut files = world.drive(victim).medium.list();
-            files.retain(|file| matches!(file, FileName::Segment(_)));
+            files.retain(|file| matches!(file, FileName::LogFile(_)));
             files.pop();
-            let recent = self.dice.scale(1..=files.len().max(1) as u64) as usize;
-            let Some(&file) = files.iter().rev().nth(recent - 1) else { continue };
+            let recent = self.rng.scale(1..=files.len().max(1) as u64) as usize;
+            let Some(&file) = files.iter().rev().nth(recent - 1) else {
+                continue;
+            };
             world.inject(Fault::MissingMiddleFile, format_args!("r{victim}, {file}"));
             world.drive(victim).medium.lose_file(file);
 
-            let is_whole = world.drive(victim).medium.record_is_whole();
-            if is_whole && world.may_worsen(victim, Condition { old: false, empty: true }) {
-                world.inject(Fault::MissingFile, format_args!("r{victim}, {}", FileName::Record));
+            let is_whole = world.drive(victim).medium.superblock_is_whole();
+            if is_whole
+                && world.may_worsen(
+                    victim,
+                    Condition {
+                        old: false,
+                        empty: true,
+                    },
+                )
+            {
+                world.inject(
+                    Fault::MissingFile,
+                    format_args!("r{victim}, {}", FileName::Superblock),
+                );
                 world.machine(victim).condition.empty = true;
-                world.drive(victim).medium.lose_file(FileName::Record);
+                world.drive(victim).medium.lose_file(FileName::Superblock);
                 world.end(victim, Ending::Kill);
             }
         }
     }
 
-    /// Copies sectors of another disk's record to the same place on each victim. That disk is a peer's, or the one
-    /// that the victim had in an earlier founding. One copy of each pair stays intact.
+    /// Copies sectors of another disk's superblock to the same place on each victim. That disk is a
+    /// peer's, or the one that the victim had in an earlier founding. One copy of each pair stays
+    /// intact.
     pub(super) fn plant_stray_sectors(&mut self, world: &mut World, victim: ReplicaId) {
         for victim in self.company(world, victim).iter() {
-            let peer = self.dice.pick(world.setup.everyone().without(victim).iter());
-            let earlier = self.rehearsal.get(victim.index()).filter(|_| self.dice.one_in(2));
+            let peer = self.rng.pick(world.setup.everyone().without(victim).iter());
+            let earlier = self
+                .rehearsal
+                .get(victim.index())
+                .filter(|_| self.rng.one_in(2));
             let peers = peer.map(|peer| world.drive(peer).medium.clone());
-            let Some(source) = earlier.map(|image| &image.medium).or(peers.as_ref()) else { continue };
-            let is_whole = world.drive(victim).medium.record_is_whole();
+            let Some(source) = earlier.map(|image| &image.medium).or(peers.as_ref()) else {
+                continue;
+            };
+            let is_whole = world.drive(victim).medium.superblock_is_whole();
             if !is_whole || !world.drive(victim).lies.is_empty() {
                 continue;
             }
-            let Some(file) = self.dice.pick(source.list().into_iter().filter(|&file| is_record(file))) else {
+            let Some(file) = self.rng.pick(
+                source
+                    .list()
+                    .into_iter()
+                    .filter(|&file| is_superblock(file)),
+            ) else {
                 continue;
             };
-            let Some(index) = self.dice.pick(source.written(file)) else { continue };
+            let Some(index) = self.rng.pick(source.written(file)) else {
+                continue;
+            };
             let stray = source.intended((file, index)).expect("it was written");
-            let start = self.dice.below(BLOCK_SIZE / SECTOR_SIZE) * SECTOR_SIZE;
-            let span = if self.dice.one_in(2) { 0..BLOCK_SIZE } else { start..start + SECTOR_SIZE };
-            world.inject(Fault::StrayRecordSector, format_args!("r{victim}, block {index} of {file}"));
-            let overwrite = |bytes: &mut [u8]| bytes[span.clone()].copy_from_slice(&stray[span.clone()]);
+            let start = self.rng.below(BLOCK_SIZE / SECTOR_SIZE) * SECTOR_SIZE;
+            let span = if self.rng.one_in(2) {
+                0..BLOCK_SIZE
+            } else {
+                start..start + SECTOR_SIZE
+            };
+            world.inject(
+                Fault::StraySuperblockSector,
+                format_args!("r{victim}, block {index} of {file}"),
+            );
+            let overwrite =
+                |bytes: &mut [u8]| bytes[span.clone()].copy_from_slice(&stray[span.clone()]);
             world.drive(victim).medium.edit((file, index), overwrite);
-            if self.dice.one_in(2) {
+            if self.rng.one_in(2) {
                 world.end(victim, Ending::Kill);
             }
         }

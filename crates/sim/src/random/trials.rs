@@ -1,9 +1,10 @@
-//! Faults that the contract covers only when all else is well, each staged on a healthy cluster under load.
+//! Faults that the contract covers only when all else is well, each staged on a healthy cluster
+//! under load.
 
 use mendlog_base::ReplicaSet;
-use mendlog_books::Query;
 use mendlog_ledger::AccountId;
-use mendlog_replica::{Call, Refusal, Role, Status};
+use mendlog_replica::{Call, Rejection, Role, Status};
+use mendlog_state::Query;
 use mendlog_store::BLOCK_SIZE;
 
 use super::nemesis::Nemesis;
@@ -14,7 +15,7 @@ impl Nemesis {
     pub(super) fn hold_trial(&mut self, cluster: &mut Cluster) {
         self.restore(cluster, cluster.world.setup.everyone());
         await_health(cluster);
-        match self.dice.below(6) {
+        match self.rng.below(6) {
             0 | 1 => self.lose_an_entry(cluster),
             2 | 3 => self.roll_several_back(cluster),
             4 => self.format_a_majority(cluster),
@@ -22,46 +23,63 @@ impl Nemesis {
         }
     }
 
-    /// With an entry gone from every disk the cluster must refuse writes and say why, and it must resume
-    /// when the bytes are put back under one running replica.
+    /// With an entry gone from every disk the cluster must refuse writes and say why, and it must
+    /// resume when the bytes are put back under one running replica.
     fn lose_an_entry(&mut self, cluster: &mut Cluster) {
-        let (everyone, committed) = (cluster.world.setup.everyone(), cluster.world.truth.committed());
-        let block = committed[self.dice.below(committed.len())].clone();
-        let position = self.dice.pick(block.entries()).expect("a block has an entry").position;
-        cluster.world.tell(format_args!("== entry {position} is to be lost"));
+        let (everyone, committed) = (
+            cluster.world.setup.everyone(),
+            cluster.world.truth.committed(),
+        );
+        let block = committed[self.rng.below(committed.len())].clone();
+        let position = self
+            .rng
+            .pick(block.entries())
+            .expect("a block has an entry")
+            .position;
+        cluster
+            .world
+            .tell(format_args!("== entry {position} is to be lost"));
         let holders = cluster.world.holders(&block, everyone);
-        let witness = self.dice.pick(holders.iter()).expect("it is committed").0;
-        // Let the last of them record it, as a scrub covers only what the record does.
+        let witness = self.rng.pick(holders.iter()).expect("it is committed").0;
+        // Let the last of them record it, as a scrub covers only what the superblock does.
         let has_recorded = |status: Status| status.applied.min(status.durable) >= position;
-        cluster.run_until("it is durable", |cluster| has_recorded(cluster.status(witness))).settle();
+        cluster
+            .run_until("it is durable", |cluster| {
+                has_recorded(cluster.status(witness))
+            })
+            .settle();
         for holder in cluster.world.holders(&block, everyone).iter() {
             cluster.damage_with(
                 [holder.0],
                 position,
-                self.dice.of(&[Harm::FlipBit, Harm::FlipBit, Harm::Zero]),
+                self.rng.of(&[Harm::FlipBit, Harm::FlipBit, Harm::Zero]),
             );
         }
         cluster.scrub(witness);
         cluster.run_for(seconds(2));
         // Neither a new view nor a restart, even of all, may forget it.
-        let restarted = match self.dice.below(4) {
+        let restarted = match self.rng.below(4) {
             0 => cluster.leader().into_iter().collect(),
             1 => vec![witness],
             2 => cluster.all(),
             _ => Vec::new(),
         };
         if !restarted.is_empty() {
-            cluster.crash(restarted.clone()).start(restarted).run_for(seconds(3));
+            cluster
+                .crash(restarted.clone())
+                .start(restarted)
+                .run_for(seconds(3));
         }
         let request = cluster.request(transfer(1, 2, 1));
-        let response = cluster.ask(self.dice.of(&cluster.all()), Call::Write(request));
+        let response = cluster.ask(self.rng.of(&cluster.all()), Call::Write(request));
 
         // Some replica may have had the block in memory, and mended the rest.
         let losses = cluster.world.losses(&block, everyone);
         if losses.is_empty() {
             return;
         }
-        let refused = response == Err(Refusal::DataLoss) && !cluster.status(witness).trouble.is_empty();
+        let refused =
+            response == Err(Rejection::DataLoss) && !cluster.status(witness).trouble.is_empty();
         ensure!(
             refused,
             Promise::Verified,
@@ -69,83 +87,127 @@ impl Nemesis {
             cluster.describe()
         );
         self.put_back_what_is_needed(&mut cluster.world, everyone);
-        cluster.assert_serves().world.tally.reach(Mark::ResumedAfterLoss);
+        cluster
+            .assert_serves()
+            .world
+            .coverage
+            .reach(Mark::ResumedAfterLoss);
     }
 
-    /// As many clocks as may be wrong are wrong in the same way, and as many right ones as can be spared fall
-    /// silent, perhaps in a blackout. The rest must serve, and the stopwatch judges the holds that they take.
+    /// As many clocks as may be wrong are wrong in the same way, and as many right ones as can be
+    /// spared fall silent, perhaps in a blackout. The rest must serve, and the stopwatch judges the
+    /// holds that they take.
     pub(super) fn split_the_clocks(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         self.restore(cluster, everyone);
         await_health(cluster);
-        let (already, minority) =
-            (cluster.world.stopwatch.wrong, everyone.len() - cluster.world.setup.quorum());
+        let (already, minority) = (
+            cluster.world.stopwatch.wrong,
+            everyone.len() - cluster.world.setup.quorum(),
+        );
         if !cluster.world.stopwatch.is_running(&cluster.world.setup) {
             return;
         }
-        let more = self.dice.several(minority - already.len(), everyone.minus(already).iter());
+        let more = self
+            .rng
+            .several(minority - already.len(), everyone.minus(already).iter());
         let wrong: ReplicaSet = already.iter().chain(more).collect();
-        let silent: ReplicaSet =
-            self.dice.several(minority, everyone.minus(wrong).iter()).into_iter().collect();
-        cluster.world.tell(format_args!("== the clocks of {wrong:?} are to be wrong, and {silent:?} silent"));
+        let silent: ReplicaSet = self
+            .rng
+            .several(minority, everyone.minus(wrong).iter())
+            .into_iter()
+            .collect();
+        cluster.world.tell(format_args!(
+            "== the clocks of {wrong:?} are to be wrong, and {silent:?} silent"
+        ));
 
-        let set_right =
-            |cluster: &mut Cluster| wrong.iter().for_each(|it| cluster.world.machine(it).clock.skew = 0);
-        let most = self.dice.of(&[15, 15, 100_000]);
+        let set_right = |cluster: &mut Cluster| {
+            wrong
+                .iter()
+                .for_each(|it| cluster.world.machine(it).clock.skew = 0)
+        };
+        let most = self.rng.of(&[15, 15, 100_000]);
         set_right(cluster);
-        cluster.jump_clock(numbers(wrong), self.dice.scale(1..=most) as i64 * self.dice.of(&[-1, -1, 1]));
-        cluster.run_for(self.dice.span(millis(100), seconds(2)));
-        if self.dice.one_in(3) {
+        cluster.jump_clock(
+            numbers(wrong),
+            self.rng.scale(1..=most) as i64 * self.rng.of(&[-1, -1, 1]),
+        );
+        cluster.run_for(self.rng.span(millis(100), seconds(2)));
+        if self.rng.one_in(3) {
             cluster.partition(numbers(silent));
         } else {
-            cluster.crash(numbers(everyone)).run_for(self.dice.span(seconds(1), seconds(16)));
+            cluster
+                .crash(numbers(everyone))
+                .run_for(self.rng.span(seconds(1), seconds(16)));
         }
         let core = self.restore(cluster, everyone.minus(silent));
-        cluster.assert_served_by(numbers(core)).run_for(self.dice.about(seconds(2)));
+        cluster
+            .assert_served_by(numbers(core))
+            .run_for(self.rng.about(seconds(2)));
         self.restore(cluster, everyone);
         set_right(cluster.run_for(seconds(3)));
     }
 
-    /// Has as few as a quorum take writes, perhaps in a new view, and gives those. Once most of them have
-    /// forgotten it, only one may know.
+    /// Has as few as a quorum take writes, perhaps in a new view, and gives those. Once most of
+    /// them have forgotten it, only one may know.
     fn go_on_without_some(&mut self, cluster: &mut Cluster) -> ReplicaSet {
         let (everyone, quorum) = (cluster.world.setup.everyone(), cluster.world.setup.quorum());
-        let size = self.dice.of(&[quorum, quorum, quorum + 1, everyone.len()]);
-        let holders = self.dice.several(size, everyone.iter()).into_iter().collect();
+        let size = self.rng.of(&[quorum, quorum, quorum + 1, everyone.len()]);
+        let holders = self
+            .rng
+            .several(size, everyone.iter())
+            .into_iter()
+            .collect();
         let holders = self.restore(cluster, holders);
-        if let Some(primary) = cluster.leader().filter(|_| self.dice.one_in(2)) {
+        if let Some(primary) = cluster.leader().filter(|_| self.rng.one_in(2)) {
             cluster.stop([primary]).start([primary]);
         }
-        cluster.partition(numbers(holders)).assert_served_by(numbers(holders));
-        cluster.run_for(self.dice.span(millis(1), seconds(1)));
+        cluster
+            .partition(numbers(holders))
+            .assert_served_by(numbers(holders));
+        cluster.run_for(self.rng.span(millis(1), seconds(1)));
         holders
     }
 
-    /// Three old disks while the others run or, after a power cut, three among six or two among five.
+    /// Three old disks while the others run or, after a power cut, three among six or two among
+    /// five.
     fn roll_several_back(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
-        everyone.iter().for_each(|replica| self.take_image(&cluster.world, replica));
+        everyone
+            .iter()
+            .for_each(|replica| self.take_image(&cluster.world, replica));
         let holders = self.go_on_without_some(cluster);
-        let (blackout, most) = (self.dice.one_in(2), cluster.world.setup.quorum() - 1);
-        let mut chosen = self.dice.several(most, holders.iter());
-        let absent = if blackout && everyone.len() == 6 && self.dice.one_in(2) { chosen.pop() } else { None };
+        let (blackout, most) = (self.rng.one_in(2), cluster.world.setup.quorum() - 1);
+        let mut chosen = self.rng.several(most, holders.iter());
+        let absent = if blackout && everyone.len() == 6 && self.rng.one_in(2) {
+            chosen.pop()
+        } else {
+            None
+        };
         let absent: ReplicaSet = absent.into_iter().collect();
         let victims: ReplicaSet = chosen.into_iter().collect();
         if victims.is_empty() || !cluster.world.can_spare(victims) {
             cluster.heal();
             return;
         }
-        cluster.world.tell(format_args!("== {victims:?} are to be rolled back together"));
+        cluster.world.tell(format_args!(
+            "== {victims:?} are to be rolled back together"
+        ));
         cluster.crash(numbers(if blackout { everyone } else { victims }));
         for victim in victims.iter() {
-            let images = self.images[victim.index()].iter().filter(|image| !image.condition.empty);
-            cluster.world.roll_back(victim, self.dice.pick(images).expect("one has just been taken"));
+            let images = self.images[victim.index()]
+                .iter()
+                .filter(|image| !image.condition.empty);
+            cluster.world.roll_back(
+                victim,
+                self.rng.pick(images).expect("one has just been taken"),
+            );
         }
         let witnesses = self.restore(cluster, everyone.minus(absent));
         cluster.assert_served_by(numbers(witnesses));
         self.restore(cluster, everyone);
         await_health(cluster);
-        cluster.world.tally.reach(Mark::SeveralOldDisks);
+        cluster.world.coverage.reach(Mark::SeveralOldDisks);
     }
 }
 
@@ -153,18 +215,27 @@ impl Nemesis {
 fn fill_every_disk(cluster: &mut Cluster) {
     cluster.world.tell(format_args!("== every disk is to fill"));
     let reserve = cluster.world.setup.tuning.reserve_bytes;
-    cluster.leave_room(cluster.all(), reserve * 7 / 8).run_for(seconds(3));
-    let (door, request) = (cluster.leader().unwrap_or(0), cluster.request(transfer(1, 2, 1)));
-    let response = cluster.ask(door, Call::Write(request));
+    cluster
+        .leave_room(cluster.all(), reserve * 7 / 8)
+        .run_for(seconds(3));
+    let (frontend, request) = (
+        cluster.leader().unwrap_or(0),
+        cluster.request(transfer(1, 2, 1)),
+    );
+    let response = cluster.ask(frontend, Call::Write(request));
     let (everyone, quorum) = (cluster.world.setup.everyone(), cluster.world.setup.quorum());
     let with_room = |bytes: u64| {
-        everyone.iter().filter(|&replica| cluster.world.drive(replica).free_bytes() >= bytes).count()
+        everyone
+            .iter()
+            .filter(|&replica| cluster.world.drive(replica).free_bytes() >= bytes)
+            .count()
     };
-    // A reserve smaller than one rush of writes can be used up, or won back, between two looks at it.
+    // A reserve smaller than one rush of writes can be used up, or won back, between two looks at
+    // it.
     let is_small = reserve < 1 << 20;
     // Dropping an old checkpoint may have made room.
     if with_room(reserve * 7 / 8 + BLOCK_SIZE as u64) == 0 {
-        let refused = response == Err(Refusal::DisksFull) || is_small && response.is_ok();
+        let refused = response == Err(Rejection::DisksFull) || is_small && response.is_ok();
         ensure!(
             refused,
             Promise::Prompt,
@@ -172,32 +243,54 @@ fn fill_every_disk(cluster: &mut Cluster) {
             cluster.describe()
         );
     }
-    // Half way through its reserve a replica stops growing. Without a quorum short of that, a new view may
-    // find no room for its log, and that alone excuses the read.
+    // Half way through its reserve a replica stops growing. Without a quorum short of that, a new
+    // view may find no room for its log, and that alone excuses the read.
     let has_run_out = is_small && with_room(reserve / 2) < quorum;
     if !has_run_out {
         cluster.read(Query::Accounts(vec![AccountId(1)]));
     }
-    cluster.tamper(cluster.all(), |drive| drive.capacity = SimulatedDisk::ROOMY).assert_serves();
+    cluster
+        .tamper(cluster.all(), |drive| drive.capacity = SimulatedDisk::ROOMY)
+        .assert_serves();
 }
 
 /// Waits until every replica counts, has all of history, and is neither old nor empty.
 pub(super) fn await_health(cluster: &mut Cluster) {
-    let is_healthy =
-        |cluster: &Cluster| {
-            cluster.all().into_iter().map(|replica| cluster.status(replica)).all(|status| {
+    let is_healthy = |cluster: &Cluster| {
+        cluster
+            .all()
+            .into_iter()
+            .map(|replica| cluster.status(replica))
+            .all(|status| {
                 matches!(status.role, Role::Primary | Role::Backup) && status.missing_blocks == 0
             })
-        };
+    };
     let healthy = cluster.wait(Cluster::RECOVERY * 2, millis(50), is_healthy);
-    ensure!(healthy, Promise::Convergent, "not every replica caught up\n{}", cluster.describe());
-    for replica in cluster.world.those(|machine| machine.condition != Condition::default()).iter() {
-        // Only a scrub is sure to find a damaged copy of the record.
+    ensure!(
+        healthy,
+        Promise::Convergent,
+        "not every replica caught up\n{}",
+        cluster.describe()
+    );
+    for replica in cluster
+        .world
+        .those(|machine| machine.condition != Condition::default())
+        .iter()
+    {
+        // Only a scrub is sure to find a damaged copy of the superblock.
         cluster.scrub(replica.0);
     }
     let sound = |cluster: &Cluster| {
-        cluster.world.those(|machine| machine.condition != Condition::default()).is_empty()
+        cluster
+            .world
+            .those(|machine| machine.condition != Condition::default())
+            .is_empty()
     };
     let sound = cluster.wait(Cluster::RECOVERY, millis(50), sound);
-    ensure!(sound, Promise::Convergent, "a scrub left a record damaged\n{}", cluster.describe());
+    ensure!(
+        sound,
+        Promise::Convergent,
+        "a scrub left a record damaged\n{}",
+        cluster.describe()
+    );
 }

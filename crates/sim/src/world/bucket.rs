@@ -1,7 +1,8 @@
 //! The archive's buckets: objects in memory, behind a service that is slow, fails and lies.
 //!
-//! All replicas share a [`SimulatedBucket`], and each reaches it over a [`BucketLink`] of its own, which can be cut
-//! separately. Calls take effect at once. The time that they would have taken is added up, and delays the job's result.
+//! All replicas share a [`SimulatedBucket`], and each reaches it over a [`BucketLink`] of its own,
+//! which can be cut separately. Calls take effect at once. The time that they would have taken is
+//! added up, and delays the job's result.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use mendlog_archive::{Bucket, BucketError, MemoryBucket, Outage, OutageCause, Pu
 use mendlog_base::{ReplicaId, ReplicaSet};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::{Dice, millis, seconds};
+use crate::{Rng, millis, seconds};
 
 /// A way in which one call to a bucket can mislead its caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +61,7 @@ pub struct Service {
     /// The lies that it has told so far.
     pub told: Vec<BucketLie>,
     pub(super) time_spent: Duration,
-    dice: Dice,
+    rng: Rng,
 }
 
 /// One replica's connection to a bucket.
@@ -83,9 +84,13 @@ impl SimulatedBucket {
             bytes_read: Default::default(),
             told: Vec::new(),
             time_spent: Duration::ZERO,
-            dice: Dice::new(seed ^ u64::from(number + 1) << 56),
+            rng: Rng::new(seed ^ u64::from(number + 1) << 56),
         };
-        Self { objects: Arc::default(), name: format!("sim://{number}"), service: Mutex::new(service) }
+        Self {
+            objects: Arc::default(),
+            name: format!("sim://{number}"),
+            service: Mutex::new(service),
+        }
     }
 
     /// Its behavior, to read or change.
@@ -95,7 +100,10 @@ impl SimulatedBucket {
 
     /// The handle that a replica is given.
     pub fn link(self: &Arc<Self>, replica: ReplicaId) -> Arc<dyn Bucket> {
-        Arc::new(BucketLink { bucket: self.clone(), replica })
+        Arc::new(BucketLink {
+            bucket: self.clone(),
+            replica,
+        })
     }
 
     /// Ends all hangs, outages and lies. Damage that has been done stays.
@@ -109,24 +117,30 @@ impl SimulatedBucket {
 
 impl Service {
     fn lies(&mut self, kind: BucketLie) -> bool {
-        let chance = self.lies.iter().find(|lie| lie.0 == kind).map_or(0.0, |lie| lie.1);
-        let strikes = self.dice.chance(chance);
+        let chance = self
+            .lies
+            .iter()
+            .find(|lie| lie.0 == kind)
+            .map_or(0.0, |lie| lie.1);
+        let strikes = self.rng.chance(chance);
         self.told.extend(strikes.then_some(kind));
         strikes
     }
 
     fn transfer(&mut self, bytes: usize) {
-        self.time_spent += self.time_per_mebibyte.mul_f64(bytes as f64 / f64::from(1 << 20));
+        self.time_spent += self
+            .time_per_mebibyte
+            .mul_f64(bytes as f64 / f64::from(1 << 20));
     }
 
     fn garble(&mut self, bytes: &[u8]) -> Bytes {
         let mut bytes = bytes.to_vec();
-        let at = self.dice.below(bytes.len().max(1));
-        match self.dice.below(3) {
+        let at = self.rng.below(bytes.len().max(1));
+        match self.rng.below(3) {
             _ if bytes.is_empty() => {}
-            0 => bytes[at] ^= 1 << self.dice.below(8),
+            0 => bytes[at] ^= 1 << self.rng.below(8),
             1 => bytes.truncate(at),
-            _ => self.dice.fill(&mut bytes[at..]),
+            _ => self.rng.fill(&mut bytes[at..]),
         }
         bytes.into()
     }
@@ -141,7 +155,10 @@ impl BucketLink {
             return Err(Outage::new(OutageCause::Unreachable, "the call timed out"));
         }
         service.time_spent += latency;
-        match service.outage.filter(|&cause| is_put || cause != OutageCause::Full) {
+        match service
+            .outage
+            .filter(|&cause| is_put || cause != OutageCause::Full)
+        {
             Some(cause) => Err(Outage::new(cause, "simulated")),
             None => Ok(service),
         }
@@ -156,7 +173,9 @@ impl Bucket for BucketLink {
     fn put(&self, key: &str, mut bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {
         let mut service = self.begin(true)?;
         service.transfer(bytes.len());
-        service.puts.push((self.replica, key.to_owned(), bytes.len()));
+        service
+            .puts
+            .push((self.replica, key.to_owned(), bytes.len()));
         if service.lies(BucketLie::LostPut) {
             return Ok(());
         }
@@ -178,14 +197,18 @@ impl Bucket for BucketLink {
         let bytes = self.bucket.objects.get(key, range)?;
         service.transfer(bytes.len());
         service.bytes_read[self.replica.index()] += bytes.len() as u64;
-        Ok(if service.lies(BucketLie::GarbledGet) { service.garble(&bytes) } else { bytes })
+        Ok(if service.lies(BucketLie::GarbledGet) {
+            service.garble(&bytes)
+        } else {
+            bytes
+        })
     }
 
     fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
         let mut service = self.begin(false)?;
         let mut keys = self.bucket.objects.list(prefix, after, limit)?;
         if service.lies(BucketLie::StaleList) {
-            keys.retain(|_| service.dice.one_in(2));
+            keys.retain(|_| service.rng.one_in(2));
         }
         Ok(keys)
     }

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use mendlog_store::{BLOCK_SIZE, Disk, DurableWrite, FileName};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::medium::{Medium, SECTOR_SIZE, Spot, is_record};
+use super::medium::{Medium, SECTOR_SIZE, Spot, is_superblock};
 use super::outage::{Access, Outage};
-use crate::{Dice, Fault};
+use crate::{Fault, Rng};
 
 /// A fault that waits for a call to the disk, and strikes once.
 #[derive(Clone, Copy, Debug)]
@@ -22,26 +22,27 @@ pub struct Lie {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Files {
-    /// The record too, but only while all its copies are whole, so that the disk is never made old.
+    /// The superblock too, but only while all its copies are whole, so that the disk is never made
+    /// old.
     Any,
     Log,
-    Volumes,
-    Record,
+    Tables,
+    Superblock,
 }
 
 impl Files {
     pub(super) fn include(self, file: FileName) -> bool {
         match self {
             Self::Any => true,
-            Self::Log => matches!(file, FileName::Segment(_)),
-            Self::Volumes => matches!(file, FileName::Volume(_)),
-            Self::Record => is_record(file),
+            Self::Log => matches!(file, FileName::LogFile(_)),
+            Self::Tables => matches!(file, FileName::Table(_)),
+            Self::Superblock => is_superblock(file),
         }
     }
 }
 
-/// A misdirected write of fewer blocks than this cannot reach both twins of a record.
-const LESS_THAN_TWINS_APART: usize = 200;
+/// A misdirected write of fewer blocks than this cannot reach both twins of a superblock.
+const LESS_THAN_COPIES_APART: usize = 200;
 
 pub struct Drive {
     pub medium: Medium,
@@ -54,7 +55,7 @@ pub struct Drive {
     pub(crate) dead: bool,
     calls: u32,
     blocks: u32,
-    pub(crate) dice: Dice,
+    pub(crate) rng: Rng,
 }
 
 pub struct SimulatedDisk(Mutex<Drive>);
@@ -62,7 +63,7 @@ pub struct SimulatedDisk(Mutex<Drive>);
 impl SimulatedDisk {
     pub const ROOMY: u64 = 2 << 40;
 
-    pub fn new(medium: Medium, dice: Dice) -> Self {
+    pub fn new(medium: Medium, rng: Rng) -> Self {
         let (lies, capacity) = (Vec::new(), Self::ROOMY);
         Self(Mutex::new(Drive {
             medium,
@@ -73,7 +74,7 @@ impl SimulatedDisk {
             dead: false,
             calls: 0,
             blocks: 0,
-            dice,
+            rng,
         }))
     }
 
@@ -81,14 +82,19 @@ impl SimulatedDisk {
         self.0.lock()
     }
 
-    /// Makes a write as an io_uring does. Its extents become durable one by one in any order, and the failure of one
-    /// does not stop the others.
+    /// Makes a write as an io_uring does. Its extents become durable one by one in any order, and
+    /// the failure of one does not stop the others.
     pub fn write_separately(&self, write: &DurableWrite) -> io::Result<()> {
         let mut extents = write.extents.clone();
         let mut result = Ok(());
         while !extents.is_empty() {
-            let next = self.drive().dice.below(extents.len());
-            result = result.and(DurableWrite { extents: vec![extents.swap_remove(next)] }.perform(self));
+            let next = self.drive().rng.below(extents.len());
+            result = result.and(
+                DurableWrite {
+                    extents: vec![extents.swap_remove(next)],
+                }
+                .perform(self),
+            );
         }
         result
     }
@@ -109,8 +115,12 @@ impl SimulatedDisk {
         if drive.dead {
             return Err(io::Error::other("the machine has stopped"));
         }
-        let Drive { outage, dice, .. } = &mut *drive;
-        if outage.as_mut().zip(access).is_some_and(|(outage, access)| outage.strikes(access, dice)) {
+        let Drive { outage, rng, .. } = &mut *drive;
+        if outage
+            .as_mut()
+            .zip(access)
+            .is_some_and(|(outage, access)| outage.strikes(access, rng))
+        {
             return Err(io::Error::other("input/output error"));
         }
         Ok(drive)
@@ -120,17 +130,24 @@ impl SimulatedDisk {
 impl Drive {
     /// The calls made and the blocks moved since it was last asked.
     pub(crate) fn take_work(&mut self) -> (u32, u32) {
-        (std::mem::take(&mut self.calls), std::mem::take(&mut self.blocks))
+        (
+            std::mem::take(&mut self.calls),
+            std::mem::take(&mut self.blocks),
+        )
     }
 
     /// Whether a lie of this kind strikes this call.
     fn lies(&mut self, fault: Fault, file: FileName) -> bool {
         let is_honest = matches!(fault, Fault::FailedWrite | Fault::FailedFlush);
         let aims_here = |lie: &Lie| match lie.files {
-            Files::Any => is_honest || !is_record(file) || self.medium.record_is_whole(),
+            Files::Any => is_honest || !is_superblock(file) || self.medium.superblock_is_whole(),
             files => files.include(file),
         };
-        let Some(nth) = self.lies.iter().position(|lie| lie.fault == fault && aims_here(lie)) else {
+        let Some(nth) = self
+            .lies
+            .iter()
+            .position(|lie| lie.fault == fault && aims_here(lie))
+        else {
             return false;
         };
         if let Some(after) = self.lies[nth].after.checked_sub(1) {
@@ -142,40 +159,52 @@ impl Drive {
         true
     }
 
-    /// Where a misdirected call goes: next door, or anywhere but the record.
+    /// Where a misdirected call goes: next frontend, or anywhere but the superblock.
     fn astray(&mut self, (file, index): Spot) -> Option<Spot> {
-        if !is_record(file) && self.dice.one_in(2) {
-            return Some((file, index ^ 1 << self.dice.below(3)));
+        if !is_superblock(file) && self.rng.one_in(2) {
+            return Some((file, index ^ 1 << self.rng.below(3)));
         }
-        let file = self.dice.pick(self.medium.list().into_iter().filter(|&file| !is_record(file)))?;
-        Some((file, self.dice.pick(self.medium.written(file))?))
+        let file = self.rng.pick(
+            self.medium
+                .list()
+                .into_iter()
+                .filter(|&file| !is_superblock(file)),
+        )?;
+        Some((file, self.rng.pick(self.medium.written(file))?))
     }
 
-    /// Where a misdirected write goes. Now and then that is onto the record, of which it leaves one twin of each pair.
+    /// Where a misdirected write goes. Now and then that is onto the superblock, of which it leaves
+    /// one twin of each pair.
     fn write_astray(&mut self, spot: Spot, blocks: usize) -> Option<Spot> {
-        let spares_a_twin =
-            self.medium.record_is_whole() && self.lies.is_empty() && blocks < LESS_THAN_TWINS_APART;
-        let file = self.dice.of(&[FileName::Record, FileName::Record, FileName::SpareRecord]);
-        let index = self.dice.of(&[0, 1, 255, 256, 257]);
-        // A record that lands on its own twin is lost in both places, which would make the disk old.
+        let spares_a_twin = self.medium.superblock_is_whole()
+            && self.lies.is_empty()
+            && blocks < LESS_THAN_COPIES_APART;
+        let file = self.rng.of(&[
+            FileName::Superblock,
+            FileName::Superblock,
+            FileName::SpareSuperblock,
+        ]);
+        let index = self.rng.of(&[0, 1, 255, 256, 257]);
+        // A superblock that lands on its own twin is lost in both places, which would make the disk
+        // old.
         let is_own_twin = spot.0 == file && spot.1 % 256 == index % 256;
-        if !spares_a_twin || is_own_twin || self.dice.one_in(2) {
+        if !spares_a_twin || is_own_twin || self.rng.one_in(2) {
             return self.astray(spot);
         }
-        self.medium.struck.push((Fault::WriteOntoRecord, file));
+        self.medium.struck.push((Fault::WriteOntoSuperblock, file));
         Some((file, index))
     }
 
     /// Spoils what a read gives, and leaves the disk as it is.
     fn garble(&mut self, bytes: &[u8]) -> Bytes {
         let mut bytes = bytes.to_vec();
-        let at = self.dice.below(bytes.len().max(1));
-        match self.dice.below(4) {
+        let at = self.rng.below(bytes.len().max(1));
+        match self.rng.below(4) {
             _ if bytes.is_empty() => {}
-            0 => bytes[at] ^= 1 << self.dice.below(8),
+            0 => bytes[at] ^= 1 << self.rng.below(8),
             1 => bytes[at - at % SECTOR_SIZE..].fill(0),
             2 => bytes.truncate(at),
-            _ => self.dice.fill(&mut bytes),
+            _ => self.rng.fill(&mut bytes),
         }
         bytes.into()
     }
@@ -191,7 +220,9 @@ impl Drive {
 impl Disk for SimulatedDisk {
     fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
         if blocks == 0 {
-            return self.begin(Some(Access::Open(file)), 0, false).map(|_| Bytes::new());
+            return self
+                .begin(Some(Access::Open(file)), 0, false)
+                .map(|_| Bytes::new());
         }
         let mut drive = self.begin(Some(Access::Read(file)), blocks, false)?;
         if drive.lies(Fault::FailedRead, file) {
@@ -201,7 +232,9 @@ impl Disk for SimulatedDisk {
             let bytes = drive.medium.read(file, first_block, blocks)?;
             return Ok(drive.garble(&bytes));
         }
-        let astray = drive.lies(Fault::MisdirectedRead, file).then(|| drive.astray((file, first_block)));
+        let astray = drive
+            .lies(Fault::MisdirectedRead, file)
+            .then(|| drive.astray((file, first_block)));
         let (file, first_block) = astray.flatten().unwrap_or((file, first_block));
         drive.medium.read(file, first_block, blocks)
     }
@@ -211,9 +244,15 @@ impl Disk for SimulatedDisk {
         if first_block == 0 && drive.capacity == Self::ROOMY {
             drive.medium.reuse(file);
         }
-        let fails_at = drive.lies(Fault::FailedWrite, file).then(|| drive.dice.below(blocks.len().max(1)));
+        let fails_at = drive
+            .lies(Fault::FailedWrite, file)
+            .then(|| drive.rng.below(blocks.len().max(1)));
         let misdirected = drive.lies(Fault::MisdirectedWrite, file);
-        let astray = if misdirected { drive.write_astray((file, first_block), blocks.len()) } else { None };
+        let astray = if misdirected {
+            drive.write_astray((file, first_block), blocks.len())
+        } else {
+            None
+        };
         let lands = !misdirected && !drive.lies(Fault::LostWrite, file);
         for (nth, bytes) in blocks.iter().enumerate() {
             let spot = (file, first_block + nth as u64);
@@ -225,7 +264,9 @@ impl Disk for SimulatedDisk {
             }
             drive.medium.write(spot, bytes, lands);
             if let Some((file, first)) = astray {
-                drive.medium.edit((file, first + nth as u64), |victim| victim.copy_from_slice(bytes));
+                drive.medium.edit((file, first + nth as u64), |victim| {
+                    victim.copy_from_slice(bytes)
+                });
             }
         }
         Ok(())
@@ -234,7 +275,7 @@ impl Disk for SimulatedDisk {
     fn flush(&self, file: FileName) -> io::Result<()> {
         let drive = &mut *self.begin(Some(Access::Open(file)), 0, true)?;
         if drive.lies(Fault::FailedFlush, file) {
-            drive.medium.abandon_writes(file, &mut drive.dice);
+            drive.medium.abandon_writes(file, &mut drive.rng);
             return Err(io::Error::other("the flush failed"));
         }
         drive.medium.flush(file);
@@ -242,7 +283,9 @@ impl Disk for SimulatedDisk {
     }
 
     fn remove(&self, file: FileName) -> io::Result<()> {
-        self.begin(Some(Access::Remove(file)), 0, true)?.medium.remove(file);
+        self.begin(Some(Access::Remove(file)), 0, true)?
+            .medium
+            .remove(file);
         Ok(())
     }
 

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_replica::{
-    ArchiveConfig, Config, Job, Lane, Now, Refusal, Replica, Status, Ticket, Unavailability,
+    ArchiveConfig, CallToken, Config, Job, Lane, Now, Rejection, Replica, Status, Unavailability,
 };
 use parking_lot::MutexGuard;
 
 use super::disk::{Drive, SimulatedDisk};
 use super::medium::Medium;
-use super::{Event, Input, Outage, World};
-use crate::{Dice, Fault, Mark, millis};
+use super::{Input, Outage, World, WorldEvent};
+use crate::{Fault, Mark, Rng, millis};
 
 /// The start of 2027.
 const EPOCH: Duration = Duration::from_secs(1_798_761_600);
@@ -28,17 +28,19 @@ pub struct Machine {
     pub stalled_until: Duration,
     /// What happens when the disk's fuse burns down.
     pub doom: Ending,
-    /// A script has forged its books, so it is right to find that they differ from the others'.
+    /// A script has forged its state machine, so it is right to find that they differ from the
+    /// others'.
     pub forged: bool,
-    /// Its disk holds another ledger than the cluster's, so it must never count, answer or be believed.
+    /// Its disk holds another ledger than the cluster's, so it must never count, answer or be
+    /// believed.
     pub foreign: bool,
     pub(super) stalled_lanes: Vec<Lane>,
     pub(super) process: Option<Process>,
     pub(super) boots: u64,
 }
 
-/// What the world has done to a disk that the contract puts a limit on. It lasts until the replica has
-/// been confirmed and has a whole record again.
+/// What the world has done to a disk that the contract puts a limit on. It lasts until the replica
+/// has been confirmed and has a whole record again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Condition {
     /// It may have silently forgotten something.
@@ -49,7 +51,8 @@ pub struct Condition {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
-    /// The process dies. Its unflushed writes stay unflushed, and its peers see their connections close.
+    /// The process dies. Its unflushed writes stay unflushed, and its peers see their connections
+    /// close.
     Kill,
     PowerCut,
 }
@@ -82,34 +85,44 @@ pub(super) struct Process {
     /// The lanes of the jobs whose results it has yet to be given.
     pub(super) busy: Vec<Lane>,
     /// Unanswered calls, and for those with a time limit, when it ends.
-    pub(super) calls: BTreeMap<Ticket, Option<Duration>>,
+    pub(super) calls: BTreeMap<CallToken, Option<Duration>>,
     pub(super) pause: Option<Pause>,
 }
 
 pub(super) struct Pause {
     since: Duration,
-    pub(super) backlog: Vec<Event>,
+    pub(super) backlog: Vec<WorldEvent>,
 }
 
 impl Clock {
-    pub const TRUE: Self = Self { rate: 1024, skew: 0 };
+    pub const TRUE: Self = Self {
+        rate: 1024,
+        skew: 0,
+    };
 
     pub fn wall(&self, now: Duration) -> Timestamp {
-        Timestamp((Timestamp(0) + EPOCH + now).0.saturating_add_signed(self.skew))
+        Timestamp(
+            (Timestamp(0) + EPOCH + now)
+                .0
+                .saturating_add_signed(self.skew),
+        )
     }
 }
 
 impl Process {
     pub(super) fn now(&self, clock: Clock, now: Duration) -> Now {
         let ticks = (now - self.started).as_nanos() as u64 * clock.rate / 1024;
-        Now { instant: Instant(self.origin.0 + ticks), wall: clock.wall(now) }
+        Now {
+            instant: Instant(self.origin.0 + ticks),
+            wall: clock.wall(now),
+        }
     }
 }
 
 impl Machine {
-    pub(super) fn new(dice: Dice) -> Self {
+    pub(super) fn new(rng: Rng) -> Self {
         Self {
-            disk: Arc::new(SimulatedDisk::new(Medium::default(), dice)),
+            disk: Arc::new(SimulatedDisk::new(Medium::default(), rng)),
             clock: Clock::TRUE,
             condition: Condition::default(),
             slowness: 1,
@@ -134,11 +147,15 @@ impl Machine {
 
     /// Up, and not paused.
     pub fn is_running(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| process.pause.is_none())
+        self.process
+            .as_ref()
+            .is_some_and(|process| process.pause.is_none())
     }
 
     pub fn is_confirmed(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| process.confirmed)
+        self.process
+            .as_ref()
+            .is_some_and(|process| process.confirmed)
     }
 
     pub fn status(&self) -> Option<Status> {
@@ -146,27 +163,35 @@ impl Machine {
     }
 
     pub fn image(&self) -> Image {
-        Image { medium: self.disk.drive().medium.clone(), condition: self.condition }
+        Image {
+            medium: self.disk.drive().medium.clone(),
+            condition: self.condition,
+        }
     }
 
-    /// A power cut may destroy the record in flight on any number of disks, and a replica must make up for that. If
-    /// its record or log has other damage as well, it may have to count as empty, which the contract limits. So on a
-    /// disk that is not within that limit, the write is then taken to have been merely dropped.
+    /// A power cut may destroy the superblock in flight on any number of disks, and a replica must
+    /// make up for that. If its superblock or log has other damage as well, it may have to count as
+    /// empty, which the contract limits. So on a disk that is not within that limit, the write is
+    /// then taken to have been merely dropped.
     pub(super) fn limit_ruin(&mut self) {
         let medium = &mut self.disk.drive().medium;
         if medium.ruins_writes && !self.condition.empty && medium.has_damage_besides_ruin() {
-            medium.undo_ruin_of_record();
+            medium.undo_ruin_of_superblock();
         }
     }
 
     /// Lets a disk's condition lapse once the replica has made up for it.
     pub(super) fn convalesce(&mut self) {
-        let Some(process) = self.process.as_ref().filter(|_| self.condition != Condition::default()) else {
+        let Some(process) = self
+            .process
+            .as_ref()
+            .filter(|_| self.condition != Condition::default())
+        else {
             return;
         };
         let drive = self.disk.drive();
-        let at_rest = !process.busy.contains(&Lane::Record) && drive.lies.is_empty();
-        if process.confirmed && at_rest && drive.medium.record_is_whole() {
+        let at_rest = !process.busy.contains(&Lane::Superblock) && drive.lies.is_empty();
+        if process.confirmed && at_rest && drive.medium.superblock_is_whole() {
             self.condition = Condition::default();
         }
     }
@@ -182,7 +207,11 @@ impl World {
     }
 
     pub fn those(&self, test: impl Fn(&Machine) -> bool) -> ReplicaSet {
-        self.setup.everyone().iter().filter(|replica| test(&self.machines[replica.index()])).collect()
+        self.setup
+            .everyone()
+            .iter()
+            .filter(|replica| test(&self.machines[replica.index()]))
+            .collect()
     }
 
     /// Starts a replica, unless it is up already.
@@ -192,14 +221,27 @@ impl World {
         }
         self.tell(format_args!("r{me} starts"));
         let buckets = self.buckets.iter().map(|bucket| bucket.link(me)).collect();
-        let archive = ArchiveConfig { buckets, keep: self.setup.keep };
-        let config = Config { cluster: self.setup.cluster(), me, tuning: self.setup.tuning.clone(), archive };
-        let (seed, origin) = (self.dice.any(), Instant(self.dice.scale(0..=1 << 50)));
+        let archive = ArchiveConfig {
+            buckets,
+            keep: self.setup.keep,
+        };
+        let config = Config {
+            cluster: self.setup.cluster(),
+            me,
+            tuning: self.setup.tuning.clone(),
+            archive,
+        };
+        let (seed, origin) = (self.rng.any(), Instant(self.rng.scale(0..=1 << 50)));
         let machine = &mut self.machines[me.index()];
-        let now = Now { instant: origin, wall: machine.clock.wall(self.now) };
+        let now = Now {
+            instant: origin,
+            wall: machine.clock.wall(self.now),
+        };
         machine.limit_ruin();
-        let replica = Replica::open(config, machine.disk.clone(), seed, now)
-            .unwrap_or_else(|error| panic!("replica {me} would not start on its own disk: {error}"));
+        let replica =
+            Replica::open(config, machine.disk.clone(), seed, now).unwrap_or_else(|error| {
+                panic!("replica {me} would not start on its own disk: {error}")
+            });
         machine.disk.drive().take_work();
         machine.boots += 1;
         machine.process = Some(Process {
@@ -222,28 +264,42 @@ impl World {
         self.poll(me);
     }
 
-    /// Ends a replica in the middle of whatever it is doing. A power cut also strikes a machine whose
-    /// replica is already down.
+    /// Ends a replica in the middle of whatever it is doing. A power cut also strikes a machine
+    /// whose replica is already down.
     pub fn end(&mut self, me: ReplicaId, ending: Ending) {
         let process = self.machine(me).process.take();
         if let Some(process) = process {
             self.tell(format_args!("r{me} ends: {ending:?}"));
             let early_answers = process.replica.status().counters.early_answers;
-            self.tally.reach_times(Mark::WriteAnsweredByBackup, early_answers);
+            self.coverage
+                .reach_times(Mark::WriteAnsweredByBackup, early_answers);
             let machine = &self.machines[me.index()];
-            for job in process.jobs.into_values().filter(|job| !machine.stalled_lanes.contains(&job.lane())) {
+            for job in process
+                .jobs
+                .into_values()
+                .filter(|job| !machine.stalled_lanes.contains(&job.lane()))
+            {
                 // Each was on its own thread, and had got somewhere.
                 (machine.disk.drive().fuse, machine.disk.drive().dead) =
-                    (Some(self.dice.below(6) as u32), false);
+                    (Some(self.rng.below(6) as u32), false);
                 job.run();
             }
-            process.calls.into_keys().for_each(|ticket| {
-                self.reply(ticket, Err(Refusal::Unavailable(Unavailability::Disconnected)))
+            process.calls.into_keys().for_each(|token| {
+                self.reply(
+                    token,
+                    Err(Rejection::Unavailable(Unavailability::Disconnected)),
+                )
             });
-            for peer in self.setup.everyone().without(me).iter().filter(|_| ending == Ending::Kill) {
-                let delay = self.dice.span(self.setup.network_latency, millis(20));
+            for peer in self
+                .setup
+                .everyone()
+                .without(me)
+                .iter()
+                .filter(|_| ending == Ending::Kill)
+            {
+                let delay = self.rng.span(self.setup.network_latency, millis(20));
                 if !self.network.link(me, peer).cut {
-                    self.schedule(delay, peer, Event::Input(Input::Disconnected(me)));
+                    self.schedule(delay, peer, WorldEvent::Input(Input::Disconnected(me)));
                 }
             }
         }
@@ -252,13 +308,14 @@ impl World {
             drive.fuse = None;
             drive.dead = false;
             if ending == Ending::PowerCut {
-                drive.medium.lose_power(&mut drive.dice);
+                drive.medium.lose_power(&mut drive.rng);
             }
         }
         self.observe_disk(me);
     }
 
-    /// Has calls to a replica's disk fail, until [`Drive::outage`] is cleared or the outage has run its course.
+    /// Has calls to a replica's disk fail, until [`Drive::outage`] is cleared or the outage has run
+    /// its course.
     pub fn begin_outage(&mut self, me: ReplicaId, outage: Outage) {
         self.inject(outage.fault(), format_args!("r{me}, {outage:?}"));
         self.drive(me).outage = Some(outage);
@@ -266,36 +323,52 @@ impl World {
 
     /// Tells a replica that a peer's connection has closed, as it might an old one's long after.
     pub fn hint_disconnected(&mut self, me: ReplicaId, peer: ReplicaId) {
-        self.schedule(Duration::ZERO, me, Event::Input(Input::Disconnected(peer)));
+        self.schedule(
+            Duration::ZERO,
+            me,
+            WorldEvent::Input(Input::Disconnected(peer)),
+        );
     }
 
     /// Tells a replica that it is about to be stopped.
     pub fn retire(&mut self, me: ReplicaId) {
-        self.schedule(Duration::ZERO, me, Event::Input(Input::Retire));
+        self.schedule(Duration::ZERO, me, WorldEvent::Input(Input::Retire));
     }
 
     pub fn pause(&mut self, me: ReplicaId) {
         let since = self.now;
         if let Some(process) = &mut self.machine(me).process {
-            process.pause.get_or_insert(Pause { since, backlog: Vec::new() });
+            process.pause.get_or_insert(Pause {
+                since,
+                backlog: Vec::new(),
+            });
             self.tell(format_args!("r{me} is paused"));
         }
     }
 
-    /// A paused process finds that time has passed; a paused virtual machine may not even know that.
+    /// A paused process finds that time has passed; a paused virtual machine may not even know
+    /// that.
     pub fn resume(&mut self, me: ReplicaId, clock_stood_still: bool) {
         let (now, patience) = (self.now, self.time_limit());
-        let Some(process) = &mut self.machine(me).process else { return };
-        let Some(Pause { since, backlog }) = process.pause.take() else { return };
+        let Some(process) = &mut self.machine(me).process else {
+            return;
+        };
+        let Some(Pause { since, backlog }) = process.pause.take() else {
+            return;
+        };
         if clock_stood_still {
             process.started += now - since;
         }
-        process.calls.values_mut().flatten().for_each(|limit| *limit = now + patience);
+        process
+            .calls
+            .values_mut()
+            .flatten()
+            .for_each(|limit| *limit = now + patience);
         process.alarm = None;
         self.tell(format_args!("r{me} resumes"));
         // Its threads wake in no particular order.
         for event in backlog {
-            let delay = self.dice.span(Duration::ZERO, millis(1));
+            let delay = self.rng.span(Duration::ZERO, millis(1));
             self.schedule(delay, me, event);
         }
         self.wake(me, millis(1));
@@ -306,9 +379,15 @@ impl World {
         let machine = self.machine(me);
         machine.stalled_lanes.retain(|&other| other != lane);
         machine.stalled_lanes.extend(stalled.then_some(lane));
-        let waiting: Vec<u64> =
-            machine.process.iter().flat_map(|process| process.jobs.keys()).copied().collect();
-        waiting.into_iter().for_each(|job| self.schedule(Duration::ZERO, me, Event::Run(job)));
+        let waiting: Vec<u64> = machine
+            .process
+            .iter()
+            .flat_map(|process| process.jobs.keys())
+            .copied()
+            .collect();
+        waiting
+            .into_iter()
+            .for_each(|job| self.schedule(Duration::ZERO, me, WorldEvent::Run(job)));
     }
 
     /// Cuts the power, and leaves a blank disk.
@@ -320,19 +399,21 @@ impl World {
         self.machine(me).foreign = false;
     }
 
-    /// Cuts the power, and leaves a newly formatted disk. Once the cluster is founded, that is an empty one.
+    /// Cuts the power, and leaves a newly formatted disk. Once the cluster is founded, that is an
+    /// empty one.
     pub fn format(&mut self, me: ReplicaId) {
         self.end(me, Ending::PowerCut);
         self.inject(Fault::MistakenFormat, format_args!("r{me}"));
-        let disk = SimulatedDisk::new(Medium::default(), Dice::new(0));
-        mendlog_replica::format(&disk, &self.setup.cluster(), me, self.dice.any())
+        let disk = SimulatedDisk::new(Medium::default(), Rng::new(0));
+        mendlog_replica::format(&disk, &self.setup.cluster(), me, self.rng.any())
             .expect("a blank disk can be formatted");
         self.drive(me).medium = disk.drive().medium.clone();
         self.machine(me).condition.empty = true;
         self.machine(me).foreign = false;
     }
 
-    /// Cuts the power, and mounts a disk that holds another ledger. To the cluster that is no better than an empty one.
+    /// Cuts the power, and mounts a disk that holds another ledger. To the cluster that is no
+    /// better than an empty one.
     pub fn mount_foreign(&mut self, me: ReplicaId, image: &Image) {
         self.end(me, Ending::PowerCut);
         self.inject(Fault::ForeignDisk, format_args!("r{me}"));
@@ -346,7 +427,10 @@ impl World {
         self.end(me, Ending::PowerCut);
         self.inject(Fault::RolledBackDisk, format_args!("r{me}"));
         self.drive(me).medium = image.medium.clone();
-        self.machine(me).condition = Condition { old: true, ..image.condition };
+        self.machine(me).condition = Condition {
+            old: true,
+            ..image.condition
+        };
         self.machine(me).foreign = false;
     }
 }

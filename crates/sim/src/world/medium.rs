@@ -1,18 +1,18 @@
 //! What is really on a disk.
 //!
-//! Every block is kept twice: as an honest disk would hold it, and as this one does. The difference is
-//! the damage, so the simulator never has to guess which copies are intact, and can put bytes back.
-//! Until a flush, the earlier contents of a block are kept as well, for a power cut to choose from.
-//! As in the server, a new volume may be written over the file of one that was removed.
+//! Every block is kept twice: as an honest disk would hold it, and as this one does. The difference
+//! is the damage, so the simulator never has to guess which copies are intact, and can put bytes
+//! back. Until a flush, the earlier contents of a block are kept as well, for a power cut to choose
+//! from. As in the server, a new table may be written over the file of one that was removed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use mendlog_store::{BLOCK_SIZE, FileName, VolumeKind};
+use mendlog_store::{BLOCK_SIZE, FileName, TableKind};
 
-use crate::{Dice, Fault};
+use crate::{Fault, Rng};
 
 pub const SECTOR_SIZE: usize = 512;
 const BLOCK: u64 = BLOCK_SIZE as u64;
@@ -43,24 +43,28 @@ impl Default for Slot {
 
 impl Slot {
     /// Each sector from any one of the versions.
-    fn torn(versions: &[Self], dice: &mut Dice) -> Self {
+    fn torn(versions: &[Self], rng: &mut Rng) -> Self {
         let (mut intended, mut actual) = (Vec::new(), Vec::new());
         for start in (0..BLOCK_SIZE).step_by(SECTOR_SIZE) {
-            let version = &versions[dice.below(versions.len())];
+            let version = &versions[rng.below(versions.len())];
             intended.extend_from_slice(&version.intended[start..start + SECTOR_SIZE]);
             actual.extend_from_slice(&version.actual[start..start + SECTOR_SIZE]);
         }
-        Self { intended: intended.into(), actual: actual.into(), ..versions[0].clone() }
+        Self {
+            intended: intended.into(),
+            actual: actual.into(),
+            ..versions[0].clone()
+        }
     }
 
     /// The same block, made unreadable or filled with garbage.
-    fn into_ruin(mut self, dice: &mut Dice) -> Self {
+    fn into_ruin(mut self, rng: &mut Rng) -> Self {
         self.ruined = true;
-        if dice.one_in(2) {
+        if rng.one_in(2) {
             self.unreadable = true;
         } else {
             let mut garbage = vec![0; BLOCK_SIZE];
-            dice.fill(&mut garbage);
+            rng.fill(&mut garbage);
             self.actual = garbage.into();
         }
         self
@@ -80,15 +84,22 @@ struct File {
     name_is_durable: bool,
     /// A fault has taken it out of the directory.
     missing: bool,
-    /// The name of the removed volume whose file this was.
+    /// The name of the removed table whose file this was.
     was: Option<FileName>,
 }
 
 impl File {
-    /// The same bytes, as they are to a volume that wrote none of them.
+    /// The same bytes, as they are to a table that wrote none of them.
     fn into_leftovers(mut self) -> Self {
-        self.slots.values_mut().for_each(|slot| slot.intended = Bytes::from_static(&ZEROS));
-        Self { slots: self.slots, length: self.length, durable_length: self.length, ..Self::default() }
+        self.slots
+            .values_mut()
+            .for_each(|slot| slot.intended = Bytes::from_static(&ZEROS));
+        Self {
+            slots: self.slots,
+            length: self.length,
+            durable_length: self.length,
+            ..Self::default()
+        }
     }
 }
 
@@ -97,24 +108,32 @@ pub struct Medium {
     files: BTreeMap<FileName, File>,
     /// Removed since the directory was last flushed.
     removed: BTreeMap<FileName, File>,
-    /// The last volume of each kind to be removed. It takes no room, as the server gives such space back.
-    spent: BTreeMap<VolumeKind, (FileName, File)>,
+    /// The last table of each kind to be removed. It takes no room, as the server gives such space
+    /// back.
+    spent: BTreeMap<TableKind, (FileName, File)>,
     /// Whether a power cut may destroy the blocks in flight, and not only keep, drop or tear them.
     pub ruins_writes: bool,
     /// Whether any damage has ever been done, even if it has since been mended.
     pub(crate) tampered: bool,
-    /// Blocks of the log that have become durable, and faults that have struck, since the world last looked.
+    /// Blocks of the log that have become durable, and faults that have struck, since the world
+    /// last looked.
     pub(crate) settled: Vec<Bytes>,
     pub(crate) struck: Vec<(Fault, FileName)>,
-    /// The block of the record file that was last flushed, if one was since the world last looked.
-    pub(crate) flushed_record: Option<Bytes>,
+    /// The block of the superblock file that was last flushed, if one was since the world last
+    /// looked.
+    pub(crate) flushed_superblock: Option<Bytes>,
 }
 
 /// What a replica's calls do.
 impl Medium {
     pub fn read(&self, name: FileName, first: u64, blocks: usize) -> io::Result<Bytes> {
-        let Some(file) = self.files.get(&name) else { return Ok(Bytes::new()) };
-        let length = file.length.saturating_sub(first.saturating_mul(BLOCK)).min(blocks as u64 * BLOCK);
+        let Some(file) = self.files.get(&name) else {
+            return Ok(Bytes::new());
+        };
+        let length = file
+            .length
+            .saturating_sub(first.saturating_mul(BLOCK))
+            .min(blocks as u64 * BLOCK);
         let block = |index| match file.slots.get(&index) {
             Some(slot) if slot.unreadable => Err(io::Error::other("unreadable sector")),
             slot => Ok(slot.map(|slot| &slot.actual)),
@@ -153,15 +172,22 @@ impl Medium {
     }
 
     pub(crate) fn flush(&mut self, name: FileName) {
-        let Some(file) = self.files.get_mut(&name) else { return };
+        let Some(file) = self.files.get_mut(&name) else {
+            return;
+        };
         let written = std::mem::take(&mut file.earlier);
         let in_flight = std::mem::take(&mut file.in_flight);
-        if matches!(name, FileName::Segment(_)) {
-            self.settled.extend(written.keys().map(|index| file.slots[index].intended.clone()));
+        if matches!(name, FileName::LogFile(_)) {
+            self.settled.extend(
+                written
+                    .keys()
+                    .map(|index| file.slots[index].intended.clone()),
+            );
         }
-        // Not a slot whose write a failed flush has abandoned, which may hold an older record again.
-        if let (FileName::Record, Some(index)) = (name, in_flight.first()) {
-            self.flushed_record = Some(file.slots[index].intended.clone());
+        // Not a slot whose write a failed flush has abandoned, which may hold an older superblock
+        // again.
+        if let (FileName::Superblock, Some(index)) = (name, in_flight.first()) {
+            self.flushed_superblock = Some(file.slots[index].intended.clone());
         }
         file.durable_length = file.length;
         if !std::mem::replace(&mut file.name_is_durable, true) {
@@ -170,70 +196,104 @@ impl Medium {
     }
 
     pub(crate) fn remove(&mut self, name: FileName) {
-        let Some(file) = self.files.remove(&name) else { return };
-        if let FileName::Volume(volume) = name {
-            self.spent.insert(volume.kind, (name, file.clone()));
+        let Some(file) = self.files.remove(&name) else {
+            return;
+        };
+        if let FileName::Table(table) = name {
+            self.spent.insert(table.kind, (name, file.clone()));
         }
         if file.name_is_durable {
             self.removed.insert(name, file);
         }
     }
 
-    /// Gives a volume that has no file a spent one, with all that is in it.
+    /// Gives a table that has no file a spent one, with all that is in it.
     pub(crate) fn reuse(&mut self, name: FileName) {
-        if let FileName::Volume(volume) = name
+        if let FileName::Table(table) = name
             && !self.files.contains_key(&name)
-            && let Some((was, file)) = self.spent.remove(&volume.kind)
+            && let Some((was, file)) = self.spent.remove(&table.kind)
         {
-            self.files.insert(name, File { was: Some(was), ..file.into_leftovers() });
+            self.files.insert(
+                name,
+                File {
+                    was: Some(was),
+                    ..file.into_leftovers()
+                },
+            );
             self.struck.push((Fault::ReusedFile, name));
         }
     }
 
     pub fn list(&self) -> Vec<FileName> {
-        self.files.iter().filter(|(_, file)| !file.missing).map(|(&name, _)| name).collect()
+        self.files
+            .iter()
+            .filter(|(_, file)| !file.missing)
+            .map(|(&name, _)| name)
+            .collect()
     }
 
     pub(crate) fn used_bytes(&self) -> u64 {
-        self.files.values().map(|file| file.slots.len() as u64 * BLOCK).sum()
+        self.files
+            .values()
+            .map(|file| file.slots.len() as u64 * BLOCK)
+            .sum()
     }
 }
 
 /// What becomes of writes that were never flushed.
 impl Medium {
-    pub(crate) fn lose_power(&mut self, dice: &mut Dice) {
-        let unnamed = self.files.iter().filter(|(_, file)| !file.name_is_durable).map(|(&name, _)| name);
-        for name in unnamed.filter(|_| dice.one_in(2)).collect::<Vec<_>>() {
+    pub(crate) fn lose_power(&mut self, rng: &mut Rng) {
+        let unnamed = self
+            .files
+            .iter()
+            .filter(|(_, file)| !file.name_is_durable)
+            .map(|(&name, _)| name);
+        for name in unnamed.filter(|_| rng.one_in(2)).collect::<Vec<_>>() {
             let file = self.files.remove(&name).expect("it was just listed");
-            // If the removal is undone too, the old name comes back with the new volume's bytes.
+            // If the removal is undone too, the old name comes back with the new table's bytes.
             if let Some(old) = file.was.and_then(|was| self.removed.get_mut(&was)) {
-                *old = File { name_is_durable: true, ..file.into_leftovers() };
+                *old = File {
+                    name_is_durable: true,
+                    ..file.into_leftovers()
+                };
             }
             self.struck.push((Fault::UndoneDirectoryChange, name));
         }
         for (name, file) in std::mem::take(&mut self.removed) {
-            if !self.files.contains_key(&name) && dice.one_in(2) {
+            if !self.files.contains_key(&name) && rng.one_in(2) {
                 self.files.insert(name, file);
                 self.struck.push((Fault::UndoneDirectoryChange, name));
             }
         }
         for name in self.files.keys().copied().collect::<Vec<_>>() {
-            if self.ruins_writes && !dice.one_in(4) {
-                self.ruin_writes(name, dice);
+            if self.ruins_writes && !rng.one_in(4) {
+                self.ruin_writes(name, rng);
             }
-            self.abandon_writes(name, dice);
+            self.abandon_writes(name, rng);
             self.flush(name);
         }
     }
 
-    /// Destroys a file's unflushed blocks, all of them or each at even odds. Neither version of one is left.
-    fn ruin_writes(&mut self, name: FileName, dice: &mut Dice) {
+    /// Destroys a file's unflushed blocks, all of them or each at even odds. Neither version of one
+    /// is left.
+    fn ruin_writes(&mut self, name: FileName, rng: &mut Rng) {
         let file = self.files.get_mut(&name).expect("it is listed");
-        let takes_all = !dice.one_in(3);
-        let in_flight = file.earlier.keys().copied().filter(|index| file.in_flight.contains(index));
-        for index in in_flight.filter(|_| takes_all || dice.one_in(2)).collect::<Vec<_>>() {
-            let before = file.earlier.remove(&index).expect("it is unflushed").swap_remove(0);
-            file.slots.insert(index, before.into_ruin(dice));
+        let takes_all = !rng.one_in(3);
+        let in_flight = file
+            .earlier
+            .keys()
+            .copied()
+            .filter(|index| file.in_flight.contains(index));
+        for index in in_flight
+            .filter(|_| takes_all || rng.one_in(2))
+            .collect::<Vec<_>>()
+        {
+            let before = file
+                .earlier
+                .remove(&index)
+                .expect("it is unflushed")
+                .swap_remove(0);
+            file.slots.insert(index, before.into_ruin(rng));
             file.durable_length = file.durable_length.max((index + 1) * BLOCK);
             self.tampered = true;
             self.struck.push((Fault::RuinedWrite, name));
@@ -241,17 +301,26 @@ impl Medium {
     }
 
     /// Each unflushed block is kept, dropped, left as some earlier write made it, or torn.
-    pub(crate) fn abandon_writes(&mut self, name: FileName, dice: &mut Dice) {
-        let Some(file) = self.files.get_mut(&name).filter(|file| !file.earlier.is_empty()) else { return };
+    pub(crate) fn abandon_writes(&mut self, name: FileName, rng: &mut Rng) {
+        let Some(file) = self
+            .files
+            .get_mut(&name)
+            .filter(|file| !file.earlier.is_empty())
+        else {
+            return;
+        };
         file.in_flight.clear();
-        let (drop_all, mut needed) = (dice.one_in(4), file.durable_length);
+        let (drop_all, mut needed) = (rng.one_in(4), file.durable_length);
         for (&index, earlier) in &mut file.earlier {
             let slot = file.slots.get_mut(&index).expect("it was written");
             earlier.push(slot.clone());
-            let (fate, fault) = match if drop_all { 0 } else { dice.below(5) } {
+            let (fate, fault) = match if drop_all { 0 } else { rng.below(5) } {
                 0 => (earlier[0].clone(), Some(Fault::DroppedWrite)),
-                1 => (earlier[dice.below(earlier.len() - 1)].clone(), Some(Fault::DroppedWrite)),
-                2 => (Slot::torn(earlier, dice), Some(Fault::TornWrite)),
+                1 => (
+                    earlier[rng.below(earlier.len() - 1)].clone(),
+                    Some(Fault::DroppedWrite),
+                ),
+                2 => (Slot::torn(earlier, rng), Some(Fault::TornWrite)),
                 _ => (slot.clone(), None),
             };
             self.struck.extend(fault.map(|fault| (fault, name)));
@@ -261,7 +330,7 @@ impl Medium {
             *slot = fate;
             earlier.truncate(1);
         }
-        if dice.one_in(2) {
+        if rng.one_in(2) {
             file.length = file.length.min(needed);
         }
     }
@@ -272,7 +341,13 @@ impl Medium {
     /// Changes a block's bytes behind the replica's back.
     pub fn edit(&mut self, (name, index): Spot, edit: impl FnOnce(&mut [u8])) {
         self.tampered = true;
-        let Some(file) = self.files.get_mut(&name).filter(|file| index * BLOCK < file.length) else { return };
+        let Some(file) = self
+            .files
+            .get_mut(&name)
+            .filter(|file| index * BLOCK < file.length)
+        else {
+            return;
+        };
         let slot = file.slots.entry(index).or_default();
         let mut bytes = slot.actual.to_vec();
         edit(&mut bytes);
@@ -282,7 +357,11 @@ impl Medium {
     /// Reads of it fail until it is written anew.
     pub fn make_unreadable(&mut self, (name, index): Spot) {
         self.tampered = true;
-        if let Some(slot) = self.files.get_mut(&name).and_then(|file| file.slots.get_mut(&index)) {
+        if let Some(slot) = self
+            .files
+            .get_mut(&name)
+            .and_then(|file| file.slots.get_mut(&index))
+        {
             slot.unreadable = true;
         }
     }
@@ -308,11 +387,13 @@ impl Medium {
     }
 
     /// Adds a block of junk at the end.
-    pub fn lengthen(&mut self, name: FileName, dice: &mut Dice) {
-        let Some(file) = self.files.get_mut(&name).filter(|file| !file.missing) else { return };
+    pub fn lengthen(&mut self, name: FileName, rng: &mut Rng) {
+        let Some(file) = self.files.get_mut(&name).filter(|file| !file.missing) else {
+            return;
+        };
         let index = file.length.div_ceil(BLOCK);
         file.length = (index + 1) * BLOCK;
-        self.edit((name, index), |bytes| dice.fill(bytes));
+        self.edit((name, index), |bytes| rng.fill(bytes));
     }
 
     /// Some of the files go back to how they were in an earlier image, and the rest stay.
@@ -323,11 +404,19 @@ impl Medium {
                 continue;
             }
             for index in self.files[&name].slots.keys().copied().collect::<Vec<_>>() {
-                let old = image.files[&name].slots.get(&index).cloned().unwrap_or_default();
+                let old = image.files[&name]
+                    .slots
+                    .get(&index)
+                    .cloned()
+                    .unwrap_or_default();
                 self.edit((name, index), |bytes| bytes.copy_from_slice(&old.actual));
-                // The image may have caught a write that a power cut then dropped. It is on the disk after all.
-                let is_there = matches!(name, FileName::Segment(_)) && index * BLOCK < self.length(name);
-                if is_there && old.actual == old.intended && self.intended((name, index)) != Some(&old.actual)
+                // The image may have caught a write that a power cut then dropped. It is on the
+                // disk after all.
+                let is_there =
+                    matches!(name, FileName::LogFile(_)) && index * BLOCK < self.length(name);
+                if is_there
+                    && old.actual == old.intended
+                    && self.intended((name, index)) != Some(&old.actual)
                 {
                     self.settled.push(old.actual);
                 }
@@ -337,8 +426,12 @@ impl Medium {
 
     /// Undoes the damage to some of a block's bytes, as an operator with a backup might.
     pub fn put_back(&mut self, (name, index): Spot, span: Range<usize>) {
-        let Some(file) = self.files.get_mut(&name) else { return };
-        let Some(slot) = file.slots.get_mut(&index) else { return };
+        let Some(file) = self.files.get_mut(&name) else {
+            return;
+        };
+        let Some(slot) = file.slots.get_mut(&index) else {
+            return;
+        };
         let mut bytes = slot.actual.to_vec();
         bytes[span.clone()].copy_from_slice(&slot.intended[span]);
         slot.actual = bytes.into();
@@ -354,8 +447,15 @@ impl Medium {
 
     /// The blocks of a file that the replica has written.
     pub fn written(&self, name: FileName) -> Vec<u64> {
-        let slots = self.files.get(&name).into_iter().flat_map(|file| &file.slots);
-        slots.filter(|(_, slot)| slot.intended != ZEROS[..]).map(|(&index, _)| index).collect()
+        let slots = self
+            .files
+            .get(&name)
+            .into_iter()
+            .flat_map(|file| &file.slots);
+        slots
+            .filter(|(_, slot)| slot.intended != ZEROS[..])
+            .map(|(&index, _)| index)
+            .collect()
     }
 
     /// What an honest disk would hold there.
@@ -365,9 +465,13 @@ impl Medium {
 
     /// What an honest disk would hold there whatever a power cut did.
     pub(crate) fn durably_intended(&self, spot: Spot) -> Option<&Bytes> {
-        let file = self.files.get(&spot.0).filter(|file| file.name_is_durable)?;
+        let file = self
+            .files
+            .get(&spot.0)
+            .filter(|file| file.name_is_durable)?;
         let earlier = file.earlier.get(&spot.1).into_iter().flatten();
-        self.intended(spot).filter(|&now| earlier.into_iter().all(|slot| slot.intended == now))
+        self.intended(spot)
+            .filter(|&now| earlier.into_iter().all(|slot| slot.intended == now))
     }
 
     /// Whether all that was written to a file is there, and flushed.
@@ -380,42 +484,56 @@ impl Medium {
         })
     }
 
-    /// Whether the record or the log has any damage that no power cut did.
+    /// Whether the superblock or the log has any damage that no power cut did.
     pub(crate) fn has_damage_besides_ruin(&self) -> bool {
-        let files =
-            self.files.iter().filter(|(name, _)| is_record(**name) || matches!(name, FileName::Segment(_)));
-        let is_damaged = |slot: &Slot| !slot.ruined && (slot.unreadable || slot.actual != slot.intended);
+        let files = self
+            .files
+            .iter()
+            .filter(|(name, _)| is_superblock(**name) || matches!(name, FileName::LogFile(_)));
+        let is_damaged =
+            |slot: &Slot| !slot.ruined && (slot.unreadable || slot.actual != slot.intended);
         // A file that is cut in a block's padding has lost only zeros, and that block all the same.
         let is_cut = |file: &File| !file.length.is_multiple_of(BLOCK);
-        files.into_iter().any(|(_, file)| file.missing || is_cut(file) || file.slots.values().any(is_damaged))
+        files
+            .into_iter()
+            .any(|(_, file)| file.missing || is_cut(file) || file.slots.values().any(is_damaged))
     }
 
-    /// Leaves each block of the record that a power cut destroyed as it was before that write.
-    pub(crate) fn undo_ruin_of_record(&mut self) {
-        let files = self.files.iter_mut().filter(|(name, _)| is_record(**name));
-        for slot in files.flat_map(|(_, file)| file.slots.values_mut()).filter(|slot| slot.ruined) {
-            *slot =
-                Slot { intended: slot.intended.clone(), actual: slot.intended.clone(), ..Slot::default() };
+    /// Leaves each block of the superblock that a power cut destroyed as it was before that write.
+    pub(crate) fn undo_ruin_of_superblock(&mut self) {
+        let files = self
+            .files
+            .iter_mut()
+            .filter(|(name, _)| is_superblock(**name));
+        for slot in files
+            .flat_map(|(_, file)| file.slots.values_mut())
+            .filter(|slot| slot.ruined)
+        {
+            *slot = Slot {
+                intended: slot.intended.clone(),
+                actual: slot.intended.clone(),
+                ..Slot::default()
+            };
         }
     }
 
-    /// Whether every copy of the record is as it was written.
-    pub fn record_is_whole(&self) -> bool {
-        self.is_whole(FileName::Record) && self.is_whole(FileName::SpareRecord)
+    /// Whether every copy of the superblock is as it was written.
+    pub fn superblock_is_whole(&self) -> bool {
+        self.is_whole(FileName::Superblock) && self.is_whole(FileName::SpareSuperblock)
     }
 }
 
-pub fn is_record(file: FileName) -> bool {
-    matches!(file, FileName::Record | FileName::SpareRecord)
+pub fn is_superblock(file: FileName) -> bool {
+    matches!(file, FileName::Superblock | FileName::SpareSuperblock)
 }
 
 #[cfg(test)]
 mod tests {
-    use mendlog_store::VolumeName;
+    use mendlog_store::TableName;
 
     use super::*;
 
-    const FILE: FileName = FileName::Segment(0);
+    const FILE: FileName = FileName::LogFile(0);
 
     fn filled(byte: u8) -> Bytes {
         vec![byte; BLOCK_SIZE].into()
@@ -431,14 +549,22 @@ mod tests {
             medium.flush(FILE);
             medium.write((FILE, 1), &filled(2), true);
             medium.write((FILE, 1), &filled(3), true);
-            medium.lose_power(&mut Dice::new(seed));
+            medium.lose_power(&mut Rng::new(seed));
 
             assert_eq!(medium.read(FILE, 0, 1).unwrap(), filled(1));
             let second = medium.read(FILE, 1, 1).unwrap();
-            assert!(second.chunks(SECTOR_SIZE).all(|sector| sector.iter().all(|&byte| byte == sector[0])));
+            assert!(
+                second
+                    .chunks(SECTOR_SIZE)
+                    .all(|sector| sector.iter().all(|&byte| byte == sector[0]))
+            );
             fates.insert(second.iter().copied().collect::<BTreeSet<u8>>());
         }
-        assert_eq!(fates.len(), 7, "each version alone, and every mixture: {fates:?}");
+        assert_eq!(
+            fates.len(),
+            7,
+            "each version alone, and every mixture: {fates:?}"
+        );
     }
 
     #[test]
@@ -449,8 +575,8 @@ mod tests {
                 medium.write((FILE, 0), &filled(1), true);
                 medium.flush(FILE);
                 medium.remove(FILE);
-                medium.write((FileName::Segment(1), 0), &filled(1), true);
-                medium.lose_power(&mut Dice::new(seed));
+                medium.write((FileName::LogFile(1), 0), &filled(1), true);
+                medium.lose_power(&mut Rng::new(seed));
                 medium.list()
             })
             .collect();
@@ -458,8 +584,14 @@ mod tests {
     }
 
     #[test]
-    fn a_volume_is_written_over_a_spent_one_which_a_power_cut_may_then_bring_back() {
-        let run = |first| FileName::Volume(VolumeName { kind: VolumeKind::Run, first, end: first + 1 });
+    fn a_table_is_written_over_a_spent_one_which_a_power_cut_may_then_bring_back() {
+        let run = |first| {
+            FileName::Table(TableName {
+                kind: TableKind::Run,
+                first,
+                end: first + 1,
+            })
+        };
         let mut medium = Medium::default();
         (0..2).for_each(|index| medium.write((run(0), index), &filled(1), true));
         medium.flush(run(0));
@@ -471,7 +603,7 @@ mod tests {
         assert_eq!(medium.read(run(1), 0, 9).unwrap(), mixture);
         assert!((0..50).any(|seed| {
             let mut medium = medium.clone();
-            medium.lose_power(&mut Dice::new(seed));
+            medium.lose_power(&mut Rng::new(seed));
             medium.read(run(0), 0, 9).unwrap() == mixture
         }));
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::Message;
 
-use super::{Event, Input, World};
+use super::{Input, World, WorldEvent};
 use crate::check::{Promise, ensure};
 use crate::{Fault, millis, replicas, seconds};
 
@@ -48,15 +48,24 @@ impl Messages {
 
     /// Those of one [`Message::kind`].
     pub fn of(kind: &'static str) -> Self {
-        Self { kind: Some(kind), ..Self::default() }
+        Self {
+            kind: Some(kind),
+            ..Self::default()
+        }
     }
 
     pub fn from(self, senders: impl IntoIterator<Item = u8>) -> Self {
-        Self { from: Some(replicas(senders)), ..self }
+        Self {
+            from: Some(replicas(senders)),
+            ..self
+        }
     }
 
     pub fn to(self, receivers: impl IntoIterator<Item = u8>) -> Self {
-        Self { to: Some(replicas(receivers)), ..self }
+        Self {
+            to: Some(replicas(receivers)),
+            ..self
+        }
     }
 
     pub fn matches(&self, packet: &Packet) -> bool {
@@ -80,8 +89,8 @@ const LIMIT: usize = ReplicaId::LIMIT as usize;
 #[derive(Default)]
 pub struct Network {
     links: [[Link; LIMIT]; LIMIT],
-    /// With limited bandwidth: when each machine will have sent all that it has queued, and when the last
-    /// message on each link arrives.
+    /// With limited bandwidth: when each machine will have sent all that it has queued, and when
+    /// the last message on each link arrives.
     sending_until: [Duration; LIMIT],
     last_arrival: [[Duration; LIMIT]; LIMIT],
     pub weather: Weather,
@@ -98,7 +107,12 @@ impl Network {
     }
 
     /// Changes each link from one of `senders` to one of `receivers`.
-    pub fn change(&mut self, senders: ReplicaSet, receivers: ReplicaSet, change: impl Fn(&mut Link)) {
+    pub fn change(
+        &mut self,
+        senders: ReplicaSet,
+        receivers: ReplicaSet,
+        change: impl Fn(&mut Link),
+    ) {
         for from in senders.iter() {
             receivers.iter().for_each(|to| change(self.link(from, to)));
         }
@@ -107,24 +121,36 @@ impl Network {
 
 impl World {
     pub(super) fn send(&mut self, from: ReplicaId, receivers: ReplicaSet, mut message: Message) {
-        if self.dice.chance(self.setup.encoded) {
+        if self.rng.chance(self.setup.encoded) {
             let bytes = self.encode(&message);
             self.story.absorb(xxhash_rust::xxh3::xxh3_64(&bytes));
             let decoded = Message::decode(self.cluster, &bytes);
-            message =
-                decoded.unwrap_or_else(|_| panic!("replica {from} sent what no peer can read: {message:?}"));
+            message = decoded.unwrap_or_else(|_| {
+                panic!("replica {from} sent what no peer can read: {message:?}")
+            });
         }
-        for (to, message) in receivers.iter().zip(std::iter::repeat_n(message, receivers.len())) {
-            assert!(to != from && to.0 < self.setup.replicas, "replica {from} sent {message:?} to {to}");
+        for (to, message) in receivers
+            .iter()
+            .zip(std::iter::repeat_n(message, receivers.len()))
+        {
+            assert!(
+                to != from && to.0 < self.setup.replicas,
+                "replica {from} sent {message:?} to {to}"
+            );
             self.route(Packet { from, to, message });
         }
     }
 
     fn route(&mut self, packet: Packet) {
-        let rule = self.network.rules.iter().rfind(|(messages, _)| messages.matches(&packet));
+        let rule = self
+            .network
+            .rules
+            .iter()
+            .rfind(|(messages, _)| messages.matches(&packet));
         let link = self.network.links[packet.from.index()][packet.to.index()];
-        let flapped =
-            link.flaps.is_some_and(|half| (self.now.as_nanos() / half.as_nanos()).is_multiple_of(2));
+        let flapped = link
+            .flaps
+            .is_some_and(|half| (self.now.as_nanos() / half.as_nanos()).is_multiple_of(2));
         match rule.map(|&(_, fate)| fate) {
             Some(Fate::Dropped) => return,
             Some(Fate::Held) => return self.network.held.push(packet),
@@ -133,41 +159,48 @@ impl World {
             Some(Fate::Delivered) | None => {}
         }
         let weather = self.network.weather;
-        if self.dice.chance(weather.loss) {
-            return self.tally.inject(Fault::LostMessage);
+        if self.rng.chance(weather.loss) {
+            return self.coverage.inject(Fault::LostMessage);
         }
-        if self.dice.chance(weather.garbling) {
+        if self.rng.chance(weather.garbling) {
             return self.garble(&packet.message);
         }
-        if self.dice.chance(weather.repetition) {
-            self.tally.inject(Fault::RepeatedMessage);
+        if self.rng.chance(weather.repetition) {
+            self.coverage.inject(Fault::RepeatedMessage);
             self.remember(&packet);
-            let delay = self.dice.span(self.setup.network_latency, seconds(1));
+            let delay = self.rng.span(self.setup.network_latency, seconds(1));
             self.deliver(packet.clone(), delay);
         }
         let mut delay = link.delay;
-        if self.dice.chance(weather.delay) {
-            self.tally.inject(Fault::DelayedMessage);
-            delay += self.dice.span(millis(1), seconds(2));
+        if self.rng.chance(weather.delay) {
+            self.coverage.inject(Fault::DelayedMessage);
+            delay += self.rng.span(millis(1), seconds(2));
         }
         self.deliver(packet, delay);
     }
 
-    /// Hands a message over after the usual latency and `delay`, to whichever process is there by then.
+    /// Hands a message over after the usual latency and `delay`, to whichever process is there by
+    /// then.
     pub fn deliver(&mut self, packet: Packet, delay: Duration) {
         let distance = self.setup.distance(packet.from, packet.to);
-        let mut delay = delay + distance + self.dice.about(self.setup.network_latency);
+        let mut delay = delay + distance + self.rng.about(self.setup.network_latency);
         if let Some(rate) = self.setup.link_bytes_per_second {
             delay = self.transmit(&packet, rate, delay) - self.now;
         }
-        self.schedule(delay, packet.to, Event::Input(Input::Message(packet.from, packet.message)));
+        self.schedule(
+            delay,
+            packet.to,
+            WorldEvent::Input(Input::Message(packet.from, packet.message)),
+        );
     }
 
-    /// Queues a message behind all that its sender has yet to send, and gives the time at which it arrives.
+    /// Queues a message behind all that its sender has yet to send, and gives the time at which it
+    /// arrives.
     fn transmit(&mut self, packet: &Packet, bytes_per_second: u64, latency: Duration) -> Duration {
         let bytes = self.encode(&packet.message).len();
         let sent = &mut self.network.sending_until[packet.from.index()];
-        *sent = self.now.max(*sent) + Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
+        *sent =
+            self.now.max(*sent) + Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
         let arrival = &mut self.network.last_arrival[packet.from.index()][packet.to.index()];
         *arrival = (*sent + latency).max(*arrival);
         *arrival
@@ -177,32 +210,42 @@ impl World {
     fn remember(&mut self, packet: &Packet) {
         const EACH: usize = 6;
         let echoes = &mut self.network.echoes;
-        let alike: Vec<usize> =
-            (0..echoes.len()).filter(|&nth| echoes[nth].message.kind() == packet.message.kind()).collect();
+        let alike: Vec<usize> = (0..echoes.len())
+            .filter(|&nth| echoes[nth].message.kind() == packet.message.kind())
+            .collect();
         if alike.len() < EACH {
             echoes.push(packet.clone());
         } else {
-            echoes[self.dice.of(&alike)] = packet.clone();
+            echoes[self.rng.of(&alike)] = packet.clone();
         }
     }
 
     fn garble(&mut self, message: &Message) {
-        self.tally.inject(Fault::GarbledMessage);
+        self.coverage.inject(Fault::GarbledMessage);
         let mut bytes = self.encode(message);
-        let place = self.dice.below(bytes.len());
-        if self.dice.one_in(4) {
+        let place = self.rng.below(bytes.len());
+        if self.rng.one_in(4) {
             bytes.truncate(place);
         } else {
-            bytes[place] ^= 1 << self.dice.below(8);
+            bytes[place] ^= 1 << self.rng.below(8);
         }
         let refused = Message::decode(self.cluster, &bytes).is_err();
-        ensure!(refused, Promise::Verified, "{message:?} was garbled at byte {place}, and still accepted");
+        ensure!(
+            refused,
+            Promise::Verified,
+            "{message:?} was garbled at byte {place}, and still accepted"
+        );
     }
 
     fn encode(&self, message: &Message) -> Vec<u8> {
         let mut bytes = Vec::new();
         message.encode(self.cluster, &mut bytes);
-        assert!(bytes.len() <= Message::MAX_SIZE, "a {} of {} bytes", message.kind(), bytes.len());
+        assert!(
+            bytes.len() <= Message::MAX_SIZE,
+            "a {} of {} bytes",
+            message.kind(),
+            bytes.len()
+        );
         bytes
     }
 }

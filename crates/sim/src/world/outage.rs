@@ -1,19 +1,23 @@
 //! Spells in which a disk's bytes are all as they were, and cannot be got at.
 //!
-//! No contract limits them: they may strike any number of replicas, at a start too. Once they end, the cluster owes
-//! all that it owed before.
+//! No contract limits them: they may strike any number of replicas, at a start too. Once they end,
+//! the cluster owes all that it owed before.
 
 use mendlog_store::FileName;
 
 use super::disk::Files;
-use crate::{Dice, Fault};
+use crate::{Fault, Rng};
 
 /// What is failing on a disk just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outage {
-    /// Reads of these files' blocks fail as they would on bad sectors, while writes work. Each read is spared with
-    /// odds of one in `spared`, and the outage ends after `failures` of them.
-    Reads { files: Files, failures: u32, spared: u64 },
+    /// Reads of these files' blocks fail as they would on bad sectors, while writes work. Each read
+    /// is spared with odds of one in `spared`, and the outage ends after `failures` of them.
+    Reads {
+        files: Files,
+        failures: u32,
+        spared: u64,
+    },
     /// These files cannot be opened, so every call on them fails.
     Open(Files),
     /// The directory cannot be listed.
@@ -44,10 +48,17 @@ impl Outage {
     }
 
     /// Whether it fails this call.
-    pub(super) fn strikes(&mut self, access: Access, dice: &mut Dice) -> bool {
+    pub(super) fn strikes(&mut self, access: Access, rng: &mut Rng) -> bool {
         match (self, access) {
-            (Self::Reads { files, failures: failures @ 1.., spared }, Access::Read(file)) => {
-                let fails = files.include(file) && !dice.one_in(*spared);
+            (
+                Self::Reads {
+                    files,
+                    failures: failures @ 1..,
+                    spared,
+                },
+                Access::Read(file),
+            ) => {
+                let fails = files.include(file) && !rng.one_in(*spared);
                 *failures -= u32::from(fails);
                 fails
             }

@@ -1,4 +1,4 @@
-//! The record of a run: a digest of everything that happened, and a trace for a person to read.
+//! The superblock of a run: a digest of everything that happened, and a trace for a person to read.
 
 use std::collections::VecDeque;
 use std::fmt::Arguments;
@@ -27,7 +27,11 @@ impl Story {
     const WIDTH: usize = 400;
 
     pub(crate) fn new(trace: Trace) -> Self {
-        Self { trace, digest: 0, kept: VecDeque::new() }
+        Self {
+            trace,
+            digest: 0,
+            kept: VecDeque::new(),
+        }
     }
 
     pub(crate) fn absorb(&mut self, word: u64) {

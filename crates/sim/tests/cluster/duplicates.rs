@@ -1,5 +1,5 @@
-//! Two processes that run under one replica number: a cloned machine, or a staging cluster that was copied from
-//! the real one.
+//! Two processes that run under one replica number: a cloned machine, or a staging cluster that was
+//! copied from the real one.
 //!
 //! A world has one machine for each number, so each test runs two worlds with the same history.
 
@@ -7,12 +7,19 @@ use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
 
 use crate::cast::*;
 
-/// The real cluster and a running copy of it. A leads the same view in both, and no two boot IDs are equal.
+/// The real cluster and a running copy of it. A leads the same view in both, and no two boot IDs
+/// are equal.
 fn with_running_copy() -> (Cluster, Cluster) {
     let (mut real, mut copy) = (six(), six());
-    copy.world.dice.any();
+    copy.world.rng.any();
     for cluster in [&mut real, &mut copy] {
-        cluster.run_for(millis(200)).nominate(A).reboot(ALL).run_until_leading(A).assert_converges().heal();
+        cluster
+            .run_for(millis(200))
+            .nominate(A)
+            .reboot(ALL)
+            .run_until_leading(A)
+            .assert_converges()
+            .heal();
     }
     assert_eq!(real.status(A).view, copy.status(A).view);
     (real, copy)
@@ -49,12 +56,16 @@ fn a_view_change_in_a_copy_of_the_cluster_does_not_depose_the_real_primary() {
     assert_eq!(ALL.map(|replica| real.status(replica).view), [view; 6]);
 }
 
-/// The network splits into A, B and C, and D, E and F. A clone of C is started on the second side, which then has a
-/// majority. No replica hears both copies of C.
+/// The network splits into A, B and C, and D, E and F. A clone of C is started on the second side,
+/// which then has a majority. No replica hears both copies of C.
 #[test]
 fn a_replica_that_runs_on_both_sides_of_a_partition_causes_no_stale_read() {
     let (mut first_side, mut second_side) = (six(), six());
-    second_side.regroup([A, B]).pause([A, B]).reboot([C]).commit(transfer(1, 2, 100));
+    second_side
+        .regroup([A, B])
+        .pause([A, B])
+        .reboot([C])
+        .commit(transfer(1, 2, 100));
     let x = second_side.commit(transfer(1, 2, 100));
 
     // The first side's processes were paused meanwhile, so its primary has yet to time out.

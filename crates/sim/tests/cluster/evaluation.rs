@@ -1,47 +1,62 @@
-//! PAR's evaluation: every pattern, and a sample of the sampled rows. `make evaluation` runs it all.
+//! PAR's evaluation: every pattern, and a sample of the sampled rows. `make evaluation` runs it
+//! all.
 
 use mendlog_sim::evaluation::{Experiment, Layout, Verdict, repair_cost};
 use mendlog_store::BLOCK_SIZE;
 
 /// How many of these cases recover, and how many refuse.
-fn tally(experiment: Experiment, cases: impl Iterator<Item = u64>) -> (usize, usize) {
+fn coverage(experiment: Experiment, cases: impl Iterator<Item = u64>) -> (usize, usize) {
     let run = |&case: &u64| {
         let verdict = std::panic::catch_unwind(|| experiment.run(case));
-        verdict.unwrap_or_else(|_| panic!("case {case} of {experiment:?} went wrong")) == Verdict::Recovered
+        verdict.unwrap_or_else(|_| panic!("case {case} of {experiment:?} went wrong"))
+            == Verdict::Recovered
     };
     let (recovered, refused): (Vec<_>, Vec<_>) = cases.partition(run);
     (recovered.len(), refused.len())
 }
 
 fn patterns(replicas: u8, entries: u8, layout: Layout) -> Experiment {
-    Experiment::Patterns { replicas, entries, layout }
+    Experiment::Patterns {
+        replicas,
+        entries,
+        layout,
+    }
 }
 
 #[test]
 fn every_pattern_of_damage_to_four_entries_on_three_replicas() {
-    assert_eq!(tally(patterns(3, 4, Layout::BlockEach), 0..4096), (2401, 1695));
+    assert_eq!(
+        coverage(patterns(3, 4, Layout::BlockEach), 0..4096),
+        (2401, 1695)
+    );
 }
 
 #[test]
 fn every_pattern_of_damage_to_two_entries_on_six_replicas() {
-    assert_eq!(tally(patterns(6, 2, Layout::OneBlock), 0..4096), (3969, 127));
+    assert_eq!(
+        coverage(patterns(6, 2, Layout::OneBlock), 0..4096),
+        (3969, 127)
+    );
 }
 
 #[test]
 fn some_patterns_of_damage_to_entries_that_share_a_block() {
-    let (recovered, refused) = tally(patterns(3, 4, Layout::OneBlock), (0..4096).step_by(131));
+    let (recovered, refused) = coverage(patterns(3, 4, Layout::OneBlock), (0..4096).step_by(131));
     assert!(recovered > 0 && refused > 0);
 }
 
 #[test]
 fn a_sample_of_each_random_experiment_recovers() {
     for experiment in Experiment::SAMPLED {
-        assert_eq!(tally(experiment, 0..20), (20, 0));
+        assert_eq!(coverage(experiment, 0..20), (20, 0));
     }
 }
 
 #[test]
 fn mending_one_entry_among_thirty_thousand_takes_one_block_and_one_round_trip() {
     let cost = repair_cost();
-    assert!(cost.messages == 2 && cost.bytes < BLOCK_SIZE + 200, "{cost:?}");
+    assert!(
+        cost.messages == 2 && cost.bytes < BLOCK_SIZE + 200,
+        "{cost:?}"
+    );
 }

@@ -1,33 +1,59 @@
-//! How long a fault stops writes, with the timeouts that the server ships with, and what is reported about it.
+//! How long a fault stops writes, with the timeouts that the server ships with, and what is
+//! reported about it.
 
 use std::time::Duration;
 
-use mendlog_replica::{Lane, Note, Reason, ReasonCounts};
+use mendlog_replica::{Event, Lane, Reason, ReasonCounts};
 use mendlog_sim::{Cluster, Messages, Setup, micros, millis, seconds, transfer};
-use mendlog_store::{FileName, VolumeKind};
+use mendlog_store::{FileName, TableKind};
 
 use crate::cast::*;
 
 /// The labels of the reasons that have been counted.
 fn labels(counts: ReasonCounts) -> Vec<&'static str> {
-    counts.iter().filter(|&(_, count)| count > 0).map(|(reason, _)| reason.label()).collect()
+    counts
+        .iter()
+        .filter(|&(_, count)| count > 0)
+        .map(|(reason, _)| reason.label())
+        .collect()
 }
 
 #[test]
 fn resignations_and_abandoned_candidacies_are_counted_by_reason() {
-    assert!(Reason::ALL.iter().enumerate().all(|(index, &reason)| reason as usize == index));
+    assert!(
+        Reason::ALL
+            .iter()
+            .enumerate()
+            .all(|(index, &reason)| reason as usize == index)
+    );
 
     let mut cluster = six();
-    cluster.nominate(B).lose(Messages::of("promise")).cut([B, C, D, E, F], [A]).run_for(millis(500));
-    assert_eq!(labels(cluster.status(A).counters.resignations), ["quorum_lost"]);
-    assert_eq!(labels(cluster.status(B).counters.abandoned_candidacies), ["too_few_promises"]);
+    cluster
+        .nominate(B)
+        .lose(Messages::of("do-view-change"))
+        .cut([B, C, D, E, F], [A])
+        .run_for(millis(500));
+    assert_eq!(
+        labels(cluster.status(A).counters.resignations),
+        ["quorum_lost"]
+    );
+    assert_eq!(
+        labels(cluster.status(B).counters.abandoned_candidacies),
+        ["too_few_promises"]
+    );
 
     cluster.heal().nominate(C).run_until_leading(C).settle();
-    cluster.stall([A, B, D], Lane::Record).submit(C, transfer(1, 2, 1));
-    assert_eq!(labels(cluster.run_for(seconds(1)).status(C).counters.resignations), ["no_progress"]);
+    cluster
+        .stall([A, B, D], Lane::Superblock)
+        .submit(C, transfer(1, 2, 1));
+    assert_eq!(
+        labels(cluster.run_for(seconds(1)).status(C).counters.resignations),
+        ["no_progress"]
+    );
 }
 
-/// Six replicas in three sites, with this round trip between any two sites, in a view that has settled.
+/// Six replicas in three sites, with this round trip between any two sites, in a view that has
+/// settled.
 fn settled(round_trip: Duration) -> Cluster {
     let mut cluster = six();
     for site in [[A, B], [C, D], [E, F]] {
@@ -40,15 +66,23 @@ fn settled(round_trip: Duration) -> Cluster {
 
 /// How long a payment takes that is sent through this replica now.
 fn time_to_pay(cluster: &mut Cluster, replica: u8) -> Duration {
-    let (began, ticket) = (cluster.world.now(), cluster.submit(replica, transfer(1, 2, 1)));
-    cluster.run_until("it is answered", |cluster| cluster.is_answered(ticket));
-    assert!(cluster.response(ticket).is_ok());
+    let (began, token) = (
+        cluster.world.now(),
+        cluster.submit(replica, transfer(1, 2, 1)),
+    );
+    cluster.run_until("it is answered", |cluster| cluster.is_answered(token));
+    assert!(cluster.response(token).is_ok());
     cluster.world.now() - began
 }
 
 /// How many views have started, in all boots.
 fn views_started(cluster: &Cluster) -> usize {
-    cluster.world.notes.iter().filter(|(_, note)| matches!(note, Note::Leading { .. })).count()
+    cluster
+        .world
+        .replica_events
+        .iter()
+        .filter(|(_, event)| matches!(event, Event::Leading { .. }))
+        .count()
 }
 
 #[test]
@@ -73,7 +107,11 @@ fn writes_resume_within_100_ms_however_the_primary_fails() {
 fn a_silence_that_is_shorter_than_a_view_change_would_be_is_waited_out() {
     for round_trip in [30, 50] {
         let mut cluster = settled(millis(round_trip));
-        cluster.pause([A]).run_for(millis(80)).resume([A]).run_for(seconds(5));
+        cluster
+            .pause([A])
+            .run_for(millis(80))
+            .resume([A])
+            .run_for(seconds(5));
         assert_eq!(views_started(&cluster), 1, "at {round_trip} ms");
     }
 }
@@ -82,7 +120,10 @@ fn a_silence_that_is_shorter_than_a_view_change_would_be_is_waited_out() {
 fn links_that_all_become_slow_at_once_cause_no_view_change() {
     for phase in 0..5 {
         let mut cluster = settled(Duration::ZERO);
-        cluster.run_for(millis(5 * phase)).delay(ALL, ALL, millis(40)).run_for(seconds(1));
+        cluster
+            .run_for(millis(5 * phase))
+            .delay(ALL, ALL, millis(40))
+            .run_for(seconds(1));
         assert_eq!(views_started(&cluster), 1);
     }
 }
@@ -92,7 +133,11 @@ fn stall_briefly(cluster: &mut Cluster, whom: fn(&Cluster, u8) -> Vec<u8>, round
     for _ in 0..rounds {
         let primary = cluster.primary();
         let stalled = whom(cluster, primary);
-        cluster.pause(stalled.clone()).run_for(millis(70)).resume(stalled).run_for(millis(1500));
+        cluster
+            .pause(stalled.clone())
+            .run_for(millis(70))
+            .resume(stalled)
+            .run_for(millis(1500));
     }
 }
 
@@ -109,8 +154,16 @@ fn false_alarms_lengthen_the_wait_until_they_are_forgotten() {
 #[test]
 fn primaries_stop_resigning_over_short_stalls_of_their_backups() {
     let mut cluster = settled(Duration::ZERO);
-    stall_briefly(&mut cluster, |cluster, primary| cluster.all_but([primary]), 10);
-    assert!(views_started(&cluster) <= 3, "{} views", views_started(&cluster));
+    stall_briefly(
+        &mut cluster,
+        |cluster, primary| cluster.all_but([primary]),
+        10,
+    );
+    assert!(
+        views_started(&cluster) <= 3,
+        "{} views",
+        views_started(&cluster)
+    );
 }
 
 #[test]
@@ -125,7 +178,12 @@ fn replicas_that_were_all_frozen_together_suspect_nobody() {
 fn a_new_primary_gets_the_whole_timeout() {
     let mut cluster = settled(Duration::ZERO);
     time_to_pay(cluster.crash([A]), F);
-    cluster.run_for(millis(200)).pause([B]).run_for(millis(70)).resume([B]).run_for(seconds(1));
+    cluster
+        .run_for(millis(200))
+        .pause([B])
+        .run_for(millis(70))
+        .resume([B])
+        .run_for(seconds(1));
     assert_eq!(cluster.primary(), B);
 }
 
@@ -136,7 +194,8 @@ fn a_deaf_backup_gets_no_support_between_two_heartbeats() {
     assert_eq!(views_started(&cluster), 1);
 }
 
-/// A cluster whose log since the last checkpoint takes over a second to check, and as long again to replay.
+/// A cluster whose log since the last checkpoint takes over a second to check, and as long again to
+/// replay.
 fn with_long_log() -> Cluster {
     let mut setup = Setup::of(6);
     setup.tuning.window_blocks = 128;
@@ -149,7 +208,11 @@ fn with_long_log() -> Cluster {
 #[test]
 fn a_restarted_replica_counts_once_it_has_checked_the_end_of_its_log() {
     let mut cluster = with_long_log();
-    cluster.stop([E, F]).pass_blocks(10).start([E, F]).run_for(millis(300));
+    cluster
+        .stop([E, F])
+        .pass_blocks(10)
+        .start([E, F])
+        .run_for(millis(300));
     let pause = time_to_pay(cluster.crash([A]), C);
     assert!(pause < millis(200), "{pause:?}");
     cluster.start([A]).assert_converges().assert_promises_kept();
@@ -160,8 +223,16 @@ fn damage_that_a_restarted_replica_finds_after_it_counts_is_mended() {
     let mut cluster = six();
     cluster.world.setup.tuning.window_blocks = 4;
     let paid = cluster.commit(transfer(1, 2, 100));
-    cluster.pass_blocks(100).run_for(millis(200)).stop([F]).damage([F], paid.position);
-    cluster.lose(Messages::of("give")).start([F]).run_until_confirmed(F).run_for(millis(100));
+    cluster
+        .pass_blocks(100)
+        .run_for(millis(200))
+        .stop([F])
+        .damage([F], paid.position);
+    cluster
+        .lose(Messages::of("blocks"))
+        .start([F])
+        .run_until_confirmed(F)
+        .run_for(millis(100));
     assert_eq!(cluster.status(F).damaged_blocks, 1);
     cluster.heal().assert_mends().assert_holds(paid);
 }
@@ -172,12 +243,16 @@ fn a_cold_start_with_a_long_replay_takes_one_view() {
     let before = views_started(&cluster);
     // B's turn comes first, and its replay ends last.
     cluster.slow_disk([B], 2).reboot(ALL).run_for(seconds(2));
-    assert!(cluster.status(C).trouble.contains("loading"), "{}", cluster.describe());
+    assert!(
+        cluster.status(C).trouble.contains("loading"),
+        "{}",
+        cluster.describe()
+    );
 
     cluster.commit(transfer(1, 2, 1));
     cluster.run_for(seconds(5)).assert_converges();
     assert_eq!(views_started(&cluster), before + 1);
-    assert!(!cluster.noted(|note| matches!(note, Note::Resigned { .. })));
+    assert!(!cluster.noted(|event| matches!(event, Event::Resigned { .. })));
 }
 
 #[test]
@@ -201,9 +276,16 @@ fn a_payment_that_meets_a_damaged_index_does_not_wait_for_the_repair_to_be_writt
     let mut cluster = Cluster::led_by(A, setup);
     let paid = cluster.commit(transfer(1, 2, 100));
     // A restart empties the caches.
-    cluster.pass_blocks(9).assert_converges().settle().nominate(A).reboot(ALL).assert_converges().settle();
+    cluster
+        .pass_blocks(9)
+        .assert_converges()
+        .settle()
+        .nominate(A)
+        .reboot(ALL)
+        .assert_converges()
+        .settle();
     for file in cluster.files(A) {
-        if matches!(file, FileName::Volume(name) if name.kind == VolumeKind::Run) {
+        if matches!(file, FileName::Table(name) if name.kind == TableKind::Run) {
             cluster.tamper([A], |drive| drive.medium.lose_file(file));
         }
     }

@@ -1,16 +1,17 @@
-//! Followers get exactly their entries, from the tail and from history, whatever happens to the replicas.
+//! Followers get exactly their entries, from the tail and from history, whatever happens to the
+//! replicas.
 
 use std::time::Duration;
 
 use mendlog_base::Position;
-use mendlog_books::{Found, Query};
 use mendlog_ledger::{Account, BankId, Caller, Operation};
 use mendlog_replica::{Call, Reply};
 use mendlog_sim::{Cluster, FollowerSpec, Harm, Mark, Setup, account, millis, seconds, transfer};
-use mendlog_store::VolumeKind;
+use mendlog_state::{Found, Query};
+use mendlog_store::TableKind;
 
 use crate::cast::*;
-use crate::found::volumes;
+use crate::found::tables;
 
 fn bank(number: u32) -> Caller {
     Caller::Bank(BankId(number))
@@ -24,12 +25,20 @@ fn with_three_banks(setup: Setup) -> Cluster {
 }
 
 fn open(bank: u32) -> Operation {
-    Operation::Account(Account { bank: BankId(bank), ..account(u64::from(bank) * 10) })
+    Operation::Account(Account {
+        bank: BankId(bank),
+        ..account(u64::from(bank) * 10)
+    })
 }
 
 fn follow_all(cluster: &mut Cluster, pause: Duration, limit: Option<usize>) {
     for feed in [Caller::Operator, bank(1), bank(2), bank(3)] {
-        cluster.follow(FollowerSpec { feed, replica: F, pause, limit });
+        cluster.follow(FollowerSpec {
+            feed,
+            replica: F,
+            pause,
+            limit,
+        });
     }
 }
 
@@ -37,7 +46,9 @@ fn follow_all(cluster: &mut Cluster, pause: Duration, limit: Option<usize>) {
 fn pay(cluster: &mut Cluster, requests: usize) {
     for _ in 0..requests {
         let transfers = [(1, 2), (1, 20), (20, 30), (30, 99), (1, 20)];
-        cluster.commit_all(transfers.map(|(debit, credit)| Operation::Transfer(transfer(debit, credit, 1))));
+        cluster.commit_all(
+            transfers.map(|(debit, credit)| Operation::Transfer(transfer(debit, credit, 1))),
+        );
         cluster.run_for(millis(20));
     }
 }
@@ -49,7 +60,7 @@ fn followers_that_keep_up_get_their_entries_from_the_tail() {
     pay(&mut cluster, 40);
 
     cluster.assert_followers_catch_up().assert_promises_kept();
-    assert!(cluster.world.tally.reached(Mark::FeedReadTail) > 20);
+    assert!(cluster.world.coverage.reached(Mark::FeedReadTail) > 20);
 }
 
 #[test]
@@ -59,14 +70,18 @@ fn a_slow_follower_falls_back_to_history_and_rejoins_with_no_gap_or_repeat() {
     pay(&mut cluster, 100);
 
     cluster.assert_followers_catch_up().assert_promises_kept();
-    assert!(cluster.world.tally.reached(Mark::FeedFellBack) > 0);
-    assert!(cluster.world.tally.reached(Mark::FeedReadTail) > 0);
+    assert!(cluster.world.coverage.reached(Mark::FeedFellBack) > 0);
+    assert!(cluster.world.coverage.reached(Mark::FeedReadTail) > 0);
 }
 
 #[test]
 fn a_page_that_is_cut_short_by_a_limit_is_resumed_at_the_next_entry() {
     let mut cluster = with_three_banks(Setup::of(6));
-    follow_all(cluster.keep_in_tails(1000).run_for(millis(10)), millis(10), Some(7));
+    follow_all(
+        cluster.keep_in_tails(1000).run_for(millis(10)),
+        millis(10),
+        Some(7),
+    );
     for _ in 0..10 {
         pay(&mut cluster, 2);
         cluster.run_for(millis(200));
@@ -85,7 +100,7 @@ fn followers_that_start_far_behind_read_history_in_small_pages() {
 }
 
 #[test]
-fn a_tail_that_was_overtaken_by_the_chapters_starts_again_and_skips_nothing() {
+fn a_tail_that_was_overtaken_by_the_segments_starts_again_and_skips_nothing() {
     let mut cluster = with_three_banks(Setup::of(6).tiny());
     follow_all(cluster.keep_in_tails(1000), millis(100), None);
     pay(&mut cluster, 60);
@@ -103,7 +118,10 @@ fn followers_go_on_through_crashes_and_a_rebuild() {
     }
     pay(cluster.begin_rebuild(C), 5);
 
-    cluster.run_for(seconds(1)).assert_followers_catch_up().assert_promises_kept();
+    cluster
+        .run_for(seconds(1))
+        .assert_followers_catch_up()
+        .assert_promises_kept();
 }
 
 #[test]
@@ -123,20 +141,34 @@ fn a_damaged_bank_index_is_repaired_by_the_read_that_meets_it() {
     cluster.assert_converges().settle();
     let expected = first_page(&mut cluster, A, bank(3));
 
-    // A small chapter's leaves are its table, its outcomes, the index's directory, and the index's keys.
-    let chapter = volumes(&cluster, VolumeKind::Chapter)[1];
+    // A small segment's leaves are its table, its outcomes, the index's directory, and the index's
+    // keys.
+    let segment = tables(&cluster, TableKind::SegmentIndex)[1];
     for leaf in [2, 3] {
-        cluster.damage_block([F], (chapter, leaf), Harm::FlipBit);
+        cluster.damage_block([F], (segment, leaf), Harm::FlipBit);
     }
     assert_eq!(first_page(&mut cluster, F, bank(3)), expected);
-    assert_eq!(cluster.world.tally.reached(Mark::VolumeBlockMended), 2);
+    assert_eq!(cluster.world.coverage.reached(Mark::TableBlockMended), 2);
     cluster.assert_promises_kept();
 }
 
 fn first_page(cluster: &mut Cluster, replica: u8, feed: Caller) -> Vec<Position> {
-    let reply = cluster.ask(replica, Call::Read(feed, Query::Log { after: Position(0), limit: 100 }));
-    let Ok(Reply::Read(answer)) = reply else { panic!("{reply:?}") };
-    let Found::Log { entries, .. } = answer.found else { panic!("{answer:?}") };
+    let reply = cluster.ask(
+        replica,
+        Call::Read(
+            feed,
+            Query::Log {
+                after: Position(0),
+                limit: 100,
+            },
+        ),
+    );
+    let Ok(Reply::Read(answer)) = reply else {
+        panic!("{reply:?}")
+    };
+    let Found::Log { entries, .. } = answer.found else {
+        panic!("{answer:?}")
+    };
     entries.iter().map(|entry| entry.position).collect()
 }
 
@@ -150,7 +182,11 @@ fn a_follower_gets_through_history_on_disks_too_slow_for_a_full_page() {
         cluster.commit(transfer(1, 20, 1));
         cluster.commit(transfer(1, 2, 1));
     }
-    cluster.world.machines.iter_mut().for_each(|machine| machine.slowness = 50);
+    cluster
+        .world
+        .machines
+        .iter_mut()
+        .for_each(|machine| machine.slowness = 50);
 
     cluster.keep_in_tails(2).follow(FollowerSpec {
         feed: bank(2),

@@ -1,7 +1,7 @@
 //! Admission, fairness and the replication window. `make flow-control` tries many more scenarios.
 
 use mendlog_ledger::{BankId, Caller, ClientId, Operation, Request, RequestId};
-use mendlog_replica::{Call, Overload, Refusal, Ticket, Unavailability};
+use mendlog_replica::{Call, CallToken, Overload, Rejection, Unavailability};
 use mendlog_sim::flow::{Requirement, Scenario};
 use mendlog_sim::{Cluster, Messages, Setup, micros, millis, seconds, transfer};
 
@@ -31,10 +31,14 @@ fn the_backlog_of_an_outage_drains_at_nearly_the_best_rate() {
 }
 
 /// Sends a request of so many transfers as a bank.
-fn send(cluster: &mut Cluster, replica: u8, bank: u32, transfers: usize) -> Ticket {
-    let draft = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); transfers]);
-    let id = RequestId { caller: Caller::Bank(BankId(bank)), client: ClientId(1), number: draft.id().number };
-    let request = Request::new(id, &draft.operations().collect::<Vec<_>>()).unwrap();
+fn send(cluster: &mut Cluster, replica: u8, bank: u32, transfers: usize) -> CallToken {
+    let open_segment = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); transfers]);
+    let id = RequestId {
+        caller: Caller::Bank(BankId(bank)),
+        client: ClientId(1),
+        number: open_segment.id().number,
+    };
+    let request = Request::new(id, &open_segment.operations().collect::<Vec<_>>()).unwrap();
     cluster.call(replica, Call::Write(request))
 }
 
@@ -43,7 +47,10 @@ fn a_replica_with_a_backlog_of_large_writes_still_forwards_small_ones() {
     let mut cluster = six();
     cluster.hold(Messages::of("forward"));
     let large = [(); 3].map(|()| send(&mut cluster, F, 1, 10_000));
-    assert_eq!(cluster.run_for(millis(10)).status(F).flow.admission.items, 10_000);
+    assert_eq!(
+        cluster.run_for(millis(10)).status(F).flow.admission.items,
+        10_000
+    );
 
     cluster.lift("forward");
     for bank in [1, 2] {
@@ -51,7 +58,11 @@ fn a_replica_with_a_backlog_of_large_writes_still_forwards_small_ones() {
         assert!(cluster.run_for(millis(20)).is_answered(small));
     }
     cluster.release(Messages::all());
-    assert!(large.into_iter().all(|ticket| cluster.response(ticket).is_ok()));
+    assert!(
+        large
+            .into_iter()
+            .all(|token| cluster.response(token).is_ok())
+    );
 }
 
 #[test]
@@ -66,7 +77,10 @@ fn a_backlog_that_does_not_move_is_shed_and_only_its_own_bank_is_refused() {
     let other = send(&mut cluster, F, 2, 200);
     assert!(cluster.run_for(millis(20)).is_answered(other));
     cluster.assert_unanswered(last, max_delay - millis(50));
-    assert_eq!(cluster.response(last), Err(Refusal::Overloaded(Overload::Admission)));
+    assert_eq!(
+        cluster.response(last),
+        Err(Rejection::Overloaded(Overload::Admission))
+    );
     assert!(cluster.response(other).is_ok());
 
     // What was in flight is sent again, and afterwards the bank is served as usual.
@@ -81,20 +95,33 @@ fn time_without_a_primary_does_not_count_as_overload() {
     cluster.crash([A, B, C]);
     let waiting = [(); 4].map(|()| send(&mut cluster, F, 1, 10_000));
     cluster.run_for(seconds(2)).start([A, B, C]);
-    assert!(waiting.into_iter().all(|ticket| cluster.response(ticket).is_ok()));
+    assert!(
+        waiting
+            .into_iter()
+            .all(|token| cluster.response(token).is_ok())
+    );
 }
 
 #[test]
 fn a_call_that_cannot_be_answered_is_told_why() {
     let mut cluster = six();
     let lost = send(cluster.lose(Messages::of("forward")), F, 1, 1);
-    assert_eq!(cluster.response(lost), Err(Refusal::Unavailable(Unavailability::Deadline)));
+    assert_eq!(
+        cluster.response(lost),
+        Err(Rejection::Unavailable(Unavailability::Deadline))
+    );
 
     let isolated = send(cluster.heal().partition([F]).run_for(seconds(1)), F, 1, 1);
-    assert_eq!(cluster.response(isolated), Err(Refusal::Unavailable(Unavailability::CutOff)));
+    assert_eq!(
+        cluster.response(isolated),
+        Err(Rejection::Unavailable(Unavailability::CutOff))
+    );
 
     let too_few = send(cluster.heal().crash([A, B, C]).run_for(seconds(1)), F, 1, 1);
-    assert_eq!(cluster.response(too_few), Err(Refusal::Unavailable(Unavailability::NoPrimary)));
+    assert_eq!(
+        cluster.response(too_few),
+        Err(Rejection::Unavailable(Unavailability::NoPrimary))
+    );
 }
 
 #[test]
@@ -102,15 +129,27 @@ fn a_lost_forward_is_sent_again_in_time_however_long_the_timeout_is() {
     let mut cluster = six();
     cluster.world.setup.tuning.timeout = seconds(1);
     cluster.reboot([F]).run_until_confirmed(F);
-    let ticket = send(cluster.lose(Messages::of("forward")), F, 1, 1);
-    assert!(cluster.run_for(millis(10)).lift("forward").response(ticket).is_ok());
+    let token = send(cluster.lose(Messages::of("forward")), F, 1, 1);
+    assert!(
+        cluster
+            .run_for(millis(10))
+            .lift("forward")
+            .response(token)
+            .is_ok()
+    );
 }
 
-/// A new ledger's first chapters are small, and a quiet ledger writes them slowly. A flood then fills several before
-/// the pace has caught up, and applying stops until one of them has been written.
+/// A new ledger's first segments are small, and a quiet ledger writes them slowly. A flood then
+/// fills several before the pace has caught up, and applying stops until one of them has been
+/// written.
 #[test]
-fn a_sudden_flood_on_a_quiet_ledger_does_not_stop_payments_for_the_pace_of_chores() {
-    let setup = Setup { disk_latency: micros(50), block_time: micros(10), encoded: 0.0, ..Setup::of(3) };
+fn a_sudden_flood_on_a_quiet_ledger_does_not_stop_payments_for_the_pace_of_maintenance_tasks() {
+    let setup = Setup {
+        disk_latency: micros(50),
+        block_time: micros(10),
+        encoded: 0.0,
+        ..Setup::of(3)
+    };
     let mut cluster = Cluster::led_by(A, setup);
     let pay = |cluster: &mut Cluster| {
         let began = cluster.world.now();

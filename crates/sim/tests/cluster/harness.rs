@@ -1,7 +1,7 @@
 //! A first story for each thing that a script can do.
 
 use mendlog_ledger::Operation;
-use mendlog_replica::{Call, Lane, Note, Reply};
+use mendlog_replica::{Call, Event, Lane, Reply};
 use mendlog_sim::{Cluster, Messages, Setup, hold, millis, seconds, transfer};
 
 #[test]
@@ -10,7 +10,11 @@ fn clusters_of_every_size_pay_and_come_back_from_a_power_cut() {
         let mut cluster = Cluster::of(replicas);
         let (paid, all) = (cluster.commit(transfer(1, 2, 100)), cluster.all());
 
-        cluster.crash(all.clone()).start(all).assert_converges().assert_holds(paid);
+        cluster
+            .crash(all.clone())
+            .start(all)
+            .assert_converges()
+            .assert_holds(paid);
         assert_eq!(cluster.balance(2), 100);
     }
 }
@@ -33,7 +37,10 @@ fn an_old_disk_in_a_cold_start_of_four_loses_nothing() {
     let paid = cluster.stop([4, 5]).commit(transfer(1, 2, 100));
     cluster.crash([0, 1, 2, 3]).roll_back(3, &before);
 
-    cluster.start([2, 3, 4, 5]).assert_converges().assert_holds(paid);
+    cluster
+        .start([2, 3, 4, 5])
+        .assert_converges()
+        .assert_holds(paid);
 }
 
 #[test]
@@ -46,31 +53,39 @@ fn a_wiped_replica_takes_a_checkpoint_and_then_the_history() {
 
     // So short a log could be pulled whole before any peer has spoken of its checkpoint.
     cluster.wipe([5]).lose(Messages::of("pull")).start([5]);
-    cluster.run_until("it adopts", |cluster| cluster.notes(5).any(|note| matches!(note, Note::Adopting(_))));
+    cluster.run_until("it adopts", |cluster| {
+        cluster
+            .replica_events(5)
+            .any(|event| matches!(event, Event::Adopting(_)))
+    });
     cluster.heal().assert_mends().assert_holds(paid);
 }
 
 #[test]
-fn a_write_waits_for_a_fourth_record() {
+fn a_write_waits_for_a_fourth_superblock() {
     let mut cluster = Cluster::of(6);
     let primary = cluster.primary();
     let slow = cluster.all_but([primary])[..3].to_vec();
-    let ticket = cluster.stall(slow.clone(), Lane::Record).submit(primary, transfer(1, 2, 100));
-    assert!(!cluster.run_for(millis(100)).is_answered(ticket));
+    let token = cluster
+        .stall(slow.clone(), Lane::Superblock)
+        .submit(primary, transfer(1, 2, 100));
+    assert!(!cluster.run_for(millis(100)).is_answered(token));
 
-    cluster.unstall([slow[0]], Lane::Record);
-    assert!(matches!(cluster.response(ticket), Ok(Reply::Written(_))));
+    cluster.unstall([slow[0]], Lane::Superblock);
+    assert!(matches!(cluster.response(token), Ok(Reply::Written(_))));
 }
 
 #[test]
 fn a_write_waits_for_acks_that_are_held_up() {
     let mut cluster = Cluster::of(6);
     let (primary, request) = (cluster.primary(), cluster.request(transfer(1, 2, 100)));
-    let ticket = cluster.hold(Messages::of("follow").to([primary])).call(primary, Call::Write(request));
-    assert!(!cluster.run_for(millis(100)).is_answered(ticket));
+    let token = cluster
+        .hold(Messages::of("prepare-ok").to([primary]))
+        .call(primary, Call::Write(request));
+    assert!(!cluster.run_for(millis(100)).is_answered(token));
 
     cluster.release(Messages::all()).heal();
-    assert!(matches!(cluster.response(ticket), Ok(Reply::Written(_))));
+    assert!(matches!(cluster.response(token), Ok(Reply::Written(_))));
 }
 
 #[test]
@@ -79,7 +94,11 @@ fn a_hold_expires_across_a_fail_over() {
     let (held, primary) = (cluster.commit(hold(1, 2, 100, 2)), cluster.primary());
     cluster.partition([primary]).run_for(seconds(3)).heal();
 
-    let last = cluster.assert_promises_kept().read_log().pop().and_then(|entry| entry.result);
+    let last = cluster
+        .assert_promises_kept()
+        .read_log()
+        .pop()
+        .and_then(|entry| entry.result);
     assert!(
         matches!(last, Some((Operation::Transfer(expiry), _)) if expiry.kind.closes() == Some(held.transfer.id))
     );

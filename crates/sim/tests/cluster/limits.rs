@@ -1,38 +1,61 @@
 //! Limits on banks, and expiry that is fair between them.
 
-use mendlog_books::{Found, Query};
 use mendlog_ledger::{
-    Account, BankId, Caller, ClientId, Control, Limit, Operation, Outcome, Request, RequestId, SetLimit,
-    Transfer, TransferKind,
+    Account, BankId, Caller, ClientId, Control, Limit, Operation, Outcome, Request, RequestId,
+    SetLimit, Transfer, TransferKind,
 };
-use mendlog_replica::{Call, Refusal, Reply};
+use mendlog_replica::{Call, Rejection, Reply};
 use mendlog_sim::{Cluster, Response, account, hold, millis, seconds, transfer};
+use mendlog_state::{Found, Query};
 
 use crate::cast::*;
 
 /// Opens account 10 for a second bank. Accounts 1 to 4 are bank 1's.
 fn with_two_banks(mut cluster: Cluster) -> Cluster {
-    cluster.commit_all([Operation::Account(Account { bank: BankId(2), ..account(10) })]);
+    cluster.commit_all([Operation::Account(Account {
+        bank: BankId(2),
+        ..account(10)
+    })]);
     cluster
 }
 
 fn set_limit(cluster: &mut Cluster, bank: u32, limit: Limit, value: u64) {
-    let change = SetLimit { bank: Some(BankId(bank)), limit, value: Some(value) };
+    let change = SetLimit {
+        bank: Some(BankId(bank)),
+        limit,
+        value: Some(value),
+    };
     let receipt = cluster.commit_all([Operation::Control(Control::SetLimit(change))]);
     assert_eq!(*receipt.outcomes, [Outcome::Accepted]);
     cluster.settle();
 }
 
 /// A request from one of a bank's clients, with so many copies of a transfer.
-fn request(cluster: &mut Cluster, bank: u32, client: u128, transfer: Transfer, count: usize) -> Request {
+fn request(
+    cluster: &mut Cluster,
+    bank: u32,
+    client: u128,
+    transfer: Transfer,
+    count: usize,
+) -> Request {
     let numbered = cluster.request_all(vec![Operation::Transfer(transfer); count]);
-    let id = RequestId { caller: Caller::Bank(BankId(bank)), client: ClientId(client), ..numbered.id() };
+    let id = RequestId {
+        caller: Caller::Bank(BankId(bank)),
+        client: ClientId(client),
+        ..numbered.id()
+    };
     Request::new(id, &numbered.operations().collect::<Vec<_>>()).unwrap()
 }
 
 /// Sends so many payments once, as a bank.
 fn pay(cluster: &mut Cluster, bank: u32, client: u128, count: usize) -> Response {
-    let request = request(cluster, bank, client, transfer(if bank == 1 { 1 } else { 10 }, 2, 1), count);
+    let request = request(
+        cluster,
+        bank,
+        client,
+        transfer(if bank == 1 { 1 } else { 10 }, 2, 1),
+        count,
+    );
     cluster.ask(F, Call::Write(request))
 }
 
@@ -42,31 +65,48 @@ fn a_bank_over_its_rate_is_refused_before_anything_is_logged_and_others_are_not(
     set_limit(&mut cluster, 1, Limit::TransfersPerSecond, 100);
     assert!(pay(&mut cluster, 1, 1, 90).is_ok());
 
-    let (end, refused) =
-        (cluster.settle().status(A).durable, request(&mut cluster, 1, 1, transfer(1, 2, 1), 50));
-    assert_eq!(cluster.ask(F, Call::Write(refused.clone())), Err(Refusal::TransferRateLimit));
+    let (end, refused) = (
+        cluster.settle().status(A).durable,
+        request(&mut cluster, 1, 1, transfer(1, 2, 1), 50),
+    );
+    assert_eq!(
+        cluster.ask(F, Call::Write(refused.clone())),
+        Err(Rejection::TransferRateLimit)
+    );
     assert_eq!(cluster.settle().status(A).durable, end);
     assert!(pay(&mut cluster, 2, 1, 500).is_ok());
     cluster.commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); 500]);
 
-    assert!(cluster.run_for(millis(500)).ask(F, Call::Write(refused)).is_ok());
+    assert!(
+        cluster
+            .run_for(millis(500))
+            .ask(F, Call::Write(refused))
+            .is_ok()
+    );
 }
 
 #[test]
 fn a_retry_gets_its_first_answer_though_its_bank_may_send_nothing_more() {
     let mut cluster = six_tiny();
     // The table has room for three clients, so the later ones can only be found on disk.
-    let requests = [1, 2, 3, 4, 5].map(|client| request(&mut cluster, 1, client, transfer(1, 2, 1), 1));
+    let requests =
+        [1, 2, 3, 4, 5].map(|client| request(&mut cluster, 1, client, transfer(1, 2, 1), 1));
     let receipts = requests.clone().map(|request| cluster.write(&request));
     set_limit(&mut cluster, 1, Limit::TransfersPerSecond, 0);
     set_limit(&mut cluster, 1, Limit::NewClientsPerHour, 0);
 
     for _ in 0..2 {
         for (request, receipt) in requests.iter().zip(&receipts) {
-            assert_eq!(cluster.ask(F, Call::Write(request.clone())), Ok(Reply::Written(receipt.clone())));
+            assert_eq!(
+                cluster.ask(F, Call::Write(request.clone())),
+                Ok(Reply::Written(receipt.clone()))
+            );
         }
-        assert_eq!(pay(&mut cluster, 1, 1, 1), Err(Refusal::TransferRateLimit));
-        assert_eq!(pay(&mut cluster, 1, 6, 1), Err(Refusal::NewClientLimit));
+        assert_eq!(
+            pay(&mut cluster, 1, 1, 1),
+            Err(Rejection::TransferRateLimit)
+        );
+        assert_eq!(pay(&mut cluster, 1, 6, 1), Err(Rejection::NewClientLimit));
         // The next primary remembers none of these clients.
         cluster.crash([A]).commit(transfer(1, 2, 1));
     }
@@ -80,15 +120,19 @@ fn only_a_client_id_that_is_new_counts_however_many_requests_it_starts_with() {
         let request = request(&mut cluster, 1, 1, transfer(1, 2, 1), 1);
         cluster.call(F, Call::Write(request))
     });
-    assert!(together.into_iter().all(|call| cluster.response(call).is_ok()));
+    assert!(
+        together
+            .into_iter()
+            .all(|call| cluster.response(call).is_ok())
+    );
     assert!(pay(&mut cluster, 1, 2, 1).is_ok());
-    assert_eq!(pay(&mut cluster, 1, 3, 1), Err(Refusal::NewClientLimit));
+    assert_eq!(pay(&mut cluster, 1, 3, 1), Err(Rejection::NewClientLimit));
     assert!(pay(&mut cluster, 2, 3, 1).is_ok());
 
     set_limit(&mut cluster, 1, Limit::NewClientsPerHour, 0);
     cluster.crash([A]).commit(transfer(1, 2, 1));
     assert!(pay(&mut cluster, 1, 1, 1).is_ok());
-    assert_eq!(pay(&mut cluster, 1, 3, 1), Err(Refusal::NewClientLimit));
+    assert_eq!(pay(&mut cluster, 1, 3, 1), Err(Rejection::NewClientLimit));
 }
 
 #[test]
@@ -98,19 +142,37 @@ fn limits_and_counts_of_holds_come_back_from_a_checkpoint_and_reach_an_empty_dis
     set_limit(&mut cluster, 1, Limit::TransfersPerSecond, 4);
     let first = request(&mut cluster, 1, 1, hold(1, 2, 1, 3600), 2);
     let position = cluster.write(&first).first;
-    cluster.pass_blocks(12).assert_converges().run_for(seconds(1));
-    assert!(ALL.into_iter().all(|replica| cluster.status(replica).checkpoint > position));
+    cluster
+        .pass_blocks(12)
+        .assert_converges()
+        .run_for(seconds(1));
+    assert!(
+        ALL.into_iter()
+            .all(|replica| cluster.status(replica).checkpoint > position)
+    );
 
     cluster.crash(ALL).wipe([F]).start(ALL).assert_converges();
     let second = request(&mut cluster, 1, 1, hold(1, 2, 1, 3600), 3);
     assert_eq!(
         *cluster.write(&second).outcomes,
-        [Outcome::Accepted, Outcome::TooManyHolds, Outcome::TooManyHolds]
+        [
+            Outcome::Accepted,
+            Outcome::TooManyHolds,
+            Outcome::TooManyHolds
+        ]
     );
-    assert_eq!(pay(&mut cluster, 1, 1, 4), Err(Refusal::TransferRateLimit));
-    let Found::Limits(banks) = cluster.read(Query::Limits(Some(BankId(1)))) else { panic!() };
+    assert_eq!(
+        pay(&mut cluster, 1, 1, 4),
+        Err(Rejection::TransferRateLimit)
+    );
+    let Found::Limits(banks) = cluster.read(Query::Limits(Some(BankId(1)))) else {
+        panic!()
+    };
     assert_eq!((banks[0].open_holds, banks[0].limits[0].value), (3, 3));
-    assert_eq!(*cluster.assert_converges().status(F).holds_by_bank, [(BankId(1), 3)]);
+    assert_eq!(
+        *cluster.assert_converges().status(F).holds_by_bank,
+        [(BankId(1), 3)]
+    );
 }
 
 #[test]
@@ -126,23 +188,40 @@ fn a_backlog_of_expiries_delays_neither_another_banks_expiry_nor_its_payments() 
     let honest = request(&mut cluster, 2, 1, hold(10, 2, 7, 3), 1);
     let opened = cluster.write(&honest).first;
 
-    // A commit now takes 80 ms, so the floods take over a second and a half to expire, and overlap the honest timeout.
+    // A commit now takes 80 ms, so the floods take over a second and a half to expire, and overlap
+    // the honest timeout.
     cluster.run_for(millis(1900)).delay(ALL, ALL, millis(40));
     for _ in 0..8 {
         let began = cluster.world.now();
         assert!(pay(&mut cluster, 2, 1, 1).is_ok());
         assert!(cluster.world.now() - began < millis(200));
     }
-    cluster.run_until("all have expired", |cluster| cluster.status(A).open_holds == 0);
+    cluster.run_until("all have expired", |cluster| {
+        cluster.status(A).open_holds == 0
+    });
 
     let log = cluster.heal().read_log();
     let is_expiry = |transfer: &Transfer| matches!(transfer.kind, TransferKind::Expire { .. });
-    let expiries = log
-        .iter()
-        .filter_map(|entry| Some((entry.time, *entry.result?.0.as_transfer().filter(|it| is_expiry(it))?)));
+    let expiries = log.iter().filter_map(|entry| {
+        Some((
+            entry.time,
+            *entry.result?.0.as_transfer().filter(|it| is_expiry(it))?,
+        ))
+    });
     let expiries: Vec<_> = expiries.collect();
     let deadline = log[opened.0 as usize - 1].time + seconds(3);
-    let expired = expiries.iter().find(|(_, expiry)| expiry.amount == 7).unwrap().0;
-    assert!(expiries[FLOOD].0 > deadline + millis(400), "the floods were over too soon to be in the way");
-    assert!(expired - deadline < millis(250), "it was {:?} late", expired - deadline);
+    let expired = expiries
+        .iter()
+        .find(|(_, expiry)| expiry.amount == 7)
+        .unwrap()
+        .0;
+    assert!(
+        expiries[FLOOD].0 > deadline + millis(400),
+        "the floods were over too soon to be in the way"
+    );
+    assert!(
+        expired - deadline < millis(250),
+        "it was {:?} late",
+        expired - deadline
+    );
 }

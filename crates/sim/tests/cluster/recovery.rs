@@ -1,22 +1,28 @@
-//! `mendlog recover`: clusters that cannot form a view, and what an operator can do with their disks.
+//! `mendlog recover`: clusters that cannot form a view, and what an operator can do with their
+//! disks.
 //!
-//! `Cluster::recover` checks each report against what was really committed, so the stories assert only the rest.
+//! `Cluster::recover` checks each report against what was really committed, so the stories assert
+//! only the rest.
 
 use std::ops::Range;
 
 use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::Operation;
-use mendlog_replica::recovery::{Applied, Assignment, Plan, RecordStatus, RecoveryError, Survey, Verdict};
-use mendlog_replica::{Note, OpenError};
+use mendlog_replica::recovery::{
+    Applied, Assignment, Plan, RecoveryError, SuperblockStatus, Survey, Verdict,
+};
+use mendlog_replica::{Event, OpenError};
 use mendlog_sim::{
-    Cluster, Ending, Files, Harm, Mark, Messages, Outage, Setup, Tally, Trace, replicas, seconds,
-    simulate_disaster, transfer,
+    Cluster, Coverage, Ending, Files, Harm, Mark, Messages, Outage, Setup, Trace, replicas,
+    seconds, simulate_disaster, transfer,
 };
 use mendlog_store::FileName;
 
 use crate::cast::*;
 
-const PROVEN_BY_THREE: Verdict = Verdict::Proven { old_disks_tolerated: 0 };
+const PROVEN_BY_THREE: Verdict = Verdict::Proven {
+    old_disks_tolerated: 0,
+};
 
 /// Starts them all, sees that they are stuck and say what to do, and stops them again.
 #[track_caller]
@@ -24,7 +30,10 @@ fn assert_stuck(cluster: &mut Cluster) {
     cluster.start(ALL).assert_refuses_writes();
     for replica in ALL {
         let trouble = cluster.status(replica).trouble;
-        assert!(trouble.contains("mendlog recover"), "replica {replica} says {trouble:?}");
+        assert!(
+            trouble.contains("mendlog recover"),
+            "replica {replica} says {trouble:?}"
+        );
     }
     cluster.stop(ALL);
 }
@@ -37,32 +46,55 @@ fn contents(cluster: &Cluster, replica: u8) -> Vec<(FileName, Vec<u8>)> {
 }
 
 #[test]
-fn three_replicas_lose_their_records_and_the_other_three_prove_that_nothing_is_lost() {
+fn three_replicas_lose_their_superblocks_and_the_other_three_prove_that_nothing_is_lost() {
     let mut cluster = six();
     let paid = cluster.commit_and_crash(A, transfer(1, 2, 100));
-    cluster.crash(ALL).lose_records([A, B, C]);
+    cluster.crash(ALL).lose_superblocks([A, B, C]);
     assert_stuck(&mut cluster);
 
     let report = cluster.recover(ALL);
-    assert_eq!((report.verdict, report.witnesses), (PROVEN_BY_THREE, replicas([D, E, F])));
+    assert_eq!(
+        (report.verdict, report.witnesses),
+        (PROVEN_BY_THREE, replicas([D, E, F]))
+    );
     assert_eq!(report.kept.position, paid.position);
-    assert!(report.disks.iter().all(|disk| disk.dropped.is_empty()) && report.missing_blocks.is_empty());
-    cluster.start(ALL).assert_serves().assert_holds(paid).assert_mends();
+    assert!(
+        report.disks.iter().all(|disk| disk.dropped.is_empty()) && report.missing_blocks.is_empty()
+    );
+    cluster
+        .start(ALL)
+        .assert_serves()
+        .assert_holds(paid)
+        .assert_mends();
 }
 
 #[test]
-fn with_every_record_lost_the_log_and_its_checkpoint_are_found_and_nothing_is_called_proven() {
+fn with_every_superblock_lost_the_log_and_its_checkpoint_are_found_and_nothing_is_called_proven() {
     let mut cluster = six_tiny();
     let paid = cluster.pass_blocks(20).commit(transfer(1, 2, 100));
-    cluster.settle().lose_records(ALL).start(ALL).run_for(seconds(2));
+    cluster
+        .settle()
+        .lose_superblocks(ALL)
+        .start(ALL)
+        .run_for(seconds(2));
     assert!(cluster.status(A).trouble.contains("still has its log"));
     assert_stuck(&mut cluster);
 
     let report = cluster.recover(ALL);
-    assert_eq!((report.verdict, report.kept.position), (Verdict::NotProven, paid.position));
-    assert!(report.committed.position >= Position(20), "no checkpoint was found: {report:?}");
-    cluster.start(ALL).assert_serves().assert_holds(paid).assert_mends();
-    assert!(!cluster.noted(|note| matches!(note, Note::Recomputing(_))));
+    assert_eq!(
+        (report.verdict, report.kept.position),
+        (Verdict::NotProven, paid.position)
+    );
+    assert!(
+        report.committed.position >= Position(20),
+        "no checkpoint was found: {report:?}"
+    );
+    cluster
+        .start(ALL)
+        .assert_serves()
+        .assert_holds(paid)
+        .assert_mends();
+    assert!(!cluster.noted(|event| matches!(event, Event::Recomputing(_))));
 }
 
 #[test]
@@ -78,10 +110,14 @@ fn one_surviving_disk_is_enough_and_formatted_ones_are_no_witnesses() {
         (Verdict::NotProven, replicas([F]), replicas([F]))
     );
     assert_eq!(
-        (report.disks[0].record, report.disks[4].record),
-        (RecordStatus::Unused, RecordStatus::Missing)
+        (report.disks[0].superblock, report.disks[4].superblock),
+        (SuperblockStatus::Unused, SuperblockStatus::Missing)
     );
-    cluster.start(ALL).assert_serves().assert_holds(paid).assert_mends();
+    cluster
+        .start(ALL)
+        .assert_serves()
+        .assert_holds(paid)
+        .assert_mends();
 }
 
 #[test]
@@ -90,7 +126,10 @@ fn disks_that_lack_the_kept_log_form_no_view_without_one_that_has_it() {
     let paid = cluster.stop([E]).commit(transfer(1, 2, 100));
     cluster.settle().crash(ALL).wipe([A, B, C, D]).recover(ALL);
 
-    cluster.start([A, B, C, D, E]).assert_refuses_writes().assert_refuses_reads();
+    cluster
+        .start([A, B, C, D, E])
+        .assert_refuses_writes()
+        .assert_refuses_reads();
     cluster.start([F]).assert_serves().assert_holds(paid);
 }
 
@@ -99,13 +138,26 @@ fn a_damaged_tail_that_three_never_held_is_proven_unacknowledged_and_dropped() {
     let mut cluster = six();
     let paid = cluster.commit(transfer(1, 2, 100));
     let stranded = cluster.settle().strand(A, [B, C], transfer(1, 2, 7));
-    cluster.crash(ALL).heal().damage_with([A, B, C], stranded.position, Harm::Zero);
+    cluster
+        .crash(ALL)
+        .heal()
+        .damage_with([A, B, C], stranded.position, Harm::Zero);
     assert_stuck(&mut cluster);
 
     let report = cluster.recover(ALL);
-    assert_eq!((report.verdict, report.kept.position), (PROVEN_BY_THREE, paid.position));
-    assert_eq!(report.disks[1].dropped.recorded_end, Some(stranded.position));
-    cluster.start(ALL).assert_serves().assert_holds(paid).assert_mends();
+    assert_eq!(
+        (report.verdict, report.kept.position),
+        (PROVEN_BY_THREE, paid.position)
+    );
+    assert_eq!(
+        report.disks[1].dropped.recorded_end,
+        Some(stranded.position)
+    );
+    cluster
+        .start(ALL)
+        .assert_serves()
+        .assert_holds(paid)
+        .assert_mends();
     assert_eq!(cluster.position_of(stranded.transfer.id), None);
 }
 
@@ -114,19 +166,33 @@ fn a_damaged_tail_that_four_held_is_said_to_be_at_risk_and_its_bytes_are_saved()
     let mut cluster = six();
     cluster.stop([E, F]);
     let doomed = cluster.commit_and_crash(A, transfer(1, 2, 100));
-    let (spot, _) = cluster.world.find_entry(ReplicaId(B), doomed.position).unwrap();
+    let (spot, _) = cluster
+        .world
+        .find_entry(ReplicaId(B), doomed.position)
+        .unwrap();
     cluster.crash(ALL).damage([A, B, C, D], doomed.position);
     let damaged = cluster.snapshot(B).medium.read(spot.0, spot.1, 1).unwrap();
 
-    // The primary may have recorded that it was committed, and then it would be kept as a lost entry.
+    // The primary may have recorded that it was committed, and then it would be kept as a lost
+    // entry.
     let report = cluster.wipe([A]).recover(ALL);
-    assert_eq!((report.verdict, report.witnesses), (Verdict::NotProven, replicas([E, F])));
+    assert_eq!(
+        (report.verdict, report.witnesses),
+        (Verdict::NotProven, replicas([E, F]))
+    );
     let dropped = &report.disks[1].dropped;
-    assert_eq!((dropped.damaged_blocks, dropped.recorded_end), (1, Some(doomed.position)));
+    assert_eq!(
+        (dropped.damaged_blocks, dropped.recorded_end),
+        (1, Some(doomed.position))
+    );
     cluster.start(ALL).assert_serves().assert_mends();
     let backup = FileName::Recovery(report.founding.incarnation);
     assert_eq!(
-        cluster.snapshot(B).medium.read(backup, 1 + spot.1 - report.committed.blocks, 1).unwrap(),
+        cluster
+            .snapshot(B)
+            .medium
+            .read(backup, 1 + spot.1 - report.committed.blocks, 1)
+            .unwrap(),
         damaged
     );
 }
@@ -135,12 +201,27 @@ fn a_damaged_tail_that_four_held_is_said_to_be_at_risk_and_its_bytes_are_saved()
 fn a_tail_that_is_damaged_everywhere_in_different_entries_is_spliced_and_kept() {
     let mut cluster = six();
     let transfers = [1, 2].map(|amount| Operation::Transfer(transfer(1, 2, amount)));
-    let first = cluster.lose(Messages::of("lead")).commit_all(transfers).first;
-    cluster.crash(ALL).heal().wipe([A, D, E, F]).damage([B], first).damage([C], first + 1);
+    let first = cluster
+        .lose(Messages::of("heartbeat"))
+        .commit_all(transfers)
+        .first;
+    cluster
+        .crash(ALL)
+        .heal()
+        .wipe([A, D, E, F])
+        .damage([B], first)
+        .damage([C], first + 1);
 
     let report = cluster.recover(ALL);
-    assert!(report.committed.position < first && report.kept.position == first + 1, "{report:?}");
-    cluster.start(ALL).assert_serves().assert_mends().assert_promises_kept();
+    assert!(
+        report.committed.position < first && report.kept.position == first + 1,
+        "{report:?}"
+    );
+    cluster
+        .start(ALL)
+        .assert_serves()
+        .assert_mends()
+        .assert_promises_kept();
 }
 
 #[test]
@@ -148,12 +229,25 @@ fn a_committed_entry_with_no_intact_copy_is_reported_and_never_cut() {
     let mut cluster = six();
     let early = cluster.commit(transfer(1, 2, 100));
     let late = cluster.commit(transfer(1, 2, 200));
-    cluster.run_for(seconds(1)).crash(ALL).wipe([A, B, C, D]).damage([E, F], early.position);
+    cluster
+        .run_for(seconds(1))
+        .crash(ALL)
+        .wipe([A, B, C, D])
+        .damage([E, F], early.position);
 
     let report = cluster.recover(ALL);
-    assert_eq!((report.kept.position, report.missing_blocks.len()), (late.position, 1));
-    cluster.start(ALL).assert_refuses_writes().put_back([E], early.position);
-    cluster.assert_serves().assert_holds(early).assert_holds(late);
+    assert_eq!(
+        (report.kept.position, report.missing_blocks.len()),
+        (late.position, 1)
+    );
+    cluster
+        .start(ALL)
+        .assert_refuses_writes()
+        .put_back([E], early.position);
+    cluster
+        .assert_serves()
+        .assert_holds(early)
+        .assert_holds(late);
 }
 
 #[test]
@@ -163,12 +257,19 @@ fn a_later_view_outranks_a_longer_log() {
     let paid = cluster.crash([A, B]).heal().commit(transfer(1, 2, 100));
     let primary = cluster.primary();
     let others = cluster.all_but([A, B, primary]);
-    cluster.crash(ALL).wipe(others).lose_records([primary]);
+    cluster.crash(ALL).wipe(others).lose_superblocks([primary]);
 
     let report = cluster.recover(ALL);
     assert_eq!(report.kept.position, paid.position);
-    assert_eq!(report.disks[0].dropped.positions, Some(stranded[0].position..=stranded[2].position));
-    cluster.start(ALL).assert_serves().assert_holds(paid).assert_mends();
+    assert_eq!(
+        report.disks[0].dropped.positions,
+        Some(stranded[0].position..=stranded[2].position)
+    );
+    cluster
+        .start(ALL)
+        .assert_serves()
+        .assert_holds(paid)
+        .assert_mends();
 }
 
 #[test]
@@ -177,45 +278,88 @@ fn an_old_disk_among_three_witnesses_defeats_the_proof_as_the_report_says_it_wou
     let image = cluster.settle().stop([E, F]).snapshot(D);
     cluster.commit(transfer(1, 2, 100));
     cluster.crash(ALL).wipe([A, B, C]).roll_back(D, &image);
-    assert_eq!(cluster.plan_recovery(ALL).unwrap().report().verdict, PROVEN_BY_THREE);
-    assert_eq!(cluster.plan_recovery([A, B, E, F]).unwrap().report().verdict, Verdict::NotProven);
+    assert_eq!(
+        cluster.plan_recovery(ALL).unwrap().report().verdict,
+        PROVEN_BY_THREE
+    );
+    assert_eq!(
+        cluster
+            .plan_recovery([A, B, E, F])
+            .unwrap()
+            .report()
+            .verdict,
+        Verdict::NotProven
+    );
 }
 
 #[test]
 fn a_replica_that_was_left_out_with_a_longer_log_stops_and_is_not_overwritten() {
-    for has_record in [true, false] {
+    for has_superblock in [true, false] {
         let mut cluster = six();
         let kept = cluster.commit(transfer(1, 2, 100));
-        let lost = cluster.settle().stop([C, D]).pass_blocks(5).commit(transfer(1, 2, 200));
+        let lost = cluster
+            .settle()
+            .stop([C, D])
+            .pass_blocks(5)
+            .commit(transfer(1, 2, 200));
         cluster.run_for(seconds(1)).crash(ALL).wipe([A, B]);
-        if !has_record {
-            cluster.lose_records([E, F]);
+        if !has_superblock {
+            cluster.lose_superblocks([E, F]);
         }
         let report = cluster.recover([A, B, C, D]);
-        assert_eq!((report.verdict, report.left_out), (Verdict::NotProven, replicas([E, F])));
+        assert_eq!(
+            (report.verdict, report.left_out),
+            (Verdict::NotProven, replicas([E, F]))
+        );
         let before = contents(&cluster, E);
 
         let paid = cluster.start([A, B, C, D]).commit(transfer(1, 2, 300));
-        cluster.start([E, F]).run_for(seconds(5)).reboot([A, B, C, D]).run_for(seconds(5));
+        cluster
+            .start([E, F])
+            .run_for(seconds(5))
+            .reboot([A, B, C, D])
+            .run_for(seconds(5));
         assert!(cluster.status(E).stopped.is_some() && cluster.status(F).stopped.is_some());
         cluster.stop([E, F]).assert_holds(kept).assert_holds(paid);
         assert_eq!(cluster.position_of(lost.transfer.id), None);
-        assert!(contents(&cluster, E) == before, "the disk that was left out has been written to");
+        assert!(
+            contents(&cluster, E) == before,
+            "the disk that was left out has been written to"
+        );
 
         let refusal = cluster.stop(ALL).plan_recovery(ALL).unwrap_err();
-        assert!(matches!(refusal, RecoveryError::LeftOut { stale: ReplicaId(E), .. }), "{refusal}");
+        assert!(
+            matches!(
+                refusal,
+                RecoveryError::LeftOut {
+                    stale: ReplicaId(E),
+                    ..
+                }
+            ),
+            "{refusal}"
+        );
         cluster.wipe([E, F]).start(ALL).assert_mends();
     }
 }
 
 #[test]
-fn a_replica_that_loses_its_record_after_a_recovery_still_rebuilds_by_itself() {
+fn a_replica_that_loses_its_superblock_after_a_recovery_still_rebuilds_by_itself() {
     let mut cluster = six();
     cluster.crash(ALL).wipe([D, E, F]).recover([A, B, C, D]);
     // D has only the recovery's file to show that it took part.
-    cluster.start(ALL).assert_converges().lose_records([D]).start([D]).assert_converges();
+    cluster
+        .start(ALL)
+        .assert_converges()
+        .lose_superblocks([D])
+        .start([D])
+        .assert_converges();
     // F joined later, and has only the blocks of later views.
-    cluster.assert_serves().settle().lose_records([F]).start([F]).assert_mends();
+    cluster
+        .assert_serves()
+        .settle()
+        .lose_superblocks([F])
+        .start([F])
+        .assert_mends();
 }
 
 #[test]
@@ -223,20 +367,43 @@ fn a_recovery_that_is_interrupted_at_any_write_comes_out_the_same_when_run_again
     let mut cluster = six_tiny();
     let paid = cluster.pass_blocks(6).commit(transfer(1, 2, 100));
     let stranded = [1, 2].map(|amount| cluster.settle().strand(A, [], transfer(1, 2, amount)));
-    cluster.crash(ALL).heal().damage([A], stranded[0].position).lose_records([B]).wipe([C]).format([D]);
-    let (disks, plan) = (ALL.map(|it| cluster.snapshot(it)), cluster.plan_recovery(ALL).unwrap());
+    cluster
+        .crash(ALL)
+        .heal()
+        .damage([A], stranded[0].position)
+        .lose_superblocks([B])
+        .wipe([C])
+        .format([D]);
+    let (disks, plan) = (
+        ALL.map(|it| cluster.snapshot(it)),
+        cluster.plan_recovery(ALL).unwrap(),
+    );
     assert_eq!(plan.report().disks[0].dropped.intact_blocks, 1);
 
     for victim in ALL {
         for calls in 0.. {
-            ALL.into_iter().for_each(|it| _ = cluster.roll_back(it, &disks[usize::from(it)]));
+            ALL.into_iter()
+                .for_each(|it| _ = cluster.roll_back(it, &disks[usize::from(it)]));
             (0..victim).for_each(|done| _ = cluster.apply_recovery(&plan, done).unwrap());
-            let finished = cluster.crash_after([victim], calls).apply_recovery(&plan, victim).is_ok();
+            let finished = cluster
+                .crash_after([victim], calls)
+                .apply_recovery(&plan, victim)
+                .is_ok();
             let again = cluster.crash(ALL).plan_recovery(ALL).unwrap();
-            let facts =
-                |plan: &Plan| (plan.report().kept, plan.report().verdict, plan.report().disks.clone());
-            assert_eq!(facts(&again), facts(&plan), "replica {victim}, after {calls} calls");
-            ALL.into_iter().for_each(|it| _ = cluster.apply_recovery(&again, it).unwrap());
+            let facts = |plan: &Plan| {
+                (
+                    plan.report().kept,
+                    plan.report().verdict,
+                    plan.report().disks.clone(),
+                )
+            };
+            assert_eq!(
+                facts(&again),
+                facts(&plan),
+                "replica {victim}, after {calls} calls"
+            );
+            ALL.into_iter()
+                .for_each(|it| _ = cluster.apply_recovery(&again, it).unwrap());
             if finished {
                 assert_eq!(again.token(), plan.token());
                 break;
@@ -244,18 +411,38 @@ fn a_recovery_that_is_interrupted_at_any_write_comes_out_the_same_when_run_again
         }
     }
     cluster.crash(ALL).accept_recovery(plan.report());
-    cluster.start(ALL).assert_serves().assert_holds(paid).assert_mends();
+    cluster
+        .start(ALL)
+        .assert_serves()
+        .assert_holds(paid)
+        .assert_mends();
 }
 
 #[test]
-fn a_blank_disk_whose_first_record_was_cut_short_counts_once_the_plan_is_applied_again() {
-    // A kill leaves the unflushed writes. A power cut here ruins their sectors, in a way that the seed decides.
-    for (seed, ending) in (0..4).zip([Ending::Kill, Ending::PowerCut, Ending::PowerCut, Ending::PowerCut]) {
+fn a_blank_disk_whose_first_superblock_was_cut_short_counts_once_the_plan_is_applied_again() {
+    // A kill leaves the unflushed writes. A power cut here ruins their sectors, in a way that the
+    // seed decides.
+    for (seed, ending) in (0..4).zip([
+        Ending::Kill,
+        Ending::PowerCut,
+        Ending::PowerCut,
+        Ending::PowerCut,
+    ]) {
         for calls in 0.. {
-            let mut cluster = Cluster::with(Setup { seed, ..Setup::of(6) });
-            let plan = cluster.crash(ALL).wipe([B, C, D]).plan_recovery([A, B, C, D]).unwrap();
+            let mut cluster = Cluster::with(Setup {
+                seed,
+                ..Setup::of(6)
+            });
+            let plan = cluster
+                .crash(ALL)
+                .wipe([B, C, D])
+                .plan_recovery([A, B, C, D])
+                .unwrap();
             cluster.tamper([D], |drive| drive.medium.ruins_writes = true);
-            let finished = cluster.crash_after([D], calls).apply_recovery(&plan, D).is_ok();
+            let finished = cluster
+                .crash_after([D], calls)
+                .apply_recovery(&plan, D)
+                .is_ok();
             cluster.world.end(ReplicaId(D), ending);
             cluster.recover([A, B, C, D]);
             cluster.start([A, B, C, D]).assert_serves();
@@ -268,14 +455,23 @@ fn a_blank_disk_whose_first_record_was_cut_short_counts_once_the_plan_is_applied
 
 #[test]
 fn disks_of_a_second_founding_that_took_no_entry_count_as_blank() {
-    let mut second = Cluster::formatted(Setup { seed: 1, ..Setup::of(6) });
+    let mut second = Cluster::formatted(Setup {
+        seed: 1,
+        ..Setup::of(6)
+    });
     second.start(ALL).assert_converges().crash(ALL);
     let mut cluster = six();
     let paid = cluster.commit(transfer(1, 2, 100));
-    cluster.settle().crash(ALL).mount_foreign([A, B, C, D, E], &ALL.map(|it| second.snapshot(it)));
+    cluster
+        .settle()
+        .crash(ALL)
+        .mount_foreign([A, B, C, D, E], &ALL.map(|it| second.snapshot(it)));
 
     let report = cluster.recover(ALL);
-    assert_eq!((report.witnesses, report.disks[0].record), (replicas([F]), RecordStatus::Unused));
+    assert_eq!(
+        (report.witnesses, report.disks[0].superblock),
+        (replicas([F]), SuperblockStatus::Unused)
+    );
     cluster.start(ALL).assert_serves().assert_holds(paid);
 }
 
@@ -283,12 +479,21 @@ fn disks_of_a_second_founding_that_took_no_entry_count_as_blank() {
 fn a_plan_that_has_led_to_no_view_can_be_replaced_when_a_better_disk_turns_up() {
     let mut cluster = six();
     let paid = cluster.settle().stop([C, D]).commit(transfer(1, 2, 100));
-    let hasty = cluster.crash(ALL).wipe([A, B, E]).plan_recovery([A, B, C, D]).unwrap();
+    let hasty = cluster
+        .crash(ALL)
+        .wipe([A, B, E])
+        .plan_recovery([A, B, C, D])
+        .unwrap();
     assert!(hasty.report().kept.position < paid.position);
-    [A, B, C, D].into_iter().for_each(|it| _ = cluster.apply_recovery(&hasty, it).unwrap());
+    [A, B, C, D]
+        .into_iter()
+        .for_each(|it| _ = cluster.apply_recovery(&hasty, it).unwrap());
 
     let report = cluster.recover(ALL);
-    assert_eq!((report.verdict, report.witnesses), (PROVEN_BY_THREE, replicas([C, D, F])));
+    assert_eq!(
+        (report.verdict, report.witnesses),
+        (PROVEN_BY_THREE, replicas([C, D, F]))
+    );
     cluster.start(ALL).assert_serves().assert_holds(paid);
 }
 
@@ -296,10 +501,18 @@ fn a_plan_that_has_led_to_no_view_can_be_replaced_when_a_better_disk_turns_up() 
 fn a_plan_is_refused_by_a_disk_that_has_changed_since_its_survey() {
     let mut cluster = six();
     let plan = cluster.crash(ALL).wipe([F]).plan_recovery(ALL).unwrap();
-    cluster.start(ALL).assert_serves().assert_converges().crash(ALL).wipe([F]);
+    cluster
+        .start(ALL)
+        .assert_serves()
+        .assert_converges()
+        .crash(ALL)
+        .wipe([F]);
     for replica in [A, F] {
         let before = contents(&cluster, replica);
-        assert!(matches!(cluster.apply_recovery(&plan, replica), Err(RecoveryError::Changed(_))));
+        assert!(matches!(
+            cluster.apply_recovery(&plan, replica),
+            Err(RecoveryError::Changed(_))
+        ));
         assert!(contents(&cluster, replica) == before);
     }
     assert_ne!(cluster.plan_recovery(ALL).unwrap().token(), plan.token());
@@ -308,7 +521,11 @@ fn a_plan_is_refused_by_a_disk_that_has_changed_since_its_survey() {
 #[test]
 fn a_plan_that_is_applied_again_after_the_cluster_has_gone_on_changes_nothing() {
     let mut cluster = six();
-    let plan = cluster.crash(ALL).wipe([D, E, F]).plan_recovery(ALL).unwrap();
+    let plan = cluster
+        .crash(ALL)
+        .wipe([D, E, F])
+        .plan_recovery(ALL)
+        .unwrap();
     cluster.recover(ALL);
     let paid = cluster.start(ALL).commit(transfer(1, 2, 100));
     cluster.assert_converges().crash(ALL).wipe([F]);
@@ -317,7 +534,10 @@ fn a_plan_that_is_applied_again_after_the_cluster_has_gone_on_changes_nothing() 
     assert_eq!(cluster.apply_recovery(&plan, A).unwrap(), Applied::Already);
     assert!(contents(&cluster, A) == before);
     // It would come back as an old disk that vouches for the kept log.
-    assert!(matches!(cluster.apply_recovery(&plan, F), Err(RecoveryError::Changed(_))));
+    assert!(matches!(
+        cluster.apply_recovery(&plan, F),
+        Err(RecoveryError::Changed(_))
+    ));
     cluster.start(ALL).assert_holds(paid);
 }
 
@@ -325,45 +545,95 @@ fn a_plan_that_is_applied_again_after_the_cluster_has_gone_on_changes_nothing() 
 fn a_plan_for_fewer_than_a_majority_can_be_read_and_not_applied() {
     let mut cluster = six();
     let plan = cluster.crash(ALL).plan_recovery([A, B, C]).unwrap();
-    assert_eq!((plan.report().verdict, plan.report().disks_needed), (PROVEN_BY_THREE, 1));
-    assert!(matches!(cluster.apply_recovery(&plan, A), Err(RecoveryError::TooFewDisks(1))));
-    assert!(matches!(cluster.apply_recovery(&plan, D), Err(RecoveryError::NotInPlan(_))));
+    assert_eq!(
+        (plan.report().verdict, plan.report().disks_needed),
+        (PROVEN_BY_THREE, 1)
+    );
+    assert!(matches!(
+        cluster.apply_recovery(&plan, A),
+        Err(RecoveryError::TooFewDisks(1))
+    ));
+    assert!(matches!(
+        cluster.apply_recovery(&plan, D),
+        Err(RecoveryError::NotInPlan(_))
+    ));
 }
 
 #[test]
 fn disks_that_are_given_twice_or_do_not_belong_together_are_refused() {
     let mut cluster = six();
     cluster.crash(ALL);
-    assert!(matches!(cluster.plan_recovery([A, B, C, A]), Err(RecoveryError::Duplicate(ReplicaId(A)))));
+    assert!(matches!(
+        cluster.plan_recovery([A, B, C, A]),
+        Err(RecoveryError::Duplicate(ReplicaId(A)))
+    ));
 
     let mut other = Cluster::with(Setup::of(5));
-    let mixed = [cluster.survey(A).unwrap(), other.crash([B]).survey(B).unwrap()];
-    assert!(matches!(Plan::new(&mixed), Err(RecoveryError::OtherCluster(_))));
+    let mixed = [
+        cluster.survey(A).unwrap(),
+        other.crash([B]).survey(B).unwrap(),
+    ];
+    assert!(matches!(
+        Plan::new(&mixed),
+        Err(RecoveryError::OtherCluster(_))
+    ));
 
-    let wrong = Assignment { cluster: cluster.world.setup.cluster(), replica: ReplicaId(B), label: 0 };
+    let wrong = Assignment {
+        cluster: cluster.world.setup.cluster(),
+        replica: ReplicaId(B),
+        label: 0,
+    };
     let survey = Survey::take(cluster.world.machines[0].disk.clone(), Some(&wrong));
-    assert!(matches!(survey, Err(RecoveryError::Open(OpenError::Mismatch { .. }))));
+    assert!(matches!(
+        survey,
+        Err(RecoveryError::Open(OpenError::Mismatch { .. }))
+    ));
 
     let mut bytes = cluster.survey(A).unwrap().encode();
     *bytes.last_mut().unwrap() ^= 1;
-    assert!(matches!(Survey::decode(&bytes), Err(RecoveryError::MalformedSurvey)));
+    assert!(matches!(
+        Survey::decode(&bytes),
+        Err(RecoveryError::MalformedSurvey)
+    ));
 
     let rehearsal = cluster.rehearsal(10);
     cluster.mount_foreign([F], &rehearsal);
-    assert!(matches!(cluster.plan_recovery(ALL), Err(RecoveryError::OtherFounding(..))));
-    assert!(matches!(cluster.lose_records([F]).plan_recovery(ALL), Err(RecoveryError::OtherFounding(..))));
-    assert!(matches!(cluster.wipe(ALL).plan_recovery(ALL), Err(RecoveryError::NoLedger)));
+    assert!(matches!(
+        cluster.plan_recovery(ALL),
+        Err(RecoveryError::OtherFounding(..))
+    ));
+    assert!(matches!(
+        cluster.lose_superblocks([F]).plan_recovery(ALL),
+        Err(RecoveryError::OtherFounding(..))
+    ));
+    assert!(matches!(
+        cluster.wipe(ALL).plan_recovery(ALL),
+        Err(RecoveryError::NoLedger)
+    ));
 }
 
 #[test]
 fn files_that_cannot_be_read_are_an_error_and_not_an_empty_disk() {
-    let reads = |files| Outage::Reads { files, failures: u32::MAX, spared: u64::MAX };
-    let (record, log) = (Files::Record, Files::Log);
-    for outage in [reads(record), reads(log), Outage::Open(record), Outage::Open(log), Outage::List] {
+    let reads = |files| Outage::Reads {
+        files,
+        failures: u32::MAX,
+        spared: u64::MAX,
+    };
+    let (superblock, log) = (Files::Superblock, Files::Log);
+    for outage in [
+        reads(superblock),
+        reads(log),
+        Outage::Open(superblock),
+        Outage::Open(log),
+        Outage::List,
+    ] {
         let mut cluster = six();
         cluster.crash(ALL).outage([A], Some(outage));
-        let assignment =
-            Assignment { cluster: cluster.world.setup.cluster(), replica: ReplicaId(A), label: 0 };
+        let assignment = Assignment {
+            cluster: cluster.world.setup.cluster(),
+            replica: ReplicaId(A),
+            label: 0,
+        };
         let survey = Survey::take(cluster.world.machines[0].disk.clone(), Some(&assignment));
         assert!(
             matches!(survey, Err(RecoveryError::Open(OpenError::Io(_)))),
@@ -373,22 +643,22 @@ fn files_that_cannot_be_read_are_an_error_and_not_an_empty_disk() {
     }
 }
 
-fn disasters(seeds: Range<u64>, replicas: u8) -> Tally {
-    let mut tally = Tally::default();
+fn disasters(seeds: Range<u64>, replicas: u8) -> Coverage {
+    let mut coverage = Coverage::default();
     for seed in seeds {
-        let run =
-            std::panic::catch_unwind(|| simulate_disaster(seed, replicas, Trace::Off)).unwrap_or_else(|_| {
+        let run = std::panic::catch_unwind(|| simulate_disaster(seed, replicas, Trace::Off))
+            .unwrap_or_else(|_| {
                 let flags = format!("--clusters 1 --seed {seed} --replicas {replicas} --trace");
                 panic!("replay it with: mendlog simulate --disasters {flags}")
             });
-        tally.add(&run.tally);
+        coverage.add(&run.coverage);
     }
-    tally
+    coverage
 }
 
 #[test]
 fn recovery_reports_are_true_whatever_the_disaster() {
-    let tally = disasters(0..100, 6);
+    let coverage = disasters(0..100, 6);
     for mark in [
         Mark::RecoveryProven,
         Mark::RecoveryUnprovenButWhole,
@@ -398,11 +668,12 @@ fn recovery_reports_are_true_whatever_the_disaster() {
         Mark::RecoveryLeftOutReplica,
         Mark::RecoveredAgain,
     ] {
-        assert!(tally.reached(mark) > 0, "never reached: {mark:?}");
+        assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
     }
-    // A power cut ruins the plan's own record on a disk that had none.
+    // A power cut ruins the plan's own superblock on a disk that had none.
     disasters(502_656..502_657, 6);
-    // A second recovery, from a disk with no record whose checkpoint covers all the later views' blocks.
+    // A second recovery, from a disk with no superblock whose checkpoint covers all the later
+    // views' blocks.
     disasters(9_002_030..9_002_031, 6);
     for replicas in [1, 3, 5] {
         disasters(0..10, replicas);

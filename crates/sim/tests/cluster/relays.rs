@@ -17,7 +17,8 @@ fn six_relaying() -> Cluster {
 
 /// The copies of one-block batches that each replica sends while ten payments are made.
 fn copies_for_ten(cluster: &mut Cluster) -> [u64; 6] {
-    let pushed = |cluster: &Cluster| ALL.map(|replica| cluster.status(replica).counters.pushed_blocks);
+    let pushed =
+        |cluster: &Cluster| ALL.map(|replica| cluster.status(replica).counters.pushed_blocks);
     let before = pushed(cluster);
     for _ in 0..10 {
         cluster.commit(transfer(1, 2, 1));
@@ -27,12 +28,16 @@ fn copies_for_ten(cluster: &mut Cluster) -> [u64; 6] {
     std::array::from_fn(|replica| after[replica] - before[replica])
 }
 
-/// Makes a payment for each backup to relay, and gives how many of them took longer than a heartbeat.
+/// Makes a payment for each backup to relay, and gives how many of them took longer than a
+/// heartbeat.
 fn slow_payments(cluster: &mut Cluster) -> usize {
     let is_slow = |_: &u32| {
-        let ticket = cluster.submit(A, transfer(1, 2, 1));
-        let slow = !cluster.run_for(millis(25)).is_answered(ticket);
-        assert!(cluster.run_for(millis(40)).is_answered(ticket), "it waited for more than one relay");
+        let token = cluster.submit(A, transfer(1, 2, 1));
+        let slow = !cluster.run_for(millis(25)).is_answered(token);
+        assert!(
+            cluster.run_for(millis(40)).is_answered(token),
+            "it waited for more than one relay"
+        );
         slow
     };
     (0..15).filter(is_slow).count()
@@ -62,20 +67,28 @@ fn a_frozen_backup_delays_one_batch_and_only_if_its_turn_is_next() {
 
 #[test]
 fn a_relay_that_is_known_to_be_dead_delays_nothing() {
-    assert_eq!([B, C, D, E, F].map(|dead| slow_payments(six_relaying().stop([dead]).settle())), [0; 5]);
+    assert_eq!(
+        [B, C, D, E, F].map(|dead| slow_payments(six_relaying().stop([dead]).settle())),
+        [0; 5]
+    );
 }
 
 #[test]
 fn a_relay_that_acks_but_passes_nothing_on_is_waited_for_once() {
     let mut cluster = six_relaying();
-    assert_eq!(slow_payments(cluster.lose(Messages::of("passed").from([B]))), 1);
+    assert_eq!(
+        slow_payments(cluster.lose(Messages::of("passed").from([B]))),
+        1
+    );
     cluster.assert_converges();
 }
 
 #[test]
 fn backups_that_cannot_hear_one_another_get_their_own_copies() {
     let mut cluster = six_relaying();
-    cluster.cut([B, C, D, E, F], [B, C, D, E, F]).run_for(seconds(1));
+    cluster
+        .cut([B, C, D, E, F], [B, C, D, E, F])
+        .run_for(seconds(1));
 
     assert_eq!(copies_for_ten(&mut cluster), [50, 0, 0, 0, 0, 0]);
 }
@@ -83,8 +96,13 @@ fn backups_that_cannot_hear_one_another_get_their_own_copies() {
 #[test]
 fn a_batch_passed_on_in_an_old_view_is_not_taken_into_a_new_one() {
     let mut cluster = six_relaying();
-    cluster.hold(Messages::of("passed")).submit(A, transfer(1, 2, 7));
-    let late = cluster.run_until_held(Messages::of("passed")).settle().take_held(Messages::of("passed"));
+    cluster
+        .hold(Messages::of("passed"))
+        .submit(A, transfer(1, 2, 7));
+    let late = cluster
+        .run_until_held(Messages::of("passed"))
+        .settle()
+        .take_held(Messages::of("passed"));
     let relay = late[0].from.0;
     cluster.crash([A, relay]).heal();
     let primary = cluster.run_for(seconds(2)).primary();
@@ -98,9 +116,13 @@ fn a_batch_passed_on_in_an_old_view_is_not_taken_into_a_new_one() {
 }
 
 #[test]
-fn large_requests_wait_at_the_desk_while_the_links_are_full_and_small_ones_do_not() {
+fn large_requests_wait_at_the_sequencer_while_the_links_are_full_and_small_ones_do_not() {
     let mut cluster = six();
-    let before = cluster.hold(Messages::of("follow")).status(A).counters.batches;
+    let before = cluster
+        .hold(Messages::of("prepare-ok"))
+        .status(A)
+        .counters
+        .batches;
     let large = [(); 12].map(|()| {
         let request = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); 10_000]);
         cluster.call(A, Call::Write(request))
@@ -109,7 +131,14 @@ fn large_requests_wait_at_the_desk_while_the_links_are_full_and_small_ones_do_no
     assert_eq!(sealed, 2, "the least window has room for two");
 
     cluster.submit(A, transfer(1, 2, 1));
-    assert_eq!(cluster.run_for(millis(5)).status(A).counters.batches - before, sealed + 1);
+    assert_eq!(
+        cluster.run_for(millis(5)).status(A).counters.batches - before,
+        sealed + 1
+    );
     cluster.heal().release(Messages::all());
-    assert!(large.into_iter().all(|ticket| cluster.response(ticket).is_ok()));
+    assert!(
+        large
+            .into_iter()
+            .all(|token| cluster.response(token).is_ok())
+    );
 }

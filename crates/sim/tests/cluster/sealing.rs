@@ -11,20 +11,40 @@ use crate::cast::*;
 
 const SPAN: Duration = millis(150);
 
-/// Sends single transfers to the primary at a steady rate, and gives the batches and the bytes of padding they made.
+/// Sends single transfers to the primary at a steady rate, and gives the batches and the bytes of
+/// padding they made.
 fn batches_and_padding(disk_latency: Duration, per_second: u32) -> (u64, usize) {
-    let mut cluster = Cluster::led_by(A, Setup { disk_latency, ..Setup::of(6) });
-    let log = FileName::Segment(0);
+    let mut cluster = Cluster::led_by(
+        A,
+        Setup {
+            disk_latency,
+            ..Setup::of(6)
+        },
+    );
+    let log = FileName::LogFile(0);
     let first_block = cluster.world.drive(ReplicaId(A)).medium.written(log).len();
-    let (end, earlier_batches) = (cluster.world.now() + SPAN, cluster.status(A).counters.batches);
+    let (end, earlier_batches) = (
+        cluster.world.now() + SPAN,
+        cluster.status(A).counters.batches,
+    );
     while cluster.world.now() < end {
         cluster.submit(A, transfer(1, 2, 1));
         cluster.run_for(Duration::from_secs(1) / per_second);
     }
-    let bytes = cluster.world.machine(ReplicaId(A)).disk.read(log, first_block as u64, 10_000).unwrap();
-    let blocks = bytes.chunks(BLOCK_SIZE).map(|block| Block::verify(bytes.slice_ref(block)).unwrap());
+    let bytes = cluster
+        .world
+        .machine(ReplicaId(A))
+        .disk
+        .read(log, first_block as u64, 10_000)
+        .unwrap();
+    let blocks = bytes
+        .chunks(BLOCK_SIZE)
+        .map(|block| Block::verify(bytes.slice_ref(block)).unwrap());
     let padding = blocks.map(|block| BODY_SIZE - block.body().len()).sum();
-    (cluster.status(A).counters.batches - earlier_batches, padding)
+    (
+        cluster.status(A).counters.batches - earlier_batches,
+        padding,
+    )
 }
 
 /// How many times the linger goes into [`SPAN`].
@@ -37,7 +57,10 @@ fn a_fast_disk_gets_batches_more_often_than_the_linger_and_no_more_padding_than_
     let (batches, padding) = batches_and_padding(micros(5), 60_000);
     assert!(batches > lingers() * 3 / 2, "only {batches} batches");
     // The average of the padding takes a few batches to rise.
-    assert!(padding <= (lingers() as usize + 8) * BLOCK_SIZE, "{padding} bytes of padding");
+    assert!(
+        padding <= (lingers() as usize + 8) * BLOCK_SIZE,
+        "{padding} bytes of padding"
+    );
 }
 
 #[test]
@@ -48,12 +71,12 @@ fn a_slow_disk_gets_fewer_and_larger_batches() {
 
 #[test]
 fn the_backups_go_on_committing_while_the_primarys_disk_is_stalled() {
-    for lane in [Lane::Log, Lane::Record] {
+    for lane in [Lane::Log, Lane::Superblock] {
         let mut cluster = six();
         cluster.stall([A], lane);
         for _ in 0..4 {
-            let ticket = cluster.submit(A, transfer(1, 2, 1));
-            assert!(cluster.run_for(millis(5)).is_answered(ticket), "{lane:?}");
+            let token = cluster.submit(A, transfer(1, 2, 1));
+            assert!(cluster.run_for(millis(5)).is_answered(token), "{lane:?}");
         }
     }
 }

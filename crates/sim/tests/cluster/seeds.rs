@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use mendlog_sim::{Mark, Run, Tally, Trace, simulate};
+use mendlog_sim::{Coverage, Mark, Run, Trace, simulate};
 
 fn run(seeds: Range<u64>, replicas: u8) -> Vec<Run> {
     let mut runs = Vec::new();
@@ -20,22 +20,31 @@ fn run(seeds: Range<u64>, replicas: u8) -> Vec<Run> {
 #[test]
 fn clusters_of_six_keep_every_promise_through_every_kind_of_fault() {
     let runs = run(0..200, 6);
-    let cross_site = runs.iter().filter(|run| run.committed_across_sites()).count();
-    assert!(cross_site * 3 >= runs.len(), "only {cross_site} took the cross-site commit path");
+    let cross_site = runs
+        .iter()
+        .filter(|run| run.committed_across_sites())
+        .count();
+    assert!(
+        cross_site * 3 >= runs.len(),
+        "only {cross_site} took the cross-site commit path"
+    );
     let shipped = runs.iter().filter(|run| run.shipped_timeouts).count();
-    assert!(shipped * 10 >= runs.len(), "only {shipped} ran with the shipped timeouts");
+    assert!(
+        shipped * 10 >= runs.len(),
+        "only {shipped} ran with the shipped timeouts"
+    );
 
-    let mut tally = Tally::default();
-    runs.iter().for_each(|run| tally.add(&run.tally));
-    let missed: Vec<_> = tally.faults().filter(|&(_, count)| count == 0).collect();
+    let mut coverage = Coverage::default();
+    runs.iter().for_each(|run| coverage.add(&run.coverage));
+    let missed: Vec<_> = coverage.faults().filter(|&(_, count)| count == 0).collect();
     assert!(missed.is_empty(), "never injected: {missed:?}");
     for mark in [
         Mark::ReportSetAside,
         Mark::BlockSpliced,
         Mark::ColdStartWithOldDisk,
-        Mark::BooksRecomputed,
-        Mark::RosterBlockMended,
-        Mark::AdoptedLackingRosters,
+        Mark::StateMachineRecomputed,
+        Mark::AccountTableBlockMended,
+        Mark::AdoptedLackingAccountTables,
         Mark::JobRunInline,
         Mark::InlineJobHandedOut,
         Mark::FeedReadTail,
@@ -45,9 +54,12 @@ fn clusters_of_six_keep_every_promise_through_every_kind_of_fault() {
         Mark::RefusedTransferRate,
         Mark::RefusedNewClient,
     ] {
-        assert!(tally.reached(mark) > 0, "never reached: {mark:?}");
+        assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
     }
-    assert!(tally.outcomes().all(|(_, count)| count > 0), "some outcome never came up");
+    assert!(
+        coverage.outcomes().all(|(_, count)| count > 0),
+        "some outcome never came up"
+    );
 }
 
 #[test]

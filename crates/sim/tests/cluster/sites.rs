@@ -1,9 +1,10 @@
-//! Three sites, far enough apart that backups count acks and doors answer from their own books.
+//! Three sites, far enough apart that backups count acks and frontends answer from their own state
+//! machine.
 
-use mendlog_books::{Found, Query};
 use mendlog_ledger::{AccountId, Caller, Operation, Request, Transfer, TransferId};
-use mendlog_replica::{Call, Lane, Refusal, Reply};
+use mendlog_replica::{Call, Lane, Rejection, Reply};
 use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
+use mendlog_state::{Found, Query};
 
 use crate::cast::*;
 
@@ -19,15 +20,20 @@ fn three_sites() -> Cluster {
 }
 
 fn early_answers(cluster: &Cluster) -> u64 {
-    ALL.iter().map(|&replica| cluster.status(replica).counters.early_answers).sum()
+    ALL.iter()
+        .map(|&replica| cluster.status(replica).counters.early_answers)
+        .sum()
 }
 
 #[test]
 fn a_payment_through_any_site_takes_one_round_trip_and_not_two() {
     let mut cluster = three_sites();
-    for door in ALL {
-        let ticket = cluster.submit(door, transfer(1, 2, 1));
-        assert!(cluster.run_for(millis(17)).is_answered(ticket), "through {door}");
+    for frontend in ALL {
+        let token = cluster.submit(frontend, transfer(1, 2, 1));
+        assert!(
+            cluster.run_for(millis(17)).is_answered(token),
+            "through {frontend}"
+        );
         cluster.run_for(millis(20));
     }
     cluster.assert_converges().assert_promises_kept();
@@ -36,52 +42,75 @@ fn a_payment_through_any_site_takes_one_round_trip_and_not_two() {
 #[test]
 fn replicas_that_are_close_leave_the_counting_to_the_primary() {
     let mut cluster = six();
-    cluster.run_for(seconds(2)).tap(Messages::of("ack")).tap(Messages::of("placed"));
-    let ticket = cluster.submit(C, transfer(1, 2, 1));
-    cluster.response(ticket).unwrap();
+    cluster
+        .run_for(seconds(2))
+        .tap(Messages::of("ack"))
+        .tap(Messages::of("batch-slots"));
+    let token = cluster.submit(C, transfer(1, 2, 1));
+    cluster.response(token).unwrap();
     assert_eq!(cluster.held(&Messages::all()), 0);
 }
 
 #[test]
-fn a_door_that_has_heard_three_acks_answers_nothing() {
+fn a_frontend_that_has_heard_three_acks_answers_nothing() {
     let mut cluster = three_sites();
-    cluster.stall([B, E, F], Lane::Record);
-    let ticket = cluster.submit(C, transfer(1, 2, 1));
-    cluster.assert_unanswered(ticket, millis(100)).unstall([B], Lane::Record);
-    cluster.response(ticket).unwrap();
+    cluster.stall([B, E, F], Lane::Superblock);
+    let token = cluster.submit(C, transfer(1, 2, 1));
+    cluster
+        .assert_unanswered(token, millis(100))
+        .unstall([B], Lane::Superblock);
+    cluster.response(token).unwrap();
     assert_eq!(early_answers(&cluster), 1);
 }
 
 #[test]
 fn a_backup_commits_nothing_that_the_primary_has_not_acked_to_it() {
     let mut cluster = three_sites();
-    cluster.stall([A], Lane::Record).hold(Messages::of("follow"));
-    let ticket = cluster.submit(C, transfer(1, 2, 1));
-    cluster.assert_unanswered(ticket, millis(60));
+    cluster
+        .stall([A], Lane::Superblock)
+        .hold(Messages::of("prepare-ok"));
+    let token = cluster.submit(C, transfer(1, 2, 1));
+    cluster.assert_unanswered(token, millis(60));
 }
 
 #[test]
 fn a_backup_commits_no_further_than_the_primary_has_acked_to_it() {
     let mut cluster = three_sites();
     cluster.commit(transfer(1, 2, 1));
-    cluster.run_for(millis(20)).stall([A], Lane::Record).hold(Messages::of("follow"));
-    let ticket = cluster.submit(C, transfer(1, 2, 1));
-    cluster.assert_unanswered(ticket, millis(60));
+    cluster
+        .run_for(millis(20))
+        .stall([A], Lane::Superblock)
+        .hold(Messages::of("prepare-ok"));
+    let token = cluster.submit(C, transfer(1, 2, 1));
+    cluster.assert_unanswered(token, millis(60));
 }
 
 #[test]
 fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_knew() {
     let mut cluster = three_sites();
-    // E and F vouch for the view, and never ack. The acks of C and D reach everyone but the primary.
-    cluster.stall([E, F], Lane::Record).hold(Messages::of("follow").from([C, D]));
-    let payment = Transfer { id: TransferId(7), ..transfer(1, 2, 1) };
+    // E and F vouch for the view, and never ack. The acks of C and D reach everyone but the
+    // primary.
+    cluster
+        .stall([E, F], Lane::Superblock)
+        .hold(Messages::of("prepare-ok").from([C, D]));
+    let payment = Transfer {
+        id: TransferId(7),
+        ..transfer(1, 2, 1)
+    };
     let write = cluster.submit(C, payment);
     assert!(cluster.run_for(millis(20)).is_answered(write));
 
-    let read = cluster.call(A, Call::Read(Caller::Operator, Query::Transfers(vec![payment.id])));
-    cluster.assert_unanswered(read, millis(40)).lift("follow");
+    let read = cluster.call(
+        A,
+        Call::Read(Caller::Operator, Query::Transfers(vec![payment.id])),
+    );
+    cluster
+        .assert_unanswered(read, millis(40))
+        .lift("prepare-ok");
 
-    let Ok(Reply::Read(answer)) = cluster.response(read) else { panic!("the read was refused") };
+    let Ok(Reply::Read(answer)) = cluster.response(read) else {
+        panic!("the read was refused")
+    };
     assert!(matches!(answer.found, Found::Transfers(entries) if entries.len() == 1));
 }
 
@@ -89,12 +118,16 @@ fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_k
 fn reads_go_on_when_full_disks_strand_a_batch_whose_ack_the_primary_has_shared() {
     let mut cluster = three_sites();
     let view = cluster.status(A).view;
-    let write = cluster.leave_room([D, E, F], 0).submit(A, transfer(1, 2, 1));
-    assert_eq!(cluster.response(write), Err(Refusal::DisksFull));
+    let write = cluster
+        .leave_room([D, E, F], 0)
+        .submit(A, transfer(1, 2, 1));
+    assert_eq!(cluster.response(write), Err(Rejection::DisksFull));
 
     // So close together that one is always waiting.
     let read = Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(1)]));
-    let reads: Vec<_> = (0..1000).map(|_| cluster.run_for(millis(2)).call(C, read.clone())).collect();
+    let reads: Vec<_> = (0..1000)
+        .map(|_| cluster.run_for(millis(2)).call(C, read.clone()))
+        .collect();
     assert!(reads.into_iter().all(|read| cluster.response(read).is_ok()));
     assert_eq!(cluster.status(A).view, view);
 }
@@ -106,22 +139,36 @@ fn a_stranded_batch_that_a_silent_replica_may_have_acked_is_settled_by_a_new_vie
     for kind in ["prepare", "pulled"] {
         cluster.lose(Messages::of(kind).to([D, E, F]));
     }
-    let write = cluster.leave_room([D, E, F], little).submit(A, transfer(1, 2, 1));
-    assert_eq!(cluster.response(write), Err(Refusal::DisksFull));
+    let write = cluster
+        .leave_room([D, E, F], little)
+        .submit(A, transfer(1, 2, 1));
+    assert_eq!(cluster.response(write), Err(Rejection::DisksFull));
 
-    assert_eq!(cluster.stop([F]).lift("prepare").lift("pulled").balance(2), 1);
+    assert_eq!(
+        cluster.stop([F]).lift("prepare").lift("pulled").balance(2),
+        1
+    );
 }
 
 #[test]
-fn a_number_that_two_doors_use_at_once_for_other_contents_is_refused_to_one() {
+fn a_number_that_two_frontends_use_at_once_for_other_contents_is_refused_to_one() {
     let mut cluster = three_sites();
     let first = cluster.request(transfer(1, 2, 1));
-    let other = Operation::Transfer(Transfer { id: TransferId(7), ..transfer(1, 2, 2) });
+    let other = Operation::Transfer(Transfer {
+        id: TransferId(7),
+        ..transfer(1, 2, 2)
+    });
     let other = Request::new(first.id(), &[other]).unwrap();
-    let tickets = [cluster.call(C, Call::Write(first)), cluster.call(E, Call::Write(other))];
+    let tokens = [
+        cluster.call(C, Call::Write(first)),
+        cluster.call(E, Call::Write(other)),
+    ];
 
-    let refusals: Vec<_> = tickets.into_iter().filter_map(|ticket| cluster.response(ticket).err()).collect();
-    assert_eq!(refusals, [Refusal::NumberUsed]);
+    let refusals: Vec<_> = tokens
+        .into_iter()
+        .filter_map(|token| cluster.response(token).err())
+        .collect();
+    assert_eq!(refusals, [Rejection::NumberUsed]);
 }
 
 #[test]
@@ -132,30 +179,57 @@ fn rule_12_a_backup_counts_no_ack_from_an_earlier_view() {
     cluster.strand(A, [B], transfer(1, 2, 7));
     cluster.strand(A, [B], transfer(1, 2, 7));
     let old_acks = cluster.run_for(millis(20)).take_held(Messages::of("ack"));
-    assert!([A, B].iter().all(|&sender| old_acks.iter().any(|ack| ack.from.0 == sender)));
+    assert!(
+        [A, B]
+            .iter()
+            .all(|&sender| old_acks.iter().any(|ack| ack.from.0 == sender))
+    );
 
     // The next view leaves those batches out, and is old enough for its backups to count acks.
-    cluster.crash([A, B]).lift("prepare").lift("pulled").nominate(C).run_until_leading(C).run_for(seconds(2));
-    let write = cluster.stall([D, E], Lane::Record).submit(F, transfer(1, 2, 1));
+    cluster
+        .crash([A, B])
+        .lift("prepare")
+        .lift("pulled")
+        .nominate(C)
+        .run_until_leading(C)
+        .run_for(seconds(2));
+    let write = cluster
+        .stall([D, E], Lane::Superblock)
+        .submit(F, transfer(1, 2, 1));
 
     // F has its own ack and C's. The old acks are for longer logs, so they would make four.
-    cluster.run_for(millis(30)).deliver(old_acks).assert_unanswered(write, millis(60));
-    cluster.unstall([D, E], Lane::Record);
+    cluster
+        .run_for(millis(30))
+        .deliver(old_acks)
+        .assert_unanswered(write, millis(60));
+    cluster.unstall([D, E], Lane::Superblock);
     assert!(cluster.response(write).is_ok());
     assert_eq!(cluster.balance(2), 1);
 }
 
 #[test]
-fn a_door_does_not_answer_from_another_views_batch_of_the_same_length() {
+fn a_frontend_does_not_answer_from_another_views_batch_of_the_same_length() {
     let mut cluster = three_sites();
     // C is told where A has put its write, and then A crashes with the only copy of that batch.
-    cluster.lose(Messages::of("prepare")).lose(Messages::of("pulled")).tap(Messages::of("placed").to([C]));
+    cluster
+        .lose(Messages::of("prepare"))
+        .lose(Messages::of("pulled"))
+        .tap(Messages::of("batch-slots").to([C]));
     let write = cluster.submit(C, transfer(1, 2, 7));
-    cluster.run_until_held(Messages::of("placed")).run_for(millis(30)).crash([A]);
+    cluster
+        .run_until_held(Messages::of("batch-slots"))
+        .run_for(millis(30))
+        .crash([A]);
 
     // B puts another payment in the same place, and C applies it. C's own write has yet to reach B.
-    cluster.lift("prepare").lift("pulled").lose(Messages::of("forward").from([C]));
-    let other = cluster.nominate(B).run_until_leading(B).submit(B, transfer(3, 4, 1));
+    cluster
+        .lift("prepare")
+        .lift("pulled")
+        .lose(Messages::of("forward").from([C]));
+    let other = cluster
+        .nominate(B)
+        .run_until_leading(B)
+        .submit(B, transfer(3, 4, 1));
     assert!(cluster.response(other).is_ok());
     cluster.assert_unanswered(write, millis(300));
     assert_eq!(cluster.status(C).applied, cluster.status(B).applied);

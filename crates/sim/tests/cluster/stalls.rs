@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mendlog_replica::{Lane, Note, Role};
+use mendlog_replica::{Event, Lane, Role};
 use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
 
 use crate::cast::*;
@@ -10,7 +10,8 @@ use crate::cast::*;
 /// Each round holds these messages back for 300 ms, and then lets a payment through.
 fn stall(cluster: &mut Cluster, held: &[Messages], rounds: u32) {
     for _ in 0..rounds {
-        held.iter().for_each(|messages| _ = cluster.hold(messages.clone()));
+        held.iter()
+            .for_each(|messages| _ = cluster.hold(messages.clone()));
         cluster.run_for(millis(300)).heal().release(Messages::all());
         cluster.run_for(millis(200)).commit(transfer(1, 2, 1));
     }
@@ -20,11 +21,16 @@ fn stall(cluster: &mut Cluster, held: &[Messages], rounds: u32) {
 fn fail_over(cluster: &mut Cluster) -> Duration {
     let (primary, began) = (cluster.primary(), cluster.world.now());
     let others = cluster.all_but([primary]);
-    cluster
-        .pause([primary])
-        .run_until("another leads", |it| others.iter().any(|&other| it.status(other).role == Role::Primary));
+    cluster.pause([primary]).run_until("another leads", |it| {
+        others
+            .iter()
+            .any(|&other| it.status(other).role == Role::Primary)
+    });
     let took = cluster.world.now() - began;
-    cluster.assert_served_by(others).resume([primary]).assert_converges();
+    cluster
+        .assert_served_by(others)
+        .resume([primary])
+        .assert_converges();
     took
 }
 
@@ -46,7 +52,11 @@ fn stalls_delay_a_fail_over_only_until_they_are_forgotten() {
     assert!((timeout * 2..timeout * 10).contains(&fail_over(&mut cluster)));
 
     cluster.run_for(seconds(35));
-    assert!(ALL.iter().all(|&replica| cluster.notes(replica).any(|note| *note == Note::Steady)));
+    assert!(ALL.iter().all(|&replica| {
+        cluster
+            .replica_events(replica)
+            .any(|event| *event == Event::Steady)
+    }));
     assert!(fail_over(&mut cluster) < timeout * 2);
 }
 
@@ -74,7 +84,10 @@ fn stalls_give_a_new_primary_whose_disk_has_hung_no_longer_trial() {
     let old = cluster.primary();
     let new = cluster.stop([old]).primary();
 
-    cluster.start([old]).stall([new], Lane::Log).submit(new, transfer(1, 2, 1));
+    cluster
+        .start([old])
+        .stall([new], Lane::Log)
+        .submit(new, transfer(1, 2, 1));
     assert_ne!(cluster.run_for(seconds(3)).primary(), new);
 }
 
@@ -84,7 +97,15 @@ fn one_failure_after_another_does_not_delay_the_next_fail_over() {
     for _ in 0..10 {
         let primary = cluster.primary();
         cluster.pause([primary]).run_for(millis(250));
-        assert!(cluster.all_but([primary]).iter().any(|&other| cluster.status(other).role == Role::Primary));
-        cluster.run_for(seconds(1)).resume([primary]).run_for(seconds(1));
+        assert!(
+            cluster
+                .all_but([primary])
+                .iter()
+                .any(|&other| cluster.status(other).role == Role::Primary)
+        );
+        cluster
+            .run_for(seconds(1))
+            .resume([primary])
+            .run_for(seconds(1));
     }
 }

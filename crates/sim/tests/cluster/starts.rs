@@ -1,42 +1,56 @@
-//! What a replica concludes from its own disk at a start: when it cannot be read, when a power cut has destroyed the
-//! writes in flight, when files are missing, and when the record has sectors that are not its own.
+//! What a replica concludes from its own disk at a start: when it cannot be read, when a power cut
+//! has destroyed the writes in flight, when files are missing, and when the superblock has sectors
+//! that are not its own.
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Operation;
-use mendlog_replica::{Call, Config, Lane, Note, Now, OpenError, Replica, StopReason};
+use mendlog_replica::{Call, Config, Event, Lane, Now, OpenError, Replica, StopReason};
 use mendlog_sim::{
-    Cluster, Fault, Files, Harm, Medium, Messages, Outage, SECTOR_SIZE, Setup, Spot, is_record,
+    Cluster, Fault, Files, Harm, Medium, Messages, Outage, SECTOR_SIZE, Setup, Spot, is_superblock,
 };
 use mendlog_sim::{millis, seconds, transfer};
-use mendlog_store::{BLOCK_SIZE, FileName, record};
+use mendlog_store::{BLOCK_SIZE, FileName, superblock};
 
 use crate::cast::*;
 
 pub const SLOTS: [Spot; 6] = [
-    (FileName::Record, 0),
-    (FileName::Record, 256),
-    (FileName::Record, 1),
-    (FileName::Record, 257),
-    (FileName::SpareRecord, 0),
-    (FileName::SpareRecord, 256),
+    (FileName::Superblock, 0),
+    (FileName::Superblock, 256),
+    (FileName::Superblock, 1),
+    (FileName::Superblock, 257),
+    (FileName::SpareSuperblock, 0),
+    (FileName::SpareSuperblock, 256),
 ];
 
 fn failing_reads(files: Files) -> Option<Outage> {
-    Some(Outage::Reads { files, failures: u32::MAX, spared: u64::MAX })
+    Some(Outage::Reads {
+        files,
+        failures: u32::MAX,
+        spared: u64::MAX,
+    })
 }
 
 /// What a replica has written to each block of its disk.
 pub fn contents(cluster: &Cluster, replica: u8) -> Vec<(Spot, Vec<u8>)> {
     let medium = cluster.snapshot(replica).medium;
-    let spots = |file| medium.written(file).into_iter().map(move |index| (file, index));
+    let spots = |file| {
+        medium
+            .written(file)
+            .into_iter()
+            .map(move |index| (file, index))
+    };
     let spots = medium.list().into_iter().flat_map(spots);
-    spots.map(|spot| (spot, medium.intended(spot).unwrap().to_vec())).collect()
+    spots
+        .map(|spot| (spot, medium.intended(spot).unwrap().to_vec()))
+        .collect()
 }
 
-/// The twins that the record after the newest goes to.
-pub fn next_twins(cluster: &Cluster, replica: u8) -> [Spot; 2] {
-    let newest = record::read(&*cluster.world.machines[usize::from(replica)].disk).newest.unwrap();
-    [0, 256].map(|twin| (FileName::Record, twin + (newest.sequence + 1) % 2))
+/// The twins that the superblock after the newest goes to.
+pub fn next_copies(cluster: &Cluster, replica: u8) -> [Spot; 2] {
+    let newest = superblock::read(&*cluster.world.machines[usize::from(replica)].disk)
+        .newest
+        .unwrap();
+    [0, 256].map(|twin| (FileName::Superblock, twin + (newest.sequence + 1) % 2))
 }
 
 #[test]
@@ -45,26 +59,45 @@ fn a_moment_of_failed_reads_at_a_cold_start_is_not_for_ever() {
     let x = cluster.commit(transfer(1, 2, 100));
     cluster.assert_converges().crash(ALL);
     for _ in 0..12 {
-        cluster.lie([A, B, C], Fault::FailedRead, Files::Record);
+        cluster.lie([A, B, C], Fault::FailedRead, Files::Superblock);
     }
 
     cluster.start(ALL).run_for(seconds(5));
-    assert!(ALL.iter().all(|&replica| cluster.world.drive(ReplicaId(replica)).lies.is_empty()));
+    assert!(
+        ALL.iter()
+            .all(|&replica| cluster.world.drive(ReplicaId(replica)).lies.is_empty())
+    );
     cluster.reboot(ALL).assert_serves().assert_holds(x);
 }
 
 #[test]
 fn replicas_that_cannot_get_at_their_files_change_nothing_however_long_that_lasts() {
-    for outage in [failing_reads(Files::Any), Some(Outage::Open(Files::Record)), Some(Outage::List)] {
+    for outage in [
+        failing_reads(Files::Any),
+        Some(Outage::Open(Files::Superblock)),
+        Some(Outage::List),
+    ] {
         let mut cluster = six();
         let x = cluster.commit(transfer(1, 2, 100));
         let before = contents(cluster.assert_converges().crash(ALL), A);
 
-        cluster.outage([A, B, C], outage).start(ALL).run_for(seconds(30));
-        assert!(cluster.status(A).trouble.contains("waiting to read its own disk"), "{outage:?}");
+        cluster
+            .outage([A, B, C], outage)
+            .start(ALL)
+            .run_for(seconds(30));
+        assert!(
+            cluster
+                .status(A)
+                .trouble
+                .contains("waiting to read its own disk"),
+            "{outage:?}"
+        );
         assert!(contents(&cluster, A) == before, "{outage:?}");
 
-        cluster.outage([A, B, C], None).assert_converges().assert_holds(x);
+        cluster
+            .outage([A, B, C], None)
+            .assert_converges()
+            .assert_holds(x);
     }
 }
 
@@ -72,47 +105,75 @@ fn replicas_that_cannot_get_at_their_files_change_nothing_however_long_that_last
 fn a_file_that_cannot_be_opened_is_not_given_up_even_though_the_peers_could_do_without_it() {
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
-    cluster.assert_converges().crash([F]).tamper([F], |drive| drive.medium.lose_file(FileName::Record));
+    cluster
+        .assert_converges()
+        .crash([F])
+        .tamper([F], |drive| drive.medium.lose_file(FileName::Superblock));
 
-    cluster.outage([F], Some(Outage::Open(Files::Log))).start([F]).run_for(seconds(30));
-    assert!(cluster.status(F).trouble.contains("cannot open log-00000000"));
+    cluster
+        .outage([F], Some(Outage::Open(Files::Log)))
+        .start([F])
+        .run_for(seconds(30));
+    assert!(
+        cluster
+            .status(F)
+            .trouble
+            .contains("cannot open log-00000000")
+    );
     cluster.outage([F], None).assert_mends().assert_holds(x);
 }
 
 #[test]
-fn a_few_seconds_of_failed_reads_do_not_cost_a_replica_its_record_while_its_peers_serve() {
+fn a_few_seconds_of_failed_reads_do_not_cost_a_replica_its_superblock_while_its_peers_serve() {
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
 
-    cluster.crash([F]).outage([F], failing_reads(Files::Record)).start([F]).run_for(seconds(8));
+    cluster
+        .crash([F])
+        .outage([F], failing_reads(Files::Superblock))
+        .start([F])
+        .run_for(seconds(8));
     cluster.outage([F], None).assert_converges().assert_holds(x);
 }
 
 #[test]
-fn a_record_that_is_unreadable_for_good_is_written_anew_once_the_peers_can_do_without_it() {
+fn a_superblock_that_is_unreadable_for_good_is_written_anew_once_the_peers_can_do_without_it() {
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
     cluster.assert_converges().crash(ALL);
-    SLOTS.into_iter().for_each(|slot| _ = cluster.damage_block([F], slot, Harm::Unreadable));
+    SLOTS
+        .into_iter()
+        .for_each(|slot| _ = cluster.damage_block([F], slot, Harm::Unreadable));
     let before = contents(&cluster, F);
 
     cluster.start([C, D, E, F]).run_for(seconds(20));
-    assert!(contents(&cluster, F) == before, "three suspects cannot do without it");
+    assert!(
+        contents(&cluster, F) == before,
+        "three suspects cannot do without it"
+    );
 
-    cluster.may_be_empty([F]).start([B]).assert_mends().assert_holds(x);
+    cluster
+        .may_be_empty([F])
+        .start([B])
+        .assert_mends()
+        .assert_holds(x);
 }
 
 #[test]
-fn records_that_become_readable_again_do_not_outrank_a_later_promise() {
+fn superblocks_that_become_readable_again_do_not_outrank_a_later_promise() {
     let mut cluster = six();
     cluster.pass_blocks(10).assert_converges().crash([F]);
     let hidden = cluster.snapshot(F).medium;
-    SLOTS[..4].iter().for_each(|&slot| _ = cluster.damage_block([F], slot, Harm::Unreadable));
+    SLOTS[..4]
+        .iter()
+        .for_each(|&slot| _ = cluster.damage_block([F], slot, Harm::Unreadable));
     cluster.stop([A]).start([F]).assert_converges();
     let view = cluster.status(F).view;
 
     // One of the old sectors had only seemed to be overwritten.
-    cluster.crash(ALL).tamper([F], |drive| copy_sectors(&hidden, &mut drive.medium, SLOTS[0], 1));
+    cluster.crash(ALL).tamper([F], |drive| {
+        copy_sectors(&hidden, &mut drive.medium, SLOTS[0], 1)
+    });
     assert_eq!(cluster.start([F]).status(F).view, view);
 }
 
@@ -120,16 +181,23 @@ fn records_that_become_readable_again_do_not_outrank_a_later_promise() {
 fn a_power_cut_that_ruins_the_blocks_in_flight_does_not_stall_the_cluster() {
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
-    cluster.assert_converges().stall(ALL, Lane::Record).submit(A, transfer(1, 2, 7));
-    cluster.settle().crash(ALL).unstall(ALL, Lane::Record);
+    cluster
+        .assert_converges()
+        .stall(ALL, Lane::Superblock)
+        .submit(A, transfer(1, 2, 7));
+    cluster.settle().crash(ALL).unstall(ALL, Lane::Superblock);
     for replica in [A, B, C] {
-        for twin in next_twins(&cluster, replica) {
+        for twin in next_copies(&cluster, replica) {
             cluster.damage_block([replica], twin, Harm::Unreadable);
         }
         cluster.damage_with([replica], x.position + 1, Harm::Unreadable);
     }
 
-    cluster.may_be_empty([A, B, C]).start(ALL).assert_serves().assert_holds(x);
+    cluster
+        .may_be_empty([A, B, C])
+        .start(ALL)
+        .assert_serves()
+        .assert_holds(x);
 }
 
 /// The checker fails these if any replica so much as counts as empty.
@@ -137,8 +205,16 @@ fn a_power_cut_that_ruins_the_blocks_in_flight_does_not_stall_the_cluster() {
 fn power_cuts_that_ruin_every_write_in_flight_on_every_disk_cost_nothing() {
     let mut ruined = 0;
     for seed in 0..24 {
-        let mut cluster = Cluster::led_by(A, Setup { seed, ..Setup::of(6) });
-        let x = cluster.tamper(ALL, |drive| drive.medium.ruins_writes = true).commit(transfer(1, 2, 100));
+        let mut cluster = Cluster::led_by(
+            A,
+            Setup {
+                seed,
+                ..Setup::of(6)
+            },
+        );
+        let x = cluster
+            .tamper(ALL, |drive| drive.medium.ruins_writes = true)
+            .commit(transfer(1, 2, 100));
         for _ in 0..12 {
             cluster.submit(A, transfer(1, 2, 7));
             cluster.run_for(cluster.world.setup.disk_latency * 3);
@@ -149,53 +225,98 @@ fn power_cuts_that_ruin_every_write_in_flight_on_every_disk_cost_nothing() {
         cluster.crash(ALL);
         // The power fails again in the starts, and in the view changes after them.
         for calls in (0..4).map(|round| (seed as u32 * 3 + round * 7) % 30) {
-            cluster.crash_after(ALL, calls).start(ALL).run_for(seconds(1)).crash(ALL);
+            cluster
+                .crash_after(ALL, calls)
+                .start(ALL)
+                .run_for(seconds(1))
+                .crash(ALL);
         }
 
         cluster.start(ALL).assert_serves().assert_holds(x);
-        ruined += cluster.world.tally.injected(Fault::RuinedWrite);
+        ruined += cluster.world.coverage.injected(Fault::RuinedWrite);
     }
     assert!(ruined > 100, "only {ruined} writes were ruined");
 }
 
-/// Random runs allow this only on as many disks as may be empty. On more, the cluster may stop, but must lose nothing.
+/// Random runs allow this only on as many disks as may be empty. On more, the cluster may stop, but
+/// must lose nothing.
 #[test]
-fn a_ruined_record_beside_a_damaged_log_on_most_disks_loses_nothing() {
-    let mut ruined_records = 0;
+fn a_ruined_superblock_beside_a_damaged_log_on_most_disks_loses_nothing() {
+    let mut ruined_superblocks = 0;
     for seed in 0..48 {
-        let mut cluster = Cluster::led_by(A, Setup { seed, ..Setup::of(6) });
+        let mut cluster = Cluster::led_by(
+            A,
+            Setup {
+                seed,
+                ..Setup::of(6)
+            },
+        );
         // Only A to D hold the payment. Three of them will find it damaged.
-        cluster.lose(Messages::of("prepare").to([E, F])).lose(Messages::of("pulled"));
+        cluster
+            .lose(Messages::of("prepare").to([E, F]))
+            .lose(Messages::of("pulled"));
         cluster.tamper(ALL, |drive| drive.medium.ruins_writes = true);
         let x = cluster.commit(transfer(1, 2, 100));
-        cluster.crash_after(ALL, seed as u32 % 6).submit(A, transfer(1, 2, 7));
-        cluster.run_for(millis(50)).crash(ALL).damage([A, B, C], x.position);
-        let is_ruined = |&replica: &u8| !cluster.world.drive(ReplicaId(replica)).medium.record_is_whole();
-        ruined_records += [A, B, C].into_iter().filter(is_ruined).count();
+        cluster
+            .crash_after(ALL, seed as u32 % 6)
+            .submit(A, transfer(1, 2, 7));
+        cluster
+            .run_for(millis(50))
+            .crash(ALL)
+            .damage([A, B, C], x.position);
+        let is_ruined = |&replica: &u8| {
+            !cluster
+                .world
+                .drive(ReplicaId(replica))
+                .medium
+                .superblock_is_whole()
+        };
+        ruined_superblocks += [A, B, C].into_iter().filter(is_ruined).count();
 
-        cluster.may_be_empty(ALL).heal().start([A, B, C, E, F]).assert_refuses_writes();
+        cluster
+            .may_be_empty(ALL)
+            .heal()
+            .start([A, B, C, E, F])
+            .assert_refuses_writes();
         if cluster.start([D]).run_for(seconds(5)).leader().is_some() {
             cluster.assert_holds(x);
         }
     }
-    assert!(ruined_records >= 10, "only {ruined_records} records were ruined");
+    assert!(
+        ruined_superblocks >= 10,
+        "only {ruined_superblocks} records were ruined"
+    );
 }
 
 #[test]
-fn the_log_is_not_written_while_the_record_is_in_flight() {
+fn the_log_is_not_written_while_the_superblock_is_in_flight() {
     let mut cluster = six();
-    let x = cluster.stall([F], Lane::Record).commit(transfer(1, 2, 100));
+    let x = cluster
+        .stall([F], Lane::Superblock)
+        .commit(transfer(1, 2, 100));
     let y = cluster.settle().commit(transfer(1, 2, 100));
 
-    assert!(cluster.settle().world.find_entry(ReplicaId(F), y.position).is_none());
-    cluster.unstall([F], Lane::Record).assert_converges().assert_holds(x).assert_holds(y);
+    assert!(
+        cluster
+            .settle()
+            .world
+            .find_entry(ReplicaId(F), y.position)
+            .is_none()
+    );
+    cluster
+        .unstall([F], Lane::Superblock)
+        .assert_converges()
+        .assert_holds(x)
+        .assert_holds(y);
 }
 
 #[test]
 fn a_stray_sector_beside_unreadable_ones_delays_a_start_and_does_not_stop_it() {
     let mut cluster = six();
     let peers = cluster.snapshot(A).medium;
-    cluster.crash([F]).tamper([F], |drive| copy_sectors(&peers, &mut drive.medium, SLOTS[0], 8));
+    cluster.crash([F]).tamper([F], |drive| {
+        copy_sectors(&peers, &mut drive.medium, SLOTS[0], 8)
+    });
     for slot in [SLOTS[2], SLOTS[4]] {
         cluster.damage_block([F], slot, Harm::Unreadable);
     }
@@ -205,10 +326,22 @@ fn a_stray_sector_beside_unreadable_ones_delays_a_start_and_does_not_stop_it() {
 
 #[test]
 fn a_slow_disk_with_bad_sectors_runs_out_of_patience_in_time() {
-    let mut cluster = Cluster::led_by(A, Setup { disk_latency: millis(2), ..Setup::of(6) });
+    let mut cluster = Cluster::led_by(
+        A,
+        Setup {
+            disk_latency: millis(2),
+            ..Setup::of(6)
+        },
+    );
     let x = cluster.commit(transfer(1, 2, 100));
-    cluster.assert_converges().crash([F]).may_be_empty([F]).damage_with([F], x.position, Harm::Unreadable);
-    SLOTS[..4].iter().for_each(|&slot| _ = cluster.damage_block([F], slot, Harm::Unreadable));
+    cluster
+        .assert_converges()
+        .crash([F])
+        .may_be_empty([F])
+        .damage_with([F], x.position, Harm::Unreadable);
+    SLOTS[..4]
+        .iter()
+        .for_each(|&slot| _ = cluster.damage_block([F], slot, Harm::Unreadable));
 
     cluster.start([F]).assert_mends().assert_holds(x);
 }
@@ -218,29 +351,58 @@ fn what_one_power_cut_left_beyond_the_head_does_not_make_a_replica_unsure_after_
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
     cluster.assert_converges().strand(A, [F], transfer(1, 2, 7));
-    let debris = (FileName::Segment(0), cluster.world.truth.committed().len() as u64 + 20);
+    let debris = (
+        FileName::LogFile(0),
+        cluster.world.truth.committed().len() as u64 + 20,
+    );
     cluster.crash([F]).heal().tamper([F], |drive| {
-        (0..30).for_each(|_| drive.medium.lengthen(debris.0, &mut mendlog_sim::Dice::new(1)))
+        (0..30).for_each(|_| {
+            drive
+                .medium
+                .lengthen(debris.0, &mut mendlog_sim::Rng::new(1))
+        })
     });
-    let y = cluster.start([F]).assert_converges().commit(transfer(1, 2, 100));
+    let y = cluster
+        .start([F])
+        .assert_converges()
+        .commit(transfer(1, 2, 100));
     cluster.assert_converges().run_for(millis(200)).crash([F]);
 
     // Whichever twins were last in flight.
-    let newest = next_twins(&cluster, F).map(|(file, index)| (file, index ^ 1));
-    newest.into_iter().for_each(|twin| _ = cluster.damage_block([F], twin, Harm::Zero));
-    cluster.start([F]).assert_converges().assert_holds(x).assert_holds(y);
+    let newest = next_copies(&cluster, F).map(|(file, index)| (file, index ^ 1));
+    newest
+        .into_iter()
+        .for_each(|twin| _ = cluster.damage_block([F], twin, Harm::Zero));
+    cluster
+        .start([F])
+        .assert_converges()
+        .assert_holds(x)
+        .assert_holds(y);
 }
 
 #[test]
 fn a_block_that_reads_back_whole_is_not_written_over_by_its_repair() {
     for seed in 0..8 {
-        let mut cluster = Cluster::with(Setup { seed, ..Setup::of(1) });
+        let mut cluster = Cluster::with(Setup {
+            seed,
+            ..Setup::of(1)
+        });
         let x = cluster.commit(transfer(1, 2, 100));
-        cluster.run_for(millis(200)).crash([0]).tamper([0], |drive| drive.medium.ruins_writes = true);
-        cluster.outage([0], failing_reads(Files::Log)).start([0]).run_for(seconds(12));
+        cluster
+            .run_for(millis(200))
+            .crash([0])
+            .tamper([0], |drive| drive.medium.ruins_writes = true);
+        cluster
+            .outage([0], failing_reads(Files::Log))
+            .start([0])
+            .run_for(seconds(12));
 
         // The power fails at the first flush after the reads work again.
-        cluster.outage([0], None).crash_after([0], 1).run_for(seconds(2)).crash([0]);
+        cluster
+            .outage([0], None)
+            .crash_after([0], 1)
+            .run_for(seconds(2))
+            .crash([0]);
         cluster.start([0]).assert_serves().assert_holds(x);
     }
 }
@@ -249,45 +411,62 @@ fn a_block_that_reads_back_whole_is_not_written_over_by_its_repair() {
 fn a_power_cut_in_the_repair_of_a_spliced_block_does_not_take_the_last_copies_of_its_entries() {
     let mut ruined = 0;
     for calls in 0..12 {
-        let mut cluster = Cluster::with(Setup { seed: calls.into(), ..Setup::of(3) });
-        let first =
-            cluster.commit_all([1, 2].map(|amount| Operation::Transfer(transfer(1, 2, amount)))).first;
-        cluster.pass_blocks(2).assert_converges().run_for(millis(200));
+        let mut cluster = Cluster::with(Setup {
+            seed: calls.into(),
+            ..Setup::of(3)
+        });
+        let first = cluster
+            .commit_all([1, 2].map(|amount| Operation::Transfer(transfer(1, 2, amount))))
+            .first;
+        cluster
+            .pass_blocks(2)
+            .assert_converges()
+            .run_for(millis(200));
         cluster.damage([A], first).damage([B, C], first + 1);
 
-        // A has the last of the second entry. The power fails before its peers can hear of its repair.
-        cluster.tamper([A], |drive| drive.medium.ruins_writes = true).crash_after([A], calls % 4);
-        cluster.lose(Messages::of("give").from([A])).call(A, Call::Scrub);
+        // A has the last of the second entry. The power fails before its peers can hear of its
+        // repair.
+        cluster
+            .tamper([A], |drive| drive.medium.ruins_writes = true)
+            .crash_after([A], calls % 4);
+        cluster
+            .lose(Messages::of("blocks").from([A]))
+            .call(A, Call::Scrub);
         cluster.run_for(millis(300)).crash([A, B, C]).heal();
 
         cluster.start([A, B, C]).assert_mends();
-        ruined += cluster.world.tally.injected(Fault::RuinedWrite);
+        ruined += cluster.world.coverage.injected(Fault::RuinedWrite);
     }
     assert!(ruined > 0);
 }
 
-/// X is committed on A to D, in a log of several files. All are down, and C and D have lost the file `record`.
-fn with_two_records_lost() -> (Cluster, mendlog_sim::Paid) {
+/// X is committed on A to D, in a log of several files. All are down, and C and D have lost the
+/// file `superblock`.
+fn with_two_superblocks_lost() -> (Cluster, mendlog_sim::Paid) {
     let mut setup = Setup::of(6);
-    setup.geometry.segment_blocks = 600;
+    setup.geometry.log_file_blocks = 600;
     let mut cluster = Cluster::led_by(A, setup);
     cluster.stop([E, F]);
-    // Checkpoints come at about 2,300 blocks and 4,400, so the spare record's head is in file 3.
+    // Checkpoints come at about 2,300 blocks and 4,400, so the spare superblock's head is in file
+    // 3.
     while cluster.world.truth.committed().len() < 3700 {
         cluster.commit_all(vec![Operation::Transfer(transfer(3, 4, 1)); 10_000]);
     }
     let x = cluster.commit(transfer(1, 2, 100));
     cluster.settle().crash([A, B, C, D]).may_be_empty([C, D]);
-    cluster.tamper([C, D], |drive| drive.medium.lose_file(FileName::Record));
+    cluster.tamper([C, D], |drive| drive.medium.lose_file(FileName::Superblock));
     (cluster, x)
 }
 
 #[test]
 fn a_missing_log_file_in_the_middle_does_not_end_the_regrowing_of_a_head() {
-    let (mut cluster, x) = with_two_records_lost();
-    cluster.tamper([C, D], |drive| drive.medium.lose_file(FileName::Segment(5)));
+    let (mut cluster, x) = with_two_superblocks_lost();
+    cluster.tamper([C, D], |drive| drive.medium.lose_file(FileName::LogFile(5)));
 
-    cluster.start([C, D, E, F]).run_for(seconds(5)).assert_refuses_writes();
+    cluster
+        .start([C, D, E, F])
+        .run_for(seconds(5))
+        .assert_refuses_writes();
     assert_eq!(cluster.status(C).durable, x.position);
     cluster.start([A, B]).assert_converges().assert_holds(x);
 }
@@ -295,30 +474,61 @@ fn a_missing_log_file_in_the_middle_does_not_end_the_regrowing_of_a_head() {
 #[test]
 fn a_log_that_has_lost_its_last_file_is_not_taken_for_a_shorter_one() {
     let mut setup = Setup::of(6);
-    setup.geometry.segment_blocks = 4;
+    setup.geometry.log_file_blocks = 4;
     let mut cluster = Cluster::led_by(A, setup);
-    let x = cluster.stop([E, F]).pass_blocks(12).commit(transfer(1, 2, 100));
-    let last = cluster.world.find_entry(ReplicaId(C), x.position).unwrap().0.0;
-    cluster.settle().crash([A, B, C, D]).may_be_empty([C, D]).tamper([C, D], |drive| {
-        drive.medium.lose_file(FileName::Record);
-        drive.medium.lose_file(last);
-    });
+    let x = cluster
+        .stop([E, F])
+        .pass_blocks(12)
+        .commit(transfer(1, 2, 100));
+    let last = cluster
+        .world
+        .find_entry(ReplicaId(C), x.position)
+        .unwrap()
+        .0
+        .0;
+    cluster
+        .settle()
+        .crash([A, B, C, D])
+        .may_be_empty([C, D])
+        .tamper([C, D], |drive| {
+            drive.medium.lose_file(FileName::Superblock);
+            drive.medium.lose_file(last);
+        });
 
-    cluster.start([C, D, E, F]).run_for(seconds(5)).assert_refuses_writes();
+    cluster
+        .start([C, D, E, F])
+        .run_for(seconds(5))
+        .assert_refuses_writes();
     cluster.start([A, B]).assert_converges().assert_holds(x);
 }
 
 #[test]
 fn a_log_that_is_cut_off_within_a_block_is_not_taken_for_a_shorter_one() {
     let mut cluster = six();
-    let x = cluster.stop([E, F]).pass_blocks(3).commit(transfer(1, 2, 100));
-    let (file, index) = cluster.world.find_entry(ReplicaId(C), x.position).unwrap().0;
-    cluster.settle().crash([A, B, C, D]).may_be_empty([C, D]).tamper([C, D], |drive| {
-        drive.medium.lose_file(FileName::Record);
-        drive.medium.truncate(file, index * BLOCK_SIZE as u64 + 1000);
-    });
+    let x = cluster
+        .stop([E, F])
+        .pass_blocks(3)
+        .commit(transfer(1, 2, 100));
+    let (file, index) = cluster
+        .world
+        .find_entry(ReplicaId(C), x.position)
+        .unwrap()
+        .0;
+    cluster
+        .settle()
+        .crash([A, B, C, D])
+        .may_be_empty([C, D])
+        .tamper([C, D], |drive| {
+            drive.medium.lose_file(FileName::Superblock);
+            drive
+                .medium
+                .truncate(file, index * BLOCK_SIZE as u64 + 1000);
+        });
 
-    cluster.start([C, D, E, F]).run_for(seconds(5)).assert_refuses_writes();
+    cluster
+        .start([C, D, E, F])
+        .run_for(seconds(5))
+        .assert_refuses_writes();
     cluster.start([A, B]).assert_converges().assert_holds(x);
 }
 
@@ -333,12 +543,15 @@ fn stray_sectors_from_a_peer_or_an_earlier_founding_are_only_damage() {
     let mut cluster = six();
     let earlier = cluster.rehearsal(40).remove(usize::from(F)).medium;
     for slot in SLOTS {
-        let x = cluster.crash([F]).pass_blocks(3).commit(transfer(1, 2, 100));
+        let x = cluster
+            .crash([F])
+            .pass_blocks(3)
+            .commit(transfer(1, 2, 100));
         for source in [&cluster.snapshot(A).medium, &earlier] {
             for sectors in [1, BLOCK_SIZE / SECTOR_SIZE] {
-                cluster
-                    .crash([F])
-                    .tamper([F], |drive| copy_sectors(source, &mut drive.medium, slot, sectors));
+                cluster.crash([F]).tamper([F], |drive| {
+                    copy_sectors(source, &mut drive.medium, slot, sectors)
+                });
                 assert_eq!(cluster.verify(F).damage.len(), 1);
                 cluster.start([F]).assert_converges().assert_verifies(F);
             }
@@ -348,13 +561,17 @@ fn stray_sectors_from_a_peer_or_an_earlier_founding_are_only_damage() {
 }
 
 #[test]
-fn a_stray_block_does_not_stop_a_start_even_if_it_is_most_of_what_is_left_of_the_record() {
+fn a_stray_block_does_not_stop_a_start_even_if_it_is_most_of_what_is_left_of_the_superblock() {
     for own_sectors in [0, 1] {
         let mut cluster = six();
         let x = cluster.commit(transfer(1, 2, 100));
-        let (own, peers) =
-            (cluster.assert_converges().crash([F]).snapshot(F).medium, cluster.snapshot(A).medium);
-        SLOTS.into_iter().for_each(|slot| _ = cluster.damage_block([F], slot, Harm::Zero));
+        let (own, peers) = (
+            cluster.assert_converges().crash([F]).snapshot(F).medium,
+            cluster.snapshot(A).medium,
+        );
+        SLOTS
+            .into_iter()
+            .for_each(|slot| _ = cluster.damage_block([F], slot, Harm::Zero));
         cluster.may_be_empty([F]).tamper([F], |drive| {
             copy_sectors(&peers, &mut drive.medium, SLOTS[4], 8);
             copy_sectors(&own, &mut drive.medium, SLOTS[5], own_sectors);
@@ -364,10 +581,13 @@ fn a_stray_block_does_not_stop_a_start_even_if_it_is_most_of_what_is_left_of_the
     }
 }
 
-/// F is given a copy of A's directory, in which one block of its own record has survived.
+/// F is given a copy of A's directory, in which one block of its own superblock has survived.
 fn with_a_peers_directory() -> Cluster {
     let mut cluster = six();
-    let (own, peers) = (cluster.crash([A, F]).snapshot(F).medium, cluster.snapshot(A).medium);
+    let (own, peers) = (
+        cluster.crash([A, F]).snapshot(F).medium,
+        cluster.snapshot(A).medium,
+    );
     cluster.tamper([F], |drive| {
         drive.medium = peers.clone();
         copy_sectors(&own, &mut drive.medium, SLOTS[0], BLOCK_SIZE / SECTOR_SIZE);
@@ -386,9 +606,19 @@ fn a_peers_directory_is_refused_even_with_some_sectors_of_our_own_in_it() {
         archive: Default::default(),
     };
 
-    let opened =
-        Replica::open(config, cluster.world.machines[usize::from(F)].disk.clone(), 1, Now::default());
-    assert!(matches!(opened, Err(OpenError::Mismatch { replica: ReplicaId(A), .. })));
+    let opened = Replica::open(
+        config,
+        cluster.world.machines[usize::from(F)].disk.clone(),
+        1,
+        Now::default(),
+    );
+    assert!(matches!(
+        opened,
+        Err(OpenError::Mismatch {
+            replica: ReplicaId(A),
+            ..
+        })
+    ));
     assert!(contents(&cluster, F) == before);
 }
 
@@ -398,7 +628,10 @@ fn a_peers_directory_that_cannot_be_read_at_first_is_refused_once_it_can() {
     let before = contents(&cluster, F);
     cluster.world.machine(ReplicaId(F)).foreign = true;
 
-    cluster.outage([F], failing_reads(Files::Record)).start([F]).run_for(seconds(2));
+    cluster
+        .outage([F], failing_reads(Files::Superblock))
+        .start([F])
+        .run_for(seconds(2));
     assert_eq!(cluster.status(F).stopped, None);
     cluster.outage([F], None).run_for(seconds(2));
     assert_eq!(cluster.status(F).stopped, Some(StopReason::WrongDirectory));
@@ -406,21 +639,33 @@ fn a_peers_directory_that_cannot_be_read_at_first_is_refused_once_it_can() {
 }
 
 #[test]
-fn a_stray_sector_is_not_believed_while_the_rest_of_the_record_cannot_be_read() {
+fn a_stray_sector_is_not_believed_while_the_rest_of_the_superblock_cannot_be_read() {
     let mut cluster = six();
     let peers = cluster.snapshot(A).medium;
-    cluster.crash([F]).tamper([F], |drive| copy_sectors(&peers, &mut drive.medium, SLOTS[0], 8));
-    SLOTS[1..].iter().for_each(|&slot| _ = cluster.damage_block([F], slot, Harm::Unreadable));
+    cluster.crash([F]).tamper([F], |drive| {
+        copy_sectors(&peers, &mut drive.medium, SLOTS[0], 8)
+    });
+    SLOTS[1..]
+        .iter()
+        .for_each(|&slot| _ = cluster.damage_block([F], slot, Harm::Unreadable));
 
     cluster.start([F]).run_for(seconds(20));
-    assert!(cluster.notes(F).any(|note| matches!(note, Note::Unreadable(_))));
-    cluster.tamper([F], |drive| SLOTS[1..].iter().for_each(|&slot| drive.medium.put_back(slot, 0..0)));
+    assert!(
+        cluster
+            .replica_events(F)
+            .any(|event| matches!(event, Event::Unreadable(_)))
+    );
+    cluster.tamper([F], |drive| {
+        SLOTS[1..]
+            .iter()
+            .for_each(|&slot| drive.medium.put_back(slot, 0..0))
+    });
     cluster.assert_mends();
     assert!(
         cluster
             .files(F)
             .into_iter()
-            .filter(|&file| is_record(file))
+            .filter(|&file| is_superblock(file))
             .all(|file| cluster.snapshot(F).medium.is_whole(file))
     );
 }

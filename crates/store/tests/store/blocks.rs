@@ -2,7 +2,8 @@
 
 use mendlog_base::{Hash, Head};
 use mendlog_store::{
-    Address, BLOCK_SIZE, Block, BlockRef, Damage, Disk, FileName, Flaw, LedgerId, VolumeKind, VolumeName,
+    Address, BLOCK_SIZE, Block, BlockRef, Damage, Disk, FileName, Flaw, LedgerId, TableKind,
+    TableName,
 };
 
 use crate::{Bench, LEDGER, SNAPSHOT, batch, blocks_of, flip};
@@ -11,13 +12,24 @@ impl Bench {
     /// What is wrong with each of some blocks.
     fn flaws(&self, blocks: &[Block]) -> Vec<Option<Flaw>> {
         let names: Vec<BlockRef> = blocks.iter().map(Block::name).collect();
-        self.store.check(&names).into_iter().map(|found| Some(found.err()?.flaw)).collect()
+        self.store
+            .check(&names)
+            .into_iter()
+            .map(|found| Some(found.err()?.flaw))
+            .collect()
     }
 
     fn assert_notices_every_bit(&self, block: BlockRef, read: impl Fn() -> Result<Block, Damage>) {
         for bit in 0..BLOCK_SIZE * 8 {
             self.tamper(block.address, |bytes| flip(bytes, bit));
-            assert_eq!(read().unwrap_err(), Damage { block, flaw: Flaw::Garbled }, "bit {bit}");
+            assert_eq!(
+                read().unwrap_err(),
+                Damage {
+                    block,
+                    flaw: Flaw::Garbled
+                },
+                "bit {bit}"
+            );
             self.tamper(block.address, |bytes| flip(bytes, bit));
         }
         read().unwrap();
@@ -34,10 +46,10 @@ fn any_flipped_bit_of_a_log_block_is_noticed_even_in_its_padding() {
 #[test]
 fn any_flipped_bit_of_a_leaf_or_of_the_tree_above_it_is_blamed_on_that_block() {
     let bench = Bench::new();
-    let volume = bench.volume(SNAPSHOT, 253);
-    let names = volume.names(&bench.store, 0..u64::MAX).unwrap();
+    let table = bench.table(SNAPSHOT, 253);
+    let names = table.names(&bench.store, 0..u64::MAX).unwrap();
     for index in [7, 253, 255] {
-        bench.assert_notices_every_bit(names[index], || volume.block(&bench.store, 7));
+        bench.assert_notices_every_bit(names[index], || table.block(&bench.store, 7));
     }
 }
 
@@ -45,16 +57,28 @@ fn any_flipped_bit_of_a_leaf_or_of_the_tree_above_it_is_blamed_on_that_block() {
 fn a_write_that_landed_in_the_wrong_place_is_misplaced() {
     let bench = Bench::new();
     let log = bench.log(&batch(Head::GENESIS, 1, 100));
-    let volume = bench.volume(SNAPSHOT, 2);
-    let leaf = volume.block(&bench.store, 1).unwrap();
+    let table = bench.table(SNAPSHOT, 2);
+    let leaf = table.block(&bench.store, 1).unwrap();
 
     for stray in [&log[2], &leaf] {
         bench.plant(Address::Log(1), stray);
         assert_eq!(bench.flaws(&log), [None, Some(Flaw::Misplaced), None]);
     }
-    for name in [VolumeName { end: 4, ..SNAPSHOT }, VolumeName { kind: VolumeKind::Run, ..SNAPSHOT }] {
-        bench.plant(leaf.address(), &bench.volume(name, 2).block(&bench.store, 1).unwrap());
-        assert_eq!(volume.block(&bench.store, 1).unwrap_err().flaw, Flaw::Misplaced);
+    for name in [
+        TableName { end: 4, ..SNAPSHOT },
+        TableName {
+            kind: TableKind::Run,
+            ..SNAPSHOT
+        },
+    ] {
+        bench.plant(
+            leaf.address(),
+            &bench.table(name, 2).block(&bench.store, 1).unwrap(),
+        );
+        assert_eq!(
+            table.block(&bench.store, 1).unwrap_err().flaw,
+            Flaw::Misplaced
+        );
     }
 }
 
@@ -64,11 +88,23 @@ fn another_clusters_block_is_refused_even_when_nothing_vouches_for_ours() {
     let ours = bench.log(&batch(Head::GENESIS, 1, 5));
     bench.plant(
         Address::Log(0),
-        &Block::seal(LedgerId(LEDGER.0 + 1), Address::Log(0), Hash::ZERO, ours[0].body()),
+        &Block::seal(
+            LedgerId(LEDGER.0 + 1),
+            Address::Log(0),
+            Hash::ZERO,
+            ours[0].body(),
+        ),
     );
 
     assert_eq!(bench.flaws(&ours), [Some(Flaw::Foreign)]);
-    assert_eq!(bench.store.survey(Address::Log(0), 1).remove(0).unwrap_err(), Flaw::Foreign);
+    assert_eq!(
+        bench
+            .store
+            .survey(Address::Log(0), 1)
+            .remove(0)
+            .unwrap_err(),
+        Flaw::Foreign
+    );
 }
 
 #[test]
@@ -79,19 +115,24 @@ fn a_lost_write_leaves_a_sound_block_that_is_stale() {
     let wanted = blocks_of(&batch(Head::GENESIS, 2, 5));
 
     assert!(bench.store.survey(Address::Log(0), 1)[0].is_ok());
-    assert_eq!(bench.store.read(wanted[0].name()).unwrap_err().flaw, Flaw::Stale);
+    assert_eq!(
+        bench.store.read(wanted[0].name()).unwrap_err().flaw,
+        Flaw::Stale
+    );
 }
 
 #[test]
 fn blocks_that_were_zeroed_cut_off_or_removed_are_absent() {
     let bench = Bench::new();
     let log = bench.log(&batch(Head::GENESIS, 1, 400));
-    assert_eq!(bench.disk.list().unwrap(), [0, 1, 2].map(FileName::Segment));
+    assert_eq!(bench.disk.list().unwrap(), [0, 1, 2].map(FileName::LogFile));
     assert_eq!(bench.disk.faults.lock().unflushed, []);
 
     bench.tamper(Address::Log(1), |bytes| bytes.fill(0));
-    bench.disk.memory.edit(FileName::Segment(1), |bytes| bytes.truncate(3 * BLOCK_SIZE - 1));
-    bench.disk.remove(FileName::Segment(2)).unwrap();
+    bench.disk.memory.edit(FileName::LogFile(1), |bytes| {
+        bytes.truncate(3 * BLOCK_SIZE - 1)
+    });
+    bench.disk.remove(FileName::LogFile(2)).unwrap();
     let absent = (0..10).map(|index| (index == 1 || index >= 6).then_some(Flaw::Absent));
     assert_eq!(bench.flaws(&log), absent.collect::<Vec<_>>());
 }
@@ -115,7 +156,7 @@ fn a_read_that_fails_once_is_no_damage_and_a_bad_sector_spares_its_neighbours() 
     bench.disk.faults.lock().reads = 1;
     assert_eq!(bench.flaws(&log), [None; 3]);
 
-    bench.disk.faults.lock().bad_block = Some((FileName::Segment(0), 1));
+    bench.disk.faults.lock().bad_block = Some((FileName::LogFile(0), 1));
     assert_eq!(bench.flaws(&log), [None, Some(Flaw::Unreadable), None]);
 }
 
@@ -127,7 +168,15 @@ fn the_cache_serves_readers_but_hides_nothing_from_a_check() {
     bench.store.read(names[1]).unwrap();
     bench.tamper(Address::Log(1), |bytes| flip(bytes, 999));
 
-    assert!(bench.store.read_all(&names).unwrap().iter().map(Block::name).eq(names));
+    assert!(
+        bench
+            .store
+            .read_all(&names)
+            .unwrap()
+            .iter()
+            .map(Block::name)
+            .eq(names)
+    );
     assert_eq!(bench.flaws(&log), [None, Some(Flaw::Garbled), None]);
 }
 
@@ -136,9 +185,15 @@ fn a_pinned_block_can_be_read_before_it_is_written() {
     let bench = Bench::new();
     let block = blocks_of(&batch(Head::GENESIS, 1, 1)).remove(0);
     bench.store.pin(&block);
-    assert_eq!(bench.store.read(block.name()).unwrap().bytes(), block.bytes());
+    assert_eq!(
+        bench.store.read(block.name()).unwrap().bytes(),
+        block.bytes()
+    );
     bench.store.unpin(&block);
-    assert_eq!(bench.store.read(block.name()).unwrap_err().flaw, Flaw::Absent);
+    assert_eq!(
+        bench.store.read(block.name()).unwrap_err().flaw,
+        Flaw::Absent
+    );
 }
 
 #[test]
@@ -160,12 +215,22 @@ fn a_header_that_no_replica_would_write_is_garbled_whatever_its_hash() {
 
 #[test]
 fn only_our_own_file_names_are_recognized() {
-    for file in
-        [FileName::Record, FileName::SpareRecord, FileName::Segment(1 << 40), FileName::Volume(SNAPSHOT)]
-    {
+    for file in [
+        FileName::Superblock,
+        FileName::SpareSuperblock,
+        FileName::LogFile(1 << 40),
+        FileName::Table(SNAPSHOT),
+    ] {
         assert_eq!(file.to_string().parse(), Ok(file));
     }
-    for name in ["", "log-1", "log-+0000001", "log-00000001.bak", "run-00000001", "lost+found"] {
+    for name in [
+        "",
+        "log-1",
+        "log-+0000001",
+        "log-00000001.bak",
+        "run-00000001",
+        "lost+found",
+    ] {
         assert!(name.parse::<FileName>().is_err(), "{name}");
     }
 }

@@ -3,9 +3,9 @@
 mod batches;
 mod blocks;
 mod caches;
-mod records;
 mod splicing;
-mod volumes;
+mod superblocks;
+mod tables;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,13 +14,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mendlog_base::{Head, Timestamp, View};
 use mendlog_store::{
-    Address, BLOCK_SIZE, Batch, BatchWriter, Block, Disk, FileName, Geometry, LedgerId, MemoryDisk, Store,
-    Volume, VolumeKind, VolumeName, VolumeWriter,
+    Address, BLOCK_SIZE, Batch, BatchWriter, Block, Disk, FileName, Geometry, LedgerId, MemoryDisk,
+    Store, Table, TableKind, TableName, TableWriter,
 };
 use parking_lot::Mutex;
 
 const LEDGER: LedgerId = LedgerId(0x4a77);
-const SNAPSHOT: VolumeName = VolumeName { kind: VolumeKind::Snapshot, first: 0, end: 3 };
+const SNAPSHOT: TableName = TableName {
+    kind: TableKind::Snapshot,
+    first: 0,
+    end: 3,
+};
 
 /// One replica's store, with no cache to hide what is on its disk.
 struct Bench {
@@ -34,14 +38,23 @@ impl Bench {
     }
 
     fn with_cache(blocks: usize) -> Self {
-        let (disk, geometry) =
-            (Arc::<FallibleDisk>::default(), Geometry { segment_blocks: 4, ..Geometry::default() });
-        Self { store: Store::new(disk.clone(), LEDGER, geometry, blocks), disk }
+        let (disk, geometry) = (
+            Arc::<FallibleDisk>::default(),
+            Geometry {
+                log_file_blocks: 4,
+                ..Geometry::default()
+            },
+        );
+        Self {
+            store: Store::new(disk.clone(), LEDGER, geometry, blocks),
+            disk,
+        }
     }
 
     /// Changes the bytes in a block's place.
     fn tamper<T>(&self, address: Address, change: impl FnOnce(&mut [u8]) -> T) -> T {
-        self.disk.tamper(self.store.geometry().place(address), change)
+        self.disk
+            .tamper(self.store.geometry().place(address), change)
     }
 
     fn plant(&self, address: Address, block: &Block) {
@@ -54,8 +67,8 @@ impl Bench {
     }
 
     /// Each leaf holds its own number.
-    fn volume(&self, name: VolumeName, leaves: u64) -> Volume {
-        let mut writer = VolumeWriter::new(&self.store, name);
+    fn table(&self, name: TableName, leaves: u64) -> Table {
+        let mut writer = TableWriter::new(&self.store, name);
         for leaf in 0..leaves {
             writer.push(&leaf.to_le_bytes());
             if writer.buffered() == 200 {
@@ -76,7 +89,11 @@ fn batch(parent: Head, view: u64, entries: usize) -> Batch {
 }
 
 fn blocks_of(batch: &Batch) -> Vec<Block> {
-    batch.blocks().iter().map(|block| block.block().clone()).collect()
+    batch
+        .blocks()
+        .iter()
+        .map(|block| block.block().clone())
+        .collect()
 }
 
 fn flip(bytes: &mut [u8], bit: usize) {
@@ -110,12 +127,16 @@ struct Faults {
 
 impl FallibleDisk {
     fn tamper<T>(&self, (file, block): (FileName, u64), change: impl FnOnce(&mut [u8]) -> T) -> T {
-        self.memory.edit(file, |bytes| change(&mut bytes[block as usize * BLOCK_SIZE..][..BLOCK_SIZE]))
+        self.memory.edit(file, |bytes| {
+            change(&mut bytes[block as usize * BLOCK_SIZE..][..BLOCK_SIZE])
+        })
     }
 }
 
 fn spend(failures: &mut usize) -> io::Result<()> {
-    let Some(left) = failures.checked_sub(1) else { return Ok(()) };
+    let Some(left) = failures.checked_sub(1) else {
+        return Ok(());
+    };
     *failures = left;
     Err(io::Error::other("as the test asked"))
 }
@@ -127,14 +148,19 @@ impl Disk for FallibleDisk {
         if spend(&mut faults.stray_reads).is_err() {
             return Ok(Bytes::new());
         }
-        if (first..).take(blocks).any(|block| faults.bad_block == Some((file, block))) {
+        if (first..)
+            .take(blocks)
+            .any(|block| faults.bad_block == Some((file, block)))
+        {
             return Err(io::Error::other("a bad sector"));
         }
         self.memory.read(file, first, blocks)
     }
 
     fn prefetch(&self, _: FileName, block: u64) {
-        self.prefetches.lock().push((block, self.memory.blocks_read()));
+        self.prefetches
+            .lock()
+            .push((block, self.memory.blocks_read()));
     }
 
     fn read_buffered(&self, file: FileName, block: u64) -> Option<Bytes> {
@@ -142,18 +168,27 @@ impl Disk for FallibleDisk {
     }
 
     fn write(&self, file: FileName, first: u64, blocks: &[Bytes]) -> io::Result<()> {
-        self.faults.lock().unflushed.extend((first..).take(blocks.len()).map(|block| (file, block)));
+        self.faults
+            .lock()
+            .unflushed
+            .extend((first..).take(blocks.len()).map(|block| (file, block)));
         self.memory.write(file, first, blocks)
     }
 
     fn flush(&self, file: FileName) -> io::Result<()> {
         let mut faults = self.faults.lock();
-        let covered: Vec<_> = faults.unflushed.extract_if(.., |place| place.0 == file).collect();
+        let covered: Vec<_> = faults
+            .unflushed
+            .extract_if(.., |place| place.0 == file)
+            .collect();
         if spend(&mut faults.good_flushes).is_err() {
             return Ok(());
         }
-        spend(&mut faults.flushes)
-            .inspect_err(|_| covered.into_iter().for_each(|place| self.tamper(place, |bytes| bytes.fill(0))))
+        spend(&mut faults.flushes).inspect_err(|_| {
+            covered
+                .into_iter()
+                .for_each(|place| self.tamper(place, |bytes| bytes.fill(0)))
+        })
     }
 
     fn remove(&self, file: FileName) -> io::Result<()> {

@@ -7,47 +7,102 @@ const CANDIDATE: BootId = BootId(2);
 #[test]
 fn only_a_views_owner_can_propose_it_or_lead_it() {
     let mut rig = Rig::new();
-    rig.hear(3, Message::Propose { asker: CANDIDATE, view: THEIRS }).hear(3, lead(THEIRS));
+    rig.hear(
+        3,
+        Message::StartViewChange {
+            asker: CANDIDATE,
+            view: THEIRS,
+        },
+    )
+    .hear(3, lead(THEIRS));
 
-    assert_eq!(rig.node.oath().view, View(6));
+    assert_eq!(rig.node.hard_state().view, View(6));
 }
 
 #[test]
 fn a_promise_is_repeated_and_rechecked_only_for_the_very_request_that_got_it() {
-    let (mut rig, propose) = (Rig::new(), Message::Propose { asker: CANDIDATE, view: THEIRS });
-    assert_eq!(rig.hear(2, propose.clone()).wait(HEARTBEAT).sent("promise").len(), 1);
-    assert_eq!(rig.hear(2, propose).sent("promise").len(), 1);
+    let (mut rig, start_view_change) = (
+        Rig::new(),
+        Message::StartViewChange {
+            asker: CANDIDATE,
+            view: THEIRS,
+        },
+    );
+    assert_eq!(
+        rig.hear(2, start_view_change.clone())
+            .wait(HEARTBEAT)
+            .sent("do-view-change")
+            .len(),
+        1
+    );
+    assert_eq!(
+        rig.hear(2, start_view_change).sent("do-view-change").len(),
+        1
+    );
 
     for (asker, view) in [(BootId(9), THEIRS), (CANDIDATE, View(2))] {
-        for request in [Message::Propose { asker, view }, Message::Recheck { asker, view }] {
-            assert_eq!(rig.hear(2, request).sent("refuse"), [Message::Refuse { view, seen: THEIRS }]);
+        for request in [
+            Message::StartViewChange { asker, view },
+            Message::ConfirmViewChange { asker, view },
+        ] {
+            assert_eq!(
+                rig.hear(2, request).sent("refuse"),
+                [Message::Refuse { view, seen: THEIRS }]
+            );
         }
     }
-    assert_eq!(rig.hear(2, Message::Recheck { asker: CANDIDATE, view: THEIRS }).sent("rechecked").len(), 1);
+    assert_eq!(
+        rig.hear(
+            2,
+            Message::ConfirmViewChange {
+                asker: CANDIDATE,
+                view: THEIRS
+            }
+        )
+        .sent("confirm-view-change-ok")
+        .len(),
+        1
+    );
 }
 
 #[test]
 fn a_promise_waits_both_for_its_flush_and_for_the_log_to_come_to_rest() {
     let mut rig = Rig::new();
-    rig.node.receive(ReplicaId(2), Message::Propose { asker: CANDIDATE, view: THEIRS }, &rig.local);
-    rig.node.poll(&rig.local);
+    rig.node.receive(
+        ReplicaId(2),
+        Message::StartViewChange {
+            asker: CANDIDATE,
+            view: THEIRS,
+        },
+        &rig.log_state,
+    );
+    rig.node.poll(&rig.log_state);
     rig.effects = rig.node.take_effects();
-    rig.local.quiet = false;
-    assert!(rig.wait(1).sent("promise").is_empty());
+    rig.log_state.quiet = false;
+    assert!(rig.wait(1).sent("do-view-change").is_empty());
 
-    rig.local.quiet = true;
-    assert_eq!(rig.wait(1).sent("promise").len(), 1);
+    rig.log_state.quiet = true;
+    assert_eq!(rig.wait(1).sent("do-view-change").len(), 1);
 }
 
 #[test]
 fn a_backup_heeds_only_its_own_view_and_moves_on_only_to_a_later_one() {
     let mut rig = Rig::backup();
     assert!(
-        !rig.node.hear_prepare(View(6), head(9), head(9)) && rig.node.hear_prepare(THEIRS, head(7), head(6))
+        !rig.node.hear_prepare(View(6), head(9), head(9))
+            && rig.node.hear_prepare(THEIRS, head(7), head(6))
     );
     let read = rig.node.begin_read();
-    rig.hear(0, Message::GrantRead { asker: ME, read, view: View(6), commit: head(8) });
-    let stale = Message::Lead {
+    rig.hear(
+        0,
+        Message::ReadIndexOk {
+            asker: ME,
+            read,
+            view: View(6),
+            commit: head(8),
+        },
+    );
+    let stale = Message::Heartbeat {
         view: View(6),
         start: head(5),
         counted: vec![],
@@ -59,13 +114,20 @@ fn a_backup_heeds_only_its_own_view_and_moves_on_only_to_a_later_one() {
     rig.hear(0, stale);
 
     assert!(rig.has_committed(6) && !rig.has_committed(8) && !rig.has_committed(9));
-    assert_eq!(rig.office(), Office::Backup { view: THEIRS, primary: ReplicaId(2), goal: head(7) });
-    assert_eq!(rig.hear(3, lead(View(9))).node.working_view(), Some(View(9)));
+    assert_eq!(
+        rig.role_info(),
+        RoleInfo::Backup {
+            view: THEIRS,
+            primary: ReplicaId(2),
+            goal: head(7)
+        }
+    );
+    assert_eq!(rig.hear(3, lead(View(9))).node.active_view(), Some(View(9)));
 }
 
 #[test]
 fn a_backup_gives_its_primary_up_after_a_timeout_or_at_once_if_that_one_is_gone() {
-    let lost = |rig: &mut Rig| rig.node.working_view().is_none();
+    let lost = |rig: &mut Rig| rig.node.active_view().is_none();
     assert_eq!(Rig::backup().time_until(lost), TIMEOUT);
 
     let mut rig = Rig::backup();
@@ -79,8 +141,11 @@ fn a_backup_gives_its_primary_up_after_a_timeout_or_at_once_if_that_one_is_gone(
 
 #[test]
 fn a_backup_supports_nobody_until_its_primary_is_nearly_overdue() {
-    let canvass = || Message::Canvass { asker: CANDIDATE, sent: 0 };
-    let supports = |rig: &mut Rig| !rig.hear(3, canvass()).sent("support").is_empty();
+    let pre_vote = || Message::PreVote {
+        asker: CANDIDATE,
+        sent: 0,
+    };
+    let supports = |rig: &mut Rig| !rig.hear(3, pre_vote()).sent("pre-vote-ok").is_empty();
 
     assert_eq!(Rig::backup().time_until(supports), TIMEOUT - HEARTBEAT);
     assert!(!supports(&mut Rig::primary()));
@@ -91,16 +156,24 @@ fn time_that_a_node_spent_frozen_is_not_held_against_its_primary() {
     let mut rig = Rig::backup();
     rig.now = rig.now + Duration::from_secs(60);
 
-    assert_eq!(rig.time_until(|rig| rig.node.working_view().is_none()), TIMEOUT - 2 * HEARTBEAT + 1);
+    assert_eq!(
+        rig.time_until(|rig| rig.node.active_view().is_none()),
+        TIMEOUT - 2 * HEARTBEAT + 1
+    );
 }
 
 #[test]
 fn an_empty_node_counts_only_once_the_mark_is_off_its_disk() {
     let mut rig = Rig::new();
-    rig.local.durable.oath = Oath { view: THEIRS, log_view: THEIRS, empty: true, ceiling: None };
+    rig.log_state.durable.hard_state = HardState {
+        view: THEIRS,
+        log_view: THEIRS,
+        empty: true,
+        ceiling: None,
+    };
     rig.hold(THEIRS, head(5));
-    rig.node.receive(ReplicaId(2), lead(THEIRS), &rig.local);
-    rig.node.poll(&rig.local);
+    rig.node.receive(ReplicaId(2), lead(THEIRS), &rig.log_state);
+    rig.node.poll(&rig.log_state);
     assert!(!rig.node.is_confirmed());
 
     assert!(rig.wait(1).node.is_confirmed());
@@ -111,17 +184,43 @@ fn reads_share_a_question_which_is_asked_again_until_it_is_answered() {
     let mut rig = Rig::backup();
     let read = rig.wait(5).node.begin_read();
     assert_eq!(rig.node.begin_read(), read);
-    assert_eq!(rig.wait(1).sent("ask-read"), [Message::AskRead { asker: ME, read }]);
-    assert_eq!(rig.time_until(|rig| !rig.sent("ask-read").is_empty()), 2 * HEARTBEAT);
-    assert_eq!(rig.hear(3, lead(View(9))).sent("ask-read").len(), 1, "a new primary is asked at once");
+    assert_eq!(
+        rig.wait(1).sent("read-index"),
+        [Message::ReadIndex { asker: ME, read }]
+    );
+    assert_eq!(
+        rig.time_until(|rig| !rig.sent("read-index").is_empty()),
+        2 * HEARTBEAT
+    );
+    assert_eq!(
+        rig.hear(3, lead(View(9))).sent("read-index").len(),
+        1,
+        "a new primary is asked at once"
+    );
 
     // A grant that could only be a guess, and one that comes twice, change nothing.
     let later = rig.node.begin_read();
-    let grant = |read, blocks| Message::GrantRead { asker: ME, read, view: View(9), commit: head(blocks) };
-    rig.hear(3, grant(later, 3)).hear(3, grant(read, 5)).hear(3, grant(read, 4));
-    assert_eq!((rig.node.read_point(read), rig.node.read_point(later)), (Some(head(5)), None));
+    let grant = |read, blocks| Message::ReadIndexOk {
+        asker: ME,
+        read,
+        view: View(9),
+        commit: head(blocks),
+    };
+    rig.hear(3, grant(later, 3))
+        .hear(3, grant(read, 5))
+        .hear(3, grant(read, 4));
+    assert_eq!(
+        (rig.node.read_point(read), rig.node.read_point(later)),
+        (Some(head(5)), None)
+    );
 
     assert_eq!(rig.poll(), Duration::from_millis(1));
-    assert!(rig.wait(1).hear(3, grant(later, 5)).sent("ask-read").len() == 1);
-    assert!(rig.wait(3 * HEARTBEAT).sent("ask-read").is_empty());
+    assert!(
+        rig.wait(1)
+            .hear(3, grant(later, 5))
+            .sent("read-index")
+            .len()
+            == 1
+    );
+    assert!(rig.wait(3 * HEARTBEAT).sent("read-index").is_empty());
 }

@@ -3,21 +3,34 @@
 use crate::*;
 
 fn has_resigned(rig: &mut Rig) -> bool {
-    rig.office() == Office::None
+    rig.role_info() == RoleInfo::None
 }
 
-/// How long it stays, with three backups that say this all the while. It has a sixth block to commit.
+/// How long it stays, with three backups that say this all the while. It has a sixth block to
+/// commit.
 fn tenure(mut rig: Rig, follow: impl Fn(u64) -> (u64, Progress)) -> Option<u64> {
-    rig.hold(OURS, head(rig.local.durable.head.blocks.max(6)));
+    rig.hold(OURS, head(rig.log_state.durable.head.blocks.max(6)));
     (1..20 * TIMEOUT).find(|&elapsed| {
         let (received, progress) = follow(elapsed);
-        (2..5).for_each(|peer| _ = rig.hear(peer, Message::Follow { view: OURS, received, progress }));
+        (2..5).for_each(|peer| {
+            _ = rig.hear(
+                peer,
+                Message::PrepareOk {
+                    view: OURS,
+                    received,
+                    progress,
+                },
+            )
+        });
         has_resigned(rig.wait(1))
     })
 }
 
 fn acking(blocks: u64) -> Progress {
-    Progress::Confirmed { round: 0, ack: Some(head(blocks)) }
+    Progress::Confirmed {
+        round: 0,
+        ack: Some(head(blocks)),
+    }
 }
 
 #[test]
@@ -31,74 +44,136 @@ fn acks_for_another_view_commit_nothing() {
 
 #[test]
 fn it_is_established_only_by_acks_of_the_whole_starting_log_and_once_it_counts_itself() {
-    let established = |rig: &Rig| matches!(rig.office(), Office::Primary { established: true, .. });
+    let established = |rig: &Rig| {
+        matches!(
+            rig.role_info(),
+            RoleInfo::Primary {
+                established: true,
+                ..
+            }
+        )
+    };
     let mut rig = Rig::candidate();
-    assert!(!established(rig.elect(|replica| report(replica, 5)).acked_by([2, 3, 4, 5], OURS, 4)));
+    assert!(!established(
+        rig.elect(|replica| report(replica, 5))
+            .acked_by([2, 3, 4, 5], OURS, 4)
+    ));
 
     let mut rig = Rig::candidate();
-    rig.local.checked = false;
-    assert!(!rig.elect(|replica| report(replica, 5)).acked_by([2, 3, 4], OURS, 5).has_committed(5));
+    rig.log_state.checked = false;
+    assert!(
+        !rig.elect(|replica| report(replica, 5))
+            .acked_by([2, 3, 4], OURS, 5)
+            .has_committed(5)
+    );
     assert!(!established(rig.acked_by([5], OURS, 5)) && rig.has_committed(5));
 }
 
 #[test]
 fn it_goes_when_too_few_are_in_touch() {
     let mut rig = Rig::primary();
-    assert_eq!(rig.time_until(|rig| has_resigned(rig.acked_by([2, 3], OURS, 5))), TIMEOUT);
+    assert_eq!(
+        rig.time_until(|rig| has_resigned(rig.acked_by([2, 3], OURS, 5))),
+        TIMEOUT
+    );
 }
 
 #[test]
 fn it_goes_when_too_few_are_confirmed_to_confirm_the_rest() {
-    let restarted = Message::Follow {
+    let restarted = Message::PrepareOk {
         view: OURS,
         received: 5,
-        progress: Progress::Suspect { boot: BootId(99), round: 0 },
+        progress: Progress::Suspect {
+            boot: BootId(99),
+            round: 0,
+        },
     };
     let mut rig = Rig::primary();
 
     assert!(!has_resigned(
-        [0, 2, 3].into_iter().fold(&mut rig, |rig, peer| rig.hear(peer, restarted.clone()))
+        [0, 2, 3]
+            .into_iter()
+            .fold(&mut rig, |rig, peer| rig.hear(peer, restarted.clone()))
     ));
     assert!(has_resigned(rig.hear(4, restarted)));
 }
 
 #[test]
 fn it_goes_when_nothing_commits_unless_writes_are_halted_or_backups_are_catching_up() {
-    assert_eq!(tenure(Rig::primary(), |_| (5, acking(5))), Some(6 * TIMEOUT + 1));
-    assert_eq!(tenure(Rig::primary(), |elapsed| (5 + elapsed / TIMEOUT, acking(5))), Some(6 * TIMEOUT + 1));
+    assert_eq!(
+        tenure(Rig::primary(), |_| (5, acking(5))),
+        Some(6 * TIMEOUT + 1)
+    );
+    assert_eq!(
+        tenure(Rig::primary(), |elapsed| (5 + elapsed / TIMEOUT, acking(5))),
+        Some(6 * TIMEOUT + 1)
+    );
 
     let mut halted = Rig::primary();
-    halted.local.halted = true;
+    halted.log_state.halted = true;
     assert_eq!(tenure(halted, |_| (5, acking(5))), None);
 
     let copying = |elapsed| (elapsed / (5 * TIMEOUT), acking(5));
     assert_eq!(tenure(Rig::primary(), copying), None);
-    assert_eq!(tenure(Rig::primary(), |_| (2, acking(5))), Some(6 * TIMEOUT + 1));
+    assert_eq!(
+        tenure(Rig::primary(), |_| (2, acking(5))),
+        Some(6 * TIMEOUT + 1)
+    );
 }
 
 #[test]
 fn it_goes_for_a_refusal_only_if_the_refuser_has_seen_a_later_view() {
     let mut rig = Rig::primary();
-    assert!(!has_resigned(rig.hear(2, Message::Refuse { view: OURS, seen: OURS })));
-    assert!(has_resigned(rig.hear(2, Message::Refuse { view: OURS, seen: THEIRS })));
+    assert!(!has_resigned(rig.hear(
+        2,
+        Message::Refuse {
+            view: OURS,
+            seen: OURS
+        }
+    )));
+    assert!(has_resigned(rig.hear(
+        2,
+        Message::Refuse {
+            view: OURS,
+            seen: THEIRS
+        }
+    )));
 }
 
 #[test]
 fn it_sends_batches_only_to_backups_that_could_use_them() {
     let mut rig = Rig::primary();
-    rig.wait(TIMEOUT - 1).acked_by([2, 3], OURS, 5).acked_by([4], OURS, 3).wait(1);
+    rig.wait(TIMEOUT - 1)
+        .acked_by([2, 3], OURS, 5)
+        .acked_by([4], OURS, 3)
+        .wait(1);
 
-    // 0 and 5 are silent, but were not behind when last heard. 4 is too far behind to use the next batch.
-    assert_eq!(rig.node.audience(5), [0, 2, 3, 5].map(ReplicaId).into_iter().collect());
+    // 0 and 5 are silent, but were not behind when last heard. 4 is too far behind to use the next
+    // batch.
+    assert_eq!(
+        rig.node.audience(5),
+        [0, 2, 3, 5].map(ReplicaId).into_iter().collect()
+    );
 }
 
 #[test]
 fn a_read_brings_the_next_round_forward_once() {
     let mut rig = Rig::primary();
-    let (read, rounds) = (rig.node.begin_read(), |rig: &mut Rig| rig.sent("lead").len());
-    rig.hear(2, Message::AskRead { asker: BootId(2), read });
+    let (read, rounds) = (rig.node.begin_read(), |rig: &mut Rig| {
+        rig.sent("heartbeat").len()
+    });
+    rig.hear(
+        2,
+        Message::ReadIndex {
+            asker: BootId(2),
+            read,
+        },
+    );
 
-    assert_eq!((rounds(&mut rig), rig.poll()), (1, Duration::from_millis(1)));
+    assert_eq!(
+        (rounds(&mut rig), rig.poll()),
+        (1, Duration::from_millis(1))
+    );
     assert_eq!(rounds(rig.wait(1)), 1);
     assert_eq!(rig.time_until(|rig| rounds(rig) > 0), HEARTBEAT);
 }

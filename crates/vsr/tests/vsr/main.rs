@@ -1,16 +1,17 @@
-//! One node of six, spoken to a message at a time. The simulator tells the stories of whole clusters;
-//! these pin down the checks that such stories seldom reach, because another check usually acts first.
+//! One node of six, spoken to a message at a time. The simulator tells the stories of whole
+//! clusters; these pin down the checks that such stories seldom reach, because another check
+//! usually acts first.
 
+mod campaigning;
 mod following;
 mod leading;
-mod standing;
 
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, Position, ReplicaId, View};
 use mendlog_vsr::{
-    BootId, Durable, Effect, Local, Matched, Message, Node, Oath, Office, Progress, Quorums, Report,
-    Standing, Timing,
+    BootId, Durable, Effect, HardState, LogState, Matched, Message, Node, Progress, Quorums,
+    Report, RoleInfo, Timing, TrustLevel,
 };
 
 const HEARTBEAT: u64 = 10;
@@ -25,56 +26,97 @@ const OURS: View = View(7);
 const THEIRS: View = View(8);
 
 fn head(blocks: u64) -> Head {
-    Head { blocks, position: Position(blocks), ..Head::GENESIS }
+    Head {
+        blocks,
+        position: Position(blocks),
+        ..Head::GENESIS
+    }
 }
 
 fn report(replica: u8, blocks: u64) -> Report {
-    let (boot, standing) = (BootId(replica.into()), Standing::Confirmed);
-    Report { boot, standing, log_view: View(6), head: head(blocks), commit: head(0) }
+    let (boot, trust_level) = (BootId(replica.into()), TrustLevel::Confirmed);
+    Report {
+        boot,
+        trust_level,
+        log_view: View(6),
+        head: head(blocks),
+        commit: head(0),
+    }
 }
 
 /// A node with a log of five blocks, whose disk and fetches take no time.
 struct Rig {
     node: Node,
-    local: Local,
+    log_state: LogState,
     now: Instant,
     effects: Vec<Effect>,
 }
 
 impl Rig {
     fn new() -> Self {
-        let [heartbeat, timeout, grace, read_gap] = [HEARTBEAT, TIMEOUT, GRACE, 1].map(Duration::from_millis);
+        let [heartbeat, timeout, grace, read_gap] =
+            [HEARTBEAT, TIMEOUT, GRACE, 1].map(Duration::from_millis);
         let (timing, now) = (
-            Timing { heartbeat, timeout, grace, read_gap, far: timeout, far_after_timeouts: 4, reach: REACH },
+            Timing {
+                heartbeat,
+                timeout,
+                grace,
+                read_gap,
+                far: timeout,
+                far_after_timeouts: 4,
+                reach: REACH,
+            },
             Instant(0),
         );
-        let oath = Oath { view: View(6), log_view: View(6), ..Oath::default() };
-        let local = Local {
-            durable: Durable { oath, head: head(5) },
+        let hard_state = HardState {
+            view: View(6),
+            log_view: View(6),
+            ..HardState::default()
+        };
+        let log_state = LogState {
+            durable: Durable {
+                hard_state,
+                head: head(5),
+            },
             quiet: true,
             commit: head(0),
             matched: None,
             checked: true,
-            reluctant: false,
+            unfit_to_lead: false,
             loading: false,
             halted: false,
         };
-        let node = Node::new(ReplicaId(1), Quorums::of(6), timing, ME, oath, now);
-        Self { node, local, now, effects: Vec::new() }
+        let node = Node::new(ReplicaId(1), Quorums::of(6), timing, ME, hard_state, now);
+        Self {
+            node,
+            log_state,
+            now,
+            effects: Vec::new(),
+        }
     }
 
     /// Standing for [`OURS`].
     fn candidate() -> Self {
         let mut rig = Self::new();
-        assert_eq!(rig.supported_by([2, 3, 4], head(0)).office(), Office::Candidate);
+        assert_eq!(
+            rig.supported_by([2, 3, 4], head(0)).role_info(),
+            RoleInfo::Candidate
+        );
         rig
     }
 
     /// Leading [`OURS`], with three backups that have acked the starting log.
     fn primary() -> Self {
         let mut rig = Self::candidate();
-        rig.elect(|replica| report(replica, 5)).acked_by([2, 3, 4], OURS, 5);
-        assert!(matches!(rig.office(), Office::Primary { established: true, .. }));
+        rig.elect(|replica| report(replica, 5))
+            .acked_by([2, 3, 4], OURS, 5);
+        assert!(matches!(
+            rig.role_info(),
+            RoleInfo::Primary {
+                established: true,
+                ..
+            }
+        ));
         rig
     }
 
@@ -85,23 +127,23 @@ impl Rig {
         rig
     }
 
-    fn office(&self) -> Office {
-        self.node.office()
+    fn role_info(&self) -> RoleInfo {
+        self.node.role_info()
     }
 
     /// Gives how long the node says that it can be left.
     fn poll(&mut self) -> Duration {
         loop {
-            let deadline = self.node.poll(&self.local);
+            let deadline = self.node.poll(&self.log_state);
             let effects = self.node.take_effects();
-            if effects.is_empty() && self.local.durable.oath == self.node.oath() {
+            if effects.is_empty() && self.log_state.durable.hard_state == self.node.hard_state() {
                 return deadline - self.now;
             }
-            self.local.durable.oath = self.node.oath();
+            self.log_state.durable.hard_state = self.node.hard_state();
             for effect in &effects {
                 match *effect {
                     Effect::Fetch(head) => self.node.fetched(head, true),
-                    Effect::Copy { view, start, .. } => self.hold(view, start),
+                    Effect::InstallView { view, start, .. } => self.hold(view, start),
                     _ => {}
                 }
             }
@@ -110,12 +152,16 @@ impl Rig {
     }
 
     fn hold(&mut self, view: View, head: Head) {
-        self.local.matched = Some(Matched { view, head, flushed: head });
-        self.local.durable.head = head;
+        self.log_state.matched = Some(Matched {
+            view,
+            head,
+            flushed: head,
+        });
+        self.log_state.durable.head = head;
     }
 
     fn hear(&mut self, from: u8, message: Message) -> &mut Self {
-        self.node.receive(ReplicaId(from), message, &self.local);
+        self.node.receive(ReplicaId(from), message, &self.log_state);
         self.poll();
         self
     }
@@ -131,44 +177,79 @@ impl Rig {
 
     /// How many milliseconds it takes.
     fn time_until(&mut self, has_come: impl Fn(&mut Self) -> bool) -> u64 {
-        (1..10_000).find(|_| has_come(self.wait(1))).expect("it never came about")
+        (1..10_000)
+            .find(|_| has_come(self.wait(1)))
+            .expect("it never came about")
     }
 
     /// The messages of a kind that it has sent since this was last asked.
     fn sent(&mut self, kind: &str) -> Vec<Message> {
-        let messages = std::mem::take(&mut self.effects).into_iter().filter_map(|effect| match effect {
-            Effect::Send(_, message) => Some(message),
-            _ => None,
-        });
+        let messages = std::mem::take(&mut self.effects)
+            .into_iter()
+            .filter_map(|effect| match effect {
+                Effect::Send(_, message) => Some(message),
+                _ => None,
+            });
         messages.filter(|message| message.kind() == kind).collect()
     }
 
     fn supported_by<const N: usize>(&mut self, peers: [u8; N], commit: Head) -> &mut Self {
-        let support = Message::Support { asker: ME, sent: self.now.0, view: View(6), commit };
-        peers.into_iter().fold(self, |rig, peer| rig.hear(peer, support.clone()))
+        let pre_vote_ok = Message::PreVoteOk {
+            asker: ME,
+            sent: self.now.0,
+            view: View(6),
+            commit,
+        };
+        peers
+            .into_iter()
+            .fold(self, |rig, peer| rig.hear(peer, pre_vote_ok.clone()))
     }
 
     fn promised(&mut self, view: View, report: impl Fn(u8) -> Report) -> &mut Self {
         (2..5).fold(self, |rig, peer| {
-            rig.hear(peer, Message::Promise { asker: ME, view, report: report(peer) })
+            rig.hear(
+                peer,
+                Message::DoViewChange {
+                    asker: ME,
+                    view,
+                    report: report(peer),
+                },
+            )
         })
     }
 
-    fn rechecked(&mut self, view: View, report: impl Fn(u8) -> Report) -> &mut Self {
+    fn confirmations(&mut self, view: View, report: impl Fn(u8) -> Report) -> &mut Self {
         (2..5).fold(self, |rig, peer| {
-            rig.hear(peer, Message::Rechecked { asker: ME, view, report: report(peer) })
+            rig.hear(
+                peer,
+                Message::ConfirmViewChangeOk {
+                    asker: ME,
+                    view,
+                    report: report(peer),
+                },
+            )
         })
     }
 
     fn elect(&mut self, report: impl Fn(u8) -> Report) -> &mut Self {
-        self.promised(OURS, &report).rechecked(OURS, &report)
+        self.promised(OURS, &report).confirmations(OURS, &report)
     }
 
     fn acked_by<const N: usize>(&mut self, peers: [u8; N], view: View, blocks: u64) -> &mut Self {
-        let progress = Progress::Confirmed { round: 0, ack: Some(head(blocks)) };
-        peers
-            .into_iter()
-            .fold(self, |rig, peer| rig.hear(peer, Message::Follow { view, received: blocks, progress }))
+        let progress = Progress::Confirmed {
+            round: 0,
+            ack: Some(head(blocks)),
+        };
+        peers.into_iter().fold(self, |rig, peer| {
+            rig.hear(
+                peer,
+                Message::PrepareOk {
+                    view,
+                    received: blocks,
+                    progress,
+                },
+            )
+        })
     }
 
     fn has_committed(&self, blocks: u64) -> bool {
@@ -177,7 +258,7 @@ impl Rig {
 }
 
 fn lead(view: View) -> Message {
-    Message::Lead {
+    Message::Heartbeat {
         view,
         start: head(5),
         counted: vec![ME],

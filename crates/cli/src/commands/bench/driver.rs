@@ -1,4 +1,5 @@
-//! Sends the load: a few threads, each with its own runtime, clients and tally, sharing only the books.
+//! Sends the load: a few threads, each with its own runtime, clients and tally, sharing only the
+//! books.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -22,26 +23,30 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 
 use super::Args;
-use super::books::Books;
+use super::expected_balances::ExpectedBalances;
 use super::tally::Tally;
 use super::workload::Workload;
 use crate::error::Result;
 use crate::output;
 
-/// Tokio's timers tick once a millisecond, which would show in latencies. A plain thread beats faster.
+/// Tokio's timers tick once a millisecond, which would show in latencies. A plain thread beats
+/// faster.
 const BEAT: Duration = Duration::from_micros(200);
-/// Transfers that one thread keeps waiting. Beyond this an open loop sheds, rather than run out of memory.
+/// Transfers that one thread keeps waiting. Beyond this an open loop sheds, rather than run out of
+/// memory.
 const MAX_BACKLOG: usize = 500_000;
-/// Requests on one stream. A smaller window would hold the busiest client back, and the wait would be ours.
+/// Requests on one stream. A smaller window would hold the busiest client back, and the wait would
+/// be ours.
 const MAX_IN_FLIGHT: usize = 16_384;
-/// For how many more deadlines an unknown outcome is pursued, so that the balances can still be checked.
+/// For how many more deadlines an unknown outcome is pursued, so that the balances can still be
+/// checked.
 const RESOLVE_ATTEMPTS: usize = 3;
 /// So many deadlines after its duration, a run stops waiting for anything.
 const DEADLINES_TO_FINISH: u32 = 2;
 
 struct Shared<'a> {
     args: &'a Args,
-    books: &'a Books,
+    expected: &'a ExpectedBalances,
     /// For each bank that sends, or for the operator alone.
     options: Vec<Options>,
     beats: Vec<Notify>,
@@ -51,24 +56,39 @@ struct Shared<'a> {
     answered: AtomicU64,
 }
 
-pub fn run(args: &Args, books: &Books) -> Result<Tally> {
+pub fn run(args: &Args, expected: &ExpectedBalances) -> Result<Tally> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    // Four are nearly full at 150,000 single transfers a second, and then much of each wait is theirs.
+    // Four are nearly full at 150,000 single transfers a second, and then much of each wait is
+    // theirs.
     let usual_threads = (cores / 2).clamp(1, 8);
-    let threads = args.threads.map_or(usual_threads, usize::from).min(args.clients.into());
-    let sending_banks = if args.bank_certs.is_some() { books.banks.min(args.clients.into()) } else { 1 };
+    let threads = args
+        .threads
+        .map_or(usual_threads, usize::from)
+        .min(args.clients.into());
+    let sending_banks = if args.bank_certs.is_some() {
+        expected.banks.min(args.clients.into())
+    } else {
+        1
+    };
     let mut options = Vec::new();
-    for bank in books.first_bank..books.first_bank + sending_banks {
-        let usual = Options { in_order: true, ..args.options_of(bank)? };
+    for bank in expected.first_bank..expected.first_bank + sending_banks {
+        let usual = Options {
+            in_order: true,
+            ..args.options_of(bank)?
+        };
         options.push(if args.merge {
             usual
         } else {
-            Options { merge: false, max_in_flight: MAX_IN_FLIGHT, ..usual }
+            Options {
+                merge: false,
+                max_in_flight: MAX_IN_FLIGHT,
+                ..usual
+            }
         });
     }
     let shared = &Shared {
         args,
-        books,
+        expected,
         options,
         beats: (0..threads).map(|_| Notify::new()).collect(),
         connected: Barrier::new(threads + 1),
@@ -76,20 +96,31 @@ pub fn run(args: &Args, books: &Books) -> Result<Tally> {
         start: OnceLock::new(),
         answered: AtomicU64::new(0),
     };
-    let runtimes = (0..threads).map(|_| tokio::runtime::Builder::new_current_thread().enable_all().build());
+    let runtimes = (0..threads).map(|_| {
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+    });
     let runtimes = runtimes.collect::<Result<Vec<_>, _>>()?;
 
     let tally = thread::scope(|scope| {
         let spawn = |(index, runtime): (_, tokio::runtime::Runtime)| {
-            // Tokio would otherwise make a driver yield after 128 answers, and then poll the rest in vain.
-            let drive = move || runtime.block_on(tokio::task::unconstrained(Driver::run(shared, index)));
+            // Tokio would otherwise make a driver yield after 128 answers, and then poll the rest
+            // in vain.
+            let drive =
+                move || runtime.block_on(tokio::task::unconstrained(Driver::run(shared, index)));
             let thread = thread::Builder::new().name(format!("load-{index}"));
-            thread.spawn_scoped(scope, drive).expect("a few threads can be started")
+            thread
+                .spawn_scoped(scope, drive)
+                .expect("a few threads can be started")
         };
         let drivers: Vec<_> = runtimes.into_iter().enumerate().map(spawn).collect();
         let start = shared.begin();
         shared.keep_time(start, || drivers.iter().all(|driver| driver.is_finished()));
-        drivers.into_iter().map(|driver| driver.join().expect("a driver panicked")).reduce(Tally::merge)
+        drivers
+            .into_iter()
+            .map(|driver| driver.join().expect("a driver panicked"))
+            .reduce(Tally::merge)
     });
     match shared.failed_to_connect.get() {
         Some(error) => Err(error.clone().into()),
@@ -107,11 +138,18 @@ impl Shared<'_> {
         let bar = output::progress("seconds", self.args.duration.as_secs());
         let mut answered_before = 0;
         while !finished() {
-            thread::sleep(if self.args.rate.is_some() { BEAT } else { 100 * BEAT });
+            thread::sleep(if self.args.rate.is_some() {
+                BEAT
+            } else {
+                100 * BEAT
+            });
             self.beats.iter().for_each(Notify::notify_one);
             if start.elapsed().as_secs() > bar.position() {
                 let answered = self.answered.load(Relaxed);
-                bar.set_message(format!("({} transfers a second)", answered - answered_before));
+                bar.set_message(format!(
+                    "({} transfers a second)",
+                    answered - answered_before
+                ));
                 bar.inc(1);
                 answered_before = answered;
             }
@@ -140,14 +178,14 @@ struct Driver<'a> {
 
 impl<'a> Driver<'a> {
     async fn run(shared: &'a Shared<'a>, index: usize) -> Tally {
-        let Shared { args, books, .. } = *shared;
+        let Shared { args, expected, .. } = *shared;
         let senders = connect(shared, index).await.unwrap_or_else(|error| {
             shared.failed_to_connect.get_or_init(|| error);
             Vec::new()
         });
         let driver = Self {
             shared,
-            workload: RefCell::new(Workload::new(args, books)),
+            workload: RefCell::new(Workload::new(args, expected)),
             tally: RefCell::new(Tally::new(args.interval)),
             backlog: Cell::new(0),
             start: shared.begin(),
@@ -167,8 +205,8 @@ impl<'a> Driver<'a> {
 
     async fn open_loop(&self, senders: &[Sender], rate: u64, beat: &Notify) {
         let args = self.shared.args;
-        let choice =
-            WeightedIndex::new(senders.iter().map(|sender| sender.share)).expect("shares are positive");
+        let choice = WeightedIndex::new(senders.iter().map(|sender| sender.share))
+            .expect("shares are positive");
         let requests_a_second = choice.total_weight() * rate as f64 / f64::from(args.batch);
         let mut random: SmallRng = rand::make_rng();
         let gap = |random: &mut SmallRng| {
@@ -182,10 +220,13 @@ impl<'a> Driver<'a> {
             while due <= now && due < args.duration {
                 let sender = &senders[random.sample(&choice)];
                 if self.backlog.get() < MAX_BACKLOG && now - due < args.cluster.deadline {
-                    self.backlog.update(|backlog| backlog + usize::from(args.batch));
+                    self.backlog
+                        .update(|backlog| backlog + usize::from(args.batch));
                     flying.push(self.request(sender, due));
                 } else {
-                    self.tally.borrow_mut().shed(due, args.batch.into(), args.cluster.deadline);
+                    self.tally
+                        .borrow_mut()
+                        .shed(due, args.batch.into(), args.cluster.deadline);
                 }
                 due += gap(&mut random);
             }
@@ -203,15 +244,22 @@ impl<'a> Driver<'a> {
 
     async fn closed_loop(&self, senders: &[Sender]) {
         let args = self.shared.args;
-        let slots = senders.iter().flat_map(|sender| std::iter::repeat_n(sender, args.in_flight.into()));
+        let slots = senders
+            .iter()
+            .flat_map(|sender| std::iter::repeat_n(sender, args.in_flight.into()));
         let keep_sending = async |sender| {
-            // The first is due at the start. So `--in-flight` are sent, however long it takes to make them all.
+            // The first is due at the start. So `--in-flight` are sent, however long it takes to
+            // make them all.
             self.request(sender, Duration::ZERO).await;
             while self.start.elapsed() < args.duration {
                 self.request(sender, self.start.elapsed()).await;
             }
         };
-        slots.map(keep_sending).collect::<FuturesUnordered<_>>().count().await;
+        slots
+            .map(keep_sending)
+            .collect::<FuturesUnordered<_>>()
+            .count()
+            .await;
     }
 
     async fn request(&self, sender: &Sender, due: Duration) {
@@ -242,7 +290,8 @@ impl<'a> Driver<'a> {
             if let Err(mendlog_client::Error::Unknown(write)) = &answer
                 && let Some(client) = self.in_time(sender)
             {
-                // Boxed, or this rare path would make the future of every request many times larger.
+                // Boxed, or this rare path would make the future of every request many times
+                // larger.
                 answer = Box::pin(client.resolve(write)).await;
             }
         }
@@ -251,8 +300,12 @@ impl<'a> Driver<'a> {
             Ok(receipts) => self.enter(sender, transfers, receipts, &mut tally),
             Err(mendlog_client::Error::Unknown(_)) => tally.unknown += transfers.len() as u64,
             Err(_) => {
-                let closers = transfers.iter().filter(|transfer| transfer.kind.hold_id().is_some());
-                tally.left_holding.extend(closers.map(|transfer| transfer.debit));
+                let closers = transfers
+                    .iter()
+                    .filter(|transfer| transfer.kind.hold_id().is_some());
+                tally
+                    .left_holding
+                    .extend(closers.map(|transfer| transfer.debit));
             }
         }
         answer.is_ok()
@@ -261,23 +314,34 @@ impl<'a> Driver<'a> {
     /// The sender's client, with a deadline that keeps to the end of the run, unless that has come.
     fn in_time(&self, sender: &Sender) -> Option<Client> {
         let args = self.shared.args;
-        let end = args.duration.saturating_add(args.cluster.deadline.saturating_mul(DEADLINES_TO_FINISH));
+        let end = args
+            .duration
+            .saturating_add(args.cluster.deadline.saturating_mul(DEADLINES_TO_FINISH));
         let left = end.checked_sub(self.start.elapsed())?;
         Some(sender.client.with_deadline(left.min(args.cluster.deadline)))
     }
 
-    fn enter(&self, sender: &Sender, transfers: Vec<Transfer>, receipts: &Receipts, tally: &mut Tally) {
+    fn enter(
+        &self,
+        sender: &Sender,
+        transfers: Vec<Transfer>,
+        receipts: &Receipts,
+        tally: &mut Tally,
+    ) {
         tally.maybe_sample(&transfers, receipts);
         for (transfer, receipt) in transfers.into_iter().zip(receipts.iter()) {
-            self.shared.books.record_logged(&transfer, receipt);
+            self.shared.expected.record_logged(&transfer, receipt);
             if receipt.outcome != Outcome::Accepted {
-                tally.wrong(format!("{transfer:?} was refused at {}: {}", receipt.position, receipt.outcome));
+                tally.wrong(format!(
+                    "{transfer:?} was refused at {}: {}",
+                    receipt.position, receipt.outcome
+                ));
             } else if let TransferKind::Hold { .. } = transfer.kind {
                 if !self.shared.args.payee_posts {
                     sender.open_holds.borrow_mut().push_back(transfer);
                 }
             } else {
-                self.shared.books.record_accepted(&transfer);
+                self.shared.expected.record_accepted(&transfer);
             }
         }
     }
@@ -285,11 +349,20 @@ impl<'a> Driver<'a> {
     /// Once the clock has stopped, voids the holds that are left, so that nothing should be held.
     async fn finish(&self, sender: &Sender) {
         let stats = sender.client.stats();
-        let voids: Vec<_> = sender.open_holds.take().iter().map(Transfer::void).collect();
+        let voids: Vec<_> = sender
+            .open_holds
+            .take()
+            .iter()
+            .map(Transfer::void)
+            .collect();
         for request in voids.chunks(MAX_ITEMS) {
             match self.in_time(sender) {
                 Some(client) => _ = self.submit(sender, &client, request.to_vec()).await,
-                None => self.tally.borrow_mut().left_holding.extend(request.iter().map(|void| void.debit)),
+                None => self
+                    .tally
+                    .borrow_mut()
+                    .left_holding
+                    .extend(request.iter().map(|void| void.debit)),
             }
         }
         let mut tally = self.tally.borrow_mut();
@@ -300,7 +373,9 @@ impl<'a> Driver<'a> {
 
 /// For how long the calling thread has had a processor.
 fn thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+    clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .expect("it is not negative")
 }
 
 /// Makes this thread's clients, and has each connect before the clock starts.
@@ -311,9 +386,17 @@ async fn connect(shared: &Shared<'_>, thread: usize) -> mendlog_client::Result<V
     let ranks = (1..=args.clients).skip(thread).step_by(shared.beats.len());
     try_join_all(ranks.map(async |rank| {
         let nth_bank = usize::from(rank - 1) % shared.options.len();
-        let bank = args.bank_certs.is_some().then_some(shared.books.first_bank + nth_bank as u32);
-        let client = Client::new(args.addresses_for(rank.into()), shared.options[nth_bank].clone())?;
-        client.account(AccountId(shared.books.first_account)).await?;
+        let bank = args
+            .bank_certs
+            .is_some()
+            .then_some(shared.expected.first_bank + nth_bank as u32);
+        let client = Client::new(
+            args.addresses_for(rank.into()),
+            shared.options[nth_bank].clone(),
+        )?;
+        client
+            .account(AccountId(shared.expected.first_account))
+            .await?;
         let stats_at_start = client.stats();
         Ok(Sender {
             client,

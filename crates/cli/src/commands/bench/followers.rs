@@ -1,20 +1,24 @@
-//! `--followers`: banks that follow their feeds during the run, and with `--payee-posts` settle the holds they see.
+//! `--followers`: banks that follow their feeds during the run, and with `--payee-posts` settle the
+//! holds they see.
 //!
-//! Each follower checks that positions rise and that every entry is its bank's, and adds the entries to a
-//! [`FeedDigest`]. The senders add every acknowledged transfer to a digest for each of its banks. At the end the
-//! two must be equal, so one entry that is missing, repeated or altered fails the run.
+//! Each follower checks that positions rise and that every entry is its bank's, and adds the
+//! entries to a [`FeedDigest`]. The senders add every acknowledged transfer to a digest for each of
+//! its banks. At the end the two must be equal, so one entry that is missing, repeated or altered
+//! fails the run.
 
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use futures::future::try_join_all;
-use mendlog_client::{AccountId, Client, Entry, Feed, MAX_ITEMS, Options, Outcome, Transfer, TransferKind};
+use mendlog_client::{
+    AccountId, Client, Entry, Feed, MAX_ITEMS, Options, Outcome, Transfer, TransferKind,
+};
 use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
 
 use super::Args;
-use super::books::{Books, FeedDigest};
+use super::expected_balances::{ExpectedBalances, FeedDigest};
 use super::tally::{Tally, Waits, no_waits, record};
 use crate::error::Result;
 
@@ -48,7 +52,7 @@ pub struct FeedTally {
 struct Follower {
     bank: u32,
     client: Client,
-    books: Arc<Books>,
+    expected: Arc<ExpectedBalances>,
     posts_holds: bool,
     started: Instant,
     seen: Mutex<Seen>,
@@ -68,13 +72,16 @@ struct Seen {
 
 impl Followers {
     /// Opens each feed after position `after`, and returns once all have answered.
-    pub async fn start(args: &Args, books: &Arc<Books>, after: u64) -> Result<Self> {
+    pub async fn start(args: &Args, expected: &Arc<ExpectedBalances>, after: u64) -> Result<Self> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let threads = args.threads.map_or(cores / 4, usize::from).clamp(1, 4);
         let mut starting = Vec::new();
         for nth in 0..args.followers {
-            let bank = books.first_bank + nth % books.banks;
-            let options = Options { in_order: true, ..args.options_of(bank)? };
+            let bank = expected.first_bank + nth % expected.banks;
+            let options = Options {
+                in_order: true,
+                ..args.options_of(bank)?
+            };
             starting.push((bank, args.addresses_for(nth as usize), options));
         }
         let runtime = runtime::Builder::new_multi_thread()
@@ -88,28 +95,42 @@ impl Followers {
                 bank,
                 addresses,
                 options,
-                books.clone(),
+                expected.clone(),
                 args.payee_posts,
                 away,
                 after,
             ))
         };
-        let started = try_join_all(starting.into_iter().map(start)).await.expect("a follower panicked");
-        let mut followers = Self { runtime: Some(runtime), all: Vec::new() };
+        let started = try_join_all(starting.into_iter().map(start))
+            .await
+            .expect("a follower panicked");
+        let mut followers = Self {
+            runtime: Some(runtime),
+            all: Vec::new(),
+        };
         for follower in started {
             followers.all.push(follower?);
         }
         Ok(followers)
     }
 
-    /// After the load: waits until every follower has read all that was acknowledged, and checks what each got.
-    /// It gives up on them once none has made progress for `patience`.
-    pub async fn finish(self, books: &Books, patience: Duration, tally: &mut Tally) -> FeedTally {
+    /// After the load: waits until every follower has read all that was acknowledged, and checks
+    /// what each got. It gives up on them once none has made progress for `patience`.
+    pub async fn finish(
+        self,
+        expected: &ExpectedBalances,
+        patience: Duration,
+        tally: &mut Tally,
+    ) -> FeedTally {
         let mut progress = (0, Instant::now());
-        while !self.have_caught_up(books) && progress.1.elapsed() < patience {
+        while !self.have_caught_up(expected) && progress.1.elapsed() < patience {
             tokio::time::sleep(POLL_PERIOD).await;
-            let end = books.last_position();
-            let read = self.all.iter().map(|follower| follower.seen.lock().through.min(end)).sum();
+            let end = expected.last_position();
+            let read = self
+                .all
+                .iter()
+                .map(|follower| follower.seen.lock().through.min(end))
+                .sum();
             if read > progress.0 {
                 progress = (read, Instant::now());
             }
@@ -137,22 +158,31 @@ impl Followers {
         }
         // A transfer whose outcome is unknown may rightly be in a feed.
         if tally.unknown == 0 {
-            self.all.iter().filter_map(|follower| follower.mismatch()).for_each(|what| tally.wrong(what));
+            self.all
+                .iter()
+                .filter_map(|follower| follower.mismatch())
+                .for_each(|what| tally.wrong(what));
         }
         feeds
     }
 
-    fn have_caught_up(&self, books: &Books) -> bool {
-        let end = books.last_position();
+    fn have_caught_up(&self, expected: &ExpectedBalances) -> bool {
+        let end = expected.last_position();
         let is_done = |seen: &Seen| seen.through >= end && seen.unanswered_posts == 0;
-        self.all.iter().all(|follower| is_done(&follower.seen.lock())) && books.last_position() == end
+        self.all
+            .iter()
+            .all(|follower| is_done(&follower.seen.lock()))
+            && expected.last_position() == end
     }
 }
 
 impl Drop for Followers {
     fn drop(&mut self) {
         // A plain drop would block, which is not allowed inside the command's own runtime.
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+        self.runtime
+            .take()
+            .into_iter()
+            .for_each(Runtime::shutdown_background);
     }
 }
 
@@ -161,7 +191,7 @@ impl Follower {
         bank: u32,
         addresses: Vec<String>,
         options: Options,
-        books: Arc<Books>,
+        expected: Arc<ExpectedBalances>,
         posts_holds: bool,
         away: Option<Duration>,
         after: u64,
@@ -178,7 +208,14 @@ impl Follower {
             unanswered_posts: 0,
             tally: Tally::new(Duration::MAX),
         });
-        let follower = Arc::new(Self { bank, client, books, posts_holds, started: Instant::now(), seen });
+        let follower = Arc::new(Self {
+            bank,
+            client,
+            expected,
+            posts_holds,
+            started: Instant::now(),
+            seen,
+        });
         let first = feed.next_or_progress().await?;
         follower.receive(&first.unwrap_or_default(), feed.position());
         tokio::spawn(follower.clone().follow(feed, away));
@@ -187,7 +224,11 @@ impl Follower {
 
     async fn follow(self: Arc<Self>, mut feed: Feed, away: Option<Duration>) {
         if let Some(away) = away {
-            feed = self.client.read_log(feed.position()).of_bank(self.bank).follow();
+            feed = self
+                .client
+                .read_log(feed.position())
+                .of_bank(self.bank)
+                .follow();
             tokio::time::sleep(away).await;
         }
         let interruptions_at_start = feed.interruptions();
@@ -198,30 +239,46 @@ impl Follower {
                 Ok(entries) => self.receive(&entries.unwrap_or_default(), feed.position()),
                 Err(mendlog_client::Error::Unavailable(_)) => {}
                 Err(error) => {
-                    return self.seen.lock().tally.wrong(format!("bank {}'s feed: {error}", self.bank));
+                    return self
+                        .seen
+                        .lock()
+                        .tally
+                        .wrong(format!("bank {}'s feed: {error}", self.bank));
                 }
             }
         }
     }
 
     fn receive(self: &Arc<Self>, entries: &[Entry], through: u64) {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let now = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default();
         let mut seen = self.seen.lock();
         let mut holds = Vec::new();
         for entry in entries {
             if entry.position <= seen.through {
-                let what = format!("bank {}'s feed had {entry:?} after position {}", self.bank, seen.through);
+                let what = format!(
+                    "bank {}'s feed had {entry:?} after position {}",
+                    self.bank, seen.through
+                );
                 seen.tally.wrong(what);
             }
             seen.through = entry.position;
             // The same banks may have accounts that are no part of this run.
-            let Some(transfer) = entry.transfer().filter(|it| self.books.bank_of(it.debit).is_some()) else {
+            let Some(transfer) = entry
+                .transfer()
+                .filter(|it| self.expected.bank_of(it.debit).is_some())
+            else {
                 continue;
             };
             if !self.owns(transfer.debit) && !self.owns(transfer.credit) {
-                seen.tally.wrong(format!("bank {}'s feed had {entry:?}, which is another's", self.bank));
+                seen.tally.wrong(format!(
+                    "bank {}'s feed had {entry:?}, which is another's",
+                    self.bank
+                ));
             }
-            seen.digest.add(FeedDigest::of(entry.position, transfer, entry.outcome));
+            seen.digest
+                .add(FeedDigest::of(entry.position, transfer, entry.outcome));
             let lag = now.saturating_sub(Duration::from_nanos(entry.time));
             record(&mut seen.lag, lag, 1);
             if lag > BEHIND {
@@ -247,29 +304,34 @@ impl Follower {
         match answer {
             Ok(receipts) => {
                 for ((hold, post), receipt) in holds.iter().zip(&posts).zip(receipts.iter()) {
-                    self.books.record_logged(post, receipt);
-                    match (receipt.outcome, self.books.due_time(hold)) {
+                    self.expected.record_logged(post, receipt);
+                    match (receipt.outcome, self.expected.due_time(hold)) {
                         (Outcome::Accepted, Some(due)) => {
-                            self.books.record_accepted(post);
+                            self.expected.record_accepted(post);
                             record(&mut seen.settled, due.elapsed(), 1);
                         }
-                        (outcome, _) => seen.tally.wrong(format!("the post of {hold:?} got: {outcome}")),
+                        (outcome, _) => seen
+                            .tally
+                            .wrong(format!("the post of {hold:?} got: {outcome}")),
                     }
                 }
             }
             Err(mendlog_client::Error::Unknown(_)) => seen.tally.unknown += posts.len() as u64,
-            Err(_) => seen.tally.left_holding.extend(posts.iter().map(|post| post.debit)),
+            Err(_) => seen
+                .tally
+                .left_holding
+                .extend(posts.iter().map(|post| post.debit)),
         }
         seen.unanswered_posts -= 1;
     }
 
     fn owns(&self, account: AccountId) -> bool {
-        self.books.bank_of(account) == Some(self.bank)
+        self.expected.bank_of(account) == Some(self.bank)
     }
 
     /// What is wrong, if it did not get exactly the transfers that were acknowledged for its bank.
     fn mismatch(&self) -> Option<String> {
-        let (seen, expected) = (self.seen.lock(), self.books.expected_feed(self.bank));
+        let (seen, expected) = (self.seen.lock(), self.expected.expected_feed(self.bank));
         (seen.digest != expected).then(|| {
             format!(
                 "bank {}'s feed, read through position {}, had {} transfers, which are not the {} acknowledged",

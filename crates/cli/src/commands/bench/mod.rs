@@ -1,14 +1,15 @@
 //! `mendlog bench`: measures a running cluster, and checks its answers while doing so.
 //!
-//! With `--rate` the loop is open: requests fall due at random, as they do from independent banks, and each
-//! is timed from when it was *due*. So a stall is charged to all that should have been sent during it, and
-//! not only to the few that were. A request that gets no answer counts as having waited the whole deadline.
+//! With `--rate` the loop is open: requests fall due at random, as they do from independent banks,
+//! and each is timed from when it was *due*. So a stall is charged to all that should have been
+//! sent during it, and not only to the few that were. A request that gets no answer counts as
+//! having waited the whole deadline.
 //!
-//! `workload` makes up the transfers, `driver` sends them, `books` checks the answers, `tally` counts, and
-//! `report` tells. `followers` are the banks that follow their feeds meanwhile.
+//! `workload` makes up the transfers, `driver` sends them, `expected` checks the answers, `tally`
+//! counts, and `report` tells. `followers` are the banks that follow their feeds meanwhile.
 
-mod books;
 mod driver;
+mod expected_balances;
 mod followers;
 mod report;
 mod tally;
@@ -23,7 +24,7 @@ use mendlog_client::{AccountId, Options};
 use rand::seq::SliceRandom;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use self::books::Books;
+use self::expected_balances::ExpectedBalances;
 use self::followers::Followers;
 use self::report::Report;
 use crate::connect::Cluster;
@@ -44,7 +45,8 @@ Examples:
   mendlog bench --rate 150000 --clients 900 --followers 900 --bank-certs certs
   mendlog bench --rate 20000 --followers 100 --holds 1 --payee-posts")]
 pub struct Args {
-    /// Transfers a second to offer, whether or not the cluster keeps up [default: as fast as it answers]
+    /// Transfers a second to offer, whether or not the cluster keeps up [default: as fast as it
+    /// answers]
     #[arg(long, value_parser = value_parser!(u64).range(1..))]
     rate: Option<u64>,
     /// How long to measure
@@ -66,7 +68,8 @@ pub struct Args {
     /// Accounts to open and use
     #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u32).range(2..))]
     accounts: u32,
-    /// The first account's number. Give an earlier run's to use its accounts again [default: random]
+    /// The first account's number. Give an earlier run's to use its accounts again [default:
+    /// random]
     #[arg(long, value_name = "ACCOUNT", value_parser = value_parser!(u64).range(1..1 << 63))]
     first_account: Option<u64>,
     /// How unevenly accounts are used, as the exponent of Zipf's law; 0 is evenly
@@ -84,7 +87,8 @@ pub struct Args {
     /// The first bank's number
     #[arg(long, value_name = "BANK", default_value_t = 1, value_parser = value_parser!(u32).range(1..1 << 31))]
     first_bank: u32,
-    /// Send and follow as the banks themselves, with bank-N.pem and bank-N.key from here [default: as the operator]
+    /// Send and follow as the banks themselves, with bank-N.pem and bank-N.key from here [default:
+    /// as the operator]
     #[arg(long, value_name = "DIR", requires = "tls_ca")]
     bank_certs: Option<PathBuf>,
     /// Follow so many banks' feeds, check that each has exactly its entries, and measure their lag
@@ -93,7 +97,8 @@ pub struct Args {
     /// The followers stay away for this long at the start, and then all catch up together
     #[arg(long, value_name = "TIME", requires = "followers", value_parser = parse_span)]
     followers_away: Option<Duration>,
-    /// The payee posts each of the --holds when its feed shows it. These posts are in addition to --rate
+    /// The payee posts each of the --holds when its feed shows it. These posts are in addition to
+    /// --rate
     #[arg(long, requires_all = ["followers", "holds"])]
     payee_posts: bool,
     /// Threads that make the load [default: half the cores, and at most 8]
@@ -127,14 +132,16 @@ impl Args {
     /// How to connect on behalf of a bank.
     fn options_of(&self, bank: u32) -> Result<Options> {
         match &self.bank_certs {
-            Some(directory) => self.cluster.options_as(&directory.join(format!("bank-{bank}"))),
+            Some(directory) => self
+                .cluster
+                .options_as(&directory.join(format!("bank-{bank}"))),
             None => self.cluster.options(),
         }
     }
 
-    /// The order in which a client tries the replicas. Homes go in turn, so that runs load the replicas alike and can
-    /// be compared. The rest is drawn, as a client's order usually is, or all who lose a replica would arrive at the
-    /// same one.
+    /// The order in which a client tries the replicas. Homes go in turn, so that runs load the
+    /// replicas alike and can be compared. The rest is drawn, as a client's order usually is, or
+    /// all who lose a replica would arrive at the same one.
     fn addresses_for(&self, client: usize) -> Vec<String> {
         let mut addresses = self.cluster.addresses.clone();
         addresses.rotate_left(client % self.cluster.addresses.len());
@@ -146,47 +153,71 @@ impl Args {
 fn parse_span(text: &str) -> Result<Duration, String> {
     let span = humantime::parse_duration(text).map_err(|error| error.to_string())?;
     let sensible = Duration::from_millis(10)..=Duration::from_secs(7 * 24 * 3600);
-    sensible.contains(&span).then_some(span).ok_or_else(|| "it must be from 10ms to 7days".to_owned())
+    sensible
+        .contains(&span)
+        .then_some(span)
+        .ok_or_else(|| "it must be from 10ms to 7days".to_owned())
 }
 
 fn up_to(most: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {
     move |text| {
-        let number = text.parse().ok().filter(|number| (0.0..=most).contains(number));
+        let number = text
+            .parse()
+            .ok()
+            .filter(|number| (0.0..=most).contains(number));
         number.ok_or_else(|| format!("it must be a number from 0 to {most}"))
     }
 }
 
 pub async fn run(args: Args) -> Result {
     args.check()?;
-    // After a fail-over each client may have a connection to every replica. If this is refused, dials will say so.
+    // After a fail-over each client may have a connection to every replica. If this is refused,
+    // dials will say so.
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .ok();
     let client = args.cluster.client()?;
-    let books = Arc::new(Books::open(&client, &args).await?);
+    let expected = Arc::new(ExpectedBalances::open(&client, &args).await?);
     let mut followers = None;
     if args.followers > 0 {
-        let log_end = client.statement(AccountId(books.first_account), None, 1).await?.position;
-        followers = Some(Followers::start(&args, &books, log_end).await?);
+        let log_end = client
+            .statement(AccountId(expected.first_account), None, 1)
+            .await?
+            .position;
+        followers = Some(Followers::start(&args, &expected, log_end).await?);
     }
-    // The load has threads of its own. This one has nothing to do meanwhile, and its client would be stale.
+    // The load has threads of its own. This one has nothing to do meanwhile, and its client would
+    // be stale.
     drop(client);
-    let mut tally = driver::run(&args, &books)?;
+    let mut tally = driver::run(&args, &expected)?;
     let mut feeds = None;
     if let Some(followers) = followers {
         let patience = args.cluster.deadline + args.followers_away.unwrap_or_default();
-        feeds = Some(followers.finish(&books, patience, &mut tally).await);
+        feeds = Some(followers.finish(&expected, patience, &mut tally).await);
     }
 
     let checked = match tally.unknown {
-        0 => books.check(&args.cluster.client()?, &mut tally).await,
-        unknown => Err(Error::new(format!("the outcome of {unknown} transfers could not be learned"))),
+        0 => expected.check(&args.cluster.client()?, &mut tally).await,
+        unknown => Err(Error::new(format!(
+            "the outcome of {unknown} transfers could not be learned"
+        ))),
     };
-    let report = Report::new(&args, &books, &tally, feeds.as_ref(), checked.is_ok());
+    let report = Report::new(&args, &expected, &tally, feeds.as_ref(), checked.is_ok());
     args.format.print_one(&report, || report.to_string())?;
     if let Some(first) = tally.first_wrong {
         return Err(Error::new(format!("{} answers were wrong; the first: {first}", tally.wrong)).help(
             "unless something else used these accounts meanwhile, this is a bug in mendlog: please report it",
         ));
     }
-    checked.map_err(|error| error.help("so the balances were not checked").exit(Exit::NoAnswer))
+    checked.map_err(|error| {
+        error
+            .help("so the balances were not checked")
+            .exit(Exit::NoAnswer)
+    })
 }

@@ -7,7 +7,7 @@ use indicatif::HumanCount;
 use serde::Serialize;
 
 use super::Args;
-use super::books::Books;
+use super::expected_balances::ExpectedBalances;
 use super::followers::FeedTally;
 use super::tally::{Step, Tally, Waits, no_waits};
 
@@ -84,15 +84,31 @@ struct Point {
 
 impl Percentiles {
     fn of(waits: &Waits) -> Self {
-        let [p50, p90, p99, p999, max] = [0.5, 0.9, 0.99, 0.999, 1.0].map(|share| quantile_ms(waits, share));
-        Self { p50, p90, p99, p999, max }
+        let [p50, p90, p99, p999, max] =
+            [0.5, 0.9, 0.99, 0.999, 1.0].map(|share| quantile_ms(waits, share));
+        Self {
+            p50,
+            p90,
+            p99,
+            p999,
+            max,
+        }
     }
 }
 
 impl fmt::Display for Percentiles {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { p50, p90, p99, p999, max } = self;
-        write!(f, "p50 {p50:.2}   p90 {p90:.2}   p99 {p99:.2}   p99.9 {p999:.2}   max {max:.2}")
+        let Self {
+            p50,
+            p90,
+            p99,
+            p999,
+            max,
+        } = self;
+        write!(
+            f,
+            "p50 {p50:.2}   p90 {p90:.2}   p99 {p99:.2}   p99.9 {p999:.2}   max {max:.2}"
+        )
     }
 }
 
@@ -112,7 +128,12 @@ impl Feeds {
 
 impl fmt::Display for Feeds {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { followers, cut_offs, lag_ms, .. } = self;
+        let Self {
+            followers,
+            cut_offs,
+            lag_ms,
+            ..
+        } = self;
         let entries = HumanCount(self.entries);
         writeln!(
             f,
@@ -120,7 +141,11 @@ impl fmt::Display for Feeds {
         )?;
         writeln!(f, "feed lag, ms   {lag_ms}")?;
         if self.behind_until_s > 0.0 {
-            writeln!(f, "feeds behind   by more than a second, until {:.1} s", self.behind_until_s)?;
+            writeln!(
+                f,
+                "feeds behind   by more than a second, until {:.1} s",
+                self.behind_until_s
+            )?;
         }
         if let Some(settled_ms) = &self.settled_ms {
             writeln!(
@@ -138,7 +163,13 @@ fn quantile_ms(waits: &Waits, share: f64) -> f64 {
 }
 
 impl Report {
-    pub fn new(args: &Args, books: &Books, tally: &Tally, feeds: Option<&FeedTally>, checked: bool) -> Self {
+    pub fn new(
+        args: &Args,
+        expected: &ExpectedBalances,
+        tally: &Tally,
+        feeds: Option<&FeedTally>,
+        checked: bool,
+    ) -> Self {
         let (pause, pause_began) = tally.longest_pause();
         let point = |(index, step): (u32, &Step)| Point {
             from_s: (tally.interval * index).as_secs_f64(),
@@ -148,13 +179,16 @@ impl Report {
         };
         let answered = tally.steps.iter().map(|step| step.answered).sum();
         let seconds = args.duration.max(tally.last_end()).as_secs_f64();
-        let timed = &tally.steps[..tally.steps.len().min(steps_in(args.duration, tally.interval))];
+        let timed = &tally.steps[..tally
+            .steps
+            .len()
+            .min(steps_in(args.duration, tally.interval))];
         Self {
             offered_rate: args.rate,
             clients: args.clients,
             batch: args.batch,
             accounts: args.accounts,
-            first_account: books.first_account,
+            first_account: expected.first_account,
             seconds,
             answered,
             rate: (answered as f64 / seconds).round(),
@@ -192,13 +226,19 @@ fn sum(steps: &[Step]) -> Waits {
 fn worst_window(steps: &[Step], interval: Duration) -> Window {
     let width = steps_in(WINDOW, interval).min(steps.len());
     let mut waits = sum(&steps[..width]);
-    let mut worst = Window { from_s: 0.0, p99_ms: quantile_ms(&waits, 0.99) };
+    let mut worst = Window {
+        from_s: 0.0,
+        p99_ms: quantile_ms(&waits, 0.99),
+    };
     for (start, (leaving, entering)) in (1..).zip(steps.iter().zip(&steps[width..])) {
         waits += &entering.waits;
         waits -= &leaving.waits;
         let p99_ms = quantile_ms(&waits, 0.99);
         if p99_ms > worst.p99_ms {
-            worst = Window { from_s: (interval * start).as_secs_f64(), p99_ms };
+            worst = Window {
+                from_s: (interval * start).as_secs_f64(),
+                p99_ms,
+            };
         }
     }
     worst
@@ -206,25 +246,57 @@ fn worst_window(steps: &[Step], interval: Duration) -> Window {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { clients, batch, first_account, seconds, shed, failed, overloads, moves, wrong, .. } = self;
-        let [answered, rate, accounts, looked_up] =
-            [self.answered, self.rate as u64, self.accounts.into(), self.looked_up as u64].map(HumanCount);
+        let Self {
+            clients,
+            batch,
+            first_account,
+            seconds,
+            shed,
+            failed,
+            overloads,
+            moves,
+            wrong,
+            ..
+        } = self;
+        let [answered, rate, accounts, looked_up] = [
+            self.answered,
+            self.rate as u64,
+            self.accounts.into(),
+            self.looked_up as u64,
+        ]
+        .map(HumanCount);
         let Window { from_s, p99_ms } = self.worst_ten_seconds;
-        let offered = self.offered_rate.map(|rate| format!("{} a second", HumanCount(rate)));
+        let offered = self
+            .offered_rate
+            .map(|rate| format!("{} a second", HumanCount(rate)));
         let offered = offered.as_deref().unwrap_or("as fast as answered");
 
-        writeln!(f, "offered        {offered}, {batch} to a request, from {clients} clients")?;
+        writeln!(
+            f,
+            "offered        {offered}, {batch} to a request, from {clients} clients"
+        )?;
         writeln!(f, "accounts       {accounts}, from {first_account}")?;
-        writeln!(f, "answered       {rate} a second ({answered} in {seconds:.1} s)")?;
+        writeln!(
+            f,
+            "answered       {rate} a second ({answered} in {seconds:.1} s)"
+        )?;
         writeln!(f, "wait, ms       {}", self.wait_ms)?;
         writeln!(f, "worst 10 s     p99 {p99_ms:.2} ms, from {from_s:.1} s")?;
-        writeln!(f, "longest pause  {} ms, from {:.1} s", self.longest_pause_ms, self.longest_pause_at_s)?;
+        writeln!(
+            f,
+            "longest pause  {} ms, from {:.1} s",
+            self.longest_pause_ms, self.longest_pause_at_s
+        )?;
         writeln!(f, "unanswered     {shed} shed, {failed} timed out")?;
         writeln!(
             f,
             "clients        changed replica {moves} times, were told to slow down {overloads} times"
         )?;
-        writeln!(f, "own delay      p99 {:.2} ms of the wait was this program's", self.own_delay_ms.p99)?;
+        writeln!(
+            f,
+            "own delay      p99 {:.2} ms of the wait was this program's",
+            self.own_delay_ms.p99
+        )?;
         let advice = if self.own_busy_percent >= TOO_BUSY {
             ", which adds to the waits: try more --threads"
         } else {
@@ -240,7 +312,10 @@ impl fmt::Display for Report {
         }
         match self.checked {
             true => {
-                write!(f, "checked        every outcome and balance, and {looked_up} look-ups: {wrong} wrong")
+                write!(
+                    f,
+                    "checked        every outcome and balance, and {looked_up} look-ups: {wrong} wrong"
+                )
             }
             false => write!(f, "checked        outcomes only: {wrong} wrong"),
         }

@@ -1,4 +1,5 @@
-//! What one thread saw, kept so that the threads' tallies add up. Times are since the start of the run.
+//! What one thread saw, kept so that the threads' tallies add up. Times are since the start of the
+//! run.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -34,7 +35,10 @@ struct Moment {
     answered: bool,
 }
 
-const EMPTY_MOMENT: Moment = Moment { earliest_due: u32::MAX, answered: false };
+const EMPTY_MOMENT: Moment = Moment {
+    earliest_due: u32::MAX,
+    answered: false,
+};
 
 pub struct Tally {
     pub interval: Duration,
@@ -110,11 +114,17 @@ impl Tally {
         self.offered_for_sample += 1;
         let pick = || {
             let index = rand::random_range(0..transfers.len());
-            (receipts.first_position + index as u64, transfers[index].clone())
+            (
+                receipts.first_position + index as u64,
+                transfers[index].clone(),
+            )
         };
         if self.sample.len() < SAMPLE {
             self.sample.push(pick());
-        } else if let Some(slot) = self.sample.get_mut(rand::random_range(0..self.offered_for_sample)) {
+        } else if let Some(slot) = self
+            .sample
+            .get_mut(rand::random_range(0..self.offered_for_sample))
+        {
             *slot = pick();
         }
     }
@@ -139,7 +149,10 @@ impl Tally {
                 began = u32::MAX;
             }
         }
-        (Duration::from_millis(longest.0.into()), Duration::from_millis(longest.1.into()))
+        (
+            Duration::from_millis(longest.0.into()),
+            Duration::from_millis(longest.1.into()),
+        )
     }
 
     pub fn merge(mut self, other: Self) -> Self {
@@ -149,7 +162,8 @@ impl Tally {
             ours.answered += theirs.answered;
             ours.lost += theirs.lost;
         }
-        self.moments.resize(self.moments.len().max(other.moments.len()), EMPTY_MOMENT);
+        self.moments
+            .resize(self.moments.len().max(other.moments.len()), EMPTY_MOMENT);
         for (ours, theirs) in self.moments.iter_mut().zip(other.moments) {
             ours.earliest_due = ours.earliest_due.min(theirs.earliest_due);
             ours.answered |= theirs.answered;
@@ -177,14 +191,22 @@ impl Tally {
     fn step(&mut self, time: Duration) -> &mut Step {
         let index = (time.as_micros() as u64 / self.interval.as_micros() as u64) as usize;
         if index >= self.steps.len() {
-            self.steps.resize(index + 1, Step { waits: no_waits(), answered: 0, lost: 0 });
+            self.steps.resize(
+                index + 1,
+                Step {
+                    waits: no_waits(),
+                    answered: 0,
+                    lost: 0,
+                },
+            );
         }
         &mut self.steps[index]
     }
 
     fn ended(&mut self, due: Duration, now: Duration) -> &mut Moment {
         let index = now.as_millis() as usize;
-        self.moments.resize(self.moments.len().max(index + 1), EMPTY_MOMENT);
+        self.moments
+            .resize(self.moments.len().max(index + 1), EMPTY_MOMENT);
         let moment = &mut self.moments[index];
         moment.earliest_due = moment.earliest_due.min(due.as_millis() as u32);
         moment
@@ -192,7 +214,9 @@ impl Tally {
 }
 
 pub fn record(waits: &mut Waits, wait: Duration, count: u64) {
-    waits.record_n(wait.as_micros() as u64, count).expect("the histogram grows as needed");
+    waits
+        .record_n(wait.as_micros() as u64, count)
+        .expect("the histogram grows as needed");
 }
 
 #[cfg(test)]
@@ -207,7 +231,8 @@ mod tests {
     fn a_pause_is_time_spent_waiting_with_no_answer_on_any_thread() {
         let (mut one, mut other) = (Tally::new(ms(1000)), Tally::new(ms(1000)));
         one.answered(ms(0), ms(2), 1);
-        // Five idle seconds are no pause. Then one thread waits 900 ms, but the other hears something meanwhile.
+        // Five idle seconds are no pause. Then one thread waits 900 ms, but the other hears
+        // something meanwhile.
         one.answered(ms(5000), ms(5900), 1);
         other.answered(ms(5100), ms(5200), 1);
         assert_eq!(one.merge(other).longest_pause(), (ms(700), ms(5200)));

@@ -1,4 +1,5 @@
-//! Makes up transfers: random IDs, a few busy accounts and many quiet ones, and holds that are later closed.
+//! Makes up transfers: random IDs, a few busy accounts and many quiet ones, and holds that are
+//! later closed.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -9,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand_distr::Zipf;
 
 use super::Args;
-use super::books::Books;
+use super::expected_balances::ExpectedBalances;
 
 /// Far longer than any outage that a run survives, so that no hold expires under it.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -18,7 +19,7 @@ const VOID_SHARE: f64 = 0.1;
 const SCATTER: u128 = (1 << 32) + 15;
 
 pub struct Workload<'a> {
-    books: &'a Books,
+    expected: &'a ExpectedBalances,
     random: SmallRng,
     ranks: Zipf<f64>,
     first_account: u64,
@@ -28,20 +29,21 @@ pub struct Workload<'a> {
 }
 
 impl<'a> Workload<'a> {
-    pub fn new(args: &Args, books: &'a Books) -> Self {
+    pub fn new(args: &Args, expected: &'a ExpectedBalances) -> Self {
         Self {
-            books,
+            expected,
             random: rand::make_rng(),
-            ranks: Zipf::new(args.accounts.into(), args.account_skew).expect("the flags were checked"),
-            first_account: books.first_account,
+            ranks: Zipf::new(args.accounts.into(), args.account_skew)
+                .expect("the flags were checked"),
+            first_account: expected.first_account,
             accounts: args.accounts.into(),
             holds: args.holds,
             payee_posts: args.payee_posts,
         }
     }
 
-    /// A request of `size` transfers, which closes the client's accepted holds before it starts new payments.
-    /// With a `bank`, they are paid from its accounts.
+    /// A request of `size` transfers, which closes the client's accepted holds before it starts new
+    /// payments. With a `bank`, they are paid from its accounts.
     pub fn request(
         &mut self,
         size: usize,
@@ -60,7 +62,7 @@ impl<'a> Workload<'a> {
     fn payment(&mut self, bank: Option<u32>, due: Instant) -> Transfer {
         let (mut debit, mut credit) = (self.account(), self.account());
         if let Some(bank) = bank {
-            debit = self.books.nearby_index_of(bank, debit);
+            debit = self.expected.nearby_index_of(bank, debit);
         }
         if credit == debit {
             credit = (credit + 1) % self.accounts;
@@ -68,9 +70,9 @@ impl<'a> Workload<'a> {
         let [debit, credit] = [debit, credit].map(|index| AccountId(self.first_account + index));
         let amount = self.random.random_range(1..=100_000);
         match self.random.random_bool(self.holds) {
-            true if self.payee_posts => {
-                self.books.with_due_time(Transfer::hold(debit, credit, amount, HOLD_TIMEOUT), due)
-            }
+            true if self.payee_posts => self
+                .expected
+                .with_due_time(Transfer::hold(debit, credit, amount, HOLD_TIMEOUT), due),
             true => Transfer::hold(debit, credit, amount, HOLD_TIMEOUT),
             false => Transfer::new(debit, credit, amount),
         }

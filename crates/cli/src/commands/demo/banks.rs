@@ -36,8 +36,12 @@ fn account_ids() -> impl Iterator<Item = AccountId> {
 
 impl Banks {
     pub async fn open(client: Client) -> Result<Self> {
-        let accounts = account_ids().map(|id| Account::new(id, 1, "GBP").with_overdraft_limit(1 << 50));
-        client.create_accounts(accounts.collect()).await?.all_accepted()?;
+        let accounts =
+            account_ids().map(|id| Account::new(id, 1, "GBP").with_overdraft_limit(1 << 50));
+        client
+            .create_accounts(accounts.collect())
+            .await?
+            .all_accepted()?;
         let memory = Memory {
             paid: Vec::new(),
             last_answer: Instant::now(),
@@ -45,8 +49,14 @@ impl Banks {
             closing: false,
         };
         let memory = Arc::new(Mutex::new(memory));
-        let payers = (0..PAYERS).map(|_| keep_paying(client.clone(), memory.clone())).collect();
-        Ok(Self { client, memory, payers })
+        let payers = (0..PAYERS)
+            .map(|_| keep_paying(client.clone(), memory.clone()))
+            .collect();
+        Ok(Self {
+            client,
+            memory,
+            payers,
+        })
     }
 
     pub fn acknowledged(&self) -> usize {
@@ -57,7 +67,9 @@ impl Banks {
     pub fn settled_position(&self, share: f64) -> Result<u64> {
         let paid = &self.memory.lock().paid;
         let payment = paid.get((paid.len() as f64 * share) as usize);
-        payment.map(|&(_, position)| position).ok_or_else(|| Error::new("no payment has been acknowledged"))
+        payment
+            .map(|&(_, position)| position)
+            .ok_or_else(|| Error::new("no payment has been acknowledged"))
     }
 
     /// The longest time without an answer since this was last asked.
@@ -69,7 +81,11 @@ impl Banks {
     /// Looks up every acknowledged payment and every balance. Gives the number of payments.
     pub async fn close_and_check(self) -> Result<usize> {
         self.memory.lock().closing = true;
-        self.payers.join_all().await.into_iter().collect::<Result>()?;
+        self.payers
+            .join_all()
+            .await
+            .into_iter()
+            .collect::<Result>()?;
         let paid = std::mem::take(&mut self.memory.lock().paid);
 
         let mut balances: BTreeMap<_, i64> = account_ids().map(|id| (id, 0)).collect();
@@ -77,19 +93,33 @@ impl Banks {
             let ids: Vec<_> = page.iter().map(|(transfer, _)| transfer.id).collect();
             let mut entries = self.client.transfers(&ids).await?.into_iter();
             for (transfer, position) in page {
-                let entry = entries.next().filter(|entry| entry.outcome == Some(Outcome::Accepted));
-                if !entry
-                    .is_some_and(|entry| entry.position == *position && entry.transfer() == Some(transfer))
-                {
-                    return Err(Error::new(format!("payment {} is not at position {position}", transfer.id)));
+                let entry = entries
+                    .next()
+                    .filter(|entry| entry.outcome == Some(Outcome::Accepted));
+                if !entry.is_some_and(|entry| {
+                    entry.position == *position && entry.transfer() == Some(transfer)
+                }) {
+                    return Err(Error::new(format!(
+                        "payment {} is not at position {position}",
+                        transfer.id
+                    )));
                 }
                 *balances.entry(transfer.debit).or_default() -= transfer.amount as i64;
                 *balances.entry(transfer.credit).or_default() += transfer.amount as i64;
             }
         }
-        let states = self.client.accounts(&account_ids().collect::<Vec<_>>()).await?;
-        if !states.iter().map(|state| (state.account.id, state.balance)).eq(balances) {
-            return Err(Error::new("the balances are not the sums of the acknowledged payments"));
+        let states = self
+            .client
+            .accounts(&account_ids().collect::<Vec<_>>())
+            .await?;
+        if !states
+            .iter()
+            .map(|state| (state.account.id, state.balance))
+            .eq(balances)
+        {
+            return Err(Error::new(
+                "the balances are not the sums of the acknowledged payments",
+            ));
         }
         Ok(paid.len())
     }
@@ -99,8 +129,11 @@ async fn keep_paying(client: Client, memory: Arc<Mutex<Memory>>) -> Result {
     while !memory.lock().closing {
         let debit = rand::random_range(0..ACCOUNTS);
         let credit = (debit + rand::random_range(1..ACCOUNTS)) % ACCOUNTS;
-        let transfer =
-            Transfer::new(AccountId(debit + 1), AccountId(credit + 1), rand::random_range(1..100_000));
+        let transfer = Transfer::new(
+            AccountId(debit + 1),
+            AccountId(credit + 1),
+            rand::random_range(1..100_000),
+        );
         let position = client.pay(transfer.clone()).await?;
         memory.lock().remember(transfer, position);
         tokio::time::sleep(REST).await;

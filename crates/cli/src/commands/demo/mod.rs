@@ -1,10 +1,10 @@
 //! `mendlog demo`: six real processes, real payments and real damage, checked at the end.
 //!
-//! Nothing is staged. The faults are made from outside, as a disk or a power supply would make them, and
-//! each claim that is printed has been read back from the replicas or their files.
+//! Nothing is staged. The faults are made from outside, as a disk or a power supply would make
+//! them, and each claim that is printed has been read back from the replicas or their files.
 
 mod banks;
-mod vandal;
+mod corruption;
 
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
@@ -17,7 +17,7 @@ use crate::local::{LocalCluster, Ports};
 use crate::output::print;
 use crate::signals;
 use banks::Banks;
-use vandal::Wound;
+use corruption::Wound;
 
 const REPLICAS: usize = 6;
 
@@ -26,14 +26,17 @@ const BREATH: Duration = Duration::from_secs(1);
 
 /// Watch six replicas take payments while their disks are damaged and their primary is killed
 ///
-/// It runs in a temporary directory, on free ports, and ends by checking every acknowledged payment.
+/// It runs in a temporary directory, on free ports, and ends by checking every acknowledged
+/// payment.
 #[derive(clap::Args)]
 pub struct Args {}
 
 pub async fn run(_: Args) -> Result {
     let stop = signals::stop()?;
-    let root =
-        tempfile::Builder::new().prefix("mendlog-demo-").tempdir().context("cannot make a directory")?;
+    let root = tempfile::Builder::new()
+        .prefix("mendlog-demo-")
+        .tempdir()
+        .context("cannot make a directory")?;
     let mut cluster = LocalCluster::new("demo", root.path().into(), free_ports()?)?;
     let result = tokio::select! {
         () = stop => Ok(()),
@@ -43,15 +46,23 @@ pub async fn run(_: Args) -> Result {
         cluster.kill(replica).await?;
     }
     result.map_err(|error| {
-        error.help(format!("the replicas' data and logs are kept in {}", root.keep().display()))
+        error.help(format!(
+            "the replicas' data and logs are kept in {}",
+            root.keep().display()
+        ))
     })
 }
 
 fn free_ports() -> Result<Vec<Ports>> {
-    let listeners =
-        (0..3 * REPLICAS).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<Vec<_>, _>>()?;
+    let listeners = (0..3 * REPLICAS)
+        .map(|_| TcpListener::bind("127.0.0.1:0"))
+        .collect::<Result<Vec<_>, _>>()?;
     let ports = |its: &[TcpListener]| {
-        Ok(Ports { clients: its[0].local_addr()?, peers: its[1].local_addr()?, http: its[2].local_addr()? })
+        Ok(Ports {
+            clients: its[0].local_addr()?,
+            peers: its[1].local_addr()?,
+            http: its[2].local_addr()?,
+        })
     };
     listeners.chunks(3).map(ports).collect()
 }
@@ -72,12 +83,18 @@ async fn perform(cluster: &mut LocalCluster) -> Result {
     let primary = cluster.settle().await?.replica as usize;
     tell(format!("replica {primary} is the primary"))?;
     // The primary's own console would die with it.
-    tell(format!("watch on the console, at {}", cluster.console((primary + REPLICAS - 1) % REPLICAS)))?;
+    tell(format!(
+        "watch on the console, at {}",
+        cluster.console((primary + REPLICAS - 1) % REPLICAS)
+    ))?;
 
     step("2. Open accounts, and keep paying from here to the end")?;
     let banks = Banks::open(cluster.client()?).await?;
     sleep(2 * BREATH).await;
-    tell(format!("{} payments acknowledged so far, each on at least four disks", banks.acknowledged()))?;
+    tell(format!(
+        "{} payments acknowledged so far, each on at least four disks",
+        banks.acknowledged()
+    ))?;
 
     flip_bits(cluster, &banks).await?;
     misdirect_a_write(cluster, &banks).await?;
@@ -85,7 +102,9 @@ async fn perform(cluster: &mut LocalCluster) -> Result {
 
     step("6. Stop paying, and check")?;
     let checked = banks.close_and_check().await?;
-    tell(format!("all {checked} acknowledged payments are at their positions, and every balance agrees"))?;
+    tell(format!(
+        "all {checked} acknowledged payments are at their positions, and every balance agrees"
+    ))?;
     compare_hashes(cluster).await?;
     print(format!(
         "\nNothing was lost, in {:.0?}. For a cluster of your own, run `mendlog dev`.",
@@ -95,7 +114,9 @@ async fn perform(cluster: &mut LocalCluster) -> Result {
 
 async fn flip_bits(cluster: &LocalCluster, banks: &Banks) -> Result {
     let position = banks.settled_position(0.5)?;
-    step(&format!("3. Flip a bit in the payment at position {position}, on five of the six disks"))?;
+    step(&format!(
+        "3. Flip a bit in the payment at position {position}, on five of the six disks"
+    ))?;
     let flip = |replica| Wound::flip_bit(&cluster.data(replica), position);
     let wounds = (0..REPLICAS - 1).map(flip).collect::<Result<Vec<_>>>()?;
     for (replica, wound) in wounds.iter().enumerate() {
@@ -120,7 +141,9 @@ async fn mend(cluster: &LocalCluster, replica: usize, wound: &Wound) -> Result {
     victim.scrub().await?;
     let status = victim.status().await?;
     if !wound.has_healed()? {
-        return Err(Error::new(format!("replica {replica} did not mend {wound}")));
+        return Err(Error::new(format!(
+            "replica {replica} did not mend {wound}"
+        )));
     }
     tell(format!(
         "replica {replica} found it in {wound}, and mended it with {} bytes from a peer",
@@ -136,11 +159,16 @@ async fn kill_the_primary(cluster: &mut LocalCluster, banks: &Banks) -> Result {
     let new = cluster.settle().await?;
     sleep(BREATH).await;
     let pause = banks.take_longest_pause();
-    tell(format!("replica {} leads view {}; payments paused for {pause:.0?}", new.replica, new.view))?;
+    tell(format!(
+        "replica {} leads view {}; payments paused for {pause:.0?}",
+        new.replica, new.view
+    ))?;
 
     cluster.start(old)?;
     cluster.settle().await?;
-    tell(format!("replica {old} was started again, and has caught up"))?;
+    tell(format!(
+        "replica {old} was started again, and has caught up"
+    ))?;
     sleep(BREATH).await;
     Ok(())
 }
@@ -148,15 +176,28 @@ async fn kill_the_primary(cluster: &mut LocalCluster, banks: &Banks) -> Result {
 async fn compare_hashes(cluster: &mut LocalCluster) -> Result {
     let began = Instant::now();
     let hashes = loop {
-        let hashes = try_join_all(cluster.replicas().iter().map(|replica| replica.state_hash())).await?;
+        let hashes = try_join_all(
+            cluster
+                .replicas()
+                .iter()
+                .map(|replica| replica.state_hash()),
+        )
+        .await?;
         // A backup hears of the last commit a moment after the client does.
-        if hashes.iter().all(|hash| hash.position == hashes[0].position) || began.elapsed() > 10 * BREATH {
+        if hashes
+            .iter()
+            .all(|hash| hash.position == hashes[0].position)
+            || began.elapsed() > 10 * BREATH
+        {
             break hashes;
         }
         sleep(BREATH / 20).await;
     };
     for (replica, hash) in hashes.iter().enumerate() {
-        tell(format!("replica {replica} has state hash {} at position {}", hash.hash, hash.position))?;
+        tell(format!(
+            "replica {replica} has state hash {} at position {}",
+            hash.hash, hash.position
+        ))?;
     }
     if hashes.iter().all(|hash| *hash == hashes[0]) {
         Ok(())

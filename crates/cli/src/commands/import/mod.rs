@@ -1,7 +1,8 @@
 //! `mendlog import`: a CSV file of transfers or accounts, run once however often it is started.
 //!
-//! It keeps no record of its progress, since a record can be lost or stale. Each line has an ID that is
-//! the same on every run, and the ledger itself knows which IDs have run (see [`crate::once`]).
+//! It keeps no record of its progress, since a record can be lost or stale. Each line has an ID
+//! that is the same on every run, and the ledger itself knows which IDs have run (see
+//! [`crate::once`]).
 
 mod sheet;
 
@@ -37,8 +38,8 @@ Examples:
 pub struct Args {
     /// The file, or - for standard input
     file: PathBuf,
-    /// For transfers without an id: a name for this import, from which their IDs are made. The same line
-    /// under the same name is never paid twice, so next month's file needs a new name
+    /// For transfers without an id: a name for this import, from which their IDs are made. The same
+    /// line under the same name is never paid twice, so next month's file needs a new name
     #[arg(long)]
     name: Option<String>,
     /// Only check the file's form
@@ -82,9 +83,14 @@ pub async fn run(args: Args) -> Result {
 }
 
 async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
-    let mut summary = Summary { lines: lines.items.len(), ..Summary::default() };
+    let mut summary = Summary {
+        lines: lines.items.len(),
+        ..Summary::default()
+    };
     if args.dry_run {
-        return args.format.print_one(&summary, || format!("{} lines, all well formed", summary.lines));
+        return args.format.print_one(&summary, || {
+            format!("{} lines, all well formed", summary.lines)
+        });
     }
     let client = args.cluster.client()?;
     let ended = tokio::select! {
@@ -92,15 +98,24 @@ async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
         _ = tokio::signal::ctrl_c() => Err(Error::new("interrupted").exit(Exit::NoAnswer)),
     };
 
-    let Summary { lines, accepted, accepted_earlier, ref refused } = summary;
-    let conflicts = refused.iter().filter(|refusal| refusal.verdict.outcome == Outcome::DuplicateId).count();
+    let Summary {
+        lines,
+        accepted,
+        accepted_earlier,
+        ref refused,
+    } = summary;
+    let conflicts = refused
+        .iter()
+        .filter(|refusal| refusal.verdict.outcome == Outcome::DuplicateId)
+        .count();
     let refused = refused.len();
     args.format.print_one(&summary, || {
         format!(
             "of {lines} lines: {accepted} accepted, {accepted_earlier} accepted earlier, {refused} refused"
         )
     })?;
-    ended.map_err(|error| error.help("run the same command again to finish: no line runs twice"))?;
+    ended
+        .map_err(|error| error.help("run the same command again to finish: no line runs twice"))?;
     if T::MOVES_MONEY && conflicts > 0 {
         return Err(Error::new(format!(
             "{conflicts} of {lines} lines have IDs that belong to different transfers"
@@ -120,7 +135,12 @@ async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
 }
 
 /// One request at a time, because a line may spend what an earlier one paid in.
-async fn send<T: Item>(client: &Client, lines: &Lines<T>, summary: &mut Summary, format: Format) -> Result {
+async fn send<T: Item>(
+    client: &Client,
+    lines: &Lines<T>,
+    summary: &mut Summary,
+    format: Format,
+) -> Result {
     let bar = output::progress("importing", lines.items.len() as u64);
     let mut done = 0;
     while done < lines.items.len() {
@@ -128,8 +148,16 @@ async fn send<T: Item>(client: &Client, lines: &Lines<T>, summary: &mut Summary,
         let verdicts = T::write(client, items).await?;
         for ((item, &line), verdict) in items.iter().zip(&lines.numbers[done..]).zip(verdicts) {
             match verdict {
-                Verdict { outcome: Outcome::Accepted, earlier: false, .. } => summary.accepted += 1,
-                Verdict { outcome: Outcome::Accepted, earlier: true, .. } => summary.accepted_earlier += 1,
+                Verdict {
+                    outcome: Outcome::Accepted,
+                    earlier: false,
+                    ..
+                } => summary.accepted += 1,
+                Verdict {
+                    outcome: Outcome::Accepted,
+                    earlier: true,
+                    ..
+                } => summary.accepted_earlier += 1,
                 Verdict { outcome, .. } => {
                     if !format.json {
                         bar.suspend(|| match outcome {
@@ -139,7 +167,11 @@ async fn send<T: Item>(client: &Client, lines: &Lines<T>, summary: &mut Summary,
                             _ => eprintln!("line {line}: refused: {outcome}"),
                         });
                     }
-                    summary.refused.push(Refusal { line, id: item.id().to_string(), verdict });
+                    summary.refused.push(Refusal {
+                        line,
+                        id: item.id().to_string(),
+                        verdict,
+                    });
                 }
             }
         }
@@ -153,7 +185,9 @@ async fn send<T: Item>(client: &Client, lines: &Lines<T>, summary: &mut Summary,
 fn next_step<T: Item>(rest: &[T]) -> &[T] {
     let ends_chain = |item: &T| !item.is_linked();
     let last = rest[..rest.len().min(STEP)].iter().rposition(ends_chain);
-    &rest[..=last.or_else(|| rest.iter().position(ends_chain)).expect("the sheet's last line is not linked")]
+    &rest[..=last
+        .or_else(|| rest.iter().position(ends_chain))
+        .expect("the sheet's last line is not linked")]
 }
 
 #[cfg(test)]

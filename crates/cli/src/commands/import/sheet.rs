@@ -10,11 +10,20 @@ use mendlog_client::{Account, MAX_ITEMS, Transfer, TransferKind, Uuid};
 use crate::error::{Context, Error, Exit, Result};
 use crate::once::Item;
 
-const ACCOUNT_COLUMNS: Columns =
-    Columns { needed: &["id", "bank", "currency"], optional: &["overdraft_limit"] };
+const ACCOUNT_COLUMNS: Columns = Columns {
+    needed: &["id", "bank", "currency"],
+    optional: &["overdraft_limit"],
+};
 const TRANSFER_COLUMNS: Columns = Columns {
     needed: &["from", "to", "amount"],
-    optional: &["id", "reference", "linked", "kind", "timeout_seconds", "hold_id"],
+    optional: &[
+        "id",
+        "reference",
+        "linked",
+        "kind",
+        "timeout_seconds",
+        "hold_id",
+    ],
 };
 const MOST_FAULTS_SHOWN: usize = 50;
 
@@ -35,8 +44,12 @@ pub struct Lines<T> {
 impl Sheet {
     pub fn read(mut file: impl Read, name: Option<&str>) -> Result<Self> {
         let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes).context("cannot read the file")?;
-        let header = reader(&bytes).headers().cloned().map_err(|error| malformed(error.to_string()))?;
+        file.read_to_end(&mut bytes)
+            .context("cannot read the file")?;
+        let header = reader(&bytes)
+            .headers()
+            .cloned()
+            .map_err(|error| malformed(error.to_string()))?;
 
         if header.iter().any(|column| column == "currency") {
             ACCOUNT_COLUMNS.check(&header)?;
@@ -44,16 +57,24 @@ impl Sheet {
         }
         TRANSFER_COLUMNS.check(&header)?;
         if name.is_none() && header.iter().all(|column| column != "id") {
-            return Err(malformed("the file has no id column, so a second run could pay its lines again")
-                .help("add a column of UUIDs, or name this import, as in --name payroll-2027-01"));
+            return Err(malformed(
+                "the file has no id column, so a second run could pay its lines again",
+            )
+            .help("add a column of UUIDs, or name this import, as in --name payroll-2027-01"));
         }
-        let mut ids = name.map(|name| Ids { name, seen: HashMap::new() });
+        let mut ids = name.map(|name| Ids {
+            name,
+            seen: HashMap::new(),
+        });
         Lines::read(&bytes, &header, |row| transfer(row, ids.as_mut())).map(Self::Transfers)
     }
 }
 
 fn reader(bytes: &[u8]) -> csv::Reader<&[u8]> {
-    csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_reader(bytes)
+    csv::ReaderBuilder::new()
+        .trim(csv::Trim::All)
+        .flexible(true)
+        .from_reader(bytes)
 }
 
 fn malformed(message: impl std::fmt::Display) -> Error {
@@ -66,7 +87,8 @@ struct Columns {
 }
 
 impl Columns {
-    /// A column that is not understood is refused, since ignoring a misspelt `linked` would move money wrongly.
+    /// A column that is not understood is refused, since ignoring a misspelt `linked` would move
+    /// money wrongly.
     fn check(&self, header: &StringRecord) -> Result {
         let count = |name: &str| header.iter().filter(|&column| column == name).count();
         let known = |column: &&str| self.needed.contains(column) || self.optional.contains(column);
@@ -85,7 +107,9 @@ impl Columns {
             return Ok(());
         };
         let (needed, optional) = (self.needed.join(","), self.optional.join(","));
-        Err(malformed(fault).help(format!("the first line must name {needed}, and may name {optional}")))
+        Err(malformed(fault).help(format!(
+            "the first line must name {needed}, and may name {optional}"
+        )))
     }
 }
 
@@ -95,17 +119,35 @@ impl<T: Item> Lines<T> {
         header: &StringRecord,
         mut parse: impl FnMut(Row) -> Result<T, Fault>,
     ) -> Result<Self> {
-        let mut lines = Self { items: Vec::new(), numbers: Vec::new() };
+        let mut lines = Self {
+            items: Vec::new(),
+            numbers: Vec::new(),
+        };
         let mut faults = Vec::new();
         let mut owners = HashMap::new();
-        let mut counter = LineCounter { bytes, offset: 0, line: 1 };
+        let mut counter = LineCounter {
+            bytes,
+            offset: 0,
+            line: 1,
+        };
         for record in reader(bytes).into_byte_records() {
             let record = record?;
-            let number = counter.line_at(record.position().map_or(0, |position| position.byte() as usize));
+            let number = counter.line_at(
+                record
+                    .position()
+                    .map_or(0, |position| position.byte() as usize),
+            );
             let item = match StringRecord::from_byte_record(record) {
                 Err(_) => Err("it is not UTF-8".to_owned()),
-                Ok(record) if record.len() == header.len() => parse(Row { header, record: &record }),
-                Ok(record) => Err(format!("it has {} fields, not {}", record.len(), header.len())),
+                Ok(record) if record.len() == header.len() => parse(Row {
+                    header,
+                    record: &record,
+                }),
+                Ok(record) => Err(format!(
+                    "it has {} fields, not {}",
+                    record.len(),
+                    header.len()
+                )),
             };
             match item.map(|item| (*owners.entry(item.id()).or_insert(number), item)) {
                 Ok((owner, item)) if owner == number => {
@@ -119,7 +161,11 @@ impl<T: Item> Lines<T> {
         if faults.is_empty() {
             faults.extend(lines.broken_chain());
         }
-        if faults.is_empty() { Ok(lines) } else { Err(report(&faults)) }
+        if faults.is_empty() {
+            Ok(lines)
+        } else {
+            Err(report(&faults))
+        }
     }
 
     fn broken_chain(&self) -> Option<(u64, Fault)> {
@@ -127,7 +173,10 @@ impl<T: Item> Lines<T> {
         for (item, &number) in self.items.iter().zip(&self.numbers) {
             length = if item.is_linked() { length + 1 } else { 0 };
             if length == MAX_ITEMS {
-                return Some((number, "its chain is longer than 10,000 transfers".to_owned()));
+                return Some((
+                    number,
+                    "its chain is longer than 10,000 transfers".to_owned(),
+                ));
             }
         }
         let last = *self.numbers.last()?;
@@ -146,7 +195,8 @@ fn report(faults: &[(u64, Fault)]) -> Error {
     malformed(text).help("mend them, and run the same command again")
 }
 
-/// The CSV reader puts a record where the last one ended, which is a line early after CRLF or a blank line.
+/// The CSV reader puts a record where the last one ended, which is a line early after CRLF or a
+/// blank line.
 struct LineCounter<'a> {
     bytes: &'a [u8],
     offset: usize,
@@ -155,8 +205,15 @@ struct LineCounter<'a> {
 
 impl LineCounter<'_> {
     fn line_at(&mut self, offset: usize) -> u64 {
-        let start = offset + self.bytes[offset..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
-        self.line += self.bytes[self.offset..start].iter().filter(|&&byte| byte == b'\n').count() as u64;
+        let start = offset
+            + self.bytes[offset..]
+                .iter()
+                .take_while(|byte| b"\r\n".contains(byte))
+                .count();
+        self.line += self.bytes[self.offset..start]
+            .iter()
+            .filter(|&&byte| byte == b'\n')
+            .count() as u64;
         self.offset = start;
         self.line
     }
@@ -170,19 +227,28 @@ struct Row<'a> {
 impl Row<'_> {
     /// `None` if the column is absent or the field is empty.
     fn optional<T: FromStr>(&self, column: &str, should_be: &str) -> Result<Option<T>, Fault> {
-        let field =
-            self.header.iter().zip(self.record).find(|&(name, text)| name == column && !text.is_empty());
-        let parse =
-            |(_, text): (_, &str)| text.parse().map_err(|_| format!("{column} {text:?} is not {should_be}"));
+        let field = self
+            .header
+            .iter()
+            .zip(self.record)
+            .find(|&(name, text)| name == column && !text.is_empty());
+        let parse = |(_, text): (_, &str)| {
+            text.parse()
+                .map_err(|_| format!("{column} {text:?} is not {should_be}"))
+        };
         field.map(parse).transpose()
     }
 
     fn needed<T: FromStr>(&self, column: &str, should_be: &str) -> Result<T, Fault> {
-        self.optional(column, should_be)?.ok_or_else(|| format!("it has no {column}"))
+        self.optional(column, should_be)?
+            .ok_or_else(|| format!("it has no {column}"))
     }
 
     fn word(&self, column: &str) -> Result<String, Fault> {
-        Ok(self.optional::<String>(column, "text")?.unwrap_or_default().to_lowercase())
+        Ok(self
+            .optional::<String>(column, "text")?
+            .unwrap_or_default()
+            .to_lowercase())
     }
 }
 
@@ -202,7 +268,10 @@ fn account(row: Row) -> Result<Account, Fault> {
 }
 
 fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<Transfer, Fault> {
-    let (timeout, hold) = (row.optional("timeout_seconds", NUMBER)?, row.optional("hold_id", UUID)?);
+    let (timeout, hold) = (
+        row.optional("timeout_seconds", NUMBER)?,
+        row.optional("hold_id", UUID)?,
+    );
     let kind = match (row.word("kind")?.as_str(), timeout, hold) {
         ("" | "pay", None, None) => TransferKind::Immediate,
         ("hold", Some(timeout_seconds), None) => TransferKind::Hold { timeout_seconds },
@@ -232,10 +301,11 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<Transfer, Fault> {
     Ok(transfer)
 }
 
-/// Makes an ID from the import's name, what the line says, and how many lines before it said the same.
+/// Makes an ID from the import's name, what the line says, and how many lines before it said the
+/// same.
 ///
-/// Not from the line's number or the file's hash: then adding or mending one line would give others new
-/// IDs, and pay them again. For the same reason this recipe can never change.
+/// Not from the line's number or the file's hash: then adding or mending one line would give others
+/// new IDs, and pay them again. For the same reason this recipe can never change.
 struct Ids<'a> {
     name: &'a str,
     seen: HashMap<blake3::Hash, u64>,
@@ -247,18 +317,29 @@ impl Ids<'_> {
             TransferKind::Immediate => (0, 0),
             TransferKind::Hold { timeout_seconds } => (1, timeout_seconds.into()),
             TransferKind::Post { hold_id } => (2, hold_id.as_u128()),
-            TransferKind::Void { hold_id } | TransferKind::Expire { hold_id } => (3, hold_id.as_u128()),
+            TransferKind::Void { hold_id } | TransferKind::Expire { hold_id } => {
+                (3, hold_id.as_u128())
+            }
         };
-        let Transfer { debit, credit, amount, reference, .. } = transfer;
+        let Transfer {
+            debit,
+            credit,
+            amount,
+            reference,
+            ..
+        } = transfer;
         let (name, length) = (self.name, self.name.len());
         let said = blake3::hash(
-            format!("{length},{name},{kind},{detail},{debit},{credit},{amount},{reference}").as_bytes(),
+            format!("{length},{name},{kind},{detail},{debit},{credit},{amount},{reference}")
+                .as_bytes(),
         );
         let repeats = self.seen.entry(said).or_default();
         *repeats += 1;
         let hash = blake3::keyed_hash(said.as_bytes(), &repeats.to_le_bytes());
-        uuid::Builder::from_custom_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
-            .into_uuid()
+        uuid::Builder::from_custom_bytes(
+            *hash.as_bytes().first_chunk().expect("a hash is 32 bytes"),
+        )
+        .into_uuid()
     }
 }
 
@@ -267,18 +348,28 @@ mod tests {
     use super::*;
 
     fn ids(text: &str, name: &str) -> Vec<Uuid> {
-        let Ok(Sheet::Transfers(lines)) = Sheet::read(text.as_bytes(), Some(name)) else { panic!("{text}") };
+        let Ok(Sheet::Transfers(lines)) = Sheet::read(text.as_bytes(), Some(name)) else {
+            panic!("{text}")
+        };
         lines.items.iter().map(|transfer| transfer.id).collect()
     }
 
     fn complaint(text: &str, name: Option<&str>) -> String {
-        format!("{:?}", Sheet::read(text.as_bytes(), name).err().expect("it is malformed"))
+        format!(
+            "{:?}",
+            Sheet::read(text.as_bytes(), name)
+                .err()
+                .expect("it is malformed")
+        )
     }
 
     #[test]
     fn a_line_keeps_its_id_when_others_are_added_or_columns_move() {
         let first = ids("from,to,amount\n1,2,5\n1,2,5\n1,3,7\n", "may");
-        let edited = ids("\u{feff}amount,from,to\r\n9,1,4\r\n7,1,3\r\n5,1,2\r\n5,1,2\r\n", "may");
+        let edited = ids(
+            "\u{feff}amount,from,to\r\n9,1,4\r\n7,1,3\r\n5,1,2\r\n5,1,2\r\n",
+            "may",
+        );
         assert_ne!(first[0], first[1]);
         assert_eq!(edited[1..], [first[2], first[0], first[1]]);
         assert_ne!(ids("from,to,amount\n1,2,5\n", "june")[0], first[0]);
@@ -296,7 +387,11 @@ mod tests {
     fn every_bad_line_is_named_as_an_editor_counts() {
         let text = "from,to,amount,reference\r\n1,2,5,\"two\r\nlines\"\r\n\r\n1,2,5.50,\r\n1,1,5,\r\n1,2\r\n";
         let complaint = complaint(text, Some("may"));
-        for expected in ["line 5: amount", "line 6: the debit and credit", "line 7: it has 2 fields"] {
+        for expected in [
+            "line 5: amount",
+            "line 6: the debit and credit",
+            "line 7: it has 2 fields",
+        ] {
             assert!(complaint.contains(expected), "{complaint}");
         }
     }
@@ -306,7 +401,10 @@ mod tests {
         let id = Uuid::new_v4();
         assert!(complaint("from,to,amount\n1,2,5\n", None).contains("no id column"));
         assert!(complaint("from,to,amount,linkd\n", Some("may")).contains("linkd"));
-        assert!(complaint("from,to,amount,linked\n1,2,5,true\n", Some("may")).contains("line 2: the last"));
+        assert!(
+            complaint("from,to,amount,linked\n1,2,5,true\n", Some("may"))
+                .contains("line 2: the last")
+        );
         let twice = format!("id,from,to,amount\n{id},1,2,5\n{id},1,2,5\n");
         assert!(complaint(&twice, None).contains("line 3: its id is also on line 2"));
     }

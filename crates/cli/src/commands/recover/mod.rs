@@ -1,7 +1,7 @@
 //! `mendlog recover`: gets a cluster that cannot form a view going again, from its stopped disks.
 //!
-//! `mendlog_replica::recovery` decides everything. This module finds the disks and surveys, asks for confirmation
-//! and explains errors, and `report` words the plan.
+//! `mendlog_replica::recovery` decides everything. This module finds the disks and surveys, asks
+//! for confirmation and explains errors, and `report` words the plan.
 
 mod report;
 
@@ -24,13 +24,14 @@ use crate::output::Format;
 
 /// Get a cluster that cannot form a view going again, from its stopped disks
 ///
-/// It says which log it would keep, whether every acknowledged entry is provably in it, and what could be lost. It
-/// changes nothing until you confirm that plan, at a prompt or with --confirm. It is a last resort: first try to
-/// bring back the missing replicas with their own disks.
+/// It says which log it would keep, whether every acknowledged entry is provably in it, and what
+/// could be lost. It changes nothing until you confirm that plan, at a prompt or with --confirm. It
+/// is a last resort: first try to bring back the missing replicas with their own disks.
 ///
-/// Stop every replica. If the disks are on several machines, --save a survey on each, read the plan for all the
-/// surveys, and then apply it on each machine. Give every disk that still exists, since one that is left out cannot
-/// rejoin, and an empty directory for each that does not. It takes a majority of the replicas to apply a plan.
+/// Stop every replica. If the disks are on several machines, --save a survey on each, read the plan
+/// for all the surveys, and then apply it on each machine. Give every disk that still exists, since
+/// one that is left out cannot rejoin, and an empty directory for each that does not. It takes a
+/// majority of the replicas to apply a plan.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -45,7 +46,8 @@ pub struct Args {
     /// The data directories on this machine. A confirmed plan is applied to these
     #[arg(long, value_name = "DIR", env = "MENDLOG_DATA", num_args = 1.., required_unless_present = "survey")]
     data: Vec<PathBuf>,
-    /// Surveys of disks, made with --save. A directory that also has a survey here must still match it
+    /// Surveys of disks, made with --save. A directory that also has a survey here must still match
+    /// it
     #[arg(long, value_name = "FILE", num_args = 1..)]
     survey: Vec<PathBuf>,
     /// Only survey the one directory of --data, into this new file
@@ -54,8 +56,13 @@ pub struct Args {
     /// Apply the plan without a prompt, if this is its token
     #[arg(long, value_name = "TOKEN", requires = "data")]
     confirm: Option<String>,
-    /// Each directory's replica number, in order. Needed if any directory has no record
-    #[arg(long, value_name = "I,..", env = "MENDLOG_REPLICA", value_delimiter = ',')]
+    /// Each directory's replica number, in order. Needed if any directory has no superblock
+    #[arg(
+        long,
+        value_name = "I,..",
+        env = "MENDLOG_REPLICA",
+        value_delimiter = ','
+    )]
     replica: Vec<u8>,
     /// The cluster's name. Needed if no disk or survey says it
     #[arg(long, value_name = "NAME", env = "MENDLOG_CLUSTER", value_parser = data::cluster_name)]
@@ -78,25 +85,40 @@ pub fn run(args: Args) -> Result {
     if args.save.is_some() && args.data.len() != 1 {
         return Err(Error::new("--save takes one directory at a time").exit(Exit::Usage));
     }
-    let mut surveys = args.survey.iter().map(|path| load(path)).collect::<Result<Vec<_>>>()?;
+    let mut surveys = args
+        .survey
+        .iter()
+        .map(|path| load(path))
+        .collect::<Result<Vec<_>>>()?;
     let directories = survey_directories(&args, &surveys)?;
     if let Some(path) = &args.save {
         return save(&directories[0], path, args.format);
     }
 
-    let mut sources: Vec<_> = surveys.iter().map(Survey::replica).zip(args.survey.iter().cloned()).collect();
+    let mut sources: Vec<_> = surveys
+        .iter()
+        .map(Survey::replica)
+        .zip(args.survey.iter().cloned())
+        .collect();
     let saved: Vec<ReplicaId> = surveys.iter().map(Survey::replica).collect();
-    for directory in directories.iter().filter(|it| !saved.contains(&it.survey.replica())) {
+    for directory in directories
+        .iter()
+        .filter(|it| !saved.contains(&it.survey.replica()))
+    {
         sources.push((directory.survey.replica(), directory.path.clone()));
         surveys.push(directory.survey.clone());
     }
     let plan = Plan::new(&surveys).map_err(explain)?;
     for Directory { path, survey, .. } in &directories {
         let disk = FileDisk::open_stopped(path).map_err(|error| unusable(path, error))?;
-        plan.compare_commits(Arc::new(disk), survey.replica()).map_err(explain)?;
+        plan.compare_commits(Arc::new(disk), survey.replica())
+            .map_err(explain)?;
     }
     let sources: BTreeMap<_, _> = sources.into_iter().collect();
-    args.format.print_one(&report::to_json(&plan, &sources), || report::describe(&plan, &sources))?;
+    args.format
+        .print_one(&report::to_json(&plan, &sources), || {
+            report::describe(&plan, &sources)
+        })?;
 
     if !is_confirmed(&args, &plan, &directories)? {
         return Ok(());
@@ -106,13 +128,19 @@ pub fn run(args: Args) -> Result {
 
 fn load(path: &Path) -> Result<Survey> {
     let failure = format!("cannot use {}", path.display());
-    Survey::decode(&fs::read(path).context(&failure)?).map_err(explain).context(failure)
+    Survey::decode(&fs::read(path).context(&failure)?)
+        .map_err(explain)
+        .context(failure)
 }
 
 fn save(directory: &Directory, path: &Path, format: Format) -> Result {
     let write = || {
         // It may hold entries, and an earlier survey may be part of a plan that is half applied.
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        let mut file = File::options()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(path)?;
         file.write_all(&directory.survey.encode())?;
         file.sync_all()
     };
@@ -129,19 +157,29 @@ fn save(directory: &Directory, path: &Path, format: Format) -> Result {
     )
 }
 
-/// Surveys each directory of `--data`. Those with a record go first, as they can name the cluster for the rest.
+/// Surveys each directory of `--data`. Those with a superblock go first, as they can name the
+/// cluster for the rest.
 fn survey_directories(args: &Args, saved: &[Survey]) -> Result<Vec<Directory>> {
     if !args.replica.is_empty() && !args.data.is_empty() && args.replica.len() != args.data.len() {
-        let error =
-            format!("--replica has {} numbers, for {} directories", args.replica.len(), args.data.len());
-        return Err(Error::new(error).help("give a number for each directory, in order").exit(Exit::Usage));
+        let error = format!(
+            "--replica has {} numbers, for {} directories",
+            args.replica.len(),
+            args.data.len()
+        );
+        return Err(Error::new(error)
+            .help("give a number for each directory, in order")
+            .exit(Exit::Usage));
     }
     let mut seen = BTreeMap::new();
     let mut found = Vec::new();
     for path in &args.data {
         let metadata = fs::metadata(path).map_err(|error| unusable(path, error.into()))?;
         if let Some(first) = seen.insert((metadata.dev(), metadata.ino()), path) {
-            let error = format!("{} and {} are the same directory", first.display(), path.display());
+            let error = format!(
+                "{} and {} are the same directory",
+                first.display(),
+                path.display()
+            );
             return Err(Error::new(error).exit(Exit::Usage));
         }
         let survey = match take_survey(path, None) {
@@ -150,30 +188,53 @@ fn survey_directories(args: &Args, saved: &[Survey]) -> Result<Vec<Directory>> {
             Err(SurveyFailure::Other(error)) => return Err(error),
         };
         // A wipe changes the directory's time, and a new disk its inode too.
-        let stamp = [metadata.ino(), metadata.mtime() as u64, metadata.mtime_nsec() as u64];
-        found.push((path, Hash::of(stamp.map(u64::to_le_bytes).as_flattened()).short(), survey));
+        let stamp = [
+            metadata.ino(),
+            metadata.mtime() as u64,
+            metadata.mtime_nsec() as u64,
+        ];
+        found.push((
+            path,
+            Hash::of(stamp.map(u64::to_le_bytes).as_flattened()).short(),
+            survey,
+        ));
     }
 
-    let known =
-        saved.iter().chain(found.iter().filter_map(|it| it.2.as_ref())).next().map(|it| it.cluster().clone());
+    let known = saved
+        .iter()
+        .chain(found.iter().filter_map(|it| it.2.as_ref()))
+        .next()
+        .map(|it| it.cluster().clone());
     let mut directories: Vec<Directory> = Vec::new();
     for (nth, (path, label, survey)) in found.into_iter().enumerate() {
-        let recorded = survey.as_ref().map(|survey| (survey.cluster(), survey.replica()));
+        let recorded = survey
+            .as_ref()
+            .map(|survey| (survey.cluster(), survey.replica()));
         let cluster = recorded.map(|it| it.0).or(known.as_ref());
         let replica = args.replica.get(nth).copied().or(recorded.map(|it| it.1.0));
         let assignment = assign(args, path, cluster, replica, label)?;
         let survey = match survey {
             Some(survey)
-                if (survey.cluster(), survey.replica()) == (&assignment.cluster, assignment.replica) =>
+                if (survey.cluster(), survey.replica())
+                    == (&assignment.cluster, assignment.replica) =>
             {
                 survey
             }
-            _ => take_survey(path, Some(&assignment)).map_err(|failure| failure.into_error(path))?,
+            _ => {
+                take_survey(path, Some(&assignment)).map_err(|failure| failure.into_error(path))?
+            }
         };
-        if directories.iter().any(|other| other.survey.replica() == survey.replica()) {
+        if directories
+            .iter()
+            .any(|other| other.survey.replica() == survey.replica())
+        {
             return Err(explain(RecoveryError::Duplicate(survey.replica())));
         }
-        directories.push(Directory { path: path.clone(), assignment, survey });
+        directories.push(Directory {
+            path: path.clone(),
+            assignment,
+            survey,
+        });
     }
     Ok(directories)
 }
@@ -186,8 +247,13 @@ fn assign(
     replica: Option<u8>,
     label: u64,
 ) -> Result<Assignment> {
-    let name = args.cluster.clone().or(known.map(|cluster| cluster.name.clone()));
-    let replicas = args.replicas.or(known.map(|cluster| cluster.replicas.into()));
+    let name = args
+        .cluster
+        .clone()
+        .or(known.map(|cluster| cluster.name.clone()));
+    let replicas = args
+        .replicas
+        .or(known.map(|cluster| cluster.replicas.into()));
     let (Some(name), Some(replicas), Some(replica)) = (name, replicas, replica) else {
         return Err(SurveyFailure::Unassigned.into_error(path));
     };
@@ -199,7 +265,11 @@ fn assign(
     };
     let mut cluster = member.cluster(replicas, "--replicas")?;
     cluster.geometry = known.map_or(cluster.geometry, |known| known.geometry);
-    Ok(Assignment { cluster, replica: member.id(), label })
+    Ok(Assignment {
+        cluster,
+        replica: member.id(),
+        label,
+    })
 }
 
 enum SurveyFailure {
@@ -250,12 +320,16 @@ fn is_confirmed(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<b
         return Ok(false);
     }
     if args.format.json || !std::io::stdin().is_terminal() {
-        eprintln!("\nNothing was changed. To apply the plan, run this command again with --confirm {token}");
+        eprintln!(
+            "\nNothing was changed. To apply the plan, run this command again with --confirm {token}"
+        );
         return Ok(false);
     }
     eprint!("\nTo apply this plan, type its token. Anything else changes nothing: ");
     let mut answer = String::new();
-    std::io::stdin().read_line(&mut answer).context("cannot read the answer")?;
+    std::io::stdin()
+        .read_line(&mut answer)
+        .context("cannot read the answer")?;
     if answer.trim() == token {
         Ok(true)
     } else {
@@ -267,16 +341,27 @@ fn is_confirmed(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<b
 fn apply(plan: &Plan, directories: &[Directory], format: Format) -> Result {
     let mut disks = Vec::new();
     for Directory { path, survey, .. } in directories {
-        plan.check(survey).map_err(|error| explain_at(path, error))?;
-        disks.push(Arc::new(FileDisk::open(path).map_err(|error| unusable(path, error))?));
+        plan.check(survey)
+            .map_err(|error| explain_at(path, error))?;
+        disks.push(Arc::new(
+            FileDisk::open(path).map_err(|error| unusable(path, error))?,
+        ));
     }
-    for (Directory { path, assignment, .. }, disk) in directories.iter().zip(disks) {
+    for (
+        Directory {
+            path, assignment, ..
+        },
+        disk,
+    ) in directories.iter().zip(disks)
+    {
         let applied = plan.apply(disk, assignment).map_err(|error| {
-            explain_at(path, error).help("once the cause is gone, it is safe to run the command again")
+            explain_at(path, error)
+                .help("once the cause is gone, it is safe to run the command again")
         })?;
-        format.print_one(&report::applied_json(assignment.replica, path, applied), || {
-            report::describe_applied(assignment.replica, path, applied)
-        })?;
+        format.print_one(
+            &report::applied_json(assignment.replica, path, applied),
+            || report::describe_applied(assignment.replica, path, applied),
+        )?;
     }
     eprintln!("\nWhen the plan has been applied to all of its disks, start their replicas.");
     Ok(())

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
-use mendlog_replica::recovery::{Applied, DiskReport, Dropped, Plan, RecordStatus, Report, Verdict};
+use mendlog_replica::recovery::{
+    Applied, DiskReport, Dropped, Plan, Report, SuperblockStatus, Verdict,
+};
 use mendlog_store::{Address, FileName};
 use serde_json::{Value, json};
 
@@ -22,21 +24,38 @@ pub fn describe(plan: &Plan, sources: &Sources) -> String {
         [
             disk.replica.to_string(),
             sources[&disk.replica].display().to_string(),
-            record_name(disk.record).replace('_', " "),
+            superblock_name(disk.superblock).replace('_', " "),
             disk.log_view.to_string(),
             disk.committed.to_string(),
             disk.last.to_string(),
-            if report.witnesses.contains(disk.replica) { "yes" } else { "no" }.into(),
+            if report.witnesses.contains(disk.replica) {
+                "yes"
+            } else {
+                "no"
+            }
+            .into(),
         ]
     };
-    let headings = [">REPLICA", "FROM", "RECORD", ">LOG VIEW", ">COMMITTED", ">LAST ENTRY", "WITNESS"];
+    let headings = [
+        ">REPLICA",
+        "FROM",
+        "RECORD",
+        ">LOG VIEW",
+        ">COMMITTED",
+        ">LAST ENTRY",
+        "WITNESS",
+    ];
     let mut sections = vec![
         format!(
             "Ledger {} of {:?}, a cluster of {}.",
             report.founding.ledger, report.cluster.name, report.cluster.replicas
         ),
         table(headings, report.disks.iter().map(row)),
-        format!("KEPT: the log through {}, as on {}.", place(report.kept), replicas(report.holders)),
+        format!(
+            "KEPT: the log through {}, as on {}.",
+            place(report.kept),
+            replicas(report.holders)
+        ),
         verdict(report),
         dropped(report),
     ];
@@ -60,8 +79,7 @@ pub fn describe(plan: &Plan, sources: &Sources) -> String {
 
 fn verdict(report: &Report) -> String {
     let (count, needed) = (report.witnesses.len(), report.witnesses_needed);
-    let witnesses =
-        "A witness is a disk whose record rules out that its replica acknowledged an entry that is not kept.";
+    let witnesses = "A witness is a disk whose record rules out that its replica acknowledged an entry that is not kept.";
     let mut lines = match report.verdict {
         Verdict::Proven { old_disks_tolerated } => vec![
             match old_disks_tolerated {
@@ -92,35 +110,53 @@ fn verdict(report: &Report) -> String {
         ],
     };
     if report.verdict == Verdict::NotProven {
-        let others = report.disks.iter().filter(|disk| !report.witnesses.contains(disk.replica));
+        let others = report
+            .disks
+            .iter()
+            .filter(|disk| !report.witnesses.contains(disk.replica));
+        lines.extend(others.map(|disk| {
+            format!(
+                "  replica {}: {}",
+                disk.replica,
+                why_no_witness(disk.superblock)
+            )
+        }));
         lines.extend(
-            others.map(|disk| format!("  replica {}: {}", disk.replica, why_no_witness(disk.record))),
-        );
-        lines.extend(
-            report.left_out.iter().map(|replica| format!("  replica {replica}: its disk was not given")),
+            report
+                .left_out
+                .iter()
+                .map(|replica| format!("  replica {replica}: its disk was not given")),
         );
         lines.push("Positions after the kept log will be used again. Reconcile with the banks before they send more.".into());
     }
     if report.recovered_before {
-        lines.push("This ledger has been recovered before. Whatever was lost that time stays lost.".into());
+        lines.push(
+            "This ledger has been recovered before. Whatever was lost that time stays lost.".into(),
+        );
     }
     lines.join("\n  ")
 }
 
-fn why_no_witness(record: RecordStatus) -> &'static str {
-    match record {
-        RecordStatus::Intact => {
+fn why_no_witness(superblock: SuperblockStatus) -> &'static str {
+    match superblock {
+        SuperblockStatus::Intact => {
             "its record names a later log than the kept one, and no intact copy of that was found"
         }
-        RecordStatus::HeadLost => "it has lost track of where its log ended, which may be after the kept log",
-        RecordStatus::Empty => "it lost its disk or its record earlier, and had not caught up",
-        RecordStatus::Unused => "it was formatted, and has not held this ledger since",
-        RecordStatus::Missing => "it has no record",
+        SuperblockStatus::HeadLost => {
+            "it has lost track of where its log ended, which may be after the kept log"
+        }
+        SuperblockStatus::Empty => "it lost its disk or its record earlier, and had not caught up",
+        SuperblockStatus::Unused => "it was formatted, and has not held this ledger since",
+        SuperblockStatus::Missing => "it has no record",
     }
 }
 
 fn dropped(report: &Report) -> String {
-    let disks: Vec<_> = report.disks.iter().filter(|disk| !disk.dropped.is_empty()).collect();
+    let disks: Vec<_> = report
+        .disks
+        .iter()
+        .filter(|disk| !disk.dropped.is_empty())
+        .collect();
     if disks.is_empty() {
         return "DROPPED: nothing. None of these disks shows any entry beyond the kept log.".into();
     }
@@ -132,8 +168,17 @@ fn dropped(report: &Report) -> String {
             "DROPPED: these, which MAY BE THE ONLY COPIES of acknowledged entries.".to_string()
         }
     }];
-    for DiskReport { replica, dropped, .. } in disks {
-        let Dropped { positions, intact_blocks, damaged_blocks, unreadable_blocks, recorded_end } = dropped;
+    for DiskReport {
+        replica, dropped, ..
+    } in disks
+    {
+        let Dropped {
+            positions,
+            intact_blocks,
+            damaged_blocks,
+            unreadable_blocks,
+            recorded_end,
+        } = dropped;
         let mut parts = Vec::new();
         if let Some(positions) = positions {
             let (first, last) = (positions.start(), positions.end());
@@ -146,21 +191,39 @@ fn dropped(report: &Report) -> String {
             parts.push(blocks(damaged_blocks - unreadable_blocks, "damaged"));
         }
         if *unreadable_blocks > 0 {
-            parts.push(format!("{}, which cannot be copied", blocks(*unreadable_blocks, "unreadable")));
+            parts.push(format!(
+                "{}, which cannot be copied",
+                blocks(*unreadable_blocks, "unreadable")
+            ));
         }
-        parts.extend(recorded_end.map(|end| format!("its record says that its log went to position {end}")));
+        parts.extend(
+            recorded_end.map(|end| format!("its record says that its log went to position {end}")),
+        );
         lines.push(format!("replica {replica}: {}", parts.join("; ")));
     }
-    lines.push(format!("The blocks are first copied to {} in each directory.", backup_file(report)));
+    lines.push(format!(
+        "The blocks are first copied to {} in each directory.",
+        backup_file(report)
+    ));
     lines.join("\n  ")
 }
 
 fn missing(report: &Report) -> Option<String> {
-    let count: u64 = report.missing_blocks.iter().map(|range| range.end - range.start).sum();
+    let count: u64 = report
+        .missing_blocks
+        .iter()
+        .map(|range| range.end - range.start)
+        .sum();
     let file = |index| report.cluster.geometry.place(Address::Log(index)).0;
     let stretches = report.missing_blocks.iter().take(MISSING_LISTED);
-    let stretches =
-        stretches.map(|it| format!("\n  blocks {} to {}, from {}", it.start, it.end - 1, file(it.start)));
+    let stretches = stretches.map(|it| {
+        format!(
+            "\n  blocks {} to {}, from {}",
+            it.start,
+            it.end - 1,
+            file(it.start)
+        )
+    });
     (count > 0).then(|| {
         format!(
             "MISSING: no intact copy was found of {} of the kept log.{}\n  Unless the replicas can splice them, the \
@@ -180,7 +243,7 @@ pub fn to_json(plan: &Plan, sources: &Sources) -> Value {
         json!({
             "replica": disk.replica.0,
             "from": sources[&disk.replica].to_string_lossy(),
-            "record": record_name(disk.record),
+            "record": superblock_name(disk.superblock),
             "log_view": disk.log_view.0,
             "committed_position": disk.committed.0,
             "last_position": disk.last.0,
@@ -195,11 +258,18 @@ pub fn to_json(plan: &Plan, sources: &Sources) -> Value {
         })
     };
     let (verdict, old_disks_tolerated) = match report.verdict {
-        Verdict::Proven { old_disks_tolerated: 0 } => ("proven_if_no_disk_is_old", Some(0)),
-        Verdict::Proven { old_disks_tolerated } => ("proven", Some(old_disks_tolerated)),
+        Verdict::Proven {
+            old_disks_tolerated: 0,
+        } => ("proven_if_no_disk_is_old", Some(0)),
+        Verdict::Proven {
+            old_disks_tolerated,
+        } => ("proven", Some(old_disks_tolerated)),
         Verdict::NotProven => ("not_proven", None),
     };
-    let missing = report.missing_blocks.iter().map(|it| json!({"first": it.start, "last": it.end - 1}));
+    let missing = report
+        .missing_blocks
+        .iter()
+        .map(|it| json!({"first": it.start, "last": it.end - 1}));
     json!({
         "cluster": report.cluster.name,
         "replicas": report.cluster.replicas,
@@ -223,23 +293,33 @@ pub fn to_json(plan: &Plan, sources: &Sources) -> Value {
 
 pub fn describe_applied(replica: ReplicaId, path: &Path, applied: Applied) -> String {
     match applied {
-        Applied::Now => format!("Applied the plan to replica {replica}, in {}.", path.display()),
-        Applied::Already => format!("Replica {replica}, in {}, already has this plan.", path.display()),
+        Applied::Now => format!(
+            "Applied the plan to replica {replica}, in {}.",
+            path.display()
+        ),
+        Applied::Already => format!(
+            "Replica {replica}, in {}, already has this plan.",
+            path.display()
+        ),
     }
 }
 
 pub fn applied_json(replica: ReplicaId, path: &Path, applied: Applied) -> Value {
-    let applied = if applied == Applied::Now { "now" } else { "already" };
+    let applied = if applied == Applied::Now {
+        "now"
+    } else {
+        "already"
+    };
     json!({"replica": replica.0, "data": path.to_string_lossy(), "applied": applied})
 }
 
-fn record_name(record: RecordStatus) -> &'static str {
-    match record {
-        RecordStatus::Intact => "intact",
-        RecordStatus::HeadLost => "head_lost",
-        RecordStatus::Empty => "marked_empty",
-        RecordStatus::Unused => "formatted",
-        RecordStatus::Missing => "none",
+fn superblock_name(superblock: SuperblockStatus) -> &'static str {
+    match superblock {
+        SuperblockStatus::Intact => "intact",
+        SuperblockStatus::HeadLost => "head_lost",
+        SuperblockStatus::Empty => "marked_empty",
+        SuperblockStatus::Unused => "formatted",
+        SuperblockStatus::Missing => "none",
     }
 }
 
@@ -256,7 +336,11 @@ fn place(head: Head) -> String {
 
 fn replicas(set: ReplicaSet) -> String {
     let numbers: Vec<_> = set.iter().map(|replica| replica.to_string()).collect();
-    format!("replica{} {}", if set.len() == 1 { "" } else { "s" }, numbers.join(", "))
+    format!(
+        "replica{} {}",
+        if set.len() == 1 { "" } else { "s" },
+        numbers.join(", ")
+    )
 }
 
 fn blocks(count: u64, kind: &str) -> String {

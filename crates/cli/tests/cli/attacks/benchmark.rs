@@ -1,9 +1,10 @@
 //! Measures each attack on six replicas with TLS. `make attacks` runs it.
 //!
-//! The attackers aim at the primary, where an honest bank also pays, places holds, and opens new connections.
-//! These variables change the run:
+//! The attackers aim at the primary, where an honest bank also pays, places holds, and opens new
+//! connections. These variables change the run:
 //!
-//! - `ATTACKS`: names, with commas between. The default is `none`, which attacks nothing, and then all.
+//! - `ATTACKS`: names, with commas between. The default is `none`, which attacks nothing, and then
+//!   all.
 //! - `ATTACK_BANKS`: how many banks attack at once. The default is 8.
 //! - `ATTACK_SECONDS`: how long the honest bank is measured under each. The default is 10.
 //! - `TEST_CLUSTERS_DIR`: where the replicas keep their data.
@@ -29,8 +30,12 @@ const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 /// An honest call that takes longer than this has failed.
 const DEADLINE: Duration = Duration::from_secs(2);
 
-const NO_ATTACK: Attack =
-    Attack { name: "none", has_certificate: false, reasons: &[], run: |_| Box::pin(async {}) };
+const NO_ATTACK: Attack = Attack {
+    name: "none",
+    has_certificate: false,
+    reasons: &[],
+    run: |_| Box::pin(async {}),
+};
 
 /// The waits of one kind of call, each counted from when it was due.
 struct Waits {
@@ -51,15 +56,25 @@ impl Waits {
             let due = began + Duration::from_secs(number.into()) / per_second;
             sleep_until(due).await;
             let call = timeout(DEADLINE, call(number));
-            calls.spawn(async move { (number / per_second, call.await == Ok(true), due.elapsed()) });
+            calls
+                .spawn(async move { (number / per_second, call.await == Ok(true), due.elapsed()) });
         }
         let mut calls = calls.join_all().await;
         calls.sort_by_key(|&(second, _, wait)| (second, wait));
         let seconds = calls.chunks(per_second as usize);
-        let p99_by_second = seconds.map(|calls| calls[calls.len() * 99 / 100].2).collect();
+        let p99_by_second = seconds
+            .map(|calls| calls[calls.len() * 99 / 100].2)
+            .collect();
         let mut sorted: Vec<_> = calls.iter().map(|&(.., wait)| wait).collect();
         sorted.sort();
-        Self { sorted, p99_by_second, failed: calls.iter().filter(|&&(_, succeeded, _)| !succeeded).count() }
+        Self {
+            sorted,
+            p99_by_second,
+            failed: calls
+                .iter()
+                .filter(|&&(_, succeeded, _)| !succeeded)
+                .count(),
+        }
     }
 
     fn percentile(&self, percent: usize) -> Duration {
@@ -75,7 +90,10 @@ async fn pay(client: Client, number: u32) -> bool {
         n if n % 20 == 0 => vec![Transfer::hold(from, to, 1, HOLD_TIMEOUT)],
         _ => vec![Transfer::new(from, to, 1)],
     };
-    client.submit(transfers).await.is_ok_and(|receipts| receipts.all_accepted().is_ok())
+    client
+        .submit(transfers)
+        .await
+        .is_ok_and(|receipts| receipts.all_accepted().is_ok())
 }
 
 /// By the log's own times, how late the honest bank's latest hold expired. `None` if one has not.
@@ -83,13 +101,17 @@ async fn worst_lateness(client: &Client) -> Option<Duration> {
     let (mut feed, mut open, mut worst) = (client.read_log(0), HashMap::new(), Duration::ZERO);
     while let Some(page) = feed.next().await.ok()? {
         for entry in page {
-            let Some(transfer) = entry.transfer() else { continue };
+            let Some(transfer) = entry.transfer() else {
+                continue;
+            };
             if let TransferKind::Hold { .. } = transfer.kind
                 && transfer.debit == AccountId(1)
             {
                 open.insert(transfer.id, entry.time);
-            } else if let Some(placed) = transfer.kind.hold_id().and_then(|hold| open.remove(&hold)) {
-                worst = worst.max(Duration::from_nanos(entry.time - placed).saturating_sub(HOLD_TIMEOUT));
+            } else if let Some(placed) = transfer.kind.hold_id().and_then(|hold| open.remove(&hold))
+            {
+                worst = worst
+                    .max(Duration::from_nanos(entry.time - placed).saturating_sub(HOLD_TIMEOUT));
             }
         }
     }
@@ -105,9 +127,21 @@ struct Row {
 /// Measures one attack. If that panics, as it does when a replica dies, only this row fails.
 async fn row_of(attack: &Attack, banks: u32, seconds: u32) -> Row {
     eprintln!("measuring {} for {seconds} s", attack.name);
-    let row = AssertUnwindSafe(measure(attack, banks, seconds)).catch_unwind().await;
+    let row = AssertUnwindSafe(measure(attack, banks, seconds))
+        .catch_unwind()
+        .await;
     row.unwrap_or_else(|_| Row {
-        text: format_row([attack.name, "-", "-", "-", "-", "-", "-", "FAILED", "it panicked: see above"]),
+        text: format_row([
+            attack.name,
+            "-",
+            "-",
+            "-",
+            "-",
+            "-",
+            "-",
+            "FAILED",
+            "it panicked: see above",
+        ]),
         passed: false,
     })
 }
@@ -116,7 +150,10 @@ async fn measure(attack: &Attack, banks: u32, seconds: u32) -> Row {
     let mut cluster = cluster_of(6, 1 + banks).await;
     let primary = cluster.settle().await;
     let (address, http) = (cluster.address(primary), cluster.http_address(primary));
-    let options = Options { deadline: DEADLINE, ..cluster.options_of(HONEST) };
+    let options = Options {
+        deadline: DEADLINE,
+        ..cluster.options_of(HONEST)
+    };
     let connect = || Client::new([&address], options.clone()).unwrap();
     let honest = connect();
     assert!(pay(honest.clone(), 2).await);
@@ -134,9 +171,15 @@ async fn measure(attack: &Attack, banks: u32, seconds: u32) -> Row {
     let page = get(&http, "/metrics").await.unwrap_or_default();
     drop(running);
 
-    let named: Result<Vec<_>, _> = (2..=1 + banks).map(|bank| evidence(&page, attack, bank)).collect();
+    let named: Result<Vec<_>, _> = (2..=1 + banks)
+        .map(|bank| evidence(&page, attack, bank))
+        .collect();
     let lateness = worst_lateness(&cluster.client_as(HONEST)).await;
-    let memory = cluster.all().map(|replica| peak_memory(cluster.pid(replica))).max().unwrap();
+    let memory = cluster
+        .all()
+        .map(|replica| peak_memory(cluster.pid(replica)))
+        .max()
+        .unwrap();
     let failed = payments.failed + connections.failed + probes.failed;
     let passed = memory < MAX_MEMORY_MIB
         && payments.percentile(99) < MAX_P99
@@ -150,7 +193,10 @@ async fn measure(attack: &Attack, banks: u32, seconds: u32) -> Row {
         &millis(payments.percentile(50)),
         &millis(payments.percentile(99)),
         &millis(connections.percentile(99)),
-        &format!("{}/{}/{}", payments.failed, connections.failed, probes.failed),
+        &format!(
+            "{}/{}/{}",
+            payments.failed, connections.failed, probes.failed
+        ),
         &lateness.map_or("never".to_owned(), millis),
         if passed { "ok" } else { "FAILED" },
         &named.map_or_else(|why| why, |mut all| all.remove(0)),
@@ -162,7 +208,19 @@ async fn measure(attack: &Attack, banks: u32, seconds: u32) -> Row {
     Row { text, passed }
 }
 
-fn format_row([name, memory, p50, p99, connect, failed, late, verdict, named]: [&str; 9]) -> String {
+fn format_row(
+    [
+        name,
+        memory,
+        p50,
+        p99,
+        connect,
+        failed,
+        late,
+        verdict,
+        named,
+    ]: [&str; 9],
+) -> String {
     format!(
         "{name:36} {memory:>5} {p50:>7} {p99:>7} {connect:>8} {failed:>10} {late:>7}  {verdict:7} {named}"
     )
@@ -171,10 +229,12 @@ fn format_row([name, memory, p50, p99, connect, failed, late, verdict, named]: [
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "a benchmark: run it with `make attacks`"]
 async fn all_attacks() {
-    let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().expect(name));
+    let number =
+        |name, default| std::env::var(name).map_or(default, |text| text.parse().expect(name));
     let (banks, seconds) = (number("ATTACK_BANKS", 8), number("ATTACK_SECONDS", 10));
     let chosen = std::env::var("ATTACKS").unwrap_or_default();
-    let is_chosen = |attack: &&Attack| chosen.is_empty() || chosen.split(',').any(|name| name == attack.name);
+    let is_chosen =
+        |attack: &&Attack| chosen.is_empty() || chosen.split(',').any(|name| name == attack.name);
 
     if let Some(parent) = std::env::var_os("TEST_CLUSTERS_DIR") {
         std::fs::create_dir_all(parent).unwrap();
@@ -194,23 +254,43 @@ async fn all_attacks() {
         "\n{banks} hostile banks, {seconds} s each. Memory is the largest replica's peak, and times are in ms."
     );
     println!("Failures are of payments, of new connections, and of /livez.\n");
-    let titles = ["attack", "MiB", "p50", "p99", "connect", "failures", "expiry", "", "named in the metrics"];
+    let titles = [
+        "attack",
+        "MiB",
+        "p50",
+        "p99",
+        "connect",
+        "failures",
+        "expiry",
+        "",
+        "named in the metrics",
+    ];
     println!("{}", format_row(titles));
     rows.iter().for_each(|row| println!("{}", row.text));
-    println!("\nOne hostile bank against its limits, {} s each.\n", ledger_floods::SECONDS);
+    println!(
+        "\nOne hostile bank against its limits, {} s each.\n",
+        ledger_floods::SECONDS
+    );
     flood_rows.iter().for_each(|row| println!("{}", row.text));
-    let failures = rows.iter().chain(&flood_rows).filter(|row| !row.passed).count();
+    let failures = rows
+        .iter()
+        .chain(&flood_rows)
+        .filter(|row| !row.passed)
+        .count();
     assert_eq!(failures, 0, "some rows failed");
 }
 
-/// The limits must not be felt by honest banks, even if all of them come to one replica at the same moment.
+/// The limits must not be felt by honest banks, even if all of them come to one replica at the same
+/// moment.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "it needs 10,000 descriptors: run it with `make attacks`"]
 async fn nine_hundred_honest_banks_fit_on_one_replica() {
     const BANKS: u32 = 900;
     let cluster = cluster_of(1, BANKS).await;
     let mut banks = JoinSet::new();
-    let options: Vec<_> = (1..=BANKS).map(|bank| cluster.options_of(&format!("certs/bank-{bank}"))).collect();
+    let options: Vec<_> = (1..=BANKS)
+        .map(|bank| cluster.options_of(&format!("certs/bank-{bank}")))
+        .collect();
     let began = Instant::now();
     for (bank, options) in (1..).zip(options) {
         let clients = [(); 3].map(|()| Client::new([cluster.address(0)], options.clone()).unwrap());
@@ -218,7 +298,10 @@ async fn nine_hundred_honest_banks_fit_on_one_replica() {
             let payee = AccountId(bank % u64::from(BANKS) + 1);
             let mut feed = clients[0].read_log(0).follow();
             for client in &clients {
-                client.pay(Transfer::new(AccountId(bank), payee, 1)).await.unwrap();
+                client
+                    .pay(Transfer::new(AccountId(bank), payee, 1))
+                    .await
+                    .unwrap();
             }
             // Its account, its own payments, and those of the bank before it.
             let mut seen = 0;
@@ -233,7 +316,9 @@ async fn nine_hundred_honest_banks_fit_on_one_replica() {
     let took = began.elapsed();
     let page = get(&cluster.http_address(0), "/metrics").await.unwrap();
     let total = |metric| {
-        (1..=BANKS).flat_map(|bank| samples(&page, metric, &bank.to_string()).into_values()).sum::<f64>()
+        (1..=BANKS)
+            .flat_map(|bank| samples(&page, metric, &bank.to_string()).into_values())
+            .sum::<f64>()
     };
     println!(
         "\n{} connections in {took:.1?}: {:.0} MiB charged, {} MiB resident, and {} KiB of metrics",
@@ -243,8 +328,13 @@ async fn nine_hundred_honest_banks_fit_on_one_replica() {
         page.len() >> 10,
     );
     let is_limit = |line: &&str| {
-        ["memory_", "_connections\"", "open_calls\"", "_rate\""].iter().any(|it| line.contains(it))
+        ["memory_", "_connections\"", "open_calls\"", "_rate\""]
+            .iter()
+            .any(|it| line.contains(it))
     };
-    let refusals = page.lines().filter(|line| line.starts_with("mendlog_refusals_total")).filter(is_limit);
+    let refusals = page
+        .lines()
+        .filter(|line| line.starts_with("mendlog_refusals_total"))
+        .filter(is_limit);
     assert_eq!(refusals.collect::<Vec<_>>(), [""; 0]);
 }

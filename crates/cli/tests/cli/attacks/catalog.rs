@@ -1,7 +1,8 @@
 //! The attacks. Each entry becomes a test, and a row of the benchmark.
 //!
-//! An entry names who attacks, a `bank` or a `stranger` with no certificate, and the reasons of which
-//! `mendlog_refusals_total` must show one. A bank that breaks no limit must stand out by its busy time instead.
+//! An entry names who attacks, a `bank` or a `stranger` with no certificate, and the reasons of
+//! which `mendlog_refusals_total` must show one. A bank that breaks no limit must stand out by its
+//! busy time instead.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -140,14 +141,15 @@ attacks! {
         attacker.http2(30, 200, NoWindow, |id| call(id, GET_ACCOUNTS, JSON, request.as_bytes())).await
     }
 
-    /// It never reads its sockets. Either its answers overdraw its quota, or the quota refuses its calls first and
-    /// the stalled connections are then closed.
+    /// It never reads its sockets. Either its answers overdraw its quota, or the quota refuses its
+    /// calls first and the stalled connections are then closed.
     bank stalled_connections ["memory_overdraft", "memory_reclaimed"] |attacker| {
         let requests = reflection_request().repeat(100);
         attacker.http2(60, 256, Stalled, |id| [head(id, REFLECTION, GRPC, &[]), data(id, &requests)].concat()).await
     }
 
-    /// The same with too few calls to overdraw its quota, so only the write timeout can free the memory.
+    /// The same with too few calls to overdraw its quota, so only the write timeout can free the
+    /// memory.
     bank stalled_connections_within_the_quota ["memory_reclaimed"] |attacker| {
         let requests = reflection_request().repeat(1000);
         attacker.http2(60, 2, Stalled, |id| [head(id, REFLECTION, GRPC, &[]), data(id, &requests)].concat()).await
@@ -165,13 +167,14 @@ attacks! {
         attacker.http1(2, &post(CREATE_TRANSFERS, "application/proto", body.len(), &body)).await
     }
 
-    /// Each connection opens as many streams as the replica's settings allow, so only the bank's limit can stop it.
+    /// Each connection opens as many streams as the replica's settings allow, so only the bank's
+    /// limit can stop it.
     bank health_watches ["open_calls"] |attacker| {
         attacker.http2(60, 256, Read, |id| call(id, WATCH_HEALTH, GRPC, &prefixed(&[]))).await
     }
 
-    /// Four times the streams that the replica's settings allow. The HTTP/2 library closes such a connection, which
-    /// may happen before or after the bank reaches its limit on open calls.
+    /// Four times the streams that the replica's settings allow. The HTTP/2 library closes such a
+    /// connection, which may happen before or after the bank reaches its limit on open calls.
     bank health_watches_beyond_the_stream_limit ["open_calls", "http2_abuse"] |attacker| {
         attacker.http2(60, 1024, Read, |id| call(id, WATCH_HEALTH, GRPC, &prefixed(&[]))).await
     }

@@ -1,7 +1,7 @@
 //! Attacks made of well-formed requests, which only a bank's limits stop.
 //!
-//! They take seconds to reach the built-in limits, so only the benchmark runs them, with one hostile bank.
-//! `tests/cli/limits.rs` has the quick tests, with low limits.
+//! They take seconds to reach the built-in limits, so only the benchmark runs them, with one
+//! hostile bank. `tests/cli/limits.rs` has the quick tests, with low limits.
 
 use std::time::Duration;
 
@@ -69,7 +69,10 @@ pub const ALL: &[Attack] = &[
 async fn flood(client: &Client, count: usize, transfer: impl Fn() -> Transfer) {
     let sender = async || {
         for _ in 0..count / MAX_ITEMS / IN_FLIGHT {
-            client.submit((0..MAX_ITEMS).map(|_| transfer()).collect()).await.ok();
+            client
+                .submit((0..MAX_ITEMS).map(|_| transfer()).collect())
+                .await
+                .ok();
         }
     };
     futures::future::join_all((0..IN_FLIGHT).map(|_| sender())).await;
@@ -87,7 +90,13 @@ async fn transfer_flood(attacker: Attacker) {
         limit: Limit::TransfersPerSecond,
         value: Some(50_000),
     };
-    attacker.operator.apply_controls(vec![limit]).await.unwrap().all_accepted().unwrap();
+    attacker
+        .operator
+        .apply_controls(vec![limit])
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
     flood(&attacker.client, usize::MAX, || Transfer::new(FROM, TO, 1)).await
 }
 

@@ -1,7 +1,8 @@
 //! Hostile banks and strangers against real replicas.
 //!
-//! [`catalog`] has the attacks. Each is a quick test here, which shows that the replica refuses the attacker by
-//! name, stays small, and goes on serving. [`benchmark`] runs the same attacks for longer, and measures them.
+//! [`catalog`] has the attacks. Each is a quick test here, which shows that the replica refuses the
+//! attacker by name, stays small, and goes on serving. [`benchmark`] runs the same attacks for
+//! longer, and measures them.
 
 mod benchmark;
 mod catalog;
@@ -33,14 +34,31 @@ const MOST_GROWTH_MIB: u64 = 200;
 /// A started cluster with TLS, and certificates and accounts for banks 1 to `banks`.
 async fn cluster_of(replicas: usize, banks: u32) -> Cluster {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .ok();
     let cluster = Cluster::secure(replicas).await;
     for bank in 4..=banks {
         cluster
-            .run(&format!("certs --cluster {} --dir certs --issue bank-{bank}", crate::cluster::NAME))
+            .run(&format!(
+                "certs --cluster {} --dir certs --issue bank-{bank}",
+                crate::cluster::NAME
+            ))
             .assert_ok();
-        let account = Account::new(AccountId(bank.into()), bank, "GBP").with_overdraft_limit(1 << 40);
-        cluster.client().create_accounts(vec![account]).await.unwrap().all_accepted().unwrap();
+        let account =
+            Account::new(AccountId(bank.into()), bank, "GBP").with_overdraft_limit(1 << 40);
+        cluster
+            .client()
+            .create_accounts(vec![account])
+            .await
+            .unwrap()
+            .all_accepted()
+            .unwrap();
     }
     cluster
 }
@@ -49,12 +67,25 @@ async fn cluster_of(replicas: usize, banks: u32) -> Cluster {
 struct Running(Option<Runtime>);
 
 impl Running {
-    fn start(attack: &Attack, cluster: &Cluster, replica: usize, banks: RangeInclusive<u32>) -> Self {
+    fn start(
+        attack: &Attack,
+        cluster: &Cluster,
+        replica: usize,
+        banks: RangeInclusive<u32>,
+    ) -> Self {
         let threads = banks.clone().count().min(4);
-        let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build().unwrap();
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(threads)
+            .enable_all()
+            .build()
+            .unwrap();
         let _inside = runtime.enter();
         // Strangers are not counted in banks.
-        for bank in banks.take(if attack.has_certificate { usize::MAX } else { 1 }) {
+        for bank in banks.take(if attack.has_certificate {
+            usize::MAX
+        } else {
+            1
+        }) {
             runtime.spawn((attack.run)(Attacker::new(cluster, replica, bank)));
         }
         Self(Some(runtime))
@@ -63,7 +94,10 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+        self.0
+            .take()
+            .into_iter()
+            .for_each(Runtime::shutdown_background);
     }
 }
 
@@ -71,11 +105,15 @@ impl Drop for Running {
 async fn get(address: &str, path: &str) -> Result<String, String> {
     let fetch = async {
         let (mut socket, mut answer) = (TcpStream::connect(address).await?, String::new());
-        socket.write_all(format!("GET {path} HTTP/1.1\r\nhost: x\r\n\r\n").as_bytes()).await?;
+        socket
+            .write_all(format!("GET {path} HTTP/1.1\r\nhost: x\r\n\r\n").as_bytes())
+            .await?;
         socket.read_to_string(&mut answer).await.map(|_| answer)
     };
     let answer = fetch.await.map_err(|error| error.to_string())?;
-    let body = answer.strip_prefix("HTTP/1.1 200").and_then(|rest| rest.split_once("\r\n\r\n"));
+    let body = answer
+        .strip_prefix("HTTP/1.1 200")
+        .and_then(|rest| rest.split_once("\r\n\r\n"));
     body.map(|(_, body)| body.to_owned()).ok_or(answer.clone())
 }
 
@@ -83,20 +121,42 @@ async fn get(address: &str, path: &str) -> Result<String, String> {
 fn samples(page: &str, metric: &str, bank: &str) -> BTreeMap<String, f64> {
     let (name, label) = (format!("mendlog_{metric}{{"), format!("bank=\"{bank}\""));
     let sample = |line: &str| {
-        let reason = line.split_once("reason=\"").map_or("", |(_, rest)| rest.split('"').next().unwrap());
-        (reason.to_owned(), line.rsplit(' ').next().unwrap().parse().unwrap())
+        let reason = line
+            .split_once("reason=\"")
+            .map_or("", |(_, rest)| rest.split('"').next().unwrap());
+        (
+            reason.to_owned(),
+            line.rsplit(' ').next().unwrap().parse().unwrap(),
+        )
     };
-    page.lines().filter(|line| line.starts_with(&name) && line.contains(&label)).map(sample).collect()
+    page.lines()
+        .filter(|line| line.starts_with(&name) && line.contains(&label))
+        .map(sample)
+        .collect()
 }
 
 /// What the metrics show of an attack by `bank`, if they show what they should.
 fn evidence(page: &str, attack: &Attack, bank: u32) -> Result<String, String> {
-    let label = if attack.has_certificate { bank.to_string() } else { "none".to_owned() };
+    let label = if attack.has_certificate {
+        bank.to_string()
+    } else {
+        "none".to_owned()
+    };
     let refusals = samples(page, "refusals_total", &label);
-    let busy = |bank: &str| samples(page, "bank_busy_seconds_total", bank).values().sum::<f64>();
-    match attack.reasons.iter().find(|&&reason| refusals.contains_key(reason)) {
+    let busy = |bank: &str| {
+        samples(page, "bank_busy_seconds_total", bank)
+            .values()
+            .sum::<f64>()
+    };
+    match attack
+        .reasons
+        .iter()
+        .find(|&&reason| refusals.contains_key(reason))
+    {
         Some(reason) => Ok(format!("bank={label} {reason}")),
-        None if !attack.reasons.is_empty() => Err(format!("none of {:?} in {refusals:?}", attack.reasons)),
+        None if !attack.reasons.is_empty() => {
+            Err(format!("none of {:?} in {refusals:?}", attack.reasons))
+        }
         None if !attack.has_certificate => Ok("-".to_owned()),
         None if busy(&label) > 0.05 + busy("1") => Ok(format!("bank={label} busy_seconds")),
         None => Err(format!("bank {label} does not stand out")),
@@ -106,11 +166,15 @@ fn evidence(page: &str, attack: &Attack, bank: u32) -> Result<String, String> {
 /// The most memory that a process has had resident, in MiB.
 fn peak_memory(pid: u32) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let line = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:"))
+        .unwrap();
     line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10
 }
 
-/// One bank attacks one replica, which must name it, stay small, and serve a bank that connects meanwhile.
+/// One bank attacks one replica, which must name it, stay small, and serve a bank that connects
+/// meanwhile.
 async fn assert_withstands(attack: &Attack) {
     let cluster = cluster_of(1, 2).await;
     let (http, before) = (cluster.http_address(0), peak_memory(cluster.pid(0)));
@@ -128,20 +192,36 @@ async fn assert_withstands(attack: &Attack) {
     })
     .await;
     for _ in 0..5 {
-        cluster.client_as(HONEST).pay(Transfer::new(AccountId(1), AccountId(2), 1)).await.unwrap();
+        cluster
+            .client_as(HONEST)
+            .pay(Transfer::new(AccountId(1), AccountId(2), 1))
+            .await
+            .unwrap();
         get(&http, "/livez").await.unwrap();
     }
     assert_small();
     assert_eq!(samples(&page, "refusals_total", "1"), BTreeMap::new());
     if attack.has_certificate && !attack.reasons.is_empty() {
-        let lines = || cluster.log(0).lines().filter(|line| line.contains("bank=2 reason=")).count();
-        eventually(async || (lines() > 0).then_some(()).ok_or("no log line names the bank".into())).await;
+        let lines = || {
+            cluster
+                .log(0)
+                .lines()
+                .filter(|line| line.contains("bank=2 reason="))
+                .count()
+        };
+        eventually(async || {
+            (lines() > 0)
+                .then_some(())
+                .ok_or("no log line names the bank".into())
+        })
+        .await;
         assert!(lines() < 50, "the attacker fills the log");
     }
 }
 
-/// Keeps an attack up until the metrics show that it `has_run_its_course`, and the replica must stay small throughout.
-/// [`assert_withstands`] ends at the first evidence, which for a slow attack comes before it could hold much memory.
+/// Keeps an attack up until the metrics show that it `has_run_its_course`, and the replica must
+/// stay small throughout. [`assert_withstands`] ends at the first evidence, which for a slow attack
+/// comes before it could hold much memory.
 async fn assert_stays_small(attack: &Attack, has_run_its_course: impl Fn(&str) -> bool) {
     let cluster = cluster_of(1, 2).await;
     let before = peak_memory(cluster.pid(0));
@@ -151,26 +231,37 @@ async fn assert_stays_small(attack: &Attack, has_run_its_course: impl Fn(&str) -
         let page = get(&cluster.http_address(0), "/metrics").await?;
         let growth = peak_memory(cluster.pid(0)) - before;
         assert!(growth < MOST_GROWTH_MIB, "the replica grew by {growth} MiB");
-        let seen = ["refusals_total", "bank_received_bytes_total"].map(|metric| samples(&page, metric, "2"));
-        has_run_its_course(&page).then_some(()).ok_or(format!("{seen:?}"))
+        let seen = ["refusals_total", "bank_received_bytes_total"]
+            .map(|metric| samples(&page, metric, "2"));
+        has_run_its_course(&page)
+            .then_some(())
+            .ok_or(format!("{seen:?}"))
     })
     .await;
 }
 
 fn is_out_of_memory(page: &str) -> bool {
-    samples(page, "refusals_total", "2").keys().any(|reason| reason.starts_with("memory_"))
+    samples(page, "refusals_total", "2")
+        .keys()
+        .any(|reason| reason.starts_with("memory_"))
 }
 
 #[tokio::test]
 async fn headers_that_are_let_through_slowly_still_fill_the_banks_quota() {
-    assert_stays_small(&catalog::header_references_within_the_limit::ATTACK, is_out_of_memory).await;
+    assert_stays_small(
+        &catalog::header_references_within_the_limit::ATTACK,
+        is_out_of_memory,
+    )
+    .await;
 }
 
 #[tokio::test]
 async fn stalled_connections_end_in_a_disconnection() {
     let is_settled = |page: &str| {
         let refusals = samples(page, "refusals_total", "2");
-        ["memory_overdraft", "memory_reclaimed"].iter().any(|reason| refusals.contains_key(*reason))
+        ["memory_overdraft", "memory_reclaimed"]
+            .iter()
+            .any(|reason| refusals.contains_key(*reason))
     };
     assert_stays_small(&catalog::stalled_connections::ATTACK, is_settled).await;
 }
@@ -178,7 +269,9 @@ async fn stalled_connections_end_in_a_disconnection() {
 #[tokio::test]
 async fn buffers_are_not_pinned_by_more_bytes_than_the_replica_may_grow() {
     let has_sent_enough = |page: &str| {
-        let received: f64 = samples(page, "bank_received_bytes_total", "2").values().sum();
+        let received: f64 = samples(page, "bank_received_bytes_total", "2")
+            .values()
+            .sum();
         is_out_of_memory(page) || received as u64 >> 20 > MOST_GROWTH_MIB * 3 / 2
     };
     assert_stays_small(&catalog::buffer_pinning::ATTACK, has_sent_enough).await;
@@ -188,16 +281,30 @@ async fn buffers_are_not_pinned_by_more_bytes_than_the_replica_may_grow() {
 async fn nothing_is_compressed_in_either_direction_whatever_the_dependencies_turn_on() {
     let cluster = Cluster::of(1).await;
     crate::load::open_accounts(&cluster.client()).await;
-    let url = format!("http://{}/mendlog.v1.LedgerService/GetAccounts", cluster.address(0));
+    let url = format!(
+        "http://{}/mendlog.v1.LedgerService/GetAccounts",
+        cluster.address(0)
+    );
     let request = serde_json::json!({"ids": vec![1; 1000]}).to_string();
     let post = |header: &str, body: &[u8]| {
         let mut curl = Command::new("curl");
-        curl.args(["-H", "content-type: application/json", "-H", header, "--data-binary", "@-", &url]);
+        curl.args([
+            "-H",
+            "content-type: application/json",
+            "-H",
+            header,
+            "--data-binary",
+            "@-",
+            &url,
+        ]);
         curl::fetch(&mut curl, body).unwrap()
     };
 
     for encoding in ["gzip", "zstd", "br", "deflate"] {
-        let (status, _) = post(&format!("content-encoding: {encoding}"), &wire::gzip(request.as_bytes()));
+        let (status, _) = post(
+            &format!("content-encoding: {encoding}"),
+            &wire::gzip(request.as_bytes()),
+        );
         assert_eq!(status, 501, "{encoding}");
         let (status, answer) = post(&format!("accept-encoding: {encoding}"), request.as_bytes());
         assert_eq!((status, answer[0]), (200, b'{'), "{encoding}");
@@ -208,12 +315,24 @@ async fn nothing_is_compressed_in_either_direction_whatever_the_dependencies_tur
 async fn hellos_cost_no_time_on_the_threads_that_serve_banks_and_peers() {
     let cluster = cluster_of(1, 2).await;
     let time_on = |threads: &[&str]| -> u64 {
-        let tasks = std::fs::read_dir(format!("/proc/{}/task", cluster.pid(0))).unwrap().flatten();
+        let tasks = std::fs::read_dir(format!("/proc/{}/task", cluster.pid(0)))
+            .unwrap()
+            .flatten();
         let stats = tasks.filter_map(|task| std::fs::read_to_string(task.path().join("stat")).ok());
-        let named = stats.filter(|stat| threads.iter().any(|name| stat.contains(&format!("({name}"))));
+        let named = stats.filter(|stat| {
+            threads
+                .iter()
+                .any(|name| stat.contains(&format!("({name}")))
+        });
         // The 14th and 15th fields are the ticks in user mode and in the kernel.
         named
-            .map(|stat| stat.split(' ').skip(13).take(2).map(|it| it.parse::<u64>().unwrap()).sum::<u64>())
+            .map(|stat| {
+                stat.split(' ')
+                    .skip(13)
+                    .take(2)
+                    .map(|it| it.parse::<u64>().unwrap())
+                    .sum::<u64>()
+            })
             .sum()
     };
     let (serving, all) = (["live", "bulk", "clients-"], [""]);
@@ -226,19 +345,29 @@ async fn hellos_cost_no_time_on_the_threads_that_serve_banks_and_peers() {
     })
     .await;
     let on_serving_threads = time_on(&serving) - before.0;
-    assert!(on_serving_threads < total / 4, "{on_serving_threads} of {total} ticks");
+    assert!(
+        on_serving_threads < total / 4,
+        "{on_serving_threads} of {total} ticks"
+    );
 }
 
 #[tokio::test]
 async fn a_peer_joins_while_strangers_flood_its_port() {
     let mut cluster = Cluster::secure(3).await;
     cluster.kill([1, 2]);
-    let _attacks = [&catalog::hello_flood::ATTACK, &catalog::silent_sockets::ATTACK]
-        .map(|attack| Running::start(attack, &cluster, 0, 2..=2));
+    let _attacks = [
+        &catalog::hello_flood::ATTACK,
+        &catalog::silent_sockets::ATTACK,
+    ]
+    .map(|attack| Running::start(attack, &cluster, 0, 2..=2));
     tokio::time::sleep(Duration::from_millis(300)).await;
 
     cluster.start([1]).settle().await;
-    cluster.client_as(HONEST).pay(Transfer::new(AccountId(1), AccountId(2), 1)).await.unwrap();
+    cluster
+        .client_as(HONEST)
+        .pay(Transfer::new(AccountId(1), AccountId(2), 1))
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
@@ -248,7 +377,9 @@ async fn a_probe_is_answered_though_silent_sockets_arrive_while_it_is_being_sent
     let mut probe = TcpStream::connect(&address).await.unwrap();
     probe.write_all(b"GET /livez HTTP/1.1\r\n").await.unwrap();
 
-    let _silent: Vec<_> = (0..300).map(|_| std::net::TcpStream::connect(&address).unwrap()).collect();
+    let _silent: Vec<_> = (0..300)
+        .map(|_| std::net::TcpStream::connect(&address).unwrap())
+        .collect();
     // Connections are accepted in order, so this shows that all of those have been.
     get(&address, "/livez").await.unwrap();
 

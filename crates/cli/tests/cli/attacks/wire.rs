@@ -46,7 +46,8 @@ pub struct Attacker {
     pub http_port: SocketAddr,
     /// An ordinary client of that replica, with this bank's certificate.
     pub client: Client,
-    /// The same with the operator's certificate, for attacks that need a limit changed, or none at all.
+    /// The same with the operator's certificate, for attacks that need a limit changed, or none at
+    /// all.
     pub operator: Client,
     tls: Arc<ClientConfig>,
 }
@@ -66,10 +67,14 @@ impl Attacker {
         let holder = format!("certs/bank-{bank}");
         let [ca, cert, key] = cluster.files_of(&holder);
         let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_file(ca).unwrap()).unwrap();
+        roots
+            .add(CertificateDer::from_pem_file(ca).unwrap())
+            .unwrap();
         #[allow(deprecated, reason = "it is what the replicas use")]
         let mut provider = rustls::crypto::ring::default_provider();
-        provider.kx_groups.retain(|group| group.name() == rustls::NamedGroup::X25519);
+        provider
+            .kx_groups
+            .retain(|group| group.name() == rustls::NamedGroup::X25519);
         let tls = ClientConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()
             .unwrap()
@@ -90,20 +95,26 @@ impl Attacker {
         }
     }
 
-    /// The first message of a TLS handshake. It needs no certificate, and can be sent again and again.
+    /// The first message of a TLS handshake. It needs no certificate, and can be sent again and
+    /// again.
     pub fn hello(&self) -> Vec<u8> {
         let mut hello = Vec::new();
-        ClientConnection::new(self.tls.clone(), host().into()).unwrap().write_tls(&mut hello).unwrap();
+        ClientConnection::new(self.tls.clone(), host().into())
+            .unwrap()
+            .write_tls(&mut hello)
+            .unwrap();
         hello
     }
 
     pub async fn connect(&self) -> io::Result<TlsStream<TcpStream>> {
         let socket = dial(SOURCE, self.client_port).await?;
-        TlsConnector::from(self.tls.clone()).connect(host().into(), socket).await
+        TlsConnector::from(self.tls.clone())
+            .connect(host().into(), socket)
+            .await
     }
 
-    /// Keeps so many HTTP/2 connections. Each sends `frames(stream)` for so many new streams, and then waits to
-    /// be closed.
+    /// Keeps so many HTTP/2 connections. Each sends `frames(stream)` for so many new streams, and
+    /// then waits to be closed.
     pub async fn http2(
         &self,
         connections: usize,
@@ -111,10 +122,19 @@ impl Attacker {
         answers: Answers,
         frames: impl Fn(u32) -> Vec<u8>,
     ) {
-        let window: u32 = if answers == Answers::NoWindow { 0 } else { 1 << 30 };
+        let window: u32 = if answers == Answers::NoWindow {
+            0
+        } else {
+            1 << 30
+        };
         let preface = [
             b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
-            frame(SETTINGS, 0, 0, &[&[0, 4][..], &window.to_be_bytes()].concat()),
+            frame(
+                SETTINGS,
+                0,
+                0,
+                &[&[0, 4][..], &window.to_be_bytes()].concat(),
+            ),
             frame(WINDOW_UPDATE, 0, 0, &(1_u32 << 30).to_be_bytes()),
         ]
         .concat();
@@ -147,7 +167,8 @@ impl Attacker {
         .await
     }
 
-    /// Keeps so many HTTP/1 connections, each of which sends `request` again whenever it is answered.
+    /// Keeps so many HTTP/1 connections, each of which sends `request` again whenever it is
+    /// answered.
     pub async fn http1(&self, connections: usize, request: &[u8]) {
         keep_up(connections, |_| async {
             let mut wire = self.connect().await?;
@@ -174,45 +195,89 @@ pub async fn dial(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStream
     socket.connect(address).await
 }
 
-/// Runs so many copies of `connection` for ever, each with its number, and starts each again when it ends.
-pub async fn keep_up<F: Future<Output = io::Result<()>>>(copies: usize, connection: impl Fn(usize) -> F) {
+/// Runs so many copies of `connection` for ever, each with its number, and starts each again when
+/// it ends.
+pub async fn keep_up<F: Future<Output = io::Result<()>>>(
+    copies: usize,
+    connection: impl Fn(usize) -> F,
+) {
     let connection = &connection;
     let copy = |number| async move {
         loop {
-            let pause = if connection(number).await.is_ok() { 1 } else { 20 };
+            let pause = if connection(number).await.is_ok() {
+                1
+            } else {
+                20
+            };
             sleep(Duration::from_millis(pause)).await;
         }
     };
-    let _: Option<Infallible> = (0..copies).map(copy).collect::<FuturesUnordered<_>>().next().await;
+    let _: Option<Infallible> = (0..copies)
+        .map(copy)
+        .collect::<FuturesUnordered<_>>()
+        .next()
+        .await;
 }
 
 pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
-    [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+    [
+        &(payload.len() as u32).to_be_bytes()[1..],
+        &[kind, flags],
+        &stream.to_be_bytes(),
+        payload,
+    ]
+    .concat()
 }
 
 /// A header in HPACK's plainest form, which leaves the table alone.
 pub fn field(name: &str, value: &str) -> Vec<u8> {
-    [&[0, name.len() as u8], name.as_bytes(), &[value.len() as u8], value.as_bytes()].concat()
+    [
+        &[0, name.len() as u8],
+        name.as_bytes(),
+        &[value.len() as u8],
+        value.as_bytes(),
+    ]
+    .concat()
 }
 
 /// The headers of a call, followed by `more` of HPACK.
 pub fn head(stream: u32, method: &str, content_type: &str, more: &[u8]) -> Vec<u8> {
     let path = format!("/{method}");
-    let fields = [(":method", "POST"), (":scheme", "https"), (":authority", "x"), (":path", &path)];
-    let block =
-        [fields.map(|(name, value)| field(name, value)).concat(), field("content-type", content_type)];
-    frame(HEADERS, END_HEADERS, stream, &[&block.concat(), more].concat())
+    let fields = [
+        (":method", "POST"),
+        (":scheme", "https"),
+        (":authority", "x"),
+        (":path", &path),
+    ];
+    let block = [
+        fields.map(|(name, value)| field(name, value)).concat(),
+        field("content-type", content_type),
+    ];
+    frame(
+        HEADERS,
+        END_HEADERS,
+        stream,
+        &[&block.concat(), more].concat(),
+    )
 }
 
 /// Part of a call's body.
 pub fn data(stream: u32, bytes: &[u8]) -> Vec<u8> {
-    bytes.chunks(MAX_FRAME).map(|chunk| frame(DATA, 0, stream, chunk)).collect::<Vec<_>>().concat()
+    bytes
+        .chunks(MAX_FRAME)
+        .map(|chunk| frame(DATA, 0, stream, chunk))
+        .collect::<Vec<_>>()
+        .concat()
 }
 
 /// A whole call.
 pub fn call(stream: u32, method: &str, content_type: &str, body: &[u8]) -> Vec<u8> {
-    [head(stream, method, content_type, &[]), data(stream, body), frame(DATA, END_STREAM, stream, &[])]
-        .concat()
+    [
+        head(stream, method, content_type, &[]),
+        data(stream, body),
+        frame(DATA, END_STREAM, stream, &[]),
+    ]
+    .concat()
 }
 
 /// A message as gRPC frames it.
@@ -223,7 +288,11 @@ pub fn prefixed(message: &[u8]) -> Vec<u8> {
 /// An HTTP/1 request that announces `length` bytes, and has `body` of them.
 pub fn post(method: &str, content_type: &str, length: usize, body: &[u8]) -> Vec<u8> {
     let head = format!("POST /{method} HTTP/1.1\r\nhost: x\r\ncontent-type: {content_type}\r\n");
-    [format!("{head}content-length: {length}\r\n\r\n").as_bytes(), body].concat()
+    [
+        format!("{head}content-length: {length}\r\n\r\n").as_bytes(),
+        body,
+    ]
+    .concat()
 }
 
 pub fn gzip(bytes: &[u8]) -> Vec<u8> {

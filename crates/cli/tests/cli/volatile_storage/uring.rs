@@ -1,8 +1,8 @@
 //! Reads the writes that a process is about to submit on an io_uring.
 //!
-//! The caller is stopped in `io_uring_enter`, so its submission queue holds still. The supervisor borrows the ring's
-//! descriptor and maps the same entries. It makes a write fail by spoiling the entry's descriptor, so that the kernel
-//! itself posts an error and writes nothing.
+//! The caller is stopped in `io_uring_enter`, so its submission queue holds still. The supervisor
+//! borrows the ring's descriptor and maps the same entries. It makes a write fail by spoiling the
+//! entry's descriptor, so that the kernel itself posts an error and writes nothing.
 
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::{fs, io, ptr};
@@ -41,34 +41,69 @@ impl<'a> Queue<'a> {
         let process = field(&format!("/proc/{thread}/status"), "Tgid:")?;
         let info = format!("/proc/{thread}/fdinfo/{descriptor}");
         let (capacity, head) = (field(&info, "SqMask:")? + 1, field(&info, "SqHead:")?);
-        // SAFETY: the first two calls take only integers, and each returns a descriptor that has no other owner. The
-        // mapping goes where the kernel chooses.
+        // SAFETY: the first two calls take only integers, and each returns a descriptor that has no
+        // other owner. The mapping goes where the kernel chooses.
         let entries = unsafe {
             let owned = |result| match result {
                 ..0 => Err(io::Error::last_os_error()),
                 descriptor => Ok(OwnedFd::from_raw_fd(descriptor as i32)),
             };
             let process = owned(libc::syscall(libc::SYS_pidfd_open, process, 0_usize))?;
-            let ring = owned(libc::syscall(libc::SYS_pidfd_getfd, process.as_raw_fd(), descriptor, 0_usize))?;
-            let (length, access) = (capacity * size_of::<Entry>(), libc::PROT_READ | libc::PROT_WRITE);
-            libc::mmap(ptr::null_mut(), length, access, libc::MAP_SHARED, ring.as_raw_fd(), IORING_OFF_SQES)
+            let ring = owned(libc::syscall(
+                libc::SYS_pidfd_getfd,
+                process.as_raw_fd(),
+                descriptor,
+                0_usize,
+            ))?;
+            let (length, access) = (
+                capacity * size_of::<Entry>(),
+                libc::PROT_READ | libc::PROT_WRITE,
+            );
+            libc::mmap(
+                ptr::null_mut(),
+                length,
+                access,
+                libc::MAP_SHARED,
+                ring.as_raw_fd(),
+                IORING_OFF_SQES,
+            )
         };
         if entries == libc::MAP_FAILED {
             return Err(io::Error::last_os_error());
         }
-        Ok(Self { enter, entries: entries.cast(), capacity, head })
+        Ok(Self {
+            enter,
+            entries: entries.cast(),
+            capacity,
+            head,
+        })
     }
 
-    /// Shows `make` each write, with its arguments placed as those of `pwrite64` and its flags as those of `pwritev2`.
-    /// A write fails if `make` does. Entries are taken to be used in order, as every library uses them.
+    /// Shows `make` each write, with its arguments placed as those of `pwrite64` and its flags as
+    /// those of `pwritev2`. A write fails if `make` does. Entries are taken to be used in order, as
+    /// every library uses them.
     pub(super) fn for_each_write(self, mut make: impl FnMut(&SystemCall) -> io::Result<()>) {
         for index in (self.head..).take(self.enter.argument(1) as usize) {
             // SAFETY: it is within the mapping, and its owner is stopped.
             let entry = unsafe { &mut *self.entries.add(index % self.capacity) };
             if entry.opcode == IORING_OP_WRITE {
                 let mut write = SystemCall(self.enter.0);
-                let Entry { descriptor, address, length, offset, rw_flags, .. } = *entry;
-                write.0.data.args = [descriptor as u64, address, length.into(), offset, 0, rw_flags.into()];
+                let Entry {
+                    descriptor,
+                    address,
+                    length,
+                    offset,
+                    rw_flags,
+                    ..
+                } = *entry;
+                write.0.data.args = [
+                    descriptor as u64,
+                    address,
+                    length.into(),
+                    offset,
+                    0,
+                    rw_flags.into(),
+                ];
                 if make(&write).is_err() {
                     entry.descriptor = -1;
                 }
@@ -84,11 +119,18 @@ impl Drop for Queue<'_> {
     }
 }
 
-/// The number on a line of a file in `/proc`. The kernel leaves out a ring's lines while it is busy with the ring.
+/// The number on a line of a file in `/proc`. The kernel leaves out a ring's lines while it is busy
+/// with the ring.
 fn field(path: &str, label: &str) -> io::Result<usize> {
     loop {
-        if let Some(text) = fs::read_to_string(path)?.lines().find_map(|line| line.strip_prefix(label)) {
-            let (digits, radix) = text.trim().strip_prefix("0x").map_or((text.trim(), 10), |hex| (hex, 16));
+        if let Some(text) = fs::read_to_string(path)?
+            .lines()
+            .find_map(|line| line.strip_prefix(label))
+        {
+            let (digits, radix) = text
+                .trim()
+                .strip_prefix("0x")
+                .map_or((text.trim(), 10), |hex| (hex, 16));
             return usize::from_str_radix(digits, radix).map_err(io::Error::other);
         }
         std::thread::yield_now();

@@ -1,6 +1,6 @@
 //! Rules 12 and 15: committing, reading, and giving up a view.
 
-use mendlog_replica::{Lane, Note};
+use mendlog_replica::{Event, Lane};
 use mendlog_sim::{Messages, millis, seconds, transfer};
 
 use super::{commit_and_forget, commit_behind_their_backs};
@@ -21,7 +21,11 @@ fn rule_12_a_deposed_primary_answers_no_read_on_its_own_word() {
     let x = commit_behind_their_backs(&mut cluster);
 
     let read = cluster.regroup([A]).resume([A]).look_up(A, x.transfer.id);
-    cluster.assert_unanswered(read, seconds(1)).heal().resume([B]).assert_holds(x);
+    cluster
+        .assert_unanswered(read, seconds(1))
+        .heal()
+        .resume([B])
+        .assert_holds(x);
 }
 
 #[test]
@@ -30,7 +34,10 @@ fn rule_12_two_replicas_cannot_vouch_for_a_read() {
     let x = commit_behind_their_backs(&mut cluster);
 
     let read = cluster.resume([A, B]).look_up(B, x.transfer.id);
-    cluster.assert_unanswered(read, seconds(1)).heal().assert_holds(x);
+    cluster
+        .assert_unanswered(read, seconds(1))
+        .heal()
+        .assert_holds(x);
 }
 
 #[test]
@@ -38,8 +45,15 @@ fn rule_12_a_suspect_cannot_vouch_for_a_read() {
     let mut cluster = six();
     let x = commit_and_forget(&mut cluster, [C]);
 
-    let read = cluster.regroup([A, B, C]).start([C]).resume([A, B]).look_up(A, x.transfer.id);
-    cluster.assert_unanswered(read, seconds(1)).heal().assert_holds(x);
+    let read = cluster
+        .regroup([A, B, C])
+        .start([C])
+        .resume([A, B])
+        .look_up(A, x.transfer.id);
+    cluster
+        .assert_unanswered(read, seconds(1))
+        .heal()
+        .assert_holds(x);
 }
 
 #[test]
@@ -48,19 +62,32 @@ fn rule_12_suspects_that_make_up_a_majority_cannot_confirm_a_read() {
     let x = commit_and_forget(&mut cluster, [C, D]);
 
     // A cold start of these four would be beyond the contract, as two have old disks.
-    cluster.regroup([A, B, C, D]).lose(Messages::of("canvass"));
-    let read = cluster.start([C, D]).resume([A, B]).look_up(A, x.transfer.id);
-    cluster.assert_unanswered(read, seconds(1)).heal().assert_holds(x);
+    cluster.regroup([A, B, C, D]).lose(Messages::of("pre-vote"));
+    let read = cluster
+        .start([C, D])
+        .resume([A, B])
+        .look_up(A, x.transfer.id);
+    cluster
+        .assert_unanswered(read, seconds(1))
+        .heal()
+        .assert_holds(x);
 }
 
 #[test]
 fn rule_12_a_new_primary_answers_no_read_before_its_starting_log_is_committed() {
     let mut cluster = six();
     let x = cluster.commit_and_crash(A, transfer(1, 2, 100));
-    cluster.nominate(B).run_until_leading(B).stall([D, E, F], Lane::Record);
+    cluster
+        .nominate(B)
+        .run_until_leading(B)
+        .stall([D, E, F], Lane::Superblock);
 
     let read = cluster.look_up(B, x.transfer.id);
-    cluster.assert_unanswered(read, millis(300)).unstall([D, E, F], Lane::Record).heal().assert_holds(x);
+    cluster
+        .assert_unanswered(read, millis(300))
+        .unstall([D, E, F], Lane::Superblock)
+        .heal()
+        .assert_holds(x);
 }
 
 #[test]
@@ -69,7 +96,9 @@ fn rule_12_a_backup_answers_no_read_before_it_has_applied_what_was_committed() {
     let x = cluster.stall([F], Lane::Apply).commit(transfer(1, 2, 100));
 
     let read = cluster.look_up(F, x.transfer.id);
-    cluster.assert_unanswered(read, millis(300)).unstall([F], Lane::Apply);
+    cluster
+        .assert_unanswered(read, millis(300))
+        .unstall([F], Lane::Apply);
     assert!(cluster.response(read).is_ok());
     cluster.assert_holds(x);
 }
@@ -78,20 +107,34 @@ fn rule_12_a_backup_answers_no_read_before_it_has_applied_what_was_committed() {
 fn rule_12_a_grant_serves_only_the_reads_that_came_before_its_question() {
     let mut cluster = six();
     let first = cluster.commit(transfer(1, 2, 1));
-    cluster.tap(Messages::of("grant-read").to([F])).assert_holds(first).regroup([F]);
+    cluster
+        .tap(Messages::of("read-index-ok").to([F]))
+        .assert_holds(first)
+        .regroup([F]);
     let x = cluster.commit(transfer(1, 2, 100));
 
     let read = cluster.look_up(F, x.transfer.id);
-    cluster.settle().release(Messages::all()).assert_unanswered(read, seconds(1)).heal().assert_holds(x);
+    cluster
+        .settle()
+        .release(Messages::all())
+        .assert_unanswered(read, seconds(1))
+        .heal()
+        .assert_holds(x);
 }
 
 #[test]
 fn rule_15_a_primary_that_sends_heartbeats_and_commits_nothing_is_replaced() {
     let mut cluster = six();
-    cluster.lose(Messages::of("prepare").from([A])).lose(Messages::of("pulled").from([A]));
+    cluster
+        .lose(Messages::of("prepare").from([A]))
+        .lose(Messages::of("pulled").from([A]));
 
     let x = cluster.commit(transfer(1, 2, 100));
-    assert!(cluster.notes(A).any(|note| matches!(note, Note::Resigned { .. })));
+    assert!(
+        cluster
+            .replica_events(A)
+            .any(|event| matches!(event, Event::Resigned { .. }))
+    );
     cluster.assert_holds(x);
 }
 

@@ -1,43 +1,69 @@
-//! Rule 17: a disk of the same founding whose committed log has forked, as that of a staging cluster does which
-//! was started from copies of the real disks. Only hashes can tell it from the cluster's own.
+//! Rule 17: a disk of the same founding whose committed log has forked, as that of a staging
+//! cluster does which was started from copies of the real disks. Only hashes can tell it from the
+//! cluster's own.
 
 use mendlog_base::ReplicaId;
-use mendlog_books::Query;
 use mendlog_ledger::{AccountId, Caller};
-use mendlog_replica::{Call, Note};
-use mendlog_sim::{Cluster, Dice, Image, Messages, Paid, Setup, micros, millis, seconds, transfer};
+use mendlog_replica::{Call, Event};
+use mendlog_sim::{Cluster, Image, Messages, Paid, Rng, Setup, micros, millis, seconds, transfer};
+use mendlog_state::Query;
 use mendlog_store::FileName;
 
 use crate::cast::*;
 
-/// Two clusters with one seed have the same founding and the same log, until they are told different things. This
-/// gives the real one, its last payment, and the other's disks. The other has had so many more `views`.
-fn fork(start: fn() -> Cluster, real: usize, staging: usize, views: usize) -> (Cluster, Paid, Vec<Image>) {
+/// Two clusters with one seed have the same founding and the same log, until they are told
+/// different things. This gives the real one, its last payment, and the other's disks. The other
+/// has had so many more `views`.
+fn fork(
+    start: fn() -> Cluster,
+    real: usize,
+    staging: usize,
+    views: usize,
+) -> (Cluster, Paid, Vec<Image>) {
     let (mut cluster, mut copy) = (start(), start());
     for _ in 0..views {
         let primary = copy.primary();
         copy.reboot([primary]).assert_converges();
     }
     copy.commit(transfer(2, 1, 7));
-    copy.pass_blocks(staging).assert_converges().run_for(millis(200)).crash(ALL);
+    copy.pass_blocks(staging)
+        .assert_converges()
+        .run_for(millis(200))
+        .crash(ALL);
     let x = cluster.pass_blocks(real).commit(transfer(1, 2, 100));
     cluster.assert_converges().run_for(millis(200));
     assert_eq!(cluster.verify(A).founding, copy.verify(A).founding);
-    (cluster, x, ALL.map(|replica| copy.snapshot(replica)).to_vec())
+    (
+        cluster,
+        x,
+        ALL.map(|replica| copy.snapshot(replica)).to_vec(),
+    )
 }
 
-/// With and without checkpoints; a staging log that is shorter, as long, and longer; in the same view and a later one.
+/// With and without checkpoints; a staging log that is shorter, as long, and longer; in the same
+/// view and a later one.
 fn every_fork() -> impl Iterator<Item = (Cluster, Paid, Vec<Image>)> {
     let lengths = [(30, 2), (5, 5), (2, 30)];
-    let shapes = lengths.into_iter().flat_map(|(real, staging)| [0, 2].map(|views| (real, staging, views)));
-    shapes.flat_map(|(real, staging, views)| [six, six_tiny].map(|start| fork(start, real, staging, views)))
+    let shapes = lengths
+        .into_iter()
+        .flat_map(|(real, staging)| [0, 2].map(|views| (real, staging, views)));
+    shapes.flat_map(|(real, staging, views)| {
+        [six, six_tiny].map(|start| fork(start, real, staging, views))
+    })
 }
 
-/// The staging cluster's log is still on the disk, and so is its record of how far that goes.
+/// The staging cluster's log is still on the disk, and so is its superblock of how far that goes.
 #[track_caller]
 fn assert_not_overwritten(cluster: &Cluster, replica: u8, staging: &[Image]) {
-    let (before, after) = (&staging[usize::from(replica)].medium, cluster.snapshot(replica).medium);
-    for file in before.list().into_iter().filter(|file| matches!(file, FileName::Segment(_))) {
+    let (before, after) = (
+        &staging[usize::from(replica)].medium,
+        cluster.snapshot(replica).medium,
+    );
+    for file in before
+        .list()
+        .into_iter()
+        .filter(|file| matches!(file, FileName::LogFile(_)))
+    {
         assert!(
             before
                 .written(file)
@@ -45,13 +71,24 @@ fn assert_not_overwritten(cluster: &Cluster, replica: u8, staging: &[Image]) {
                 .all(|at| before.intended((file, at)) == after.intended((file, at)))
         );
     }
-    assert!(!cluster.notes(replica).any(|note| matches!(note, Note::Adopting(_) | Note::Diverged(_))));
+    assert!(
+        !cluster
+            .replica_events(replica)
+            .any(|event| matches!(event, Event::Adopting(_) | Event::Diverged(_)))
+    );
 }
 
 #[track_caller]
 fn assert_stops(cluster: &mut Cluster, replica: u8) {
-    cluster.run_until("the forked replica stops", |cluster| cluster.status(replica).stopped.is_some());
-    assert!(cluster.status(replica).trouble.contains("have committed other entries"));
+    cluster.run_until("the forked replica stops", |cluster| {
+        cluster.status(replica).stopped.is_some()
+    });
+    assert!(
+        cluster
+            .status(replica)
+            .trouble
+            .contains("have committed other entries")
+    );
 }
 
 fn read() -> Call {
@@ -65,10 +102,24 @@ fn rule_17_a_replica_whose_committed_log_has_forked_stops() {
         assert!(cluster.ask(E, read()).is_err());
         assert_stops(&mut cluster, E);
         assert_not_overwritten(&cluster, E, &staging);
-        assert!(cluster.run_for(millis(200)).status(A).diverged_peers.contains(ReplicaId(E)));
+        assert!(
+            cluster
+                .run_for(millis(200))
+                .status(A)
+                .diverged_peers
+                .contains(ReplicaId(E))
+        );
 
-        cluster.reboot([E, A]).assert_served_by([A, B, C, D, F]).stop([E]).assert_holds(x);
-        cluster.wipe([E]).start([E]).assert_converges().assert_holds(x);
+        cluster
+            .reboot([E, A])
+            .assert_served_by([A, B, C, D, F])
+            .stop([E])
+            .assert_holds(x);
+        cluster
+            .wipe([E])
+            .start([E])
+            .assert_converges()
+            .assert_holds(x);
         assert!(cluster.status(B).diverged_peers.is_empty());
     }
 }
@@ -76,7 +127,11 @@ fn rule_17_a_replica_whose_committed_log_has_forked_stops() {
 #[test]
 fn rule_17_two_forked_disks_in_a_cold_start_neither_lead_nor_hold_it_up() {
     for (mut cluster, x, staging) in every_fork() {
-        cluster.crash(ALL).mount_foreign([B, C], &staging).start(ALL).assert_served_by([A, D, E, F]);
+        cluster
+            .crash(ALL)
+            .mount_foreign([B, C], &staging)
+            .start(ALL)
+            .assert_served_by([A, D, E, F]);
         for replica in [B, C] {
             assert_stops(&mut cluster, replica);
             assert_not_overwritten(&cluster, replica, &staging);
@@ -89,11 +144,20 @@ fn rule_17_two_forked_disks_in_a_cold_start_neither_lead_nor_hold_it_up() {
 fn rule_17_a_forked_replica_that_hears_only_its_primary_never_counts() {
     for (real, staging) in [(30, 2), (5, 5), (2, 30)] {
         let (mut cluster, x, staging) = fork(six, real, staging, 0);
-        // Nothing tells either side of the fork in so many words, and no peer has a chance to shut E out.
-        cluster.lose(Messages::of("gossip").from([E])).lose(Messages::of("gossip").to([E]));
-        cluster.mount_foreign([E], &staging).start([E]).assert_stay_suspect([E], seconds(1));
+        // Nothing tells either side of the fork in so many words, and no peer has a chance to shut
+        // E out.
+        cluster
+            .lose(Messages::of("gossip").from([E]))
+            .lose(Messages::of("gossip").to([E]));
+        cluster
+            .mount_foreign([E], &staging)
+            .start([E])
+            .assert_stay_suspect([E], seconds(1));
 
-        cluster.stop([D, F]).assert_refuses_writes().assert_refused(mendlog_sim::replicas([E]), &read());
+        cluster
+            .stop([D, F])
+            .assert_refuses_writes()
+            .assert_refused(mendlog_sim::replicas([E]), &read());
         assert_not_overwritten(&cluster, E, &staging);
         cluster.stop([E]).start([D, F]).assert_holds(x);
     }
@@ -103,19 +167,28 @@ fn rule_17_a_forked_replica_that_hears_only_its_primary_never_counts() {
 fn rule_17_a_forked_replica_does_not_leap_over_its_own_log_to_a_checkpoint() {
     let (mut cluster, _, staging) = fork(six_tiny, 60, 2, 0);
     cluster.lose(Messages::of("gossip").from([E]));
-    cluster.mount_foreign([E], &staging).start([E]).assert_stay_suspect([E], seconds(3));
+    cluster
+        .mount_foreign([E], &staging)
+        .start([E])
+        .assert_stay_suspect([E], seconds(3));
     assert_not_overwritten(&cluster, E, &staging);
 }
 
 #[test]
 fn rule_17_nobody_leaps_to_the_checkpoint_of_a_replica_that_has_run_ahead_of_the_primary() {
     let (mut cluster, mut copy) = (six_tiny(), six_tiny());
-    copy.pass_blocks(60).assert_converges().run_for(millis(200)).crash(ALL);
+    copy.pass_blocks(60)
+        .assert_converges()
+        .run_for(millis(200))
+        .crash(ALL);
     let staging = ALL.map(|replica| copy.snapshot(replica));
 
     // The real log is a prefix of the other, so no hash differs until it grows.
-    cluster.mount_foreign([E], &staging).start([E]).assert_stay_suspect([E], seconds(2));
-    assert!(!cluster.noted(|note| matches!(note, Note::Adopting(_))));
+    cluster
+        .mount_foreign([E], &staging)
+        .start([E])
+        .assert_stay_suspect([E], seconds(2));
+    assert!(!cluster.noted(|event| matches!(event, Event::Adopting(_))));
     let x = cluster.commit(transfer(1, 2, 100));
     assert_stops(&mut cluster, E);
     cluster.stop([E]).assert_holds(x);
@@ -126,47 +199,81 @@ fn rule_17_a_backup_that_is_behind_takes_neither_batches_nor_a_checkpoint_from_a
     for start in [six, six_tiny] {
         let (mut cluster, mut copy) = (start(), start());
         copy.commit(transfer(2, 1, 7));
-        copy.pass_blocks(30).assert_converges().run_for(millis(200)).crash(ALL);
-        let x = cluster.stop([F]).pass_blocks(40).commit(transfer(1, 2, 100));
+        copy.pass_blocks(30)
+            .assert_converges()
+            .run_for(millis(200))
+            .crash(ALL);
+        let x = cluster
+            .stop([F])
+            .pass_blocks(40)
+            .commit(transfer(1, 2, 100));
 
-        // F stopped before the fork, and is the only one that E can reach. Nobody else gives it anything.
+        // F stopped before the fork, and is the only one that E can reach. Nobody else gives it
+        // anything.
         let real = [A, B, C, D];
-        cluster.cut([E], real).cut(real, [E]).mount_foreign([E], &ALL.map(|replica| copy.snapshot(replica)));
-        cluster.lose(Messages::of("pulled").from(real)).lose(Messages::of("gossip").from(real).to([F]));
-        cluster.start([E, F]).run_for(seconds(3)).stop([E]).heal().assert_converges().assert_holds(x);
+        cluster
+            .cut([E], real)
+            .cut(real, [E])
+            .mount_foreign([E], &ALL.map(|replica| copy.snapshot(replica)));
+        cluster
+            .lose(Messages::of("pulled").from(real))
+            .lose(Messages::of("gossip").from(real).to([F]));
+        cluster
+            .start([E, F])
+            .run_for(seconds(3))
+            .stop([E])
+            .heal()
+            .assert_converges()
+            .assert_holds(x);
     }
 }
 
 #[test]
 fn rule_17_acks_of_another_log_of_the_same_length_commit_nothing() {
     let (mut cluster, mut copy) = (six(), six());
-    copy.tap(Messages::of("follow").from([C, D])).commit(transfer(2, 1, 7));
+    copy.tap(Messages::of("prepare-ok").from([C, D]))
+        .commit(transfer(2, 1, 7));
     let acks = copy.settle().take_held(Messages::all());
 
     let y = cluster.pause([C, D, E, F]).submit(A, transfer(1, 2, 100));
-    cluster.settle().deliver(acks).assert_unanswered(y, millis(50));
+    cluster
+        .settle()
+        .deliver(acks)
+        .assert_unanswered(y, millis(50));
 }
 
 /// One or two forked disks come back, with sizes, waits and restarts that are drawn from the seed.
 fn fork_at_random(seed: u64) {
-    let mut dice = Dice::new(seed);
-    let setup = Setup::draw(seed, 6, &mut dice);
+    let mut rng = Rng::new(seed);
+    let setup = Setup::draw(seed, 6, &mut rng);
     let (mut cluster, mut copy) = (Cluster::with(setup.clone()), Cluster::with(setup));
-    for _ in 0..dice.below(3) {
+    for _ in 0..rng.below(3) {
         let primary = copy.primary();
         copy.reboot([primary]).assert_converges();
     }
     copy.commit(transfer(2, 1, 7));
-    copy.pass_blocks(dice.below(40)).assert_converges().run_for(seconds(1)).crash(ALL);
+    copy.pass_blocks(rng.below(40))
+        .assert_converges()
+        .run_for(seconds(1))
+        .crash(ALL);
     let staging = ALL.map(|replica| copy.snapshot(replica));
-    let x = cluster.pass_blocks(dice.below(40)).commit(transfer(1, 2, 100));
+    let x = cluster
+        .pass_blocks(rng.below(40))
+        .commit(transfer(1, 2, 100));
     cluster.assert_converges().run_for(seconds(1));
 
-    let (forked_count, restarted_count) = (1 + dice.below(2), dice.below(7));
-    let (forked, restarted) = (dice.several(forked_count, ALL), dice.several(restarted_count, ALL));
-    cluster.crash(restarted).mount_foreign(forked.clone(), &staging);
-    for replica in dice.several(ALL.len(), ALL) {
-        cluster.start([replica]).run_for(dice.span(micros(10), millis(300)));
+    let (forked_count, restarted_count) = (1 + rng.below(2), rng.below(7));
+    let (forked, restarted) = (
+        rng.several(forked_count, ALL),
+        rng.several(restarted_count, ALL),
+    );
+    cluster
+        .crash(restarted)
+        .mount_foreign(forked.clone(), &staging);
+    for replica in rng.several(ALL.len(), ALL) {
+        cluster
+            .start([replica])
+            .run_for(rng.span(micros(10), millis(300)));
     }
     cluster.assert_served_by(cluster.all_but(forked.clone()));
     for &replica in &forked {
@@ -184,15 +291,27 @@ fn rule_17_forked_disks_stop_whatever_the_sizes_and_the_order_of_starts() {
 #[test]
 fn rule_17_a_candidate_that_stopped_before_the_fork_does_not_start_from_the_forked_log() {
     let (mut cluster, mut copy) = (six(), six());
-    copy.reboot([A]).assert_converges().commit(transfer(2, 1, 7));
-    copy.pass_blocks(9).assert_converges().run_for(millis(200)).crash(ALL);
+    copy.reboot([A])
+        .assert_converges()
+        .commit(transfer(2, 1, 7));
+    copy.pass_blocks(9)
+        .assert_converges()
+        .run_for(millis(200))
+        .crash(ALL);
     let x = cluster.stop([F]).commit(transfer(1, 2, 100));
     cluster.assert_converges().run_for(millis(200)).crash(ALL);
 
     // E has the best log by view and by length, and only F hears it.
     cluster.mount_foreign([E], &ALL.map(|replica| copy.snapshot(replica)));
-    cluster.cut([E], [A, B, C, D]).cut([A, B, C, D], [E]).nominate(F);
-    cluster.start([E]).run_for(seconds(3)).start(ALL).run_for(seconds(3));
+    cluster
+        .cut([E], [A, B, C, D])
+        .cut([A, B, C, D], [E])
+        .nominate(F);
+    cluster
+        .start([E])
+        .run_for(seconds(3))
+        .start(ALL)
+        .run_for(seconds(3));
     assert_stops(cluster.heal(), E);
     cluster.stop([E]).assert_converges().assert_holds(x);
 }
@@ -200,7 +319,11 @@ fn rule_17_a_candidate_that_stopped_before_the_fork_does_not_start_from_the_fork
 #[test]
 fn rule_17_a_forked_candidate_reads_its_history_before_it_counts_a_promise() {
     let (mut cluster, x, staging) = fork(six_tiny, 2, 30, 2);
-    cluster.crash(ALL).mount_foreign([E], &staging).lose(Messages::of("gossip")).nominate(E);
+    cluster
+        .crash(ALL)
+        .mount_foreign([E], &staging)
+        .lose(Messages::of("gossip"))
+        .nominate(E);
     cluster.start(ALL).run_for(seconds(3));
     assert_stops(cluster.heal(), E);
     cluster.stop([E]).assert_converges().assert_holds(x);

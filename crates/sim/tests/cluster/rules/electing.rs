@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::{Lane, Note, Role};
+use mendlog_replica::{Event, Lane, Role};
 use mendlog_sim::{Cluster, Messages, Packet, millis, seconds, transfer};
 
 use super::commit_on_four;
@@ -14,7 +14,10 @@ fn rule_2_two_wiped_holders_and_two_non_holders_do_not_lose_an_entry() {
     let mut cluster = six();
     let x = commit_on_four(&mut cluster);
 
-    cluster.wipe([C, D]).start([C, D, E, F]).assert_refuses_writes();
+    cluster
+        .wipe([C, D])
+        .start([C, D, E, F])
+        .assert_refuses_writes();
     // Their disks are no longer blank, so only the mark says that they are empty.
     cluster.reboot([C, D]).assert_refuses_writes();
     cluster.start([A, B]).assert_converges().assert_holds(x);
@@ -27,7 +30,11 @@ fn rule_2_two_wiped_holders_that_have_joined_three_non_holders_do_not_lose_an_en
     let x = commit_on_four(&mut cluster);
 
     // With B, enough replicas are up for the wiped ones to join their founding, and so to promise.
-    cluster.wipe([C, D]).roll_back(B, &before_x).start([B, C, D, E, F]).assert_refuses_writes();
+    cluster
+        .wipe([C, D])
+        .roll_back(B, &before_x)
+        .start([B, C, D, E, F])
+        .assert_refuses_writes();
     assert!(cluster.status(C).founding.is_some() && cluster.status(D).founding.is_some());
     cluster.reboot([C, D]).assert_refuses_writes();
     cluster.start([A]).assert_converges().assert_holds(x);
@@ -39,7 +46,11 @@ fn rule_3_an_old_holder_two_non_holders_and_an_empty_promiser_are_not_trusted() 
     let before = cluster.snapshot(D);
     let x = commit_on_four(&mut cluster);
 
-    cluster.wipe([C]).roll_back(D, &before).start([C, D, E, F]).assert_refuses_writes();
+    cluster
+        .wipe([C])
+        .roll_back(D, &before)
+        .start([C, D, E, F])
+        .assert_refuses_writes();
     cluster.start([B]).assert_converges().assert_holds(x);
 }
 
@@ -49,7 +60,11 @@ fn rule_3_suspects_give_a_better_witness_time_to_speak() {
     let (c, d) = (cluster.snapshot(C), cluster.snapshot(D));
     let x = commit_on_four(&mut cluster);
 
-    cluster.roll_back(C, &c).roll_back(D, &d).start([C, D, E, F]).run_for(millis(400));
+    cluster
+        .roll_back(C, &c)
+        .roll_back(D, &d)
+        .start([C, D, E, F])
+        .run_for(millis(400));
     cluster.start([B]).assert_serves().assert_holds(x);
 }
 
@@ -57,9 +72,16 @@ fn rule_3_suspects_give_a_better_witness_time_to_speak() {
 fn rule_3_two_confirmed_replicas_are_not_enough_to_cut_the_grace_short() {
     let mut cluster = six();
     let (c, d) = (cluster.snapshot(C), cluster.snapshot(D));
-    let x = cluster.partition([E, F]).commit_and_crash(A, transfer(1, 2, 100));
+    let x = cluster
+        .partition([E, F])
+        .commit_and_crash(A, transfer(1, 2, 100));
 
-    cluster.regroup([B]).roll_back(C, &c).roll_back(D, &d).start([C, D]).run_for(millis(450));
+    cluster
+        .regroup([B])
+        .roll_back(C, &c)
+        .roll_back(D, &d)
+        .start([C, D])
+        .run_for(millis(450));
     cluster.heal().assert_serves().assert_holds(x);
 }
 
@@ -67,9 +89,14 @@ fn rule_3_two_confirmed_replicas_are_not_enough_to_cut_the_grace_short() {
 fn rule_4_a_rolled_back_primary_cannot_reuse_its_old_promises() {
     let mut cluster = six();
     let before = cluster.snapshot(B);
-    cluster.nominate(B).tap(Messages::all().to([B])).stop([A, F]).run_until_leading(B);
-    let replies =
-        ["support", "promise", "rechecked"].map(|kind| cluster.take_held(Messages::of(kind))).concat();
+    cluster
+        .nominate(B)
+        .tap(Messages::all().to([B]))
+        .stop([A, F])
+        .run_until_leading(B);
+    let replies = ["pre-vote-ok", "do-view-change", "confirm-view-change-ok"]
+        .map(|kind| cluster.take_held(Messages::of(kind)))
+        .concat();
     let x = cluster.commit(transfer(1, 2, 100));
 
     // Support is dated by the asker's clock, which each boot starts anywhere. So give it several.
@@ -89,9 +116,13 @@ fn rule_5_a_rolled_back_primary_is_refused_the_view_that_it_has_led() {
     cluster.partition([A, F]).nominate(B).run_until_leading(B);
     let x = cluster.commit(transfer(1, 2, 100));
 
-    // A, E and F know nothing of that view, and are the first to support B. So it asks for the same one.
+    // A, E and F know nothing of that view, and are the first to support B. So it asks for the same
+    // one.
     cluster.roll_back(B, &b).roll_back(E, &e).heal().nominate(B);
-    cluster.lose(Messages::of("support").from([C, D])).start([B, E]).run_until_leading(B);
+    cluster
+        .lose(Messages::of("pre-vote-ok").from([C, D]))
+        .start([B, E])
+        .run_until_leading(B);
 
     cluster.heal().assert_serves().assert_holds(x);
     assert_no_view_is_led_twice(&cluster);
@@ -101,12 +132,27 @@ fn rule_5_a_rolled_back_primary_is_refused_the_view_that_it_has_led() {
 fn rule_6_three_promises_start_no_view() {
     let mut cluster = six();
     let before = cluster.snapshot(D);
-    cluster.partition([A, B]).pause([A, B]).nominate(F).lose(Messages::of("propose").to([C]));
-    cluster.lose(Messages::of("lead").to([C])).run_for(millis(400));
-    assert!(cluster.status(D).view > cluster.status(C).view, "D has promised");
+    cluster
+        .partition([A, B])
+        .pause([A, B])
+        .nominate(F)
+        .lose(Messages::of("start-view-change").to([C]));
+    cluster
+        .lose(Messages::of("heartbeat").to([C]))
+        .run_for(millis(400));
+    assert!(
+        cluster.status(D).view > cluster.status(C).view,
+        "D has promised"
+    );
 
-    // D forgets, and commits with the other three. Had F started its view, E's log would outrank theirs.
-    cluster.roll_back(D, &before).regroup([E, F]).start([D]).resume([A, B]).run_until_confirmed(D);
+    // D forgets, and commits with the other three. Had F started its view, E's log would outrank
+    // theirs.
+    cluster
+        .roll_back(D, &before)
+        .regroup([E, F])
+        .start([D])
+        .resume([A, B])
+        .run_until_confirmed(D);
     let x = cluster.commit_and_crash(A, transfer(1, 2, 100));
     cluster.heal().assert_serves().assert_holds(x);
 }
@@ -115,20 +161,40 @@ fn rule_6_three_promises_start_no_view() {
 fn rule_7_delayed_promises_from_replicas_that_have_rolled_back_elect_nobody() {
     let mut cluster = six();
     let images = [C, D].map(|replica| (replica, cluster.snapshot(replica)));
-    cluster.partition([A, B]).pause([A, B]).nominate(F).hold(Messages::of("propose").to([C, D]));
-    cluster.run_until_held(Messages::of("propose")).settle().pause([F]);
+    cluster
+        .partition([A, B])
+        .pause([A, B])
+        .nominate(F)
+        .hold(Messages::of("start-view-change").to([C, D]));
+    cluster
+        .run_until_held(Messages::of("start-view-change"))
+        .settle()
+        .pause([F]);
 
     // C promises, rolls back and rejoins A. Then so does D.
-    cluster.regroup([E, F]).hold(Messages::of("promise")).lose(Messages::of("refuse")).resume([A, B]);
+    cluster
+        .regroup([E, F])
+        .hold(Messages::of("do-view-change"))
+        .lose(Messages::of("refuse"))
+        .resume([A, B]);
     for (replica, image) in &images {
-        cluster.release(Messages::of("propose").to([*replica]));
-        cluster.run_until_held(Messages::of("promise").from([*replica]));
-        cluster.roll_back(*replica, image).start([*replica]).run_until_confirmed(*replica);
+        cluster.release(Messages::of("start-view-change").to([*replica]));
+        cluster.run_until_held(Messages::of("do-view-change").from([*replica]));
+        cluster
+            .roll_back(*replica, image)
+            .start([*replica])
+            .run_until_confirmed(*replica);
     }
     let x = cluster.commit_and_crash(A, transfer(1, 2, 100));
 
-    cluster.regroup([A, B]).release(Messages::of("promise")).resume([F]);
-    cluster.assert_served_by([C, D, E, F]).heal().assert_holds(x);
+    cluster
+        .regroup([A, B])
+        .release(Messages::of("do-view-change"))
+        .resume([F]);
+    cluster
+        .assert_served_by([C, D, E, F])
+        .heal()
+        .assert_holds(x);
 }
 
 #[test]
@@ -137,8 +203,14 @@ fn rule_8_one_damaged_unacknowledged_entry_does_not_stall_all_six() {
     let x = cluster.commit(transfer(1, 2, 100));
     let y = cluster.strand(A, [], transfer(1, 2, 7));
 
-    cluster.crash(ALL).heal().damage([A], y.position).start(ALL).assert_serves().assert_holds(x);
-    assert!(cluster.noted(|note| matches!(note, Note::SetAside(replica) if replica.0 == A)));
+    cluster
+        .crash(ALL)
+        .heal()
+        .damage([A], y.position)
+        .start(ALL)
+        .assert_serves()
+        .assert_holds(x);
+    assert!(cluster.noted(|event| matches!(event, Event::SetAside(replica) if replica.0 == A)));
     assert_eq!(cluster.assert_mends().position_of(y.transfer.id), None);
 }
 
@@ -149,8 +221,17 @@ fn rule_8_a_report_is_set_aside_only_while_the_rest_are_a_trusted_set() {
 
     cluster.damage([B, C, D], x.position);
     cluster.start([B, C, D, E, F]).assert_refuses_writes();
-    let names_it = |replica| cluster.status(replica).trouble.contains(&format!("position {}", x.position));
-    assert!([B, C, D, E, F].into_iter().any(names_it), "{}", cluster.describe());
+    let names_it = |replica| {
+        cluster
+            .status(replica)
+            .trouble
+            .contains(&format!("position {}", x.position))
+    };
+    assert!(
+        [B, C, D, E, F].into_iter().any(names_it),
+        "{}",
+        cluster.describe()
+    );
     cluster.start([A]).assert_mends().assert_holds(x);
 }
 
@@ -158,64 +239,121 @@ fn rule_8_a_report_is_set_aside_only_while_the_rest_are_a_trusted_set() {
 fn rule_8_a_later_view_outranks_a_longer_log() {
     let mut cluster = six();
     (0..3).for_each(|_| _ = cluster.strand(A, [], transfer(1, 2, 7)));
-    cluster.crash([A]).heal().nominate(B).run_until_leading(B).assert_converges();
+    cluster
+        .crash([A])
+        .heal()
+        .nominate(B)
+        .run_until_leading(B)
+        .assert_converges();
     let x = cluster.commit_and_crash(B, transfer(1, 2, 100));
 
-    cluster.crash([C]).nominate(A).start([A]).assert_serves().assert_holds(x);
+    cluster
+        .crash([C])
+        .nominate(A)
+        .start([A])
+        .assert_serves()
+        .assert_holds(x);
 }
 
 #[test]
 fn rule_9_a_half_copied_log_does_not_outrank_a_whole_one() {
     let mut cluster = six();
-    let x = cluster.lose(Messages::of("prepare").to([E, F])).commit_and_crash(A, transfer(1, 2, 100));
+    let x = cluster
+        .lose(Messages::of("prepare").to([E, F]))
+        .commit_and_crash(A, transfer(1, 2, 100));
 
     // Only E and F hear that B's view has started, and they cannot copy its log.
-    cluster.nominate(B).lose(Messages::of("lead").to([C, D])).lose(Messages::of("pulled"));
+    cluster
+        .nominate(B)
+        .lose(Messages::of("heartbeat").to([C, D]))
+        .lose(Messages::of("pulled"));
     cluster.run_until_leading(B).settle().crash([B]);
     cluster.heal().assert_serves().assert_holds(x);
 }
 
-/// A replica that has copied nothing is also held back by rule 17. One that has copied a part has only rule 9.
+/// A replica that has copied nothing is also held back by rule 17. One that has copied a part has
+/// only rule 9.
 #[test]
 fn rule_9_a_log_that_was_copied_in_part_does_not_outrank_a_whole_one() {
     let mut cluster = six();
-    cluster.lose(Messages::of("prepare").to([E, F])).lose(Messages::of("pulled"));
+    cluster
+        .lose(Messages::of("prepare").to([E, F]))
+        .lose(Messages::of("pulled"));
     let first = cluster.commit(transfer(1, 2, 1));
-    let x = cluster.run_for(millis(200)).commit_and_crash(A, transfer(1, 2, 100));
+    let x = cluster
+        .run_for(millis(200))
+        .commit_and_crash(A, transfer(1, 2, 100));
 
-    // Only E and F hear that B's view has started. C and D give them what is known to be committed, but not x.
-    cluster.nominate(B).lose(Messages::of("lead").to([C, D])).run_until_leading(B);
-    cluster.lift("pulled").lose(Messages::of("pulled").from([B]));
+    // Only E and F hear that B's view has started. C and D give them what is known to be committed,
+    // but not x.
+    cluster
+        .nominate(B)
+        .lose(Messages::of("heartbeat").to([C, D]))
+        .run_until_leading(B);
+    cluster
+        .lift("pulled")
+        .lose(Messages::of("pulled").from([B]));
     cluster.run_until("E and F have the first payment", |cluster| {
-        [E, F].iter().all(|&replica| cluster.status(replica).durable == first.position)
+        [E, F]
+            .iter()
+            .all(|&replica| cluster.status(replica).durable == first.position)
     });
 
-    cluster.settle().crash([B]).heal().assert_serves().assert_holds(x);
+    cluster
+        .settle()
+        .crash([B])
+        .heal()
+        .assert_serves()
+        .assert_holds(x);
 }
 
 #[test]
 fn rule_9_a_log_with_the_first_of_two_missing_batches_does_not_outrank_a_whole_one() {
     let mut cluster = six();
-    cluster.lose(Messages::of("pulled")).lose(Messages::of("prepare").to([F])).submit(A, transfer(3, 4, 1));
+    cluster
+        .lose(Messages::of("pulled"))
+        .lose(Messages::of("prepare").to([F]))
+        .submit(A, transfer(3, 4, 1));
     let first = cluster.run_for(millis(100)).status(E).commit;
     assert!(cluster.status(F).durable < first);
-    let x = cluster.lose(Messages::of("prepare").to([E, F])).commit_and_crash(A, transfer(1, 2, 100));
+    let x = cluster
+        .lose(Messages::of("prepare").to([E, F]))
+        .commit_and_crash(A, transfer(1, 2, 100));
 
-    // Only E and F hear that B's view has started. F can copy from E alone, which lacks the second batch.
-    cluster.nominate(B).lose(Messages::of("lead").to([C, D])).run_until_leading(B).settle();
+    // Only E and F hear that B's view has started. F can copy from E alone, which lacks the second
+    // batch.
+    cluster
+        .nominate(B)
+        .lose(Messages::of("heartbeat").to([C, D]))
+        .run_until_leading(B)
+        .settle();
     cluster
         .allow(Messages::of("pulled").from([E]))
-        .run_until("F has the first", |cluster| cluster.status(F).durable >= first);
-    cluster.settle().crash([B]).heal().assert_serves().assert_holds(x);
+        .run_until("F has the first", |cluster| {
+            cluster.status(F).durable >= first
+        });
+    cluster
+        .settle()
+        .crash([B])
+        .heal()
+        .assert_serves()
+        .assert_holds(x);
 }
 
 #[test]
 fn rule_9_hearing_the_start_of_a_view_again_erases_nothing() {
     let mut cluster = six();
-    cluster.tap(Messages::of("lead")).run_until_held(Messages::of("lead")).heal();
+    cluster
+        .tap(Messages::of("heartbeat"))
+        .run_until_held(Messages::of("heartbeat"))
+        .heal();
     let x = commit_on_four(&mut cluster);
 
-    cluster.start([C, D]).settle().release(Messages::of("lead")).settle();
+    cluster
+        .start([C, D])
+        .settle()
+        .release(Messages::of("heartbeat"))
+        .settle();
     cluster.start([E, F]).assert_serves().assert_holds(x);
 }
 
@@ -223,10 +361,18 @@ fn rule_9_hearing_the_start_of_a_view_again_erases_nothing() {
 fn rule_9_what_lies_beyond_the_starting_log_is_dropped() {
     let mut cluster = six();
     (0..3).for_each(|_| _ = cluster.strand(A, [], transfer(1, 2, 7)));
-    cluster.crash([A]).heal().nominate(B).run_until_leading(B).start([A]).run_until_confirmed(A);
+    cluster
+        .crash([A])
+        .heal()
+        .nominate(B)
+        .run_until_leading(B)
+        .start([A])
+        .run_until_confirmed(A);
 
     // Were they kept, A's three dead entries would now pass for the longest log of B's view.
-    let x = cluster.lose(Messages::of("prepare").to([A])).commit_and_crash(B, transfer(1, 2, 100));
+    let x = cluster
+        .lose(Messages::of("prepare").to([A]))
+        .commit_and_crash(B, transfer(1, 2, 100));
     cluster.crash([C]).heal().assert_serves().assert_holds(x);
 }
 
@@ -238,44 +384,65 @@ fn rule_9_a_log_is_cut_at_the_first_mismatch() {
     assert_eq!(x.position, y.position);
 
     // The view that A comes back to starts with x, so that y is not beyond its starting log.
-    cluster.reboot([B, C, D, E, F]).assert_converges().start([A]).assert_mends().assert_holds(x);
+    cluster
+        .reboot([B, C, D, E, F])
+        .assert_converges()
+        .start([A])
+        .assert_mends()
+        .assert_holds(x);
     assert_eq!(cluster.status(A).role, Role::Backup);
     assert_eq!(cluster.run_for(seconds(1)).position_of(y.transfer.id), None);
 }
 
 #[test]
-fn rule_9_nothing_is_overwritten_while_the_record_still_speaks_of_it() {
+fn rule_9_nothing_is_overwritten_while_the_superblock_still_speaks_of_it() {
     for restarts in [false, true] {
         let mut cluster = six();
         cluster.strand(A, [], transfer(1, 2, 7));
         let x = cluster.regroup([A]).pause([A]).commit(transfer(1, 2, 100));
-        cluster.stall([A], Lane::Record).heal().resume([A]);
+        cluster.stall([A], Lane::Superblock).heal().resume([A]);
         if restarts {
             cluster.reboot([A]);
         }
 
-        // A crash now would otherwise leave a record whose head is nowhere to be had.
+        // A crash now would otherwise leave a superblock whose head is nowhere to be had.
         cluster.run_for(millis(200)).assert_verifies(A);
-        cluster.unstall([A], Lane::Record).assert_mends().assert_holds(x);
+        cluster
+            .unstall([A], Lane::Superblock)
+            .assert_mends()
+            .assert_holds(x);
     }
 }
 
 #[test]
 fn rule_9_a_backup_is_never_given_a_later_views_entries_for_its_own() {
-    for donor_restarts in [false, true] {
+    for source_restarts in [false, true] {
         let mut cluster = six();
-        cluster.hold(Messages::of("pull").from([B])).strand(A, [], transfer(1, 2, 7));
-        cluster.run_until_held(Messages::of("pull")).regroup([A, B]).pause([A, B]);
+        cluster
+            .hold(Messages::of("pull").from([B]))
+            .strand(A, [], transfer(1, 2, 7));
+        cluster
+            .run_until_held(Messages::of("pull"))
+            .regroup([A, B])
+            .pause([A, B]);
         let x = cluster.commit(transfer(1, 2, 100));
-        cluster.assert_converges().run_for(millis(100)).partition([C]);
-        if donor_restarts {
+        cluster
+            .assert_converges()
+            .run_for(millis(100))
+            .partition([C]);
+        if source_restarts {
             cluster.reboot([C]).settle();
         }
 
         // B's ack of x would pass, with A, for an ack of what A has in the same place.
         let pulls = cluster.take_held(Messages::of("pull")).into_iter();
         cluster.allow(Messages::of("pulled").from([C])).resume([B]);
-        cluster.deliver(pulls.map(|pull| Packet { to: ReplicaId(C), ..pull })).settle();
+        cluster
+            .deliver(pulls.map(|pull| Packet {
+                to: ReplicaId(C),
+                ..pull
+            }))
+            .settle();
         assert!(cluster.status(B).durable < x.position);
     }
 }
@@ -285,10 +452,21 @@ fn rule_9_a_mismatch_is_cut_even_while_it_is_still_being_written() {
     let mut cluster = six();
     cluster.stall([B], Lane::Log);
     (0..3).for_each(|_| _ = cluster.strand(A, [B], transfer(1, 2, 7)));
-    let x = cluster.crash([A]).regroup([B]).pause([B]).commit(transfer(1, 2, 100));
+    let x = cluster
+        .crash([A])
+        .regroup([B])
+        .pause([B])
+        .commit(transfer(1, 2, 100));
 
-    cluster.heal().resume([B]).run_for(millis(100)).unstall([B], Lane::Log);
-    cluster.assert_converges().assert_verifies(B).assert_holds(x);
+    cluster
+        .heal()
+        .resume([B])
+        .run_for(millis(100))
+        .unstall([B], Lane::Log);
+    cluster
+        .assert_converges()
+        .assert_verifies(B)
+        .assert_holds(x);
     assert_eq!(
         cluster.world.find_entry(ReplicaId(B), x.position + 2),
         None,
@@ -298,10 +476,15 @@ fn rule_9_a_mismatch_is_cut_even_while_it_is_still_being_written() {
 
 #[test]
 fn rule_5_there_is_no_report_until_the_promise_is_flushed_and_the_log_is_at_rest() {
-    for lane in [Lane::Record, Lane::Log] {
+    for lane in [Lane::Superblock, Lane::Log] {
         let mut cluster = six();
         cluster.stall([C], lane).strand(A, [C], transfer(1, 2, 7));
-        cluster.crash([A]).heal().nominate(B).tap(Messages::of("promise").from([C])).run_until_leading(B);
+        cluster
+            .crash([A])
+            .heal()
+            .nominate(B)
+            .tap(Messages::of("do-view-change").from([C]))
+            .run_until_leading(B);
 
         assert_eq!(cluster.held(&Messages::all()), 0);
     }
@@ -310,8 +493,8 @@ fn rule_5_there_is_no_report_until_the_promise_is_flushed_and_the_log_is_at_rest
 #[track_caller]
 fn assert_no_view_is_led_twice(cluster: &Cluster) {
     let mut led = BTreeSet::new();
-    for (_, note) in &cluster.world.notes {
-        if let Note::Leading { view, .. } = note {
+    for (_, event) in &cluster.world.replica_events {
+        if let Event::Leading { view, .. } = event {
             assert!(led.insert(*view), "view {view} has been started twice");
         }
     }

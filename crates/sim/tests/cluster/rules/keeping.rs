@@ -1,22 +1,25 @@
-//! Rules 13 and 14, and the two without numbers: what a replica keeps, and what it owns up to lacking.
+//! Rules 13 and 14, and the two without numbers: what a replica keeps, and what it owns up to
+//! lacking.
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Operation;
-use mendlog_replica::{Call, Lane, Note, Refusal};
+use mendlog_replica::{Call, Event, Lane, Rejection};
 use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, seconds, transfer};
-use mendlog_store::{FileName, record};
+use mendlog_store::{FileName, superblock};
 
 use super::commit_on_four;
 use crate::cast::*;
 
 #[test]
-fn rule_13_nothing_is_acknowledged_before_both_its_body_and_its_record_are_flushed() {
-    for lane in [Lane::Log, Lane::Record] {
+fn rule_13_nothing_is_acknowledged_before_both_its_body_and_its_superblock_are_flushed() {
+    for lane in [Lane::Log, Lane::Superblock] {
         for slow in [[A, B, C], [D, E, F]] {
             let mut cluster = six();
             let y = cluster.stall(slow, lane).submit(A, transfer(1, 2, 7));
 
-            cluster.assert_unanswered(y, millis(300)).unstall([slow[0]], lane);
+            cluster
+                .assert_unanswered(y, millis(300))
+                .unstall([slow[0]], lane);
             assert!(cluster.response(y).is_ok());
         }
     }
@@ -28,90 +31,129 @@ fn rule_13_two_damaged_holders_still_report_their_entry() {
         let mut cluster = six();
         let x = commit_on_four(&mut cluster);
 
-        cluster.damage_with([C, D], x.position, harm).start([C, D, E, F]).assert_refuses_writes();
+        cluster
+            .damage_with([C, D], x.position, harm)
+            .start([C, D, E, F])
+            .assert_refuses_writes();
         cluster.start([B]).assert_mends().assert_holds(x);
     }
 }
 
 #[test]
 fn rule_13_the_same_write_torn_on_three_replicas_does_not_stall_the_cluster() {
-    // The power fails before the body has been written at all, or else between it and the record.
-    for lane in [Lane::Log, Lane::Record] {
+    // The power fails before the body has been written at all, or else between it and the
+    // superblock.
+    for lane in [Lane::Log, Lane::Superblock] {
         let mut cluster = six();
         let x = cluster.commit(transfer(1, 2, 100));
-        cluster.assert_converges().stall([A, B, C], lane).strand(A, [B, C], transfer(1, 2, 7));
+        cluster
+            .assert_converges()
+            .stall([A, B, C], lane)
+            .strand(A, [B, C], transfer(1, 2, 7));
         cluster.crash(ALL).heal().unstall([A, B, C], lane);
-        if lane == Lane::Record {
+        if lane == Lane::Superblock {
             cluster.damage_with([A, B, C], x.position + 1, Harm::GarbleSector);
         }
 
-        cluster.assert_verifies(A).start(ALL).assert_serves().assert_holds(x);
+        cluster
+            .assert_verifies(A)
+            .start(ALL)
+            .assert_serves()
+            .assert_holds(x);
     }
 }
 
-/// Ruins both twins of the record that speaks of the last entry.
-fn ruin_newest_record(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>) {
+/// Ruins both twins of the superblock that speaks of the last entry.
+fn ruin_newest_superblock(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>) {
     for replica in whom {
-        let newest = record::read(&*cluster.world.machine(ReplicaId(replica)).disk).newest.unwrap();
+        let newest = superblock::read(&*cluster.world.machine(ReplicaId(replica)).disk)
+            .newest
+            .unwrap();
         for twin in [0, 256] {
-            cluster.damage_block([replica], (FileName::Record, twin + newest.sequence % 2), Harm::Zero);
+            cluster.damage_block(
+                [replica],
+                (FileName::Superblock, twin + newest.sequence % 2),
+                Harm::Zero,
+            );
         }
     }
 }
 
 #[test]
-fn rule_14_a_damaged_record_is_rebuilt_from_an_intact_body() {
+fn rule_14_a_damaged_superblock_is_rebuilt_from_an_intact_body() {
     let mut cluster = six();
     let x = commit_on_four(&mut cluster);
-    ruin_newest_record(&mut cluster, [C, D]);
+    ruin_newest_superblock(&mut cluster, [C, D]);
 
-    cluster.start([C, D, E, F]).assert_serves().assert_holds(x).assert_mends();
-    assert!(cluster.notes(C).any(|note| *note == Note::RecordRebuilt));
+    cluster
+        .start([C, D, E, F])
+        .assert_serves()
+        .assert_holds(x)
+        .assert_mends();
+    assert!(
+        cluster
+            .replica_events(C)
+            .any(|event| *event == Event::SuperblockRebuilt)
+    );
 }
 
 #[test]
-fn rule_14_two_holders_that_have_lost_both_record_and_body_do_not_lose_the_entry() {
+fn rule_14_two_holders_that_have_lost_both_superblock_and_body_do_not_lose_the_entry() {
     let mut cluster = six();
     let x = commit_on_four(&mut cluster);
-    ruin_newest_record(&mut cluster, [C, D]);
+    ruin_newest_superblock(&mut cluster, [C, D]);
 
-    cluster.damage([C, D], x.position).may_be_empty([C, D]).start([C, D, E, F]).assert_refuses_writes();
+    cluster
+        .damage([C, D], x.position)
+        .may_be_empty([C, D])
+        .start([C, D, E, F])
+        .assert_refuses_writes();
     cluster.start([A, B]).assert_mends().assert_holds(x);
 }
 
 #[test]
-fn rule_14_a_record_is_not_rebuilt_from_what_an_abandoned_view_left_behind() {
+fn rule_14_a_superblock_is_not_rebuilt_from_what_an_abandoned_view_left_behind() {
     let mut cluster = six();
     (0..3).for_each(|_| _ = cluster.strand(A, [], transfer(1, 2, 7)));
-    cluster.crash([A]).heal().nominate(B).run_until_leading(B).start([A]).assert_converges();
+    cluster
+        .crash([A])
+        .heal()
+        .nominate(B)
+        .run_until_leading(B)
+        .start([A])
+        .assert_converges();
     let x = cluster.commit(transfer(1, 2, 100));
-    ruin_newest_record(cluster.assert_converges().crash([A]), [A]);
+    ruin_newest_superblock(cluster.assert_converges().crash([A]), [A]);
 
     assert_eq!(cluster.start([A]).status(A).durable, x.position);
 }
 
 #[test]
-fn rule_14_a_record_is_not_rebuilt_from_half_a_batch() {
+fn rule_14_a_superblock_is_not_rebuilt_from_half_a_batch() {
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
-    cluster.run_for(millis(100)).stall([F], Lane::Record);
+    cluster.run_for(millis(100)).stall([F], Lane::Superblock);
     cluster.commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); 200]);
     let last = cluster.settle().world.truth.commit_position();
-    ruin_newest_record(cluster.crash([F]).damage_with([F], last, Harm::Zero), [F]);
+    ruin_newest_superblock(cluster.crash([F]).damage_with([F], last, Harm::Zero), [F]);
 
     assert_eq!(cluster.start([F]).status(F).durable, x.position);
 }
 
 #[test]
-fn rule_14_one_scratch_does_not_take_both_copies_of_a_record() {
+fn rule_14_one_scratch_does_not_take_both_copies_of_a_superblock() {
     let mut cluster = six();
     let x = commit_on_four(&mut cluster);
     for block in 0..64 {
-        cluster.damage_block([C, D], (FileName::Record, block), Harm::Zero);
+        cluster.damage_block([C, D], (FileName::Superblock, block), Harm::Zero);
     }
 
-    cluster.damage([C, D], x.position).start([B, C, D, E]).assert_mends().assert_holds(x);
-    assert!(!cluster.noted(|note| matches!(note, Note::RecordRebuilt | Note::Empty)));
+    cluster
+        .damage([C, D], x.position)
+        .start([B, C, D, E])
+        .assert_mends()
+        .assert_holds(x);
+    assert!(!cluster.noted(|event| matches!(event, Event::SuperblockRebuilt | Event::Empty)));
 }
 
 #[test]
@@ -120,11 +162,19 @@ fn history_a_replica_counts_before_it_has_its_history_and_never_calls_that_absen
     let x = cluster.commit(transfer(1, 2, 100));
     cluster.pass_blocks(60).assert_converges();
     // F takes the checkpoint, and then can get no more.
-    cluster.damage([A, B, C, D, E], x.position).lose(Messages::of("give").to([A, B, C, D, E]));
-    cluster.begin_rebuild(F).run_until_confirmed(F).lose(Messages::of("give"));
+    cluster
+        .damage([A, B, C, D, E], x.position)
+        .lose(Messages::of("blocks").to([A, B, C, D, E]));
+    cluster
+        .begin_rebuild(F)
+        .run_until_confirmed(F)
+        .lose(Messages::of("blocks"));
     assert!(cluster.status(F).missing_blocks > 0);
 
-    cluster.put_back([A, B, C, D, E], x.position).stop([D, E]).assert_served_by([A]);
+    cluster
+        .put_back([A, B, C, D, E], x.position)
+        .stop([D, E])
+        .assert_served_by([A]);
     let read = cluster.reboot([F]).look_up(F, x.transfer.id);
     cluster.assert_unanswered(read, seconds(2));
     assert!(cluster.status(F).missing_blocks > 0);
@@ -134,50 +184,100 @@ fn history_a_replica_counts_before_it_has_its_history_and_never_calls_that_absen
 #[test]
 fn history_a_replica_does_not_count_before_it_has_a_whole_checkpoint() {
     let mut cluster = six_tiny();
-    cluster.pass_blocks(30).assert_converges().lose(Messages::of("give"));
+    cluster
+        .pass_blocks(30)
+        .assert_converges()
+        .lose(Messages::of("blocks"));
 
-    cluster.begin_rebuild(F).assert_stay_suspect([F], seconds(2)).heal().assert_mends();
+    cluster
+        .begin_rebuild(F)
+        .assert_stay_suspect([F], seconds(2))
+        .heal()
+        .assert_mends();
 }
 
 #[test]
 fn history_a_rebuild_that_restarts_does_not_count_on_the_end_of_its_log_alone() {
     let mut cluster = six_tiny();
-    cluster.pass_blocks(30).assert_converges().lose(Messages::of("give"));
-    cluster.begin_rebuild(F).settle().pass_blocks(8).run_for(millis(100));
+    cluster
+        .pass_blocks(30)
+        .assert_converges()
+        .lose(Messages::of("blocks"));
+    cluster
+        .begin_rebuild(F)
+        .settle()
+        .pass_blocks(8)
+        .run_for(millis(100));
 
-    cluster.reboot([F]).assert_stay_suspect([F], seconds(2)).heal().assert_mends();
+    cluster
+        .reboot([F])
+        .assert_stay_suspect([F], seconds(2))
+        .heal()
+        .assert_mends();
 }
 
 #[test]
 fn history_a_replica_does_not_count_before_it_has_checked_its_log() {
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
-    cluster.pass_blocks(2).run_for(millis(100)).crash([F]).damage([F], x.position).hold(Messages::of("ask"));
+    cluster
+        .pass_blocks(2)
+        .run_for(millis(100))
+        .crash([F])
+        .damage([F], x.position)
+        .hold(Messages::of("request-blocks"));
 
-    cluster.start([F]).assert_stay_suspect([F], millis(500)).heal().run_until_confirmed(F).assert_verifies(F);
+    cluster
+        .start([F])
+        .assert_stay_suspect([F], millis(500))
+        .heal()
+        .run_until_confirmed(F)
+        .assert_verifies(F);
 }
 
 #[test]
 fn a_lost_entry_stops_writes_across_view_changes_and_restarts_until_it_is_put_back() {
     let mut setup = Setup::of(6);
-    setup.geometry.chapter_blocks = 100;
+    setup.geometry.segment_blocks = 100;
     let mut cluster = Cluster::led_by(A, setup);
     let x = cluster.commit(transfer(1, 2, 100));
-    // It lies too far back for a start to check. F finds it, and the primary has only F's word for it.
-    cluster.pass_blocks(300).assert_converges().stall([A], Lane::Background).damage(ALL, x.position).scrub(F);
+    // It lies too far back for a start to check. F finds it, and the primary has only F's word for
+    // it.
+    cluster
+        .pass_blocks(300)
+        .assert_converges()
+        .stall([A], Lane::Background)
+        .damage(ALL, x.position)
+        .scrub(F);
 
     let view = cluster.status(A).view;
     assert_data_loss(&mut cluster, B);
-    assert!(cluster.status(F).trouble.contains(&format!("position {}", x.position)));
-    assert_eq!(cluster.run_for(seconds(3)).status(A).view, view, "a new view would not help");
+    assert!(
+        cluster
+            .status(F)
+            .trouble
+            .contains(&format!("position {}", x.position))
+    );
+    assert_eq!(
+        cluster.run_for(seconds(3)).status(A).view,
+        view,
+        "a new view would not help"
+    );
 
     assert_data_loss(cluster.stop([A]).unstall([A], Lane::Background), C);
     assert_data_loss(cluster.reboot(ALL), D);
-    cluster.put_back([E], x.position).assert_serves().assert_mends().assert_holds(x);
+    cluster
+        .put_back([E], x.position)
+        .assert_serves()
+        .assert_mends()
+        .assert_holds(x);
 }
 
 #[track_caller]
-fn assert_data_loss(cluster: &mut Cluster, door: u8) {
+fn assert_data_loss(cluster: &mut Cluster, frontend: u8) {
     let request = cluster.run_for(seconds(1)).request(transfer(1, 2, 7));
-    assert_eq!(cluster.ask(door, Call::Write(request)), Err(Refusal::DataLoss));
+    assert_eq!(
+        cluster.ask(frontend, Call::Write(request)),
+        Err(Rejection::DataLoss)
+    );
 }

@@ -6,12 +6,16 @@ use mendlog_sim::{Cluster, Messages, Paid, millis, seconds, transfer};
 use super::commit_and_forget;
 use crate::cast::*;
 
-/// A wakes among those who know of no later view. It gets no write through in the time that the contract
-/// gives E and F to bear witness.
+/// A wakes among those who know of no later view. It gets no write through in the time that the
+/// contract gives E and F to bear witness.
 #[track_caller]
 fn assert_the_old_primary_is_powerless(cluster: &mut Cluster, x: Paid) {
     let y = cluster.submit(A, transfer(1, 2, 7));
-    cluster.assert_unanswered(y, millis(300)).heal().assert_converges().assert_holds(x);
+    cluster
+        .assert_unanswered(y, millis(300))
+        .heal()
+        .assert_converges()
+        .assert_holds(x);
 }
 
 #[test]
@@ -30,10 +34,10 @@ fn rule_1_what_a_replica_finds_on_its_disk_counts_for_nothing_until_it_is_flushe
     cluster
         .run_for(millis(100))
         .stop([F])
-        .stall([F], Lane::Record)
+        .stall([F], Lane::Superblock)
         .start([F])
         .assert_stay_suspect([F], millis(500));
-    cluster.unstall([F], Lane::Record).assert_converges();
+    cluster.unstall([F], Lane::Superblock).assert_converges();
 }
 
 #[test]
@@ -43,29 +47,58 @@ fn rule_1_a_replica_takes_nothing_into_its_log_until_it_has_seen_what_is_there()
     let x = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
 
     // It would otherwise take its own dead entry for the one that it is sent.
-    cluster.reboot([B, C, D, E, F]).assert_converges().stall([A], Lane::Log).start([A]).run_for(millis(500));
-    cluster.unstall([A], Lane::Log).assert_converges().assert_verifies(A).assert_holds(x);
+    cluster
+        .reboot([B, C, D, E, F])
+        .assert_converges()
+        .stall([A], Lane::Log)
+        .start([A])
+        .run_for(millis(500));
+    cluster
+        .unstall([A], Lane::Log)
+        .assert_converges()
+        .assert_verifies(A)
+        .assert_holds(x);
     assert_eq!(cluster.status(A).counters.found_damaged_blocks, 0);
 }
 
 #[test]
 fn rule_4_a_rejoiner_does_not_trust_the_answers_to_an_earlier_poll() {
     let mut cluster = six();
-    cluster.tap(Messages::of("polled")).reboot([C, D]).assert_converges().heal();
+    cluster
+        .tap(Messages::of("recovery-response"))
+        .reboot([C, D])
+        .assert_converges()
+        .heal();
     let x = commit_and_forget(&mut cluster, [C, D]);
 
-    cluster.regroup([E, F]).start([C, D]).resume([A, B]).settle().release(Messages::of("polled"));
+    cluster
+        .regroup([E, F])
+        .start([C, D])
+        .resume([A, B])
+        .settle()
+        .release(Messages::of("recovery-response"));
     assert_the_old_primary_is_powerless(&mut cluster, x);
 }
 
 #[test]
 fn rule_10_a_rolled_back_replica_is_not_confirmed_by_replaying_an_obsolete_view_change() {
     let mut cluster = six();
-    cluster.tap(Messages::of("lead").to([C])).run_until_held(Messages::of("lead")).heal();
+    cluster
+        .tap(Messages::of("heartbeat").to([C]))
+        .run_until_held(Messages::of("heartbeat"))
+        .heal();
     let x = commit_and_forget(&mut cluster, [C]);
 
-    cluster.regroup([C]).start([C]).release(Messages::of("lead")).assert_stay_suspect([C], seconds(1));
-    cluster.heal().resume([A, B]).assert_converges().assert_holds(x);
+    cluster
+        .regroup([C])
+        .start([C])
+        .release(Messages::of("heartbeat"))
+        .assert_stay_suspect([C], seconds(1));
+    cluster
+        .heal()
+        .resume([A, B])
+        .assert_converges()
+        .assert_holds(x);
 }
 
 #[test]
@@ -73,7 +106,12 @@ fn rule_10_those_counted_in_a_view_change_need_no_poll() {
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
 
-    cluster.lose(Messages::of("poll")).crash(ALL).start([C, D, E, F]).assert_converges().assert_holds(x);
+    cluster
+        .lose(Messages::of("recovery"))
+        .crash(ALL)
+        .start([C, D, E, F])
+        .assert_converges()
+        .assert_holds(x);
 }
 
 #[test]
@@ -81,7 +119,11 @@ fn rule_11_two_confirmed_peers_do_not_let_a_replica_rejoin_a_deposed_primary() {
     let mut cluster = six();
     let x = commit_and_forget(&mut cluster, [C]);
 
-    cluster.regroup([A, B, C]).start([C]).resume([A, B]).assert_stay_suspect([C], seconds(1));
+    cluster
+        .regroup([A, B, C])
+        .start([C])
+        .resume([A, B])
+        .assert_stay_suspect([C], seconds(1));
     cluster.heal().assert_converges().assert_holds(x);
 }
 
@@ -90,7 +132,11 @@ fn rule_11_suspects_do_not_confirm_one_another() {
     let mut cluster = six();
     let x = commit_and_forget(&mut cluster, [C, D]);
 
-    cluster.regroup([E, F]).start([C, D]).resume([A, B]).assert_stay_suspect([C, D], millis(300));
+    cluster
+        .regroup([E, F])
+        .start([C, D])
+        .resume([A, B])
+        .assert_stay_suspect([C, D], millis(300));
     cluster.heal().assert_converges().assert_holds(x);
 }
 
@@ -99,8 +145,14 @@ fn rule_11_a_peer_in_a_later_view_does_not_count_toward_a_poll() {
     let mut cluster = six();
     let x = commit_and_forget(&mut cluster, [C]);
 
-    cluster.regroup([A, B, C]).allow(Messages::of("poll")).allow(Messages::of("polled"));
-    cluster.start([C]).resume([A, B]).assert_stay_suspect([C], seconds(1));
+    cluster
+        .regroup([A, B, C])
+        .allow(Messages::of("recovery"))
+        .allow(Messages::of("recovery-response"));
+    cluster
+        .start([C])
+        .resume([A, B])
+        .assert_stay_suspect([C], seconds(1));
     cluster.heal().assert_converges().assert_holds(x);
 }
 
@@ -108,39 +160,79 @@ fn rule_11_a_peer_in_a_later_view_does_not_count_toward_a_poll() {
 fn rule_11_a_rejoiner_counts_only_once_it_holds_the_log_that_the_primary_reported() {
     let mut cluster = six();
     let before = cluster.snapshot(C);
-    cluster.lose(Messages::of("prepare").to([E, F])).lose(Messages::of("pulled")).lose(Messages::of("give"));
+    cluster
+        .lose(Messages::of("prepare").to([E, F]))
+        .lose(Messages::of("pulled"))
+        .lose(Messages::of("blocks"));
     let x = cluster.commit(transfer(1, 2, 100));
-    cluster.roll_back(C, &before).start([C]).assert_stay_suspect([C], seconds(1));
+    cluster
+        .roll_back(C, &before)
+        .start([C])
+        .assert_stay_suspect([C], seconds(1));
 
     // Or else C, E and F would be three confirmed replicas, none of which has x.
-    cluster.crash([A, B]).wipe([D]).heal().start([D]).assert_refuses_writes();
+    cluster
+        .crash([A, B])
+        .wipe([D])
+        .heal()
+        .start([D])
+        .assert_refuses_writes();
     cluster.start([A, B]).assert_converges().assert_holds(x);
 }
 
 #[test]
 fn rule_11_the_head_of_an_earlier_views_primary_confirms_nobody() {
     let mut cluster = six();
-    cluster.partition([A, B]).pause([A, B]).nominate(C).run_until_leading(C).run_for(millis(100));
+    cluster
+        .partition([A, B])
+        .pause([A, B])
+        .nominate(C)
+        .run_until_leading(C)
+        .run_for(millis(100));
     let before = cluster.snapshot(F);
     let x = cluster.commit(transfer(1, 2, 100));
 
     // F forgets x, and cannot fetch it again. Nor does it hear from C how far the log goes.
-    cluster.roll_back(F, &before).lose(Messages::of("pulled").to([F])).lose(Messages::of("polled").from([C]));
+    cluster
+        .roll_back(F, &before)
+        .lose(Messages::of("pulled").to([F]))
+        .lose(Messages::of("recovery-response").from([C]));
     // A wakes believing that it leads, and answers F's poll with a head that F does hold.
     cluster.allow(Messages::of("announce"));
-    cluster.allow(Messages::of("poll").from([F])).tap(Messages::of("polled").from([A]).to([F]));
-    cluster.start([F]).run_for(millis(40)).resume([A, B]).run_until_held(Messages::of("polled"));
+    cluster
+        .allow(Messages::of("recovery").from([F]))
+        .tap(Messages::of("recovery-response").from([A]).to([F]));
+    cluster
+        .start([F])
+        .run_for(millis(40))
+        .resume([A, B])
+        .run_until_held(Messages::of("recovery-response"));
 
-    cluster.assert_stay_suspect([F], millis(100)).heal().assert_converges().assert_holds(x);
+    cluster
+        .assert_stay_suspect([F], millis(100))
+        .heal()
+        .assert_converges()
+        .assert_holds(x);
 }
 
 #[test]
 fn rule_04_an_answer_for_an_earlier_boot_answers_no_call() {
     let mut cluster = six();
-    cluster.reboot([F]).run_until_confirmed(F).hold(Messages::of("answer")).submit(F, transfer(1, 2, 100));
-    cluster.run_until_held(Messages::of("answer")).reboot([F]).lose(Messages::of("forward"));
+    cluster
+        .reboot([F])
+        .run_until_confirmed(F)
+        .hold(Messages::of("answer"))
+        .submit(F, transfer(1, 2, 100));
+    cluster
+        .run_until_held(Messages::of("answer"))
+        .reboot([F])
+        .lose(Messages::of("forward"));
 
-    // Each boot numbers its calls from the start, so this one has the number of the call that was answered.
+    // Each boot numbers its calls from the start, so this one has the number of the call that was
+    // answered.
     let y = cluster.run_until_confirmed(F).submit(F, transfer(1, 2, 7));
-    cluster.settle().release(Messages::of("answer")).assert_unanswered(y, millis(100));
+    cluster
+        .settle()
+        .release(Messages::of("answer"))
+        .assert_unanswered(y, millis(100));
 }

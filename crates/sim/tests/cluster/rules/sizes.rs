@@ -1,6 +1,6 @@
 //! The same arithmetic, in clusters of other sizes.
 
-use mendlog_replica::Note;
+use mendlog_replica::Event;
 use mendlog_sim::{Cluster, Setup, transfer};
 
 /// Led by replica 0, with just a majority up: those that this gives.
@@ -16,8 +16,14 @@ fn a_majority_serves_and_one_fewer_does_not() {
         let (mut cluster, _) = bare_majority(replicas);
         let x = cluster.commit(transfer(1, 2, 100));
 
-        cluster.stop([0]).assert_refuses_writes().assert_refuses_reads();
-        cluster.start([replicas - 1]).assert_serves().assert_holds(x);
+        cluster
+            .stop([0])
+            .assert_refuses_writes()
+            .assert_refuses_reads();
+        cluster
+            .start([replicas - 1])
+            .assert_serves()
+            .assert_holds(x);
     }
 }
 
@@ -29,8 +35,14 @@ fn an_empty_disk_does_not_make_up_a_majority() {
         let wiped = holders[(replicas as usize - 1) / 2..].to_vec();
 
         cluster.crash(holders.clone()).wipe(wiped.clone());
-        cluster.start(cluster.all_but(holders)).start(wiped).assert_refuses_writes();
-        cluster.start(cluster.all()).assert_converges().assert_holds(x);
+        cluster
+            .start(cluster.all_but(holders))
+            .start(wiped)
+            .assert_refuses_writes();
+        cluster
+            .start(cluster.all())
+            .assert_converges()
+            .assert_holds(x);
     }
 }
 
@@ -53,10 +65,17 @@ fn one_intact_copy_is_enough_and_none_is_refused() {
     for replicas in [1, 3, 5, 6] {
         let mut cluster = Cluster::of(replicas);
         let (x, all) = (cluster.commit(transfer(1, 2, 100)), cluster.all());
-        cluster.assert_converges().crash(all.clone()).damage(all.clone(), x.position);
+        cluster
+            .assert_converges()
+            .crash(all.clone())
+            .damage(all.clone(), x.position);
 
         cluster.start(all).assert_refuses_writes();
-        cluster.put_back([replicas - 1], x.position).assert_serves().assert_mends().assert_holds(x);
+        cluster
+            .put_back([replicas - 1], x.position)
+            .assert_serves()
+            .assert_mends()
+            .assert_holds(x);
     }
 }
 
@@ -64,6 +83,10 @@ fn one_intact_copy_is_enough_and_none_is_refused() {
 fn a_lone_replica_whose_disk_is_wiped_does_not_found_a_new_cluster() {
     let mut cluster = Cluster::of(1);
 
-    cluster.wipe([0]).start([0]).assert_refuses_writes().assert_refuses_reads();
-    assert!(cluster.noted(|note| *note == Note::Empty));
+    cluster
+        .wipe([0])
+        .start([0])
+        .assert_refuses_writes()
+        .assert_refuses_reads();
+    assert!(cluster.noted(|event| *event == Event::Empty));
 }

@@ -5,21 +5,31 @@ use std::sync::Arc;
 use mendlog_base::Position;
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Operation;
-use mendlog_replica::{Call, Lane, Note};
+use mendlog_replica::{Call, Event, Lane};
 use mendlog_sim::{Cluster, Harm, Messages, Setup, millis, transfer};
-use mendlog_store::record::{self, Change};
-use mendlog_store::{Address, FileName, Store, VolumeKind, VolumeWriter};
+use mendlog_store::superblock::{self, Change};
+use mendlog_store::{Address, FileName, Store, TableKind, TableWriter};
 
 use super::{newest, six_with_history};
 use crate::cast::*;
 
-/// F's checkpoint is held up, and all that it is being made from is damaged. Gives F's commit position.
+/// F's checkpoint is held up, and all that it is being made from is damaged. Gives F's commit
+/// position.
 fn damage_under_a_checkpoint(cluster: &mut Cluster) -> Position {
-    cluster.stall([F], Lane::Background).pass_blocks(4).settle().tamper([F], |drive| {
-        for file in drive.medium.list().into_iter().filter(|&file| !mendlog_sim::is_record(file)) {
-            drive.medium.edit((file, 0), |bytes| bytes[100] ^= 1);
-        }
-    });
+    cluster
+        .stall([F], Lane::Background)
+        .pass_blocks(4)
+        .settle()
+        .tamper([F], |drive| {
+            for file in drive
+                .medium
+                .list()
+                .into_iter()
+                .filter(|&file| !mendlog_sim::is_superblock(file))
+            {
+                drive.medium.edit((file, 0), |bytes| bytes[100] ^= 1);
+            }
+        });
 
     let damaged_at = cluster.status(F).commit;
     cluster.unstall([F], Lane::Background).pass_blocks(8);
@@ -40,9 +50,13 @@ fn case_9_damage_to_all_that_a_checkpoint_is_being_made_from_is_mended() {
     let (mut cluster, x) = six_with_history();
     let damaged_at = damage_under_a_checkpoint(&mut cluster);
 
-    // Before any scrub, so it is the checkpoint's own work that has met the damage and had it mended.
+    // Before any scrub, so it is the checkpoint's own work that has met the damage and had it
+    // mended.
     let status = cluster.run_for(millis(500)).status(F);
-    assert!(status.checkpoint > damaged_at && status.counters.repaired_blocks > 0, "{status:?}");
+    assert!(
+        status.checkpoint > damaged_at && status.counters.repaired_blocks > 0,
+        "{status:?}"
+    );
     cluster.assert_mends().assert_holds(x);
 }
 
@@ -50,42 +64,72 @@ fn case_9_damage_to_all_that_a_checkpoint_is_being_made_from_is_mended() {
 fn case_10_the_power_may_fail_at_any_write_of_a_checkpoint() {
     // A lone replica has nobody to cover for it.
     for writes in 0.. {
-        let mut cluster = Cluster::with(Setup { seed: writes.into(), ..Setup::of(1).tiny() });
+        let mut cluster = Cluster::with(Setup {
+            seed: writes.into(),
+            ..Setup::of(1).tiny()
+        });
         cluster.pass_blocks(6).settle();
         let before = cluster.status(0).checkpoint;
-        let x = cluster.stall([0], Lane::Background).commit(transfer(1, 2, 100));
-        cluster.crash_after([0], writes).unstall([0], Lane::Background).run_for(millis(200));
+        let x = cluster
+            .stall([0], Lane::Background)
+            .commit(transfer(1, 2, 100));
+        cluster
+            .crash_after([0], writes)
+            .unstall([0], Lane::Background)
+            .run_for(millis(200));
         if cluster.world.machine(ReplicaId(0)).is_up() {
-            assert!(cluster.status(0).checkpoint > before && writes > 10, "only {writes} writes");
+            assert!(
+                cluster.status(0).checkpoint > before && writes > 10,
+                "only {writes} writes"
+            );
             break;
         }
 
-        cluster.assert_verifies(0).start([0]).assert_holds(x).assert_serves().assert_mends();
+        cluster
+            .assert_verifies(0)
+            .start([0])
+            .assert_holds(x)
+            .assert_serves()
+            .assert_mends();
     }
 }
 
 #[test]
 fn case_10_a_new_checkpoint_that_is_damaged_on_every_replica_is_made_again() {
-    for kind in [VolumeKind::Manifest, VolumeKind::Snapshot, VolumeKind::Run, VolumeKind::Chapter] {
+    for kind in [
+        TableKind::Manifest,
+        TableKind::Snapshot,
+        TableKind::Run,
+        TableKind::SegmentIndex,
+    ] {
         let (mut cluster, x) = six_with_history();
         let file = newest(&cluster, A, kind);
 
-        cluster.crash(ALL).damage_block(ALL, (file, 0), Harm::Zero).start(ALL);
+        cluster
+            .crash(ALL)
+            .damage_block(ALL, (file, 0), Harm::Zero)
+            .start(ALL);
         cluster.assert_serves().assert_holds(x).assert_mends();
-        assert!(cluster.noted(|note| matches!(note, Note::Recomputing(_))), "{file}");
+        assert!(
+            cluster.noted(|event| matches!(event, Event::Recomputing(_))),
+            "{file}"
+        );
     }
 }
 
 #[test]
 fn case_11_a_block_that_the_peers_have_merged_away_or_replaced_is_done_without() {
-    for kind in [VolumeKind::Manifest, VolumeKind::Snapshot, VolumeKind::Run] {
+    for kind in [TableKind::Manifest, TableKind::Snapshot, TableKind::Run] {
         // The window is wide, so that F would otherwise replay the log from its own checkpoint.
         let mut setup = Setup::of(6).tiny();
         setup.tuning.window_blocks = 4096;
         let mut cluster = Cluster::led_by(A, setup);
         let x = cluster.commit(transfer(1, 2, 100));
         let file = newest(cluster.pass_blocks(9).assert_converges().settle(), F, kind);
-        outrun(cluster.crash([F]).damage_block([F], (file, 0), Harm::Zero), file);
+        outrun(
+            cluster.crash([F]).damage_block([F], (file, 0), Harm::Zero),
+            file,
+        );
 
         cluster.start([F]).assert_mends().assert_holds(x);
     }
@@ -94,31 +138,51 @@ fn case_11_a_block_that_the_peers_have_merged_away_or_replaced_is_done_without()
 #[test]
 fn case_11_a_checkpoint_that_is_replaced_while_it_is_being_fetched_is_given_up_for_the_next() {
     let (mut cluster, x) = six_with_history();
-    let wanted = newest(&cluster, A, VolumeKind::Snapshot);
-    outrun(cluster.lose(Messages::of("give")).begin_rebuild(F).pause([F]), wanted);
+    let wanted = newest(&cluster, A, TableKind::Snapshot);
+    outrun(
+        cluster
+            .lose(Messages::of("blocks"))
+            .begin_rebuild(F)
+            .pause([F]),
+        wanted,
+    );
 
     cluster.heal().resume([F]).assert_mends().assert_holds(x);
 }
 
 #[test]
-fn a_replica_takes_a_checkpoint_that_it_has_the_log_for_when_the_newest_is_beyond_its_commit_point() {
+fn a_replica_takes_a_checkpoint_that_it_has_the_log_for_when_the_newest_is_beyond_its_commit_point()
+{
     let mut setup = Setup::of(6).tiny();
     setup.tuning.window_blocks = 4096;
     let mut cluster = Cluster::led_by(A, setup);
-    let file = newest(cluster.pass_blocks(9).assert_converges().settle(), F, VolumeKind::Snapshot);
-    outrun(cluster.crash([F]).damage_block([F], (file, 0), Harm::Zero), file);
-    cluster.lose(Messages::of("give").to([F])).lose(Messages::of("gossip").to([F]));
+    let file = newest(
+        cluster.pass_blocks(9).assert_converges().settle(),
+        F,
+        TableKind::Snapshot,
+    );
+    outrun(
+        cluster.crash([F]).damage_block([F], (file, 0), Harm::Zero),
+        file,
+    );
+    cluster
+        .lose(Messages::of("blocks").to([F]))
+        .lose(Messages::of("gossip").to([F]));
     cluster.start([F]).run_for(millis(300));
 
     // B and F hear no more of the log, so only B offers a checkpoint that F's log reaches.
-    for kind in ["lead", "prepare", "pulled"] {
+    for kind in ["heartbeat", "prepare", "pulled"] {
         cluster.lose(Messages::of(kind).to([B, F]));
     }
     let reachable = cluster.pass_blocks(10).settle().status(B).checkpoint;
     assert!(cluster.status(A).checkpoint > cluster.status(F).commit);
 
-    cluster.lift("give").lift("gossip").run_for(millis(600));
-    assert!(cluster.notes(F).any(|note| *note == Note::Adopting(reachable)));
+    cluster.lift("blocks").lift("gossip").run_for(millis(600));
+    assert!(
+        cluster
+            .replica_events(F)
+            .any(|event| *event == Event::Adopting(reachable))
+    );
     cluster.heal().assert_mends();
 }
 
@@ -128,27 +192,52 @@ fn a_primary_whose_full_window_is_skipped_by_a_peers_checkpoint_seals_again() {
     setup.tuning.window_blocks = 4096;
     setup.tuning.min_window_transfers = 2;
     let mut cluster = Cluster::led_by(A, setup);
-    let file = newest(cluster.pass_blocks(9).assert_converges().settle(), A, VolumeKind::Snapshot);
+    let file = newest(
+        cluster.pass_blocks(9).assert_converges().settle(),
+        A,
+        TableKind::Snapshot,
+    );
     let view = cluster.status(A).view;
     // With no backup that is willing to lead, the primary stays while it reloads its state.
-    [B, C, D, E, F].into_iter().for_each(|backup| cluster.world.retire(ReplicaId(backup)));
+    [B, C, D, E, F]
+        .into_iter()
+        .for_each(|backup| cluster.world.retire(ReplicaId(backup)));
 
-    // One request fills the window. The backups apply it and make a checkpoint, but the primary does not.
+    // One request fills the window. The backups apply it and make a checkpoint, but the primary
+    // does not.
     let request = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); 256]);
-    cluster.stall([A], Lane::Apply).call(A, Call::Write(request));
-    cluster.run_for(millis(50)).damage_block(ALL, (file, 0), Harm::Zero).call(A, Call::Scrub);
-    cluster.run_until_noted(A, "takes a checkpoint", |note| matches!(note, Note::Adopting(_)));
+    cluster
+        .stall([A], Lane::Apply)
+        .call(A, Call::Write(request));
+    cluster
+        .run_for(millis(50))
+        .damage_block(ALL, (file, 0), Harm::Zero)
+        .call(A, Call::Scrub);
+    cluster.run_until_noted(A, "takes a checkpoint", |event| {
+        matches!(event, Event::Adopting(_))
+    });
 
-    let ticket = cluster.unstall([A], Lane::Apply).submit(B, transfer(1, 2, 1));
-    assert!(cluster.response(ticket).is_ok());
+    let token = cluster
+        .unstall([A], Lane::Apply)
+        .submit(B, transfer(1, 2, 1));
+    assert!(cluster.response(token).is_ok());
     assert_eq!(cluster.status(A).view, view);
 }
 
 /// The others go on without F, until none of them has this file.
 fn outrun(cluster: &mut Cluster, file: FileName) {
     // They keep for a while what they have offered to F, or it has asked for.
-    cluster.pass_blocks(20).run_for(millis(600)).pass_blocks(10).settle();
-    assert!(cluster.all_but([F]).into_iter().all(|peer| !cluster.files(peer).contains(&file)));
+    cluster
+        .pass_blocks(20)
+        .run_for(millis(600))
+        .pass_blocks(10)
+        .settle();
+    assert!(
+        cluster
+            .all_but([F])
+            .into_iter()
+            .all(|peer| !cluster.files(peer).contains(&file))
+    );
 }
 
 #[test]
@@ -159,33 +248,53 @@ fn a_replica_whose_checkpoint_differs_from_the_rest_rebuilds() {
     let forged = cluster.partition([F]).start([F]).ask(F, Call::StateHash);
     assert!(forged.is_ok() && forged != right);
 
-    cluster.heal().run_until_noted(F, "diverges", |note| matches!(note, Note::Diverged(_)));
+    cluster
+        .heal()
+        .run_until_noted(F, "diverges", |event| matches!(event, Event::Diverged(_)));
     cluster.assert_mends().assert_holds(x);
     assert_eq!(cluster.ask(F, Call::StateHash), right);
 }
 
-/// Turns an account's pounds into dollars, as bad memory might have, and makes every hash agree with that.
+/// Turns an account's pounds into dollars, as bad memory might have, and makes every hash agree
+/// with that.
 fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
-    let files = [VolumeKind::Snapshot, VolumeKind::Manifest].map(|kind| newest(cluster, replica, kind));
+    let files =
+        [TableKind::Snapshot, TableKind::Manifest].map(|kind| newest(cluster, replica, kind));
     let ledger = cluster.verify(replica).founding.unwrap().ledger;
-    let (setup, machine) = (cluster.world.setup.cluster(), cluster.world.machine(ReplicaId(replica)));
+    let (setup, machine) = (
+        cluster.world.setup.cluster(),
+        cluster.world.machine(ReplicaId(replica)),
+    );
     let store = Store::new(Arc::clone(&machine.disk) as _, ledger, setup.geometry, 0);
     machine.forged = true;
 
     let (mut old, mut new) = (b"GBP".to_vec(), b"USD".to_vec());
     for file in files {
-        let FileName::Volume(name) = file else { unreachable!() };
+        let FileName::Table(name) = file else {
+            unreachable!()
+        };
         let count = machine.disk.drive().medium.written(file).len();
-        let blocks: Vec<_> = store.survey(Address::Volume(name, 0), count).into_iter().flatten().collect();
-        let mut writer = VolumeWriter::new(&store, name);
-        // So small a volume is one leaf, or a few and a root.
-        blocks[..(count - 1).max(1)].iter().for_each(|leaf| writer.push(&replace(leaf.body(), &old, &new)));
+        let blocks: Vec<_> = store
+            .survey(Address::Table(name, 0), count)
+            .into_iter()
+            .flatten()
+            .collect();
+        let mut writer = TableWriter::new(&store, name);
+        // So small a table is one leaf, or a few and a root.
+        blocks[..(count - 1).max(1)]
+            .iter()
+            .for_each(|leaf| writer.push(&replace(leaf.body(), &old, &new)));
         old = blocks[count - 1].hash().0.to_vec();
         new = writer.finish().unwrap().root.0.to_vec();
     }
-    let newest = record::read(store.disk()).newest.unwrap();
-    record::write(store.disk(), newest.sequence + 1, &replace(&newest.contents, &old, &new), Change::Other)
-        .unwrap();
+    let newest = superblock::read(store.disk()).newest.unwrap();
+    superblock::write(
+        store.disk(),
+        newest.sequence + 1,
+        &replace(&newest.contents, &old, &new),
+        Change::Other,
+    )
+    .unwrap();
 }
 
 fn replace(bytes: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
@@ -195,37 +304,63 @@ fn replace(bytes: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
     }
 }
 
-/// It would ack the checkpoint to its deposed primary, which would take that for an ack of its own log.
+/// It would ack the checkpoint to its deposed primary, which would take that for an ack of its own
+/// log.
 #[test]
 fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view() {
     let mut cluster = six_tiny();
-    let x = cluster.partition([A, B]).pause([A, B]).commit(transfer(1, 2, 100));
-    let (view, checkpoint) = (cluster.status(B).view, cluster.pass_blocks(60).status(C).checkpoint);
+    let x = cluster
+        .partition([A, B])
+        .pause([A, B])
+        .commit(transfer(1, 2, 100));
+    let (view, checkpoint) = (
+        cluster.status(B).view,
+        cluster.pass_blocks(60).status(C).checkpoint,
+    );
     assert!(checkpoint > x.position + 30);
 
-    // B still follows A. All that it hears of the later view is gossip, which offers the checkpoint,
-    // and says that the log behind it includes B's own.
-    cluster.allow(Messages::of("gossip").from([B])).allow(Messages::of("commit-hash").to([B]));
-    cluster.tap(Messages::of("gossip").to([B])).resume([B]).run_for(millis(300));
+    // B still follows A. All that it hears of the later view is gossip, which offers the
+    // checkpoint, and says that the log behind it includes B's own.
+    cluster
+        .allow(Messages::of("gossip").from([B]))
+        .allow(Messages::of("commit-hash").to([B]));
+    cluster
+        .tap(Messages::of("gossip").to([B]))
+        .resume([B])
+        .run_for(millis(300));
     assert!(cluster.held(&Messages::of("gossip")) > 0);
     assert_eq!(cluster.status(B).view, view);
     assert!(cluster.status(B).durable < x.position);
 
-    cluster.heal().resume([A]).assert_converges().assert_holds(x);
+    cluster
+        .heal()
+        .resume([A])
+        .assert_converges()
+        .assert_holds(x);
 }
 
 #[test]
 fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view_even_if_that_continues_its_log() {
     let mut cluster = six_tiny();
-    let x = cluster.partition([A, B]).pause([A, B]).commit(transfer(1, 2, 100));
+    let x = cluster
+        .partition([A, B])
+        .pause([A, B])
+        .commit(transfer(1, 2, 100));
     let view = cluster.pass_blocks(60).status(B).view;
 
-    // B still follows A. Its peers offer their checkpoint, and confirm the hash of its commit point.
-    cluster.allow(Messages::of("gossip")).tap(Messages::of("commit-hash").to([B]));
+    // B still follows A. Its peers offer their checkpoint, and confirm the hash of its commit
+    // point.
+    cluster
+        .allow(Messages::of("gossip"))
+        .tap(Messages::of("commit-hash").to([B]));
     cluster.resume([B]).run_for(millis(300));
     assert!(cluster.held(&Messages::of("commit-hash")) > 0);
     assert_eq!(cluster.status(B).view, view);
     assert!(cluster.status(B).durable < x.position);
 
-    cluster.heal().resume([A]).assert_converges().assert_holds(x);
+    cluster
+        .heal()
+        .resume([A])
+        .assert_converges()
+        .assert_holds(x);
 }

@@ -1,15 +1,18 @@
 //! Retries. Each pays 100, so the balance says how often it ran.
 
-use mendlog_books::Receipt;
 use mendlog_ledger::Request;
 use mendlog_replica::{Call, Reply};
 use mendlog_sim::{Cluster, Messages, Paid, transfer};
+use mendlog_state::Receipt;
 
 use crate::cast::*;
 
 #[track_caller]
-fn assert_ran_once(cluster: &mut Cluster, door: u8, request: &Request, receipt: Receipt) {
-    assert_eq!(cluster.ask(door, Call::Write(request.clone())), Ok(Reply::Written(receipt)));
+fn assert_ran_once(cluster: &mut Cluster, frontend: u8, request: &Request, receipt: Receipt) {
+    assert_eq!(
+        cluster.ask(frontend, Call::Write(request.clone())),
+        Ok(Reply::Written(receipt))
+    );
     assert_eq!(cluster.assert_promises_kept().balance(2), 100);
 }
 
@@ -17,7 +20,9 @@ fn assert_ran_once(cluster: &mut Cluster, door: u8, request: &Request, receipt: 
 fn case_17_a_retry_crosses_a_fail_over() {
     let mut cluster = six();
     let request = cluster.request(transfer(1, 2, 100));
-    let Ok(Reply::Written(receipt)) = cluster.lose(Messages::of("lead")).ask(A, Call::Write(request.clone()))
+    let Ok(Reply::Written(receipt)) = cluster
+        .lose(Messages::of("heartbeat"))
+        .ask(A, Call::Write(request.clone()))
     else {
         panic!("it was refused")
     };
@@ -44,7 +49,11 @@ fn case_17_a_retry_crosses_the_rebuilding_of_every_replica() {
     let receipt = cluster.write(&request);
 
     for replica in ALL {
-        cluster.pass_blocks(3).wipe([replica]).start([replica]).assert_converges();
+        cluster
+            .pass_blocks(3)
+            .wipe([replica])
+            .start([replica])
+            .assert_converges();
     }
     assert_ran_once(&mut cluster, F, &request, receipt);
 }
@@ -53,9 +62,12 @@ fn case_17_a_retry_crosses_the_rebuilding_of_every_replica() {
 fn case_17_a_retry_arrives_beside_its_original_through_every_other_replica() {
     let mut cluster = six();
     let request = cluster.request(transfer(1, 2, 100));
-    let tickets = ALL.map(|door| cluster.call(door, Call::Write(request.clone())));
+    let tokens = ALL.map(|frontend| cluster.call(frontend, Call::Write(request.clone())));
 
-    let (responses, receipt) = (tickets.map(|ticket| cluster.response(ticket)), cluster.write(&request));
+    let (responses, receipt) = (
+        tokens.map(|token| cluster.response(token)),
+        cluster.write(&request),
+    );
     assert_eq!(responses, ALL.map(|_| Ok(Reply::Written(receipt.clone()))));
     assert_ran_once(&mut cluster, A, &request, receipt);
 }
@@ -75,12 +87,20 @@ fn case_18_a_request_that_a_view_change_dropped_is_retried_and_runs_once() {
 }
 
 #[test]
-fn case_18_a_door_sends_a_dropped_request_again_and_its_client_never_knows() {
+fn case_18_a_frontend_sends_a_dropped_request_again_and_its_client_never_knows() {
     let mut cluster = six();
     let request = cluster.request(transfer(1, 2, 100));
-    let ticket = cluster.lose(Messages::of("prepare")).call(C, Call::Write(request.clone()));
-    cluster.lose(Messages::of("pulled")).settle().crash([A]).heal();
+    let token = cluster
+        .lose(Messages::of("prepare"))
+        .call(C, Call::Write(request.clone()));
+    cluster
+        .lose(Messages::of("pulled"))
+        .settle()
+        .crash([A])
+        .heal();
 
-    let Ok(Reply::Written(receipt)) = cluster.response(ticket) else { panic!("it was refused") };
+    let Ok(Reply::Written(receipt)) = cluster.response(token) else {
+        panic!("it was refused")
+    };
     assert_ran_once(&mut cluster, D, &request, receipt);
 }

@@ -1,21 +1,36 @@
-//! Holds, when it is hard to know the time. `assert_promises_kept` times each expiry by the world's own clock.
+//! Holds, when it is hard to know the time. `assert_promises_kept` times each expiry by the world's
+//! own clock.
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::{Call, Note, Refusal, Unavailability};
+use mendlog_replica::{Call, Event, Rejection, Unavailability};
 use mendlog_sim::{Cluster, Fate, Messages, hold, millis, seconds, transfer};
 
 use crate::cast::*;
 
-/// Starts four after a blackout. Two have clocks that are out by `error`, and nothing shows which two.
+/// Starts four after a blackout. Two have clocks that are out by `error`, and nothing shows which
+/// two.
 fn split(cluster: &mut Cluster, error: i64) -> &mut Cluster {
-    cluster.stop(ALL).jump_clock([C, D], error).run_for(seconds(20)).start([A, B, C, D]).run_for(seconds(3))
+    cluster
+        .stop(ALL)
+        .jump_clock([C, D], error)
+        .run_for(seconds(20))
+        .start([A, B, C, D])
+        .run_for(seconds(3))
 }
 
 /// The one open hold has four seconds left.
 #[track_caller]
 fn assert_it_expires_on_time(cluster: &mut Cluster) {
-    assert_eq!(cluster.run_for(millis(3700)).status(B).open_holds, 1, "the hold expired early");
-    assert_eq!(cluster.run_for(millis(1500)).status(B).open_holds, 0, "the hold is overdue");
+    assert_eq!(
+        cluster.run_for(millis(3700)).status(B).open_holds,
+        1,
+        "the hold expired early"
+    );
+    assert_eq!(
+        cluster.run_for(millis(1500)).status(B).open_holds,
+        0,
+        "the hold is overdue"
+    );
     cluster.assert_promises_kept();
 }
 
@@ -27,9 +42,9 @@ fn case_13_holds_wait_while_two_clocks_stand_against_two_and_payments_do_not() {
         let request = cluster.request(hold(1, 2, 100, 4));
         assert_eq!(
             cluster.ask(B, Call::Write(request.clone())),
-            Err(Refusal::Unavailable(Unavailability::ClockInDoubt))
+            Err(Rejection::Unavailable(Unavailability::ClockInDoubt))
         );
-        assert!(cluster.noted(|note| *note == Note::TimeInDoubt));
+        assert!(cluster.noted(|event| *event == Event::TimeInDoubt));
 
         cluster.start([E]).write(&request);
         assert_it_expires_on_time(&mut cluster);
@@ -69,13 +84,27 @@ fn case_13_one_wrong_clock_among_four_or_one_each_way_holds_up_nothing() {
 #[test]
 fn case_13_old_gossip_does_not_put_a_new_primarys_time_back() {
     let (mut cluster, gossip) = (six(), Messages::of("gossip").to([B]));
-    cluster.world.network.rules.push((gossip.clone(), Fate::Copied));
+    cluster
+        .world
+        .network
+        .rules
+        .push((gossip.clone(), Fate::Copied));
     cluster.run_for(seconds(1)).world.network.rules.clear();
-    cluster.run_for(seconds(2)).lose(gossip.clone()).release(gossip).stop([A]);
+    cluster
+        .run_for(seconds(2))
+        .lose(gossip.clone())
+        .release(gossip)
+        .stop([A]);
     assert_eq!(cluster.primary(), B);
 
-    let ticket = cluster.submit(B, hold(1, 2, 100, 4));
-    assert!(cluster.run_for(millis(100)).lift("gossip").response(ticket).is_ok());
+    let token = cluster.submit(B, hold(1, 2, 100, 4));
+    assert!(
+        cluster
+            .run_for(millis(100))
+            .lift("gossip")
+            .response(token)
+            .is_ok()
+    );
     assert_it_expires_on_time(&mut cluster);
 }
 
@@ -83,7 +112,8 @@ fn case_13_old_gossip_does_not_put_a_new_primarys_time_back() {
 fn case_13_nor_does_a_pause_in_which_the_monotonic_clocks_stood_still() {
     let mut cluster = six();
     cluster.run_for(seconds(1)).pause(ALL).run_for(seconds(2));
-    ALL.into_iter().for_each(|replica| cluster.world.resume(ReplicaId(replica), true));
+    ALL.into_iter()
+        .for_each(|replica| cluster.world.resume(ReplicaId(replica), true));
     cluster.commit(hold(1, 2, 100, 4));
 
     assert_it_expires_on_time(&mut cluster);
@@ -92,23 +122,50 @@ fn case_13_nor_does_a_pause_in_which_the_monotonic_clocks_stood_still() {
 #[test]
 fn case_13_nor_if_the_primarys_wall_clock_was_set_back_in_that_pause() {
     let mut cluster = six();
-    cluster.run_for(seconds(1)).lose(Messages::of("canvass")).lose(Messages::of("gossip").to([A]));
-    cluster.pause([A]).run_for(seconds(2)).jump_clock([A], -100).world.resume(ReplicaId(A), true);
+    cluster
+        .run_for(seconds(1))
+        .lose(Messages::of("pre-vote"))
+        .lose(Messages::of("gossip").to([A]));
+    cluster
+        .pause([A])
+        .run_for(seconds(2))
+        .jump_clock([A], -100)
+        .world
+        .resume(ReplicaId(A), true);
     cluster.submit(A, hold(1, 2, 100, 4));
     cluster.run_for(millis(20)).heal().commit(transfer(1, 2, 1));
 
     // The hold may have been put off, so only the check in real time can judge it.
     cluster.run_for(seconds(6)).assert_promises_kept();
     assert_eq!(cluster.balance(2), 1);
-    assert!(cluster.read_log().iter().any(|entry| entry.request.is_none()), "no hold expired");
+    assert!(
+        cluster
+            .read_log()
+            .iter()
+            .any(|entry| entry.request.is_none()),
+        "no hold expired"
+    );
 }
 
 #[test]
 fn case_13_silent_clocks_are_not_run_on_through_a_pause_in_which_both_of_ours_stood_still() {
     let mut cluster = six();
-    cluster.run_for(seconds(1)).cut([E, F], [B]).pause([B]).run_for(seconds(1));
-    cluster.jump_clock([B, C], -1).world.resume(ReplicaId(B), true);
-    cluster.run_for(seconds(2)).nominate(B).stop([A]).start([A]).run_until_leading(B).lift("canvass");
+    cluster
+        .run_for(seconds(1))
+        .cut([E, F], [B])
+        .pause([B])
+        .run_for(seconds(1));
+    cluster
+        .jump_clock([B, C], -1)
+        .world
+        .resume(ReplicaId(B), true);
+    cluster
+        .run_for(seconds(2))
+        .nominate(B)
+        .stop([A])
+        .start([A])
+        .run_until_leading(B)
+        .lift("pre-vote");
 
     cluster.run_for(seconds(1)).commit(hold(1, 2, 100, 4));
     assert_it_expires_on_time(cluster.heal());
@@ -117,11 +174,28 @@ fn case_13_silent_clocks_are_not_run_on_through_a_pause_in_which_both_of_ours_st
 #[test]
 fn case_13_nor_if_we_heard_no_other_clock_before_that_pause() {
     let mut cluster = six();
-    cluster.cut([A, C, D], [B]).cut([B], [A, C, D]).stop([B]).start([B]).run_for(seconds(1));
-    cluster.cut([E, F], [B]).run_for(millis(50)).pause([B]).run_for(seconds(1));
-    cluster.jump_clock([B, C], -1).world.resume(ReplicaId(B), true);
+    cluster
+        .cut([A, C, D], [B])
+        .cut([B], [A, C, D])
+        .stop([B])
+        .start([B])
+        .run_for(seconds(1));
+    cluster
+        .cut([E, F], [B])
+        .run_for(millis(50))
+        .pause([B])
+        .run_for(seconds(1));
+    cluster
+        .jump_clock([B, C], -1)
+        .world
+        .resume(ReplicaId(B), true);
     cluster.heal().cut([E, F], [B]).run_for(seconds(2));
-    cluster.nominate(B).stop([A]).start([A]).run_until_leading(B).lift("canvass");
+    cluster
+        .nominate(B)
+        .stop([A])
+        .start([A])
+        .run_until_leading(B)
+        .lift("pre-vote");
 
     cluster.run_for(seconds(1)).commit(hold(1, 2, 100, 4));
     assert_it_expires_on_time(cluster.heal());
@@ -130,30 +204,54 @@ fn case_13_nor_if_we_heard_no_other_clock_before_that_pause() {
 #[test]
 fn case_13_nor_when_the_silent_ones_come_back_and_have_yet_to_gossip() {
     let mut cluster = six();
-    cluster.run_for(seconds(1)).cut([E, F], [B]).pause([B]).run_for(seconds(10));
-    cluster.jump_clock([B, C], -10).world.resume(ReplicaId(B), true);
-    cluster.run_for(seconds(2)).nominate(B).stop([A]).start([A]).run_until_leading(B).lift("canvass");
-    cluster.run_for(seconds(10)).heal().lose(Messages::of("gossip").from([E, F])).commit(transfer(1, 2, 1));
+    cluster
+        .run_for(seconds(1))
+        .cut([E, F], [B])
+        .pause([B])
+        .run_for(seconds(10));
+    cluster
+        .jump_clock([B, C], -10)
+        .world
+        .resume(ReplicaId(B), true);
+    cluster
+        .run_for(seconds(2))
+        .nominate(B)
+        .stop([A])
+        .start([A])
+        .run_until_leading(B)
+        .lift("pre-vote");
+    cluster
+        .run_for(seconds(10))
+        .heal()
+        .lose(Messages::of("gossip").from([E, F]))
+        .commit(transfer(1, 2, 1));
 
     let request = cluster.run_for(millis(50)).request(hold(1, 2, 100, 4));
     assert_eq!(
         cluster.ask(B, Call::Write(request.clone())),
-        Err(Refusal::Unavailable(Unavailability::ClockInDoubt))
+        Err(Rejection::Unavailable(Unavailability::ClockInDoubt))
     );
     cluster.heal().write(&request);
     assert_it_expires_on_time(&mut cluster);
 }
 
 #[test]
-fn case_13_a_doubt_that_comes_and_goes_does_not_leave_holds_to_fill_the_doors() {
+fn case_13_a_doubt_that_comes_and_goes_does_not_leave_holds_to_fill_the_frontends() {
     let mut cluster = six();
     let primary = split(&mut cluster, 10).primary();
     cluster.start([E]).run_for(seconds(3));
     for _ in 0..3 {
-        cluster.heal().run_for(millis(200)).cut([E], [primary]).run_for(millis(800));
+        cluster
+            .heal()
+            .run_for(millis(200))
+            .cut([E], [primary])
+            .run_for(millis(800));
     }
 
-    let ticket = cluster.submit(primary, hold(1, 2, 100, 4));
-    assert!(cluster.run_for(millis(10)).is_answered(ticket));
-    assert_eq!(cluster.response(ticket), Err(Refusal::Unavailable(Unavailability::ClockInDoubt)));
+    let token = cluster.submit(primary, hold(1, 2, 100, 4));
+    assert!(cluster.run_for(millis(10)).is_answered(token));
+    assert_eq!(
+        cluster.response(token),
+        Err(Rejection::Unavailable(Unavailability::ClockInDoubt))
+    );
 }

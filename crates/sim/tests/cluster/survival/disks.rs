@@ -1,17 +1,19 @@
 //! Disks that lie.
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::Note;
-use mendlog_sim::{Cluster, Dice, Fault, Files, Harm, Medium, Messages, Setup, is_record, millis, transfer};
-use mendlog_store::{BLOCK_SIZE, FileName, Flaw, VolumeKind};
+use mendlog_replica::Event;
+use mendlog_sim::{
+    Cluster, Fault, Files, Harm, Medium, Messages, Rng, Setup, is_superblock, millis, transfer,
+};
+use mendlog_store::{BLOCK_SIZE, FileName, Flaw, TableKind};
 
 use super::{newest, six_with_history};
 use crate::cast::*;
 
-const LOG: FileName = FileName::Segment(0);
+const LOG: FileName = FileName::LogFile(0);
 
 fn found(cluster: &Cluster, flaw: Flaw) -> bool {
-    cluster.noted(|note| matches!(note, Note::Damaged(damage) if damage.flaw == flaw))
+    cluster.noted(|event| matches!(event, Event::Damaged(damage) if damage.flaw == flaw))
 }
 
 #[test]
@@ -20,14 +22,19 @@ fn case_1_a_block_that_lands_in_anothers_slot_is_mended_in_both_places() {
     let [x, misdirected] = [100, 200].map(|amount| cluster.commit(transfer(1, 2, amount)));
     cluster.assert_converges().tamper([F], |drive| {
         let bytes = drive.medium.intended((LOG, 2)).unwrap().clone();
-        drive.medium.edit((LOG, 1), |victim| victim.copy_from_slice(&bytes));
+        drive
+            .medium
+            .edit((LOG, 1), |victim| victim.copy_from_slice(&bytes));
         drive.medium.edit((LOG, 2), |unwritten| unwritten.fill(0));
     });
 
     let report = cluster.scrub(F);
     assert_eq!((report.damaged, report.repaired), (2, 2));
     assert!(found(&cluster, Flaw::Misplaced) && found(&cluster, Flaw::Absent));
-    cluster.assert_mends().assert_holds(x).assert_holds(misdirected);
+    cluster
+        .assert_mends()
+        .assert_holds(x)
+        .assert_holds(misdirected);
 }
 
 #[test]
@@ -35,7 +42,11 @@ fn case_2_a_lost_overwrite_is_not_applied_after_a_restart() {
     let mut cluster = six();
     let y = cluster.strand(A, [], transfer(1, 2, 7));
     let x = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
-    cluster.lie([A], Fault::LostWrite, Files::Log).start([A]).assert_converges().settle();
+    cluster
+        .lie([A], Fault::LostWrite, Files::Log)
+        .start([A])
+        .assert_converges()
+        .settle();
 
     cluster.reboot([A]).assert_converges().assert_holds(x);
     assert!(found(&cluster, Flaw::Stale));
@@ -47,11 +58,25 @@ fn case_2_a_lost_overwrite_is_not_served_years_later() {
     let mut cluster = six_tiny();
     let y = cluster.strand(A, [], transfer(1, 2, 7));
     let (spot, _) = cluster.world.find_entry(ReplicaId(A), y.position).unwrap();
-    let abandoned = cluster.world.drive(ReplicaId(A)).medium.intended(spot).unwrap().clone();
+    let abandoned = cluster
+        .world
+        .drive(ReplicaId(A))
+        .medium
+        .intended(spot)
+        .unwrap()
+        .clone();
     let x = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
-    cluster.start([A]).pass_blocks(20).assert_converges().settle();
+    cluster
+        .start([A])
+        .pass_blocks(20)
+        .assert_converges()
+        .settle();
 
-    cluster.tamper([A], |drive| drive.medium.edit(spot, |bytes| bytes.copy_from_slice(&abandoned)));
+    cluster.tamper([A], |drive| {
+        drive
+            .medium
+            .edit(spot, |bytes| bytes.copy_from_slice(&abandoned))
+    });
     cluster.assert_holds(x);
     assert!(found(&cluster, Flaw::Stale));
 }
@@ -60,11 +85,18 @@ fn case_2_a_lost_overwrite_is_not_served_years_later() {
 fn case_3_a_disk_whose_newest_writes_look_unwritten_is_old_and_not_short() {
     let mut cluster = six();
     let before = cluster.snapshot(C);
-    let x = cluster.stop([E, F]).commit_and_crash(A, transfer(1, 2, 100));
-    cluster.crash([B, C, D]).tamper([C], |drive| drive.medium.roll_back(&before.medium, |_| true));
+    let x = cluster
+        .stop([E, F])
+        .commit_and_crash(A, transfer(1, 2, 100));
+    cluster.crash([B, C, D]).tamper([C], |drive| {
+        drive.medium.roll_back(&before.medium, |_| true)
+    });
 
     // C's word, that it never had x, goes for nothing while D has yet to speak.
-    cluster.wipe([B]).start([B, C, E, F]).assert_refuses_writes();
+    cluster
+        .wipe([B])
+        .start([B, C, E, F])
+        .assert_refuses_writes();
     cluster.start([D]).assert_mends().assert_holds(x);
 }
 
@@ -89,9 +121,12 @@ fn case_5_a_read_that_fails_once_is_made_again() {
     let mut cluster = Cluster::of(1);
     let x = cluster.commit(transfer(1, 2, 100));
 
-    cluster.crash([0]).lie([0], Fault::FailedRead, Files::Log).lie([0], Fault::FailedRead, Files::Record);
+    cluster
+        .crash([0])
+        .lie([0], Fault::FailedRead, Files::Log)
+        .lie([0], Fault::FailedRead, Files::Superblock);
     cluster.start([0]).assert_holds(x);
-    assert_eq!(cluster.world.tally.injected(Fault::FailedRead), 2);
+    assert_eq!(cluster.world.coverage.injected(Fault::FailedRead), 2);
     assert_eq!(cluster.status(0).counters.found_damaged_blocks, 0);
 }
 
@@ -99,20 +134,30 @@ fn case_5_a_read_that_fails_once_is_made_again() {
 fn case_5_a_block_that_can_never_be_read_is_written_anew() {
     let (mut cluster, x) = six_with_history();
 
-    cluster.damage_with([F], x.position, Harm::Unreadable).assert_holds(x).settle().assert_verifies(F);
+    cluster
+        .damage_with([F], x.position, Harm::Unreadable)
+        .assert_holds(x)
+        .settle()
+        .assert_verifies(F);
     let counters = cluster.status(F).counters;
-    assert_eq!((counters.repaired_blocks, counters.repair_bytes), (1, BLOCK_SIZE as u64));
+    assert_eq!(
+        (counters.repaired_blocks, counters.repair_bytes),
+        (1, BLOCK_SIZE as u64)
+    );
 }
 
 #[test]
 fn case_6_nothing_that_a_failed_flush_covered_is_acknowledged_until_it_is_written_again() {
-    for files in [Files::Log, Files::Record] {
+    for files in [Files::Log, Files::Superblock] {
         let mut cluster = six();
         cluster.stop([E, F]);
         for round in 1..=6 {
-            cluster.assert_converges().run_for(millis(100)).lie([D], Fault::FailedFlush, files);
+            cluster
+                .assert_converges()
+                .run_for(millis(100))
+                .lie([D], Fault::FailedFlush, files);
             let x = cluster.commit(transfer(1, 2, 100));
-            assert_eq!(cluster.world.tally.injected(Fault::FailedFlush), round);
+            assert_eq!(cluster.world.coverage.injected(Fault::FailedFlush), round);
 
             cluster.crash([D]).assert_verifies(D).start([D]);
             assert!(cluster.status(D).durable >= x.position);
@@ -125,12 +170,14 @@ fn case_7_any_file_may_be_missing_cut_short_or_too_long() {
     let faults: [fn(&mut Medium, FileName); 3] = [
         |medium, file| medium.lose_file(file),
         |medium, file| medium.truncate(file, medium.length(file).saturating_sub(1000)),
-        |medium, file| medium.lengthen(file, &mut Dice::new(0)),
+        |medium, file| medium.lengthen(file, &mut Rng::new(0)),
     ];
     let (mut cluster, x) = six_with_history();
     for file in cluster.files(F) {
         for fault in faults {
-            cluster.crash([F]).tamper([F], |drive| fault(&mut drive.medium, file));
+            cluster
+                .crash([F])
+                .tamper([F], |drive| fault(&mut drive.medium, file));
             cluster.start([F]).assert_converges().scrub(F);
             cluster.assert_verifies(F);
         }
@@ -139,16 +186,22 @@ fn case_7_any_file_may_be_missing_cut_short_or_too_long() {
 }
 
 #[test]
-fn case_7_one_bad_copy_of_the_record_is_renewed_running_or_not() {
+fn case_7_one_bad_copy_of_the_superblock_is_renewed_running_or_not() {
     let mut cluster = six();
-    for file in [FileName::Record, FileName::SpareRecord] {
+    for file in [FileName::Superblock, FileName::SpareSuperblock] {
         let blocks = cluster.world.drive(ReplicaId(F)).medium.written(file);
         for block in blocks {
-            cluster.run_for(millis(100)).damage_block([F], (file, block), Harm::Zero);
+            cluster
+                .run_for(millis(100))
+                .damage_block([F], (file, block), Harm::Zero);
             let report = cluster.scrub(F);
             assert_eq!((report.damaged, report.repaired), (1, 1));
 
-            cluster.assert_verifies(F).crash([F]).damage_block([F], (file, block), Harm::Unreadable);
+            cluster.assert_verifies(F).crash([F]).damage_block(
+                [F],
+                (file, block),
+                Harm::Unreadable,
+            );
             cluster.start([F]).assert_converges().assert_verifies(F);
             assert_eq!(cluster.status(F).counters.repaired_blocks, 1);
         }
@@ -156,22 +209,33 @@ fn case_7_one_bad_copy_of_the_record_is_renewed_running_or_not() {
 }
 
 #[test]
-fn case_7_a_replica_with_no_record_left_counts_as_empty_and_rebuilds() {
+fn case_7_a_replica_with_no_superblock_left_counts_as_empty_and_rebuilds() {
     let (mut cluster, x) = six_with_history();
     cluster.crash([F]).may_be_empty([F]).tamper([F], |drive| {
-        [FileName::Record, FileName::SpareRecord].into_iter().for_each(|file| drive.medium.lose_file(file));
+        [FileName::Superblock, FileName::SpareSuperblock]
+            .into_iter()
+            .for_each(|file| drive.medium.lose_file(file));
     });
 
     cluster.start([F]).assert_mends().assert_holds(x);
-    assert!(cluster.notes(F).any(|note| *note == Note::Empty));
+    assert!(
+        cluster
+            .replica_events(F)
+            .any(|event| *event == Event::Empty)
+    );
 }
 
 #[test]
-fn case_7_a_record_that_is_older_than_the_other_files_is_only_an_old_disk() {
+fn case_7_a_superblock_that_is_older_than_the_other_files_is_only_an_old_disk() {
     let (mut cluster, _) = six_with_history();
     let before = cluster.snapshot(D);
-    let x = cluster.stop([E, F]).pass_blocks(20).commit(transfer(1, 2, 100));
-    cluster.crash(ALL).tamper([D], |drive| drive.medium.roll_back(&before.medium, is_record));
+    let x = cluster
+        .stop([E, F])
+        .pass_blocks(20)
+        .commit(transfer(1, 2, 100));
+    cluster.crash(ALL).tamper([D], |drive| {
+        drive.medium.roll_back(&before.medium, is_superblock)
+    });
 
     cluster.start([C, D, E, F]).assert_mends().assert_holds(x);
 }
@@ -179,12 +243,29 @@ fn case_7_a_record_that_is_older_than_the_other_files_is_only_an_old_disk() {
 #[test]
 fn case_8_a_crash_in_the_middle_of_a_repair_never_turns_damage_into_a_gap() {
     for writes in 0..24 {
-        let mut cluster = Cluster::led_by(A, Setup { seed: writes.into(), ..Setup::of(6) });
-        let x = cluster.stop([E, F]).commit_and_crash(A, transfer(1, 2, 100));
-        cluster.crash([B, C, D]).damage([C], x.position).start([A, B, D]).crash_after([C], writes).start([C]);
+        let mut cluster = Cluster::led_by(
+            A,
+            Setup {
+                seed: writes.into(),
+                ..Setup::of(6)
+            },
+        );
+        let x = cluster
+            .stop([E, F])
+            .commit_and_crash(A, transfer(1, 2, 100));
+        cluster
+            .crash([B, C, D])
+            .damage([C], x.position)
+            .start([A, B, D])
+            .crash_after([C], writes)
+            .start([C]);
         cluster.run_for(millis(800)).crash(ALL).start([C]);
 
-        assert_eq!(cluster.status(C).durable, x.position, "C no longer reports x, after {writes} writes");
+        assert_eq!(
+            cluster.status(C).durable,
+            x.position,
+            "C no longer reports x, after {writes} writes"
+        );
         cluster.start([D, E, F]).assert_mends().assert_holds(x);
     }
 }
@@ -194,38 +275,71 @@ fn case_8_a_torn_write_never_harms_its_acknowledged_neighbours() {
     let mut cluster = Cluster::of(1);
     for round in 0..60 {
         let x = cluster.commit(transfer(1, 2, 100));
-        cluster.crash_after([0], round % 6).submit(0, transfer(1, 2, 7));
+        cluster
+            .crash_after([0], round % 6)
+            .submit(0, transfer(1, 2, 7));
 
-        cluster.settle().crash([0]).assert_verifies(0).start([0]).assert_holds(x);
+        cluster
+            .settle()
+            .crash([0])
+            .assert_verifies(0)
+            .start([0])
+            .assert_holds(x);
     }
-    assert!(cluster.world.tally.injected(Fault::TornWrite) > 0);
+    assert!(cluster.world.coverage.injected(Fault::TornWrite) > 0);
 }
 
 #[test]
 fn case_9_damage_in_the_moment_of_a_view_change_is_mended() {
-    for moment in ["propose", "promise", "recheck", "rechecked", "lead"] {
+    for moment in [
+        "start-view-change",
+        "do-view-change",
+        "confirm-view-change",
+        "confirm-view-change-ok",
+        "heartbeat",
+    ] {
         let mut cluster = six();
-        let x = cluster.stop([E, F]).commit_and_crash(A, transfer(1, 2, 100));
-        cluster.crash([B, C, D]).nominate(F).tap(Messages::of(moment)).start([B, C, D, E, F]);
+        let x = cluster
+            .stop([E, F])
+            .commit_and_crash(A, transfer(1, 2, 100));
+        cluster
+            .crash([B, C, D])
+            .nominate(F)
+            .tap(Messages::of(moment))
+            .start([B, C, D, E, F]);
 
-        cluster.run_until_held(Messages::of(moment)).damage([B, C], x.position);
-        cluster.heal().assert_serves().assert_mends().assert_holds(x);
+        cluster
+            .run_until_held(Messages::of(moment))
+            .damage([B, C], x.position);
+        cluster
+            .heal()
+            .assert_serves()
+            .assert_mends()
+            .assert_holds(x);
     }
 }
 
 #[test]
-fn case_9_damage_on_the_donors_in_the_middle_of_a_catch_up_is_gone_around() {
+fn case_9_damage_on_the_sources_in_the_middle_of_a_catch_up_is_gone_around() {
     let (mut cluster, x) = six_with_history();
     cluster.begin_rebuild(F);
 
-    // Each thing is left intact on just one donor, and never the same one.
+    // Each thing is left intact on just one source peer, and never the same one.
     cluster.damage(cluster.all_but([A, F]), x.position);
     for (spared, kind) in [B, C, D, E].into_iter().zip(KINDS) {
         let file = newest(&cluster, spared, kind);
         cluster.damage_block(cluster.all_but([spared, F]), (file, 0), Harm::GarbleSector);
     }
-    cluster.assert_converges().assert_verifies(F).assert_mends().assert_holds(x);
+    cluster
+        .assert_converges()
+        .assert_verifies(F)
+        .assert_mends()
+        .assert_holds(x);
 }
 
-const KINDS: [VolumeKind; 4] =
-    [VolumeKind::Manifest, VolumeKind::Snapshot, VolumeKind::Run, VolumeKind::Chapter];
+const KINDS: [TableKind; 4] = [
+    TableKind::Manifest,
+    TableKind::Snapshot,
+    TableKind::Run,
+    TableKind::SegmentIndex,
+];

@@ -1,5 +1,7 @@
-//! What a cluster must survive beyond the rules' own stories, numbered as in `docs/design/protocol.md`.
+//! What a cluster must survive beyond the rules' own stories, numbered as in
+//! `docs/design/protocol.md`.
 
+mod account_tables;
 mod checkpoints;
 mod clients;
 mod clocks;
@@ -8,11 +10,10 @@ mod floods;
 mod network;
 mod pacing;
 mod reckoning;
-mod rosters;
 mod upkeep;
 
 use mendlog_sim::{Cluster, Paid, transfer};
-use mendlog_store::{FileName, VolumeKind};
+use mendlog_store::{FileName, TableKind};
 
 use crate::cast::*;
 
@@ -25,10 +26,17 @@ fn six_with_history() -> (Cluster, Paid) {
 }
 
 /// A replica's newest file of a kind.
-fn newest(cluster: &Cluster, replica: u8, kind: VolumeKind) -> FileName {
-    let volumes = cluster.files(replica).into_iter().filter_map(|file| match file {
-        FileName::Volume(name) if name.kind == kind => Some(name),
-        _ => None,
-    });
-    FileName::Volume(volumes.max_by_key(|name| (name.end, name.end - name.first)).expect("it has one"))
+fn newest(cluster: &Cluster, replica: u8, kind: TableKind) -> FileName {
+    let tables = cluster
+        .files(replica)
+        .into_iter()
+        .filter_map(|file| match file {
+            FileName::Table(name) if name.kind == kind => Some(name),
+            _ => None,
+        });
+    FileName::Table(
+        tables
+            .max_by_key(|name| (name.end, name.end - name.first))
+            .expect("it has one"),
+    )
 }

@@ -1,0 +1,270 @@
+//! The benchmark's own books: what each balance must be, if every acknowledgment was true.
+//!
+//! No account can run short, so every transfer must be accepted whatever the order. A transfer that
+//! was lost, or that ran twice, leaves two balances different from these.
+
+use std::collections::HashSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use mendlog_client::{
+    Account, AccountId, Client, MAX_ITEMS, Outcome, Receipt, Transfer, TransferKind,
+};
+use parking_lot::Mutex;
+
+use super::Args;
+use super::tally::Tally;
+use crate::error::{Context, Error, Result};
+use crate::output;
+
+const REQUESTS_AT_ONCE: usize = 4;
+/// Each is a read from disk.
+const LOOK_UPS_AT_ONCE: usize = 500;
+
+pub struct ExpectedBalances {
+    pub first_account: u64,
+    /// The accounts are dealt out in turn among so many banks, numbered from `first_bank`.
+    pub banks: u32,
+    pub first_bank: u32,
+    /// For each bank, what its feed must hold and the position of the last of that. Empty if nobody
+    /// follows.
+    feeds: Vec<Mutex<(FeedDigest, u64)>>,
+    /// What the times in holds' references count from.
+    epoch: Instant,
+    balances: Vec<AtomicI64>,
+    /// Accounts with holds that an earlier, interrupted run left open.
+    already_holding: HashSet<AccountId>,
+}
+
+/// Stands for a set of entries, in whatever order they were added.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct FeedDigest {
+    pub entries: u64,
+    sum: u64,
+}
+
+impl FeedDigest {
+    /// Of one entry.
+    pub fn of(position: u64, transfer: &Transfer, outcome: Option<Outcome>) -> Self {
+        let Transfer {
+            id,
+            kind,
+            debit,
+            credit,
+            amount,
+            reference,
+            ..
+        } = transfer;
+        let mut hasher = DefaultHasher::new();
+        (position, outcome, id, debit, credit, amount, reference).hash(&mut hasher);
+        (std::mem::discriminant(kind), kind.hold_id()).hash(&mut hasher);
+        Self {
+            entries: 1,
+            sum: hasher.finish(),
+        }
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.entries += other.entries;
+        self.sum = self.sum.wrapping_add(other.sum);
+    }
+}
+
+impl ExpectedBalances {
+    /// Opens the accounts that are not yet open, and notes the balances of those that are.
+    pub async fn open(client: &Client, args: &Args) -> Result<Self> {
+        let Args {
+            first_account,
+            accounts,
+            first_bank,
+            ..
+        } = *args;
+        let followed = if args.followers > 0 { args.banks() } else { 0 };
+        let mut expected = Self {
+            first_account: first_account
+                .unwrap_or_else(|| rand::random_range(100..400) * 10_000_000_000 + 1),
+            banks: args.banks(),
+            first_bank,
+            feeds: (0..followed).map(|_| Mutex::default()).collect(),
+            epoch: Instant::now(),
+            balances: (0..accounts).map(|_| AtomicI64::new(0)).collect(),
+            already_holding: HashSet::new(),
+        };
+        let bar = output::progress("opening accounts", accounts.into());
+        let pages = stream::iter(expected.pages()).map(|page| {
+            bar.inc(page.end - page.start);
+            expected.open_page(client, page)
+        });
+        let holding: Vec<_> = pages.buffered(REQUESTS_AT_ONCE).try_concat().await?;
+        expected.already_holding.extend(holding);
+        Ok(expected)
+    }
+
+    /// Returns the accounts of the page that have open holds.
+    async fn open_page(&self, client: &Client, page: Range<u64>) -> Result<Vec<AccountId>> {
+        let bank = |id| self.bank_of(id).expect("the page is of our accounts");
+        let ours = |id| Account::new(id, bank(id), "XTS").with_overdraft_limit(i64::MAX as u64 / 2);
+        let ids: Vec<_> = page.map(AccountId).collect();
+        let found = client.accounts(&ids).await?;
+        if let Some(other) = found
+            .iter()
+            .find(|state| state.account != ours(state.account.id))
+        {
+            return Err(Error::new(format!(
+                "account {} is open, and is not a benchmark's",
+                other.account.id
+            ))
+            .help("choose another --first-account, or give the earlier run's --banks and --first-bank"));
+        }
+        found
+            .iter()
+            .for_each(|state| self.balance(state.account.id).store(state.balance, Relaxed));
+
+        let open: HashSet<_> = found.iter().map(|state| state.account.id).collect();
+        let new: Vec<_> = ids
+            .into_iter()
+            .filter(|id| !open.contains(id))
+            .map(ours)
+            .collect();
+        if !new.is_empty() {
+            client
+                .create_accounts(new)
+                .await?
+                .all_accepted()
+                .context("cannot open an account")?;
+        }
+        Ok(found
+            .iter()
+            .filter(|state| state.held > 0)
+            .map(|state| state.account.id)
+            .collect())
+    }
+
+    /// The bank of one of the benchmark's accounts. `None` for any other account.
+    pub fn bank_of(&self, account: AccountId) -> Option<u32> {
+        let index = account
+            .0
+            .checked_sub(self.first_account)
+            .filter(|&index| index < self.balances.len() as u64)?;
+        Some(self.first_bank + (index % u64::from(self.banks)) as u32)
+    }
+
+    /// The index of an account of `bank` that is near the account with this index.
+    pub fn nearby_index_of(&self, bank: u32, index: u64) -> u64 {
+        let banks = u64::from(self.banks);
+        let nearby = index - index % banks + u64::from(bank - self.first_bank);
+        if nearby < self.balances.len() as u64 {
+            nearby
+        } else {
+            nearby - banks
+        }
+    }
+
+    /// Notes that a transfer, accepted or not, must appear in its banks' feeds.
+    pub fn record_logged(&self, transfer: &Transfer, receipt: Receipt) {
+        if self.feeds.is_empty() {
+            return;
+        }
+        let digest = FeedDigest::of(receipt.position, transfer, Some(receipt.outcome));
+        let payer = self.bank_of(transfer.debit);
+        let payee = self
+            .bank_of(transfer.credit)
+            .filter(|&payee| Some(payee) != payer);
+        for bank in payer.into_iter().chain(payee) {
+            let (expected, last) = &mut *self.feeds[(bank - self.first_bank) as usize].lock();
+            expected.add(digest);
+            *last = receipt.position.max(*last);
+        }
+    }
+
+    /// All that has been given to [`record_logged`](Self::record_logged) for one bank.
+    pub fn expected_feed(&self, bank: u32) -> FeedDigest {
+        self.feeds[(bank - self.first_bank) as usize].lock().0
+    }
+
+    /// The highest position that has been given to [`record_logged`](Self::record_logged).
+    pub fn last_position(&self) -> u64 {
+        self.feeds
+            .iter()
+            .map(|feed| feed.lock().1)
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// Writes in a hold's reference when it was due to be sent, for its payee to read with
+    /// [`due_time`](Self::due_time).
+    pub fn with_due_time(&self, hold: Transfer, due: Instant) -> Transfer {
+        hold.with_reference((due - self.epoch).as_micros().to_string())
+    }
+
+    pub fn due_time(&self, hold: &Transfer) -> Option<Instant> {
+        self.epoch
+            .checked_add(Duration::from_micros(hold.reference.parse().ok()?))
+    }
+
+    pub fn record_accepted(&self, transfer: &Transfer) {
+        if let TransferKind::Immediate | TransferKind::Post { .. } = transfer.kind {
+            self.balance(transfer.debit)
+                .fetch_sub(transfer.amount as i64, Relaxed);
+            self.balance(transfer.credit)
+                .fetch_add(transfer.amount as i64, Relaxed);
+        }
+    }
+
+    /// Compares every account, and the sampled transfers, with what the cluster now says.
+    pub async fn check(&self, client: &Client, tally: &mut Tally) -> Result {
+        let bar = output::progress("checking balances", self.balances.len() as u64);
+        let pages = stream::iter(self.pages()).map(|page| async {
+            let ids: Vec<_> = page.map(AccountId).collect();
+            client.accounts(&ids).await.map(|states| (ids, states))
+        });
+        let mut pages = pages.buffered(REQUESTS_AT_ONCE);
+        while let Some((ids, states)) = pages.try_next().await? {
+            for (index, &id) in ids.iter().enumerate() {
+                let balance = self.balance(id).load(Relaxed);
+                match states.get(index).filter(|state| state.account.id == id) {
+                    Some(state)
+                        if state.balance == balance && self.may_hold(id, state.held, tally) => {}
+                    state => tally.wrong(format!(
+                        "account {id} should have {balance}, but is {state:?}"
+                    )),
+                }
+            }
+            bar.inc(ids.len() as u64);
+        }
+
+        for page in tally.sample.clone().chunks(LOOK_UPS_AT_ONCE) {
+            let entries = client
+                .transfers(&page.iter().map(|sent| sent.1.id).collect::<Vec<_>>())
+                .await?;
+            for (index, (position, transfer)) in page.iter().enumerate() {
+                let entry = entries.get(index);
+                let found = entry.map(|entry| (entry.position, entry.transfer(), entry.outcome));
+                if found != Some((*position, Some(transfer), Some(Outcome::Accepted))) {
+                    tally.wrong(format!(
+                        "{transfer:?} was acknowledged at {position}, but is now {entry:?}"
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn may_hold(&self, id: AccountId, held: u64, tally: &Tally) -> bool {
+        held == 0 || self.already_holding.contains(&id) || tally.left_holding.contains(&id)
+    }
+
+    fn balance(&self, id: AccountId) -> &AtomicI64 {
+        &self.balances[(id.0 - self.first_account) as usize]
+    }
+
+    fn pages(&self) -> impl Iterator<Item = Range<u64>> + use<> {
+        let end = self.first_account + self.balances.len() as u64;
+        (self.first_account..end)
+            .step_by(MAX_ITEMS)
+            .map(move |start| start..end.min(start + MAX_ITEMS as u64))
+    }
+}

@@ -1,0 +1,190 @@
+//! Books that are given a senseless log or a senseless checkpoint, with every hash in order.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_base::{Head, Timestamp, View};
+use mendlog_ledger::{BankId, Caller};
+use mendlog_sim::Setup;
+use mendlog_state::{Checkpoint, Manifest, StateMachine, seal};
+use mendlog_store::{BODY_SIZE, Batch, Block, Fault, MemoryDisk, Store, Table, TableWriter};
+
+use crate::Input;
+use crate::sample::{self, LEDGER};
+
+/// Enough for several segments, a merge and a checkpoint.
+const BATCHES: u64 = 10;
+
+/// Spoils entries and stamps. No damage may come of it: any log that can be committed can be
+/// applied, unless it has an entry of an unknown kind, at which a replica stops.
+pub fn log(input: &mut Input) {
+    let mut rig = Rig::blank();
+    for _ in 0..BATCHES {
+        let mut batch = rig.seal();
+        let block = batch.blocks()[0].block();
+        let mut body = block.body().to_vec();
+        input.edits().apply(&mut body);
+        let spoiled =
+            Batch::split([Block::seal(LEDGER, block.address(), block.parent(), &body)]).pop();
+        if let Some(spoiled) =
+            spoiled.filter(|spoiled| spoiled.follows(rig.head) && rig.knows(spoiled))
+        {
+            input.reach("entries");
+            batch = spoiled;
+        }
+        rig.commit(batch).expect("the disk is sound");
+    }
+    rig.ask().expect("the disk is sound");
+    let manifest = rig.manifest.expect("a checkpoint was due");
+    StateMachine::open(&rig.store, Some(manifest), 1)
+        .finish()
+        .expect("what was written can be read");
+}
+
+/// Spoils one table of a checkpoint, and carries on from there for as long as the state machine
+/// will.
+pub fn tables(input: &mut Input) {
+    let mut rig = Rig::blank();
+    (0..BATCHES)
+        .try_for_each(|_| rig.commit(rig.seal()))
+        .expect("the disk is sound");
+    let mut manifest = rig.manifest.take().expect("a checkpoint was due");
+    let Checkpoint {
+        manifest: listing, ..
+    } = &mut manifest.checkpoint;
+    let (segment, run) = (
+        input.below(manifest.segments.len()),
+        input.below(manifest.runs.len()),
+    );
+    let kind = input.below(5);
+    let table = match kind {
+        0 => listing,
+        1 => &mut manifest.snapshot,
+        2 => &mut manifest.runs[run],
+        3 => &mut manifest.segments[segment].table,
+        _ => &mut manifest.account_tables[0],
+    };
+    *table = rewrite(input, &rig.store, *table);
+    let name = format!("{:?}", table.name.kind);
+
+    let manifest = if kind == 0 {
+        Manifest::read(&rig.store, manifest.checkpoint).ok()
+    } else {
+        Some(manifest)
+    };
+    let Some(manifest) = manifest else { return };
+    rig.head = manifest.checkpoint.head;
+    let Ok(state_machine) = StateMachine::open(&rig.store, Some(manifest), 1).finish() else {
+        return;
+    };
+    input.reach(name);
+    rig.state_machine = state_machine;
+    _ = rig.ask();
+    _ = (0..BATCHES).try_for_each(|_| rig.commit(rig.seal()));
+    _ = rig.ask();
+}
+
+fn rewrite(input: &mut Input, store: &Store, table: Table) -> Table {
+    let leaves = table
+        .read_leaves(store, 0..u64::MAX)
+        .expect("the disk is sound");
+    let mut bodies: Vec<Vec<u8>> = leaves.iter().map(|leaf| leaf.body().to_vec()).collect();
+    for _ in 0..=input.below(2) {
+        let leaf = input.below(bodies.len());
+        input.edits().apply(&mut bodies[leaf]);
+    }
+    let mut writer = TableWriter::new(store, table.name);
+    bodies
+        .iter()
+        .for_each(|body| writer.push(&body[..body.len().min(BODY_SIZE)]));
+    let mut table = writer.finish().expect("the disk has room");
+    if input.one_in(16) {
+        table.leaves = input.edge() as u32;
+    }
+    table
+}
+
+struct Rig {
+    store: Store,
+    state_machine: StateMachine,
+    head: Head,
+    requests: u64,
+    manifest: Option<Manifest>,
+}
+
+impl Rig {
+    fn blank() -> Self {
+        let store = Store::new(
+            Arc::new(MemoryDisk::default()),
+            LEDGER,
+            Setup::of(1).tiny().geometry,
+            64,
+        );
+        let state_machine = StateMachine::open(&store, None, 1)
+            .finish()
+            .expect("there is nothing to read");
+        Self {
+            store,
+            state_machine,
+            head: Head::GENESIS,
+            requests: 0,
+            manifest: None,
+        }
+    }
+
+    fn seal(&self) -> Batch {
+        let now: Timestamp = self.head.time + Duration::from_millis(400);
+        let expiries = self.state_machine.expiries(now);
+        seal(
+            LEDGER,
+            self.head,
+            View(1),
+            now,
+            &[sample::request(self.requests)],
+            &expiries,
+        )
+    }
+
+    fn knows(&self, batch: &Batch) -> bool {
+        self.state_machine
+            .resolve(batch.clone())
+            .expect("the disk is sound")
+            .unknown_entry()
+            .is_none()
+    }
+
+    fn commit(&mut self, batch: Batch) -> Result<(), Fault> {
+        self.store.write(
+            &batch
+                .blocks()
+                .iter()
+                .map(|block| block.block().clone())
+                .collect::<Vec<_>>(),
+        )?;
+        self.head = batch.head();
+        self.requests += 1;
+        self.state_machine
+            .apply(&self.state_machine.resolve(batch)?)?;
+        while let Some(mut task) = self.state_machine.next_maintenance_task() {
+            self.manifest = task.work.finish()?.or(self.manifest.take());
+        }
+        Ok(())
+    }
+
+    /// Asks everything, and gives the first failure.
+    fn ask(&self) -> Result<(), Fault> {
+        let mut results = Vec::new();
+        for caller in [Caller::Operator, Caller::Bank(BankId(1))] {
+            results.extend(
+                sample::queries().map(|query| self.state_machine.query(caller, &query).map(drop)),
+            );
+        }
+        results.extend((0..self.requests).map(|nth| {
+            self.state_machine
+                .look_up_retry(&sample::request(nth))
+                .map(drop)
+        }));
+        self.state_machine.state_hash().finish()?;
+        Ok(results.into_iter().collect::<Result<(), _>>()?)
+    }
+}

@@ -1,0 +1,45 @@
+//! A keyed hash for IDs that a hostile bank may have chosen.
+//!
+//! This is Dietzfelbinger's multiply-add-shift, which is strongly universal: for whoever does not
+//! know the seed, any two keys collide only by chance. The fast general-purpose hashes make no such
+//! promise, and SipHash costs several times as much on a path that hashes six times for each
+//! transfer.
+
+/// What the index knows of a key.
+pub(crate) type Tag = u32;
+
+/// Hashes keys of `N` words.
+pub(crate) struct Hasher<const N: usize> {
+    factors: [u128; N],
+    offset: u128,
+}
+
+impl<const N: usize> Hasher<N> {
+    pub fn new(seed: u64) -> Self {
+        let mut stream = blake3::Hasher::new()
+            .update(&seed.to_le_bytes())
+            .finalize_xof();
+        let mut draw = || {
+            let mut bytes = [0; 16];
+            stream.fill(&mut bytes);
+            u128::from_le_bytes(bytes)
+        };
+        Self {
+            offset: draw(),
+            factors: std::array::from_fn(|_| draw()),
+        }
+    }
+
+    #[inline]
+    pub fn tag(&self, key: [u64; N]) -> Tag {
+        let products = self
+            .factors
+            .iter()
+            .zip(key)
+            .map(|(factor, word)| factor.wrapping_mul(word.into()));
+        let hash = (products.fold(self.offset, u128::wrapping_add) >> 64) as u64;
+        // So far, evenly spaced keys have evenly spaced hashes, which under an unlucky seed would
+        // pile up.
+        ((hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as Tag
+    }
+}

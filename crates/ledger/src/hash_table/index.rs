@@ -1,0 +1,272 @@
+//! From a key's hash to the slots that may hold it, by extendible hashing.
+//!
+//! A tag's low bits choose a page through a directory, and its high bits a bucket in that page. A
+//! bucket is one cache line and is searched without a branch; when it is full, the next one is
+//! used. A page that fills splits in two, which takes microseconds however large the table is.
+//! Buckets hold whole tags, so a split never has to look at a record.
+
+use super::{Burst, Pages, Slab, Slot, Tag};
+
+const BUCKET_BITS: u32 = 9;
+const BUCKETS: usize = 1 << BUCKET_BITS;
+const BUCKET_SIZE: usize = 7;
+
+pub(crate) struct Index {
+    /// Page numbers, by as many low bits of the tag as the deepest page needs.
+    directory: Vec<u32>,
+    pages: Slab<Page>,
+    loads: Vec<Load>,
+}
+
+#[derive(Clone, Copy)]
+struct Load {
+    tags: u16,
+    /// How many low bits all of the page's tags share.
+    depth: u8,
+}
+
+impl Index {
+    pub fn new(memory: Pages) -> Self {
+        let mut pages = Slab::new(memory);
+        let directory = vec![pages.push(Page::EMPTY)];
+        Self {
+            directory,
+            pages,
+            loads: vec![Load { tags: 0, depth: 0 }],
+        }
+    }
+
+    /// The memory of its pages, which is nearly all that it holds.
+    pub fn bytes(&self) -> usize {
+        self.pages.bytes()
+    }
+
+    /// The slot inserted with this tag that is `wanted`. Nearly always, the first one offered is.
+    #[inline(always)]
+    pub fn find(&self, tag: Tag, wanted: impl Fn(Slot) -> bool) -> Option<Slot> {
+        let page = &self.pages[self.page_of(tag)];
+        page.find(tag, wanted)
+            .map(|(bucket, lane)| page.0[bucket].slots[lane])
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, tag: Tag, burst: &mut Burst) {
+        burst.add(&self.pages[self.page_of(tag)].0[home(tag)]);
+    }
+
+    #[inline]
+    pub fn insert(&mut self, tag: Tag, slot: Slot) {
+        loop {
+            let page = self.page_of(tag);
+            if self.loads[page as usize].tags < capacity(page) {
+                self.loads[page as usize].tags += 1;
+                return self.pages[page].insert(tag, slot);
+            }
+            self.split(page, tag);
+        }
+    }
+
+    pub fn remove(&mut self, tag: Tag, slot: Slot) {
+        let page = self.page_of(tag);
+        self.loads[page as usize].tags -= 1;
+        self.pages[page].remove(tag, slot);
+    }
+
+    #[inline(always)]
+    fn page_of(&self, tag: Tag) -> u32 {
+        self.directory[tag as usize & (self.directory.len() - 1)]
+    }
+
+    /// Divides the page that `tag` belongs to, by the next bit of its tags.
+    #[inline(never)]
+    fn split(&mut self, old: u32, tag: Tag) {
+        let depth = self.loads[old as usize].depth;
+        assert!(
+            u32::from(depth) + BUCKET_BITS < Tag::BITS,
+            "thousands of keys have one hash"
+        );
+        let bit = 1 << depth;
+        if self.directory.len() == bit {
+            self.directory.extend_from_within(..);
+        }
+        let mut halves = [Page::EMPTY; 2];
+        let mut loads = [Load {
+            tags: 0,
+            depth: depth + 1,
+        }; 2];
+        for bucket in &self.pages[old].0 {
+            for (&tag, &slot) in bucket.tags.iter().zip(&bucket.slots[..bucket.len.into()]) {
+                let half = usize::from(tag as usize & bit != 0);
+                halves[half].insert(tag, slot);
+                loads[half].tags += 1;
+            }
+        }
+        self.pages[old] = halves[0];
+        self.loads[old as usize] = loads[0];
+        let new = self.pages.push(halves[1]);
+        self.loads.push(loads[1]);
+        let first = tag as usize & (bit - 1) | bit;
+        self.directory[first..]
+            .iter_mut()
+            .step_by(2 * bit)
+            .for_each(|page| *page = new);
+    }
+}
+
+/// From 60% to 85% full. Pages fill in step, and with one limit for all they would split in step
+/// too.
+fn capacity(page: u32) -> u16 {
+    const ROOM: usize = BUCKETS * BUCKET_SIZE;
+    (ROOM * 60 / 100 + page as usize * 555 % (ROOM / 4)) as u16
+}
+
+#[derive(Clone, Copy)]
+struct Page([Bucket; BUCKETS]);
+
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Bucket {
+    /// One more than is used, so that they can be compared as vectors.
+    tags: [Tag; BUCKET_SIZE + 1],
+    slots: [Slot; BUCKET_SIZE],
+    len: u16,
+    /// How many tags found this bucket full and are in a later one. Unless some did, a search ends
+    /// here.
+    passed: u16,
+}
+
+const _: () = assert!(size_of::<Bucket>() == 64);
+
+impl Page {
+    const EMPTY: Self = Self(
+        [Bucket {
+            tags: [0; _],
+            slots: [0; _],
+            len: 0,
+            passed: 0,
+        }; _],
+    );
+
+    /// The bucket, and the lane in it.
+    #[inline(always)]
+    fn find(&self, tag: Tag, wanted: impl Fn(Slot) -> bool) -> Option<(usize, usize)> {
+        for at in probe(tag) {
+            let bucket = &self.0[at];
+            let equal = (0..=BUCKET_SIZE).fold(0, |bits, lane| {
+                bits | u32::from(bucket.tags[lane] == tag) << lane
+            });
+            let mut lanes = equal & ((1 << bucket.len) - 1);
+            while lanes != 0 {
+                let lane = lanes.trailing_zeros() as usize;
+                if wanted(bucket.slots[lane]) {
+                    return Some((at, lane));
+                }
+                lanes &= lanes - 1;
+            }
+            if bucket.passed == 0 {
+                break;
+            }
+        }
+        None
+    }
+
+    #[inline]
+    fn insert(&mut self, tag: Tag, slot: Slot) {
+        for at in probe(tag) {
+            let bucket = &mut self.0[at];
+            let lane = usize::from(bucket.len);
+            if lane < BUCKET_SIZE {
+                (bucket.tags[lane], bucket.slots[lane]) = (tag, slot);
+                bucket.len += 1;
+                return;
+            }
+            bucket.passed += 1;
+        }
+        unreachable!("a page splits before it is full");
+    }
+
+    fn remove(&mut self, tag: Tag, slot: Slot) {
+        let (found, lane) = self
+            .find(tag, |other| other == slot)
+            .expect("it was inserted");
+        probe(tag)
+            .take_while(|&at| at != found)
+            .for_each(|at| self.0[at].passed -= 1);
+        let bucket = &mut self.0[found];
+        bucket.len -= 1;
+        bucket.tags.swap(lane, bucket.len.into());
+        bucket.slots.swap(lane, bucket.len.into());
+    }
+}
+
+#[inline(always)]
+fn home(tag: Tag) -> usize {
+    (tag >> (Tag::BITS - BUCKET_BITS)) as usize
+}
+
+/// The buckets that a tag may be in, in the order in which they are tried.
+#[inline(always)]
+fn probe(tag: Tag) -> impl Iterator<Item = usize> {
+    (0..BUCKETS).map(move |step| (home(tag) + step) % BUCKETS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::hash_table::Hasher;
+
+    fn insert_all_then_remove_a_third(count: Slot, tag: impl Fn(Slot) -> Tag) {
+        let mut index = Index::new(Pages::Small);
+        (0..count).for_each(|slot| index.insert(tag(slot), slot));
+        (0..count)
+            .step_by(3)
+            .for_each(|slot| index.remove(tag(slot), slot));
+        for slot in 0..count {
+            assert_eq!(
+                index.find(tag(slot), |found| found == slot).is_some(),
+                slot % 3 != 0,
+                "slot {slot}"
+            );
+        }
+    }
+
+    #[test]
+    fn slots_are_found_through_splits_and_removals() {
+        let hasher = Hasher::new(1);
+        insert_all_then_remove_a_third(200_000, |slot| hasher.tag([slot.into()]));
+    }
+
+    #[test]
+    fn full_buckets_may_spill_over_the_end_of_a_page() {
+        insert_all_then_remove_a_third(300, |slot| {
+            (slot % 7).wrapping_sub(4) << (Tag::BITS - BUCKET_BITS)
+        });
+    }
+
+    #[test]
+    fn coming_and_going_leaves_nothing_behind() {
+        let (mut index, hasher) = (Index::new(Pages::Small), Hasher::new(1));
+        for round in 0..50 {
+            let slots = round * 2000..(round + 1) * 2000;
+            slots
+                .clone()
+                .for_each(|slot| index.insert(hasher.tag([slot.into()]), slot));
+            slots.for_each(|slot| index.remove(hasher.tag([slot.into()]), slot));
+        }
+        assert_eq!(index.pages.len(), 1);
+        assert!(
+            index.pages[0]
+                .0
+                .iter()
+                .all(|bucket| (bucket.len, bucket.passed) == (0, 0))
+        );
+    }
+
+    #[test]
+    fn one_page_may_split_far_more_often_than_the_others() {
+        let hasher = Hasher::new(1);
+        insert_all_then_remove_a_third(40_000, |slot| {
+            hasher.tag([slot.into()]) << if slot < 9000 { 5 } else { 0 }
+        });
+    }
+}

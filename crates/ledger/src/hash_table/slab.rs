@@ -1,0 +1,109 @@
+//! A vector that never moves what it holds.
+//!
+//! It grows by adding a chunk as large as all the others together. The system backs a chunk with
+//! memory only as it fills, so growing copies nothing, a small slab is small, and a large one
+//! wastes only address space.
+
+use std::ops;
+
+use mendlog_base::memory::{HUGE_PAGE, prefer_huge_pages, will_write};
+
+use super::Slot;
+
+/// How far a large slab asks for memory ahead of its end, in bytes.
+const LEAD: usize = 8 * HUGE_PAGE;
+
+/// What memory a large table asks for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pages {
+    /// Faster to look things up in, but the first write to each can take milliseconds.
+    Huge,
+    /// For a table that grows with the traffic, and so must not pause to do so.
+    Small,
+}
+
+pub(crate) struct Slab<T> {
+    pages: Pages,
+    /// Chunk `k` has room for 2^k.
+    chunks: Vec<Vec<T>>,
+    len: Slot,
+    /// The slots below this have a chunk, and the system has been told to expect them.
+    ready: usize,
+}
+
+impl<T> Slab<T> {
+    pub fn new(pages: Pages) -> Self {
+        Self {
+            pages,
+            chunks: Vec::new(),
+            len: 0,
+            ready: 0,
+        }
+    }
+
+    pub fn len(&self) -> Slot {
+        self.len
+    }
+
+    /// The memory of the slots that are in use.
+    pub fn bytes(&self) -> usize {
+        self.len as usize * size_of::<T>()
+    }
+
+    #[inline]
+    pub fn push(&mut self, value: T) -> Slot {
+        let slot = self.len;
+        self.len = slot
+            .checked_add(1)
+            .expect("a table holds fewer than 2^32 records");
+        let lead = (slot as usize / 4).min(LEAD / size_of::<T>());
+        if slot as usize + lead >= self.ready {
+            self.prepare();
+        }
+        self.chunks[locate(slot as usize).0].push(value);
+        slot
+    }
+
+    /// Makes another huge page's worth of slots ready, or as many as are left in their chunk.
+    #[cold]
+    fn prepare(&mut self) {
+        let (number, offset) = locate(self.ready);
+        if number == self.chunks.len() {
+            let mut chunk = Vec::with_capacity(1 << number);
+            if self.pages == Pages::Huge {
+                prefer_huge_pages(chunk.spare_capacity_mut());
+            }
+            self.chunks.push(chunk);
+        }
+        let count = ((1 << number) - offset).min(HUGE_PAGE / size_of::<T>());
+        if self.pages == Pages::Huge {
+            let start = offset - self.chunks[number].len();
+            will_write(&self.chunks[number].spare_capacity_mut()[start..][..count]);
+        }
+        self.ready += count;
+    }
+}
+
+#[inline]
+fn locate(slot: usize) -> (usize, usize) {
+    let chunk = (slot + 1).ilog2();
+    (chunk as usize, slot + 1 - (1 << chunk))
+}
+
+impl<T> ops::Index<Slot> for Slab<T> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, slot: Slot) -> &T {
+        let (chunk, offset) = locate(slot as usize);
+        &self.chunks[chunk][offset]
+    }
+}
+
+impl<T> ops::IndexMut<Slot> for Slab<T> {
+    #[inline]
+    fn index_mut(&mut self, slot: Slot) -> &mut T {
+        let (chunk, offset) = locate(slot as usize);
+        &mut self.chunks[chunk][offset]
+    }
+}

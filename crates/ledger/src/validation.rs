@@ -1,0 +1,102 @@
+//! The rules of form: what makes an operation well-formed, whatever the ledger holds.
+//!
+//! A new request and the decoder both ask here, so whatever was let in can be read back, and the
+//! rules of money never meet an amount of 0 or a transfer from an account to itself.
+
+use crate::{
+    Account, BankId, Control, Limit, Operation, Reference, SetLimit, Transfer, TransferId,
+    TransferKind,
+};
+
+/// The largest amount, balance or overdraft limit.
+pub const MAX_AMOUNT: u64 = i64::MAX as u64;
+
+/// The most that a bank may move or hold in one transfer or chain, and the furthest that it may
+/// overdraw an account.
+///
+/// Whether a payment overflows depends on the payee's balance, so a bank that could offer amounts
+/// near [`MAX_AMOUNT`] could read any balance, and at no cost if it did so in a chain that fails.
+/// This is 1/128 of that range, and still 720 trillion in a currency with two decimals.
+pub const MAX_BANK_AMOUNT: u64 = 1 << 56;
+
+/// The longest that a hold may stay open: 30 days.
+pub const MAX_TIMEOUT_SECONDS: u32 = 30 * 24 * 60 * 60;
+
+/// What is wrong, in words that begin with the API's name for the field.
+pub(crate) type Flaw = &'static str;
+
+impl Operation {
+    pub(crate) fn flaw(&self) -> Option<Flaw> {
+        match self {
+            Self::Account(account) => account.flaw(),
+            Self::Transfer(transfer) => transfer.flaw(),
+            Self::Control(Control::SetLimit(change)) => change.flaw(),
+        }
+    }
+}
+
+impl Account {
+    pub(crate) fn flaw(&self) -> Option<Flaw> {
+        Some(if self.id.0 == 0 {
+            "id must not be 0"
+        } else if self.bank.0 == 0 {
+            "bank must not be 0"
+        } else if !self.currency.0.iter().all(u8::is_ascii_uppercase) {
+            "currency must be three capital letters, such as GBP"
+        } else if self.overdraft_limit > MAX_AMOUNT {
+            "overdraft_limit must be at most 2^63 - 1"
+        } else {
+            return None;
+        })
+    }
+}
+
+impl SetLimit {
+    pub(crate) fn flaw(&self) -> Option<Flaw> {
+        Some(match self.bank {
+            Some(BankId(0)) => "set_limit.bank must not be 0",
+            Some(_) if self.limit == Limit::TotalOpenHolds => {
+                "set_limit.bank must not be set for the limit on all banks' holds together"
+            }
+            _ => return None,
+        })
+    }
+}
+
+impl Transfer {
+    fn flaw(&self) -> Option<Flaw> {
+        Some(match self.kind {
+            TransferKind::Expire { .. } if !self.is_bare() => {
+                "kind is an expiry, which has no ID, link or text"
+            }
+            TransferKind::Hold { timeout_seconds }
+                if !(1..=MAX_TIMEOUT_SECONDS).contains(&timeout_seconds) =>
+            {
+                "timeout_seconds of a hold must be from 1 to 2592000, which is 30 days"
+            }
+            TransferKind::Expire { .. } => return self.flaw_in_attributes(),
+            _ if self.id == TransferId::NIL => "id must be a UUID other than nil",
+            _ => return self.flaw_in_attributes(),
+        })
+    }
+
+    fn flaw_in_attributes(&self) -> Option<Flaw> {
+        Some(if self.debit.0 == 0 {
+            "debit_account must not be 0"
+        } else if self.credit.0 == 0 {
+            "credit_account must not be 0"
+        } else if self.debit == self.credit {
+            "credit_account must differ from debit_account"
+        } else if !(1..=MAX_AMOUNT).contains(&self.amount) {
+            "amount must be from 1 to 2^63 - 1"
+        } else if self.kind.closes() == Some(TransferId::NIL) {
+            "hold_id must be a UUID other than nil"
+        } else {
+            return None;
+        })
+    }
+
+    fn is_bare(&self) -> bool {
+        self.id == TransferId::NIL && !self.linked && self.reference == Reference::EMPTY
+    }
+}

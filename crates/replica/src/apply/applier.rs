@@ -1,0 +1,447 @@
+//! The life of the state machine: read the manifest, fetch what of the checkpoint is missing, load
+//! it, and from then on apply the log and keep each new checkpoint.
+
+use std::io;
+
+use mendlog_base::{Hash, Head, Instant, Position};
+use mendlog_state::{Manifest, StateMachine};
+use mendlog_store::{Address, BlockRef, FileName, TableName};
+
+use super::file_gc::FileGc;
+use super::maintenance::MaintenanceRunner;
+use super::pipeline::{ApplyPipeline, Need};
+use super::state_sync::StateSync;
+use super::stepper::Stepper;
+use super::{Applied, CheckpointSet, Manifests, RecoveryAction, segments_in};
+use crate::budget::Budget;
+use crate::context::Context;
+use crate::job::{Finished, Generation, StateMachineFinished};
+use crate::log::{Check, Log};
+use crate::repair::{Cause, Repairer, StepId, Swept};
+use crate::superblock::Critical;
+use crate::{CallToken, CatchUp, Effect, Event, Lane, Reply};
+
+/// A start skips a checkpoint that would slow its replay, unless no more than so many entries would
+/// follow it. Those are replayed in a moment, even beside a snapshot.
+const SHORT_REPLAY: u64 = 1_000_000;
+
+pub(crate) struct Applier {
+    pub checkpoints: CheckpointSet,
+    generation: Generation,
+    seed: u64,
+    stage: Stage,
+    check: Check,
+    state_sync: StateSync,
+    file_gc: FileGc,
+    /// While recomputing, the blocks that must be applied again.
+    replay_through: Option<u64>,
+    /// The blocks that were committed at the start, unless the state machine has been put away
+    /// since.
+    load_through: Option<u64>,
+    /// When a job last came back, or the state machine was put away.
+    worked_at: Instant,
+    /// Calls for the state hash that the scan under way, if any, began too early for.
+    hash_calls: Vec<CallToken>,
+    hashing_for: Vec<CallToken>,
+}
+
+enum Stage {
+    /// The manifest is to be read, once this block has been mended.
+    Unread(Option<BlockRef>),
+    Reading,
+    Read,
+    Opening(Stepper<StateMachine>),
+    Open(Box<Open>),
+}
+
+struct Open {
+    state_machine: StateMachine,
+    pipeline: ApplyPipeline,
+    maintenance: MaintenanceRunner,
+    /// A checkpoint that is written, but is ahead of our own log's flushes.
+    pending: Option<Manifest>,
+    hashing: Option<Stepper<(Position, Hash)>>,
+}
+
+impl Applier {
+    pub fn new(critical: &Critical, log: &Log, seed: u64) -> Self {
+        let (current, previous, gap) = (critical.checkpoint, critical.previous, critical.gap);
+        Self {
+            checkpoints: CheckpointSet::unread(current, previous, gap),
+            generation: Generation::default(),
+            seed,
+            stage: Stage::Unread(None),
+            check: Check::new(log.commit(), log.tail(), gap.is_some()),
+            state_sync: StateSync::default(),
+            file_gc: FileGc::default(),
+            replay_through: None,
+            load_through: Some(log.commit().blocks),
+            worked_at: Instant(0),
+            hash_calls: Vec::new(),
+            hashing_for: Vec::new(),
+        }
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    /// `None` until the state machine is open.
+    pub fn applied(&self) -> Option<Head> {
+        if let Stage::Open(open) = &self.stage {
+            Some(open.pipeline.applied())
+        } else {
+            None
+        }
+    }
+
+    /// See [`ApplyPipeline::unknown_entry`].
+    pub fn unknown_entry(&self, commit: Head) -> Option<Position> {
+        if let Stage::Open(open) = &self.stage {
+            open.pipeline.unknown_entry(commit)
+        } else {
+            None
+        }
+    }
+
+    /// Whether the state machine is still being opened and replayed after a start, and that is
+    /// getting somewhere.
+    pub fn is_loading(&self, cx: &Context) -> bool {
+        let is_behind = |blocks| self.applied().is_none_or(|applied| applied.blocks < blocks);
+        self.load_through.is_some_and(is_behind) && !self.is_stuck(cx)
+    }
+
+    /// Whether enough has been checked for this replica to count. One that is rebuilding, because
+    /// its disk `was_empty` or it has a gap, must have the whole log after its checkpoint. Any
+    /// other had that already, and need only check the end: bad blocks before that are damage like
+    /// any other, and change nothing that it acknowledges or reports.
+    pub fn may_count(&self, cx: &Context, was_empty: bool) -> bool {
+        let is_rebuilding = was_empty || self.checkpoints.gap.is_some();
+        self.checkpoints.is_checked() || !is_rebuilding && self.check.has_checked_end(cx)
+    }
+
+    pub fn is_recomputing(&self) -> bool {
+        self.replay_through.is_some()
+    }
+
+    /// For state machine that have work to do: whether none has been done for far longer than a
+    /// step takes.
+    pub fn is_stuck(&self, cx: &Context) -> bool {
+        cx.now - self.worked_at > cx.tuning.timeout * 8
+    }
+
+    pub fn missing_blocks(&self) -> u64 {
+        self.state_sync.missing_blocks(&self.checkpoints)
+    }
+
+    pub fn maintenance(&self) -> usize {
+        if let Stage::Open(open) = &self.stage {
+            open.maintenance.count()
+        } else {
+            0
+        }
+    }
+
+    pub fn catch_up(&self, cx: &Context) -> Option<CatchUp> {
+        self.state_sync.status(cx, &self.checkpoints)
+    }
+
+    pub fn request_hash(&mut self, token: CallToken) {
+        self.hash_calls.push(token);
+    }
+
+    pub fn drop_uncommitted(&mut self, commit: Head) {
+        if let Stage::Open(open) = &mut self.stage {
+            open.pipeline.drop_uncommitted(commit);
+        }
+    }
+
+    pub fn poll_check(&mut self, cx: &mut Context, repairer: &Repairer) {
+        self.check.poll(cx, repairer, self.generation);
+        self.checkpoints.log_checked = self.check.is_settled(repairer);
+        if let Some(gap) = self
+            .checkpoints
+            .gap
+            .as_mut()
+            .filter(|_| self.check.is_done())
+        {
+            gap.tail = 0;
+        }
+    }
+
+    /// What a client may be waiting for.
+    pub fn poll_state_machine(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        repairer: &Repairer,
+        need: Need,
+    ) {
+        let (generation, checkpoints) = (self.generation, &self.checkpoints);
+        match &mut self.stage {
+            Stage::Unread(blocked) if blocked.is_none_or(|block| !repairer.wants(&block)) => {
+                let (current, previous) = (checkpoints.current, checkpoints.previous);
+                self.stage = Stage::Reading;
+                cx.run(Lane::Background, "read manifest", move |store| {
+                    Finished::StateMachine(
+                        generation,
+                        StateMachineFinished::Manifests(Manifests::read(store, current, previous)),
+                    )
+                });
+            }
+            // Replay may write a file anew that is being removed.
+            Stage::Read if checkpoints.has_whole_checkpoint() && !self.file_gc.removing => {
+                self.stage = Stage::Opening(Stepper::new(StateMachine::open(
+                    &cx.store,
+                    checkpoints.manifest().cloned(),
+                    self.seed,
+                )));
+                cx.wake = cx.now;
+            }
+            Stage::Opening(opening) if opening.is_ready(cx, repairer) => {
+                opening.step(cx, "open books", generation, StateMachineFinished::Opening);
+            }
+            Stage::Open(open) => {
+                open.pipeline.poll(cx, log, repairer, need);
+                if let Some(manifest) = open
+                    .pending
+                    .take_if(|it| it.checkpoint.head.blocks <= log.flushed().blocks)
+                {
+                    self.keep(cx, manifest, log);
+                }
+                self.poll_hash(cx, repairer);
+            }
+            _ => {}
+        }
+    }
+
+    /// What takes up room on the disk.
+    pub fn poll_growth(&mut self, cx: &mut Context, repairer: &Repairer, budget: &mut Budget) {
+        self.state_sync
+            .poll(cx, &mut self.checkpoints, repairer, &mut budget.sweeps);
+        if let Stage::Open(open) = &mut self.stage {
+            open.maintenance
+                .poll(cx, &open.state_machine, self.generation, repairer, budget);
+            self.replay_through.take_if(|blocks| {
+                open.pipeline.applied().blocks >= *blocks && open.maintenance.count() == 0
+            });
+        }
+    }
+
+    pub fn poll_file_gc(&mut self, cx: &mut Context, recorded: Option<&Critical>) {
+        self.file_gc.poll(cx, &self.checkpoints, recorded);
+    }
+
+    /// Gives the batches that have been applied.
+    pub fn on_finished(
+        &mut self,
+        cx: &mut Context,
+        finished: StateMachineFinished,
+        log: &mut Log,
+        repairer: &mut Repairer,
+    ) -> Vec<Applied> {
+        // New batches keep being resolved for state machine that will never apply them.
+        if !matches!(&finished, StateMachineFinished::ApplyPipeline(progress) if !progress.has_applied())
+        {
+            self.worked_at = cx.now;
+        }
+        let checkpoints = &mut self.checkpoints;
+        match (finished, &mut self.stage) {
+            (StateMachineFinished::LogChecked(walked), _) => {
+                self.check
+                    .on_walked(cx, &walked, log.tail_mut(), checkpoints, repairer)
+            }
+            (StateMachineFinished::Manifests(Ok(manifests)), _) => {
+                checkpoints.previous = manifests
+                    .previous
+                    .as_ref()
+                    .map(|manifest| manifest.checkpoint);
+                checkpoints.manifests = Some(manifests);
+                self.stage = Stage::Read;
+            }
+            (StateMachineFinished::Manifests(Err(damage)), _) => {
+                damage
+                    .iter()
+                    .for_each(|&damage| checkpoints.report(cx, repairer, damage));
+                self.stage = Stage::Unread(damage.first().map(|damage| damage.block));
+            }
+            (StateMachineFinished::Opening(stepped), Stage::Opening(opening)) => {
+                if let Some(state_machine) = opening.on_stepped(cx, stepped, checkpoints, repairer)
+                {
+                    self.open(state_machine, log.commit());
+                }
+            }
+            (StateMachineFinished::ApplyPipeline(progress), Stage::Open(open)) => {
+                let applied = open
+                    .pipeline
+                    .on_progress(cx, progress, checkpoints, repairer);
+                open.maintenance.collect(&open.state_machine);
+                return applied;
+            }
+            (StateMachineFinished::MaintenanceTask(number, stepped), Stage::Open(open)) => {
+                // Jobs end in any order, and what an older checkpoint lists may already have been
+                // removed.
+                let made = open
+                    .maintenance
+                    .on_stepped(cx, number, stepped, checkpoints, repairer);
+                let segments = |manifest: &Manifest| segments_in(Some(manifest.checkpoint));
+                let newest = made
+                    .into_iter()
+                    .chain(open.pending.take())
+                    .max_by_key(segments);
+                open.pending = newest.filter(|newest| segments(newest) > checkpoints.segments());
+            }
+            (StateMachineFinished::Hashing(stepped), Stage::Open(open)) => {
+                if let Some((position, hash)) = open
+                    .hashing
+                    .as_mut()
+                    .and_then(|it| it.on_stepped(cx, stepped, checkpoints, repairer))
+                {
+                    open.hashing = None;
+                    let replies = self
+                        .hashing_for
+                        .drain(..)
+                        .map(|token| Effect::Reply(token, Ok(Reply::StateHash(position, hash))));
+                    cx.effects.extend(replies);
+                }
+            }
+            _ => unreachable!(
+                "the stage moves on only when its job has come back, or with a new edition"
+            ),
+        }
+        Vec::new()
+    }
+
+    pub fn on_swept(
+        &mut self,
+        cx: &mut Context,
+        id: StepId,
+        swept: &Swept,
+        repairer: &mut Repairer,
+    ) {
+        self.state_sync
+            .on_swept(cx, id, swept, repairer, &self.checkpoints);
+    }
+
+    pub fn on_listed(
+        &mut self,
+        cx: &mut Context,
+        files: io::Result<Vec<FileName>>,
+        recorded: Option<&Critical>,
+        fetching: &[u32],
+    ) {
+        self.file_gc
+            .on_listed(cx, files, &self.checkpoints, recorded, fetching);
+    }
+
+    pub fn on_removed(&mut self) {
+        self.file_gc.removing = false;
+    }
+
+    /// The repairer finds what this writes when it next reads our own disk.
+    pub fn write_again(&mut self, cx: &mut Context, account_table: TableName) {
+        if let Stage::Open(open) = &mut self.stage
+            && let Some(task) = open.state_machine.write_again(account_table)
+        {
+            cx.event(Event::Rewriting(FileName::Table(account_table)));
+            open.maintenance.add(task);
+            cx.wake = cx.now;
+        }
+    }
+
+    /// Puts the state machine away, and begins again from a checkpoint that the log has reached.
+    pub fn start_over(
+        &mut self,
+        cx: &mut Context,
+        recovery_action: RecoveryAction,
+        log: &mut Log,
+        repairer: &mut Repairer,
+    ) {
+        cx.event(recovery_action.event());
+        self.worked_at = cx.now;
+        self.load_through = None;
+        self.replay_through =
+            matches!(recovery_action, RecoveryAction::Recompute(_)).then_some(log.commit().blocks);
+        let checkpoints = recovery_action.applied_to(&self.checkpoints);
+        let put_away = (
+            std::mem::replace(&mut self.checkpoints, checkpoints),
+            std::mem::replace(&mut self.stage, Stage::Unread(None)),
+        );
+        cx.run(Lane::Background, "close books", move |_| {
+            drop(put_away);
+            Finished::Nothing
+        });
+        log.tail_mut().rebase(recovery_action.head().blocks);
+        self.generation.0 += 1;
+        self.check = Check::new(log.commit(), log.tail(), true);
+        self.hash_calls.append(&mut self.hashing_for);
+        self.state_sync.restart(self.checkpoints.gap.is_some());
+        repairer.retain(|block, cause| {
+            matches!(
+                (block.address, cause),
+                (Address::Log(_), Cause::Damage | Cause::Candidacy)
+            )
+        });
+    }
+
+    fn open(&mut self, state_machine: StateMachine, commit: Head) {
+        if !self.is_recomputing() {
+            state_machine.hurry_to(Position(commit.position.0.saturating_sub(SHORT_REPLAY)));
+        }
+        let applied = self
+            .checkpoints
+            .current
+            .map_or(Head::GENESIS, |checkpoint| checkpoint.head);
+        let (pipeline, mut maintenance) = (
+            ApplyPipeline::new(state_machine.clone(), self.generation, applied),
+            MaintenanceRunner::default(),
+        );
+        maintenance.collect(&state_machine);
+        self.checkpoints.state_machine = Some(state_machine.clone());
+        self.stage = Stage::Open(Box::new(Open {
+            state_machine,
+            pipeline,
+            maintenance,
+            pending: None,
+            hashing: None,
+        }));
+    }
+
+    fn keep(&mut self, cx: &mut Context, manifest: Manifest, log: &mut Log) {
+        let (checkpoints, checkpoint) = (&mut self.checkpoints, manifest.checkpoint);
+        let previous = checkpoints
+            .manifests
+            .take()
+            .and_then(|manifests| manifests.current);
+        checkpoints.manifests = Some(Manifests {
+            current: Some(manifest),
+            previous,
+        });
+        checkpoints.previous = checkpoints.current.replace(checkpoint);
+        log.tail_mut().rebase(checkpoint.head.blocks);
+        cx.counters.checkpoints += 1;
+        cx.event(Event::Checkpointed(checkpoint.head.position));
+    }
+
+    fn poll_hash(&mut self, cx: &mut Context, repairer: &Repairer) {
+        let Stage::Open(open) = &mut self.stage else {
+            return;
+        };
+        if open.hashing.is_none() && !self.hash_calls.is_empty() && self.replay_through.is_none() {
+            self.hashing_for = std::mem::take(&mut self.hash_calls);
+            open.hashing = Some(Stepper::new(open.state_machine.state_hash()));
+        }
+        if let Some(hashing) = open
+            .hashing
+            .as_mut()
+            .filter(|hashing| hashing.is_ready(cx, repairer))
+        {
+            hashing.step(
+                cx,
+                "hash state",
+                self.generation,
+                StateMachineFinished::Hashing,
+            );
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Removing the tables that two checkpoints have left behind.
+//!
+//! A checkpoint that a peer is fetching stays, or that peer could be outrun by new ones for ever.
+
+use std::io;
+
+use mendlog_base::Instant;
+use mendlog_state::index::schedule;
+use mendlog_store::{FileName, Geometry, TableKind, TableName};
+
+use super::{CheckpointSet, lists};
+use crate::Lane;
+use crate::context::Context;
+use crate::job::Finished;
+use crate::superblock::Critical;
+
+#[derive(Default)]
+pub(super) struct FileGc {
+    /// The number of segments in the checkpoint that it last tidied up after.
+    after: u32,
+    listing: bool,
+    /// When a listing that failed may be tried again.
+    not_before: Instant,
+    pub removing: bool,
+}
+
+impl FileGc {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        checkpoints: &CheckpointSet,
+        recorded: Option<&Critical>,
+    ) {
+        if self.after != checkpoints.segments()
+            && !self.listing
+            && !self.removing
+            && is_safe(checkpoints, recorded)
+            && cx.due(self.not_before)
+        {
+            self.listing = true;
+            cx.run(Lane::Background, "list files", |store| {
+                Finished::Listed(store.disk().list())
+            });
+        }
+    }
+
+    pub fn on_listed(
+        &mut self,
+        cx: &mut Context,
+        files: io::Result<Vec<FileName>>,
+        checkpoints: &CheckpointSet,
+        recorded: Option<&Critical>,
+        fetching: &[u32],
+    ) {
+        self.listing = false;
+        if !is_safe(checkpoints, recorded) {
+            return;
+        }
+        let Ok(mut files) = files else {
+            self.not_before = cx.now + cx.tuning.timeout;
+            return;
+        };
+        let geometry = cx.store.geometry();
+        let is_fetched = |name| {
+            fetching
+                .iter()
+                .any(|&segments| is_part(name, segments, geometry))
+        };
+        files.retain(
+            |&file| matches!(file, FileName::Table(name) if is_spent(cx, checkpoints, name) && !is_fetched(name)),
+        );
+        self.after = checkpoints.segments();
+        self.removing = true;
+        cx.run(Lane::Background, "remove files", move |store| {
+            // If a removal fails, the next checkpoint is another chance.
+            files
+                .into_iter()
+                .for_each(|file| _ = store.disk().remove(file));
+            Finished::Removed
+        });
+    }
+}
+
+/// Not until the superblock on the disk has stopped speaking of them.
+fn is_safe(checkpoints: &CheckpointSet, recorded: Option<&Critical>) -> bool {
+    let agrees = |critical: &Critical| {
+        (critical.checkpoint, critical.previous) == (checkpoints.current, checkpoints.previous)
+    };
+    checkpoints.state_machine.is_some() && recorded.is_some_and(agrees)
+}
+
+fn is_spent(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bool {
+    let previous = checkpoints
+        .manifests
+        .as_ref()
+        .and_then(|manifests| manifests.previous.as_ref());
+    // A checkpoint that has been written, but not yet reported, may list what the state machine has
+    // let go.
+    let may_be_listed = match name.kind {
+        TableKind::SegmentIndex | TableKind::Epoch | TableKind::AccountTable => true,
+        TableKind::Run => schedule::is_needed(
+            &(name.first..name.end),
+            checkpoints.segments(),
+            cx.store.geometry(),
+        ),
+        TableKind::Snapshot | TableKind::Manifest => name.end > checkpoints.segments(),
+    };
+    // A manifest that could not be read is not known to be lost, so what it must list is kept.
+    let is_previous = match previous {
+        Some(manifest) => lists(manifest, name),
+        None => checkpoints
+            .previous
+            .is_some_and(|it| is_part(name, it.manifest.name.end, cx.store.geometry())),
+    };
+    !(may_be_listed || checkpoints.keeps(name) || is_previous)
+}
+
+/// Whether a run, snapshot or manifest is part of the checkpoint with so many segments.
+fn is_part(name: TableName, segments: u32, geometry: Geometry) -> bool {
+    match name.kind {
+        TableKind::Run => schedule::is_listed(&(name.first..name.end), segments, geometry),
+        _ => name.end == segments,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// To list its runs, for each file, would hold up the replica's loop for many seconds.
+    #[test]
+    fn a_peer_that_claims_to_be_fetching_billions_of_segments_costs_no_more_than_any_other() {
+        let run = TableName {
+            kind: TableKind::Run,
+            first: 0,
+            end: 512,
+        };
+        let bytes = |segments| {
+            allocation_counter::measure(|| assert!(is_part(run, segments, Geometry::STANDARD)))
+                .bytes_total
+        };
+
+        assert_eq!(bytes(u32::MAX), bytes(4000));
+    }
+}

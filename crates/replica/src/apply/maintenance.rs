@@ -1,0 +1,117 @@
+//! The state machine's background work, at the budget's pace, and four times faster for each
+//! segment that it is behind.
+
+use std::collections::BTreeMap;
+
+use mendlog_state::{MaintenanceKind, MaintenanceTask, Manifest, StateMachine};
+use mendlog_store::BLOCK_SIZE;
+
+use super::pipeline::MOST_BACKLOG;
+use super::stepper::Stepper;
+use super::{CheckpointSet, Stepped};
+use crate::budget::Budget;
+use crate::context::Context;
+use crate::job::{Generation, StateMachineFinished};
+use crate::repair::Repairer;
+
+/// About what one step reads or writes, unless whole segments are smaller.
+const STEP_BLOCKS: u64 = 256;
+
+#[derive(Default)]
+pub(super) struct MaintenanceRunner {
+    running: BTreeMap<u64, (MaintenanceKind, Stepper<Option<Manifest>>)>,
+    numbered: u64,
+    /// Whose step was last, so that they take turns.
+    last: u64,
+}
+
+impl MaintenanceRunner {
+    pub fn count(&self) -> usize {
+        self.running.len()
+    }
+
+    pub fn collect(&mut self, state_machine: &StateMachine) {
+        while let Some(task) = state_machine.next_maintenance_task() {
+            self.add(task);
+        }
+    }
+
+    pub fn add(&mut self, task: MaintenanceTask) {
+        self.numbered += 1;
+        self.running
+            .insert(self.numbered, (task.kind, Stepper::new(task.work)));
+    }
+
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        state_machine: &StateMachine,
+        generation: Generation,
+        repairer: &Repairer,
+        budget: &mut Budget,
+    ) {
+        if self.running.is_empty() {
+            return;
+        }
+        let step_bytes =
+            STEP_BLOCKS.min(cx.store.geometry().segment_blocks.into()) * BLOCK_SIZE as u64;
+        let merges = self
+            .running
+            .values()
+            .filter(|(kind, _)| *kind == MaintenanceKind::Merge)
+            .count() as u64;
+        let numbers = self
+            .running
+            .range(self.last + 1..)
+            .chain(self.running.range(..=self.last))
+            .map(|(&number, _)| number);
+        for number in numbers.collect::<Vec<_>>() {
+            let Some((kind, stepper)) = self.running.get_mut(&number) else {
+                continue;
+            };
+            let (allowance, cost) = match kind {
+                MaintenanceKind::SegmentIndex | MaintenanceKind::AccountTable => {
+                    (&mut budget.segments, step_bytes)
+                }
+                MaintenanceKind::Merge => (&mut budget.merges, step_bytes / merges),
+                MaintenanceKind::Checkpoint => (&mut budget.snapshots, step_bytes),
+            };
+            let backlog = state_machine.backlog();
+            let cost = cost >> (2 * backlog).min(8);
+            // The pace is there to protect payments. Once they are waiting for a segment, it only
+            // delays them.
+            let blocks_apply = *kind == MaintenanceKind::SegmentIndex && backlog >= MOST_BACKLOG;
+            if stepper.is_ready(cx, repairer) && (blocks_apply || allowance.spend(cx, cost)) {
+                let name = match kind {
+                    MaintenanceKind::SegmentIndex => "write chapter",
+                    MaintenanceKind::Merge => "merge",
+                    MaintenanceKind::AccountTable => "write roster",
+                    MaintenanceKind::Checkpoint => "checkpoint",
+                };
+                self.last = number;
+                stepper.step(cx, name, generation, move |stepped| {
+                    StateMachineFinished::MaintenanceTask(number, stepped)
+                });
+            }
+        }
+    }
+
+    /// Gives the manifest, if that finished a checkpoint.
+    pub fn on_stepped(
+        &mut self,
+        cx: &mut Context,
+        number: u64,
+        stepped: Stepped<Option<Manifest>>,
+        checkpoints: &CheckpointSet,
+        repairer: &mut Repairer,
+    ) -> Option<Manifest> {
+        let output =
+            self.running
+                .get_mut(&number)?
+                .1
+                .on_stepped(cx, stepped, checkpoints, repairer)?;
+        self.running.remove(&number);
+        self.collect(checkpoints.state_machine()?);
+        output
+    }
+}

@@ -1,0 +1,296 @@
+//! When to put the state machine away and start from another checkpoint.
+//!
+//! | Trouble | Remedy |
+//! |---|---|
+//! | The log is so far behind that a snapshot is the shorter way | take a peer's checkpoint |
+//! | Our checkpoint differs from a majority's | take theirs, and check all history against it |
+//! | Nobody has a block of a snapshot or run, and peers have moved on | take a peer's checkpoint |
+//! | Nobody has a block of an account table, and our state machine work | keep them, and write it again from memory |
+//! | Nobody has a derived block at all | replay the log from before it was made |
+//!
+//! Replaying writes the same files again, so it needs no code of its own. It takes this replica's
+//! state machine out of service, though not its vote, so only one replica does it and the others
+//! mend from that one.
+
+use mendlog_base::{Head, Instant, ReplicaId, View};
+use mendlog_state::Checkpoint;
+use mendlog_store::{Address, BlockRef, TableKind, TableName};
+
+use super::{Applier, CheckpointSet, Gap, lists, segments_in};
+use crate::Event;
+use crate::cluster::gossip::{Gossip, Peers};
+use crate::context::Context;
+use crate::log::Log;
+use crate::repair::Repairer;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RecoveryAction {
+    Adopt(Checkpoint),
+    Conform(Checkpoint),
+    Recompute(Option<Checkpoint>),
+}
+
+impl RecoveryAction {
+    pub fn checkpoint(self) -> Option<Checkpoint> {
+        match self {
+            Self::Adopt(checkpoint) | Self::Conform(checkpoint) => Some(checkpoint),
+            Self::Recompute(checkpoint) => checkpoint,
+        }
+    }
+
+    pub fn head(self) -> Head {
+        self.checkpoint()
+            .map_or(Head::GENESIS, |checkpoint| checkpoint.head)
+    }
+
+    pub(super) fn event(self) -> Event {
+        let position = self.head().position;
+        match self {
+            Self::Adopt(_) => Event::Adopting(position),
+            Self::Conform(_) => Event::Diverged(position),
+            Self::Recompute(_) => Event::Recomputing(position),
+        }
+    }
+
+    /// The shelf to start again from: what it keeps of the old one, and what it has yet to fetch.
+    pub(super) fn applied_to(self, old: &CheckpointSet) -> CheckpointSet {
+        let (checkpoint, until) = (self.checkpoint(), segments_in(self.checkpoint()));
+        let lacking = |from| {
+            Some(Gap {
+                checkpoint: true,
+                from,
+                until,
+                tail: 0,
+            })
+        };
+        match self {
+            Self::Adopt(_) => {
+                let previous = if old.has_whole_checkpoint() {
+                    old.current
+                } else {
+                    old.previous
+                };
+                CheckpointSet::unread(
+                    checkpoint,
+                    previous,
+                    lacking(old.gap.map_or(old.segments(), |gap| gap.from)),
+                )
+            }
+            Self::Conform(_) => CheckpointSet::unread(checkpoint, None, lacking(0)),
+            Self::Recompute(_) => {
+                let end = old.current.map_or(0, |current| current.head.blocks);
+                let gap = old.gap.map(|gap| Gap {
+                    checkpoint: false,
+                    from: gap.from.min(until),
+                    until: gap.until.min(until),
+                    tail: if gap.until > until {
+                        gap.tail.max(end)
+                    } else {
+                        gap.tail
+                    },
+                });
+                let previous = old.previous.filter(|_| checkpoint == old.current);
+                CheckpointSet::unread(
+                    checkpoint,
+                    previous,
+                    gap.filter(|gap| gap.from < gap.until || gap.tail > 0),
+                )
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct RecoveryActions {
+    /// When a peer was last seen to be recomputing.
+    peer_recomputed_at: Instant,
+    /// A lost block that we took a newer checkpoint to be rid of, and the segments that we had
+    /// then.
+    adopted_for: Option<(BlockRef, u32)>,
+    /// The account table that was last written again, and when.
+    rewrote: Option<(TableName, Instant)>,
+}
+
+/// What the choice of a remedy for a lost block depends on, apart from the block.
+pub(crate) struct Situation {
+    pub primary: ReplicaId,
+    pub has_open_state_machine: bool,
+    /// How much of the log is both committed and flushed here. No checkpoint beyond it can be taken
+    /// yet.
+    pub held: Head,
+}
+
+impl RecoveryActions {
+    /// For a backup. A peer that has seen a later view may have committed what is not in this one's
+    /// log. `is_ours` says whether a peer's log continues our own log.
+    pub fn for_lag(
+        cx: &Context,
+        peers: &Peers,
+        view: View,
+        log: &Log,
+        starved: bool,
+        is_ours: impl Fn(ReplicaId, &Gossip) -> bool,
+    ) -> Option<RecoveryAction> {
+        let repair_peers = peers
+            .gossip(cx)
+            .filter(|&(peer, gossip)| is_ours(peer, gossip));
+        let offers = repair_peers
+            .filter(|(_, gossip)| gossip.view <= view)
+            .filter_map(|(_, gossip)| {
+                let worth = if starved {
+                    0
+                } else {
+                    cx.tuning
+                        .window_blocks
+                        .max(gossip.load_blocks.saturating_mul(2))
+                };
+                gossip.checkpoints[0]
+                    .filter(|offer| offer.head.blocks > log.head().blocks.saturating_add(worth))
+            });
+        offers
+            .max_by_key(|offer| offer.head.blocks)
+            .map(RecoveryAction::Adopt)
+    }
+
+    pub fn for_divergence(
+        cx: &Context,
+        peers: &Peers,
+        checkpoints: &CheckpointSet,
+    ) -> Option<RecoveryAction> {
+        let theirs = peers
+            .gossip(cx)
+            .flat_map(|(_, gossip)| gossip.checkpoints)
+            .flatten();
+        let rivals = |other: &Checkpoint| {
+            let mut ours = [checkpoints.current, checkpoints.previous]
+                .into_iter()
+                .flatten();
+            // With another head it is not our state machine that are wrong, but the log itself,
+            // which is never overwritten.
+            ours.any(|own| own.head == other.head && own != *other)
+        };
+        let agreed = |other: &Checkpoint| {
+            theirs.clone().filter(|it| it == other).count() >= cx.quorums.majority()
+        };
+        theirs
+            .clone()
+            .filter(rivals)
+            .find(agreed)
+            .map(RecoveryAction::Conform)
+    }
+
+    /// An account table is usually older than both checkpoints, so a replay would have to begin at
+    /// the start of the log. Each loss gets one try at sparing that, in case it is our memory that
+    /// is wrong.
+    pub fn for_lost_account_table(
+        &mut self,
+        cx: &Context,
+        repairer: &Repairer,
+    ) -> Option<TableName> {
+        let (name, since) = match repairer.summary().lost_derived? {
+            (
+                BlockRef {
+                    address: Address::Table(name, _),
+                    ..
+                },
+                since,
+            ) if name.kind == TableKind::AccountTable => (name, since),
+            _ => return None,
+        };
+        if self
+            .rewrote
+            .is_some_and(|(last, at)| last == name && at >= since)
+        {
+            return None;
+        }
+        self.rewrote = Some((name, cx.now));
+        Some(name)
+    }
+
+    pub fn for_loss(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        applier: &Applier,
+        repairer: &Repairer,
+        Situation {
+            primary,
+            has_open_state_machine,
+            held,
+        }: Situation,
+    ) -> Option<RecoveryAction> {
+        let checkpoints = &applier.checkpoints;
+        if peers
+            .gossip(cx)
+            .any(|(_, gossip)| gossip.alarms.recomputing)
+        {
+            self.peer_recomputed_at = cx.now;
+        }
+        let (
+            block @ BlockRef {
+                address: Address::Table(name, _),
+                ..
+            },
+            since,
+        ) = repairer.summary().lost_derived?
+        else {
+            return None;
+        };
+        if applier.is_recomputing() {
+            // The others are waiting for us, and a newer checkpoint would only bring the first loss
+            // back.
+            return Some(RecoveryAction::Recompute(before(checkpoints, name)));
+        }
+        let tried = self
+            .adopted_for
+            .is_some_and(|(lost, segments)| lost == block && segments < checkpoints.segments());
+        // A peer that gives nothing could go on offering newer checkpoints for ever.
+        let repair_peers = peers
+            .gossip(cx)
+            .filter(|&(peer, _)| !repairer.mute(cx).contains(peer));
+        let offers = repair_peers.filter_map(|(_, gossip)| gossip.checkpoints[0]);
+        // Prefer one that can be taken now. The commit point may not move again until this replica
+        // counts.
+        let newer = offers
+            .filter(|&offer| segments_in(Some(offer)) > checkpoints.segments())
+            .max_by_key(|offer| (offer.head.blocks <= held.blocks, offer.head.blocks));
+        let is_permanent = matches!(
+            name.kind,
+            TableKind::SegmentIndex | TableKind::Epoch | TableKind::AccountTable
+        );
+        if let Some(newer) = newer.filter(|_| !is_permanent && !tried) {
+            self.adopted_for = Some((block, checkpoints.segments()));
+            return Some(RecoveryAction::Adopt(newer));
+        }
+        let rewrote = self.rewrote.filter(|&(last, _)| last == name);
+        let since = rewrote.map_or(since, |(_, at)| since.max(at + cx.tuning.timeout * 4));
+        // In turn, the primary last, and with time to fetch from one that has just finished.
+        let turn = u32::from(cx.quorums.turn(primary, cx.me));
+        // Books that do not work are no loss, and the cluster may need this replica sooner than
+        // that peer is done.
+        let longest = if has_open_state_machine {
+            Instant(u64::MAX)
+        } else {
+            since + cx.tuning.timeout * 4
+        };
+        let at = self.peer_recomputed_at.clamp(since, longest)
+            + cx.tuning.gossip_period() * (6 + 3 * turn);
+        (cx.now >= at).then(|| RecoveryAction::Recompute(before(checkpoints, name)))
+    }
+}
+
+/// Our newest checkpoint that does not include a table.
+fn before(checkpoints: &CheckpointSet, name: TableName) -> Option<Checkpoint> {
+    let Some(manifests) = &checkpoints.manifests else {
+        return checkpoints.previous;
+    };
+    let current = manifests
+        .current
+        .as_ref()
+        .filter(|_| checkpoints.has_whole_checkpoint());
+    current
+        .into_iter()
+        .chain(&manifests.previous)
+        .find(|manifest| !lists(manifest, name))
+        .map(|it| it.checkpoint)
+}

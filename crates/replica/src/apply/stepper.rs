@@ -1,0 +1,83 @@
+//! Driving the state machine's long work one job at a time, through damage and failed writes.
+
+use mendlog_base::Instant;
+use mendlog_state::BoxedWork;
+use mendlog_store::{BlockRef, Fault};
+
+use super::CheckpointSet;
+use crate::context::Context;
+use crate::job::{Finished, Generation, StateMachineFinished};
+use crate::repair::Repairer;
+use crate::{Effect, Job, Lane};
+
+pub(super) struct Stepper<T> {
+    /// `None` while a job has it.
+    work: Option<BoxedWork<T>>,
+    blocked: Option<BlockRef>,
+    not_before: Instant,
+}
+
+pub(crate) enum Stepped<T> {
+    Done(T),
+    Unfinished(BoxedWork<T>, Option<Fault>),
+}
+
+impl<T: 'static> Stepper<T> {
+    pub fn new(work: BoxedWork<T>) -> Self {
+        Self {
+            work: Some(work),
+            blocked: None,
+            not_before: Instant(0),
+        }
+    }
+
+    pub fn is_ready(&self, cx: &mut Context, repairer: &Repairer) -> bool {
+        self.work.is_some()
+            && self.blocked.is_none_or(|block| !repairer.wants(&block))
+            && cx.due(self.not_before)
+    }
+
+    pub fn step(
+        &mut self,
+        cx: &mut Context,
+        name: &'static str,
+        generation: Generation,
+        wrap: impl FnOnce(Stepped<T>) -> StateMachineFinished + Send + 'static,
+    ) {
+        let mut work = self.work.take().expect("it was ready");
+        self.blocked = None;
+        let job = Job::new(Lane::Background, name, move || {
+            let stepped = match work.step() {
+                Ok(Some(output)) => Stepped::Done(output),
+                other => Stepped::Unfinished(work, other.err()),
+            };
+            Finished::StateMachine(generation, wrap(stepped))
+        });
+        cx.effects.push(Effect::Run(job));
+    }
+
+    pub fn on_stepped(
+        &mut self,
+        cx: &mut Context,
+        stepped: Stepped<T>,
+        checkpoints: &CheckpointSet,
+        repairer: &mut Repairer,
+    ) -> Option<T> {
+        let (work, fault) = match stepped {
+            Stepped::Done(output) => return Some(output),
+            Stepped::Unfinished(work, fault) => (work, fault),
+        };
+        self.work = Some(work);
+        match fault {
+            Some(Fault::Damage(damage)) => {
+                checkpoints.report(cx, repairer, damage);
+                self.blocked = Some(damage.block);
+            }
+            Some(Fault::Write(error)) => {
+                self.not_before = cx.write_failed(&error) + cx.tuning.timeout
+            }
+            None => {}
+        }
+        None
+    }
+}

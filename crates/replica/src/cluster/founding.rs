@@ -1,0 +1,610 @@
+//! Which ledger a replica belongs to, and how it finds out (rule 16).
+//!
+//! A cluster's name does not identify its ledger, since a rehearsal or a staging cluster may have
+//! had the same one. So each [`Founding`] gets a random identity, which is in the superblock, in
+//! every block and in every message.
+//!
+//! | The superblock says | The replica hears | So it |
+//! |---|---|---|
+//! | formatted | all others say, since it started, that they belong to no founding | records replica 0's proposal |
+//! | proposed | that all have recorded the proposal, or that one is a member of it | is a founding member |
+//! | anything but member | enough members of one founding to rebuild from | joins it, and counts as empty |
+//! | member | a majority of another founding, and too few of its own | stops, having written nothing |
+//!
+//! Founding takes all replicas, so a single survivor keeps mistakenly formatted ones from starting
+//! a second ledger. The recorded proposal tells a founder that crashed halfway from a disk that was
+//! formatted later.
+//!
+//! A copy of the cluster has the same founding, and may be given a real replica's address by
+//! mistake. It can then send to that replica, but receives nothing from it. So announcements also
+//! serve as a handshake: a process is *verified* once it has echoed this replica's boot ID, and all
+//! other messages from an unverified process are dropped.
+//!
+//! [`Founder`] only decides. `replica/standby.rs` applies its decisions, and keeps the rest of the
+//! replica idle until it may run.
+
+use std::time::Duration;
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Hash, Instant, ReplicaId, ReplicaSet, View};
+use mendlog_store::{Block, Disk, FileName, LedgerId};
+use mendlog_vsr::BootId;
+
+use crate::context::Context;
+use crate::message::Body;
+use crate::recovery::LogOrigin;
+use crate::{Event, Message, StopReason, Tuning};
+
+/// The replica that draws the identity of a new founding.
+const PROPOSER: ReplicaId = ReplicaId(0);
+
+/// How many log files, and how many blocks of each, are read to learn whose log a disk without a
+/// superblock holds. One block would not do, as it could be a misdirected one.
+const SAMPLED_FILES: usize = 8;
+const SAMPLED_BLOCKS: u64 = 8;
+
+/// How many verified processes are remembered for each peer. With only one, a delayed announcement
+/// from a process that has since restarted would shut its successor out for a round trip.
+const VERIFIED_BOOTS: usize = 4;
+
+/// The low bits of an incarnation name the plan that made it. The rest count recoveries.
+const PLAN_BITS: u32 = 48;
+
+/// Each recovery moves the view to the next multiple of this, so the view in a block's stamp shows
+/// whether it was ordered before or after. Ten view changes a second would take three years to use
+/// so many.
+const VIEWS_PER_GENERATION: u64 = 1_000_000_000;
+
+/// The identity of one founding of a cluster. Replicas work together only if theirs are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Founding {
+    /// Stamps every block, and never changes.
+    pub ledger: LedgerId,
+    /// 0 when the cluster is first founded. A cluster that is recovered, or restored from a copy,
+    /// keeps the ledger ID, so that the blocks stay valid, and takes another incarnation.
+    pub incarnation: u64,
+}
+
+impl Founding {
+    /// A new identity, made from the randomness of a boot ID.
+    fn draw(boot: BootId) -> Self {
+        let ledger = Hash::of(&boot.0.to_le_bytes())
+            .short()
+            .max(LedgerId::NONE.0 + 1);
+        Self {
+            ledger: LedgerId(ledger),
+            incarnation: 0,
+        }
+    }
+
+    /// The identity of a ledger after a recovery. `plan` tells it from any other of the same
+    /// `generation`.
+    pub(crate) fn recovered(ledger: LedgerId, generation: u64, plan: u64) -> Self {
+        Self {
+            ledger,
+            incarnation: generation << PLAN_BITS | plan >> (u64::BITS - PLAN_BITS),
+        }
+    }
+
+    /// How many recoveries the ledger has been through.
+    pub fn generation(self) -> u64 {
+        self.incarnation >> PLAN_BITS
+    }
+
+    /// The view that this incarnation's log started from. Its replicas start only later ones.
+    pub fn first_view(self) -> View {
+        View(self.generation() * VIEWS_PER_GENERATION)
+    }
+
+    /// The [`generation`](Self::generation) that a view belongs to.
+    pub(crate) fn generation_of(view: View) -> u64 {
+        view.0 / VIEWS_PER_GENERATION
+    }
+}
+
+impl fmt::Display for Founding {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.incarnation {
+            0 => write!(f, "{}", self.ledger),
+            incarnation => write!(f, "{}-{incarnation:x}", self.ledger),
+        }
+    }
+}
+
+/// How far a replica has got in joining a founding. It is kept in the superblock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Membership {
+    /// The disk is newly formatted, or empty.
+    #[default]
+    None,
+    /// It has seen that no replica belonged to any founding, and has agreed to this one.
+    Proposed(Founding),
+    /// Final.
+    Member(Founding),
+}
+
+impl Membership {
+    /// The founding that it is a member of.
+    pub fn founding(self) -> Option<Founding> {
+        if let Self::Member(founding) = self {
+            Some(founding)
+        } else {
+            None
+        }
+    }
+
+    /// The ID that its blocks carry.
+    pub fn ledger(self) -> LedgerId {
+        self.founding()
+            .map_or(LedgerId::NONE, |founding| founding.ledger)
+    }
+}
+
+/// What a replica says of its own disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Claim {
+    /// It belongs to no founding, and may have lost one's data, so it cannot help to found another.
+    Empty,
+    Formatted,
+    Proposed(Founding),
+    Member(Founding),
+}
+
+/// Sent to every peer by a replica on standby. A running replica sends one in reply, or to verify a
+/// process.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Announcement {
+    claim: Claim,
+    /// The receiver's boot ID, as the sender last heard it. It shows that the claim was made after
+    /// the receiver started, and is not a delayed message from the time when the cluster was really
+    /// founded.
+    echo: Option<BootId>,
+    /// Whether the receiver should send its own announcement back.
+    wants_reply: bool,
+}
+
+/// What [`Founder::poll`] has decided.
+pub(crate) enum Decision {
+    /// The replica is now a member. Unless it helped to found the cluster, it counts as `empty`.
+    Join {
+        founding: Founding,
+        empty: bool,
+    },
+    Stop(StopReason),
+}
+
+/// What is known of one peer.
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    /// Its latest claim, and when that arrived.
+    claim: Option<(Claim, Instant)>,
+    /// Whether that claim was made after this replica started.
+    is_fresh: bool,
+    /// The process that last announced itself under this peer's number.
+    boot: Option<BootId>,
+    /// The processes that have echoed this replica's boot ID, newest first.
+    verified: [Option<BootId>; VERIFIED_BOOTS],
+    /// When an unverified process may next be asked for an echo.
+    next_challenge_at: Instant,
+    /// When it was last heard as a member of this replica's founding.
+    matched_at: Option<Instant>,
+}
+
+impl Peer {
+    fn is_verified(&self, boot: BootId) -> bool {
+        self.verified.contains(&Some(boot))
+    }
+
+    fn add_verified(&mut self, boot: BootId) {
+        if !self.is_verified(boot) {
+            self.verified.rotate_right(1);
+            self.verified[0] = Some(boot);
+        }
+    }
+}
+
+/// Tracks which founding this replica and each peer belong to.
+pub(crate) struct Founder {
+    /// What the superblock should say.
+    membership: Membership,
+    /// Where the log came from, on a disk that has no superblock.
+    logged: LogOrigin,
+    peers: [Peer; ReplicaId::LIMIT as usize],
+    /// Whether it has left standby.
+    running: bool,
+    announced: Option<Claim>,
+    announce_at: Instant,
+    /// Since when a majority has been of another founding.
+    outvoted_since: Option<Instant>,
+}
+
+impl Tuning {
+    /// How long a member that hears of no founding at all stays on standby. Its peers are probably
+    /// down, so waiting costs little, and it is long enough for them to connect if they are up.
+    fn standby(&self) -> Duration {
+        self.grace * 4
+    }
+
+    /// How long a majority of another founding must be heard before a replica stops. Peers of its
+    /// own get this long to connect, in case the others are a second cluster that was given this
+    /// replica's address.
+    fn outvoted_for(&self) -> Duration {
+        self.grace * 4
+    }
+}
+
+impl Founder {
+    /// `logged` is read from the disk if that has no superblock, and is otherwise the default.
+    pub fn new(membership: Membership, logged: LogOrigin) -> Self {
+        Self {
+            membership,
+            logged,
+            peers: Default::default(),
+            running: false,
+            announced: None,
+            announce_at: Instant(0),
+            outvoted_since: None,
+        }
+    }
+
+    /// What the superblock should say.
+    pub fn membership(&self) -> Membership {
+        self.membership
+    }
+
+    /// Whether the disk has a log, and no superblock to say what that log is worth.
+    pub fn has_only_a_log(&self) -> bool {
+        self.membership.founding().is_none() && self.logged.ledger() != LedgerId::NONE
+    }
+
+    /// Whether the replica has left standby, and so may write to its disk and take part in the
+    /// protocol.
+    pub fn is_running(&self) -> bool {
+        self.running
+    }
+
+    /// Notes what a message shows of its sender's founding, and replies if the sender is waiting to
+    /// hear ours.
+    pub fn observe(&mut self, cx: &mut Context, from: ReplicaId, message: &Message) {
+        let was_foreign = self.is_foreign(cx, from);
+        let peer = &mut self.peers[from.index()];
+        if let Some(founding) = message.founding {
+            peer.claim = Some((Claim::Member(founding), cx.now));
+            if self.membership.founding() == Some(founding) {
+                peer.matched_at = Some(cx.now);
+            }
+        }
+        if let Body::Announce(announcement) = message.body {
+            peer.claim = Some((announcement.claim, cx.now));
+            peer.is_fresh = announcement.echo == Some(cx.boot);
+            if announcement.echo == Some(cx.boot) {
+                peer.add_verified(message.boot);
+            }
+            if peer.boot.replace(message.boot) != Some(message.boot) {
+                self.announce_at = cx.now;
+            }
+        }
+        if self.running {
+            self.answer(cx, from, message);
+        }
+        if let (Some(ours), Some(theirs)) = (cx.founding, message.founding)
+            && !was_foreign
+            && self.is_foreign(cx, from)
+        {
+            cx.event(Event::ForeignPeer {
+                peer: from,
+                theirs,
+                ours,
+            });
+        }
+    }
+
+    /// Whether this process has shown that it receives what this replica sends to `peer`.
+    pub fn is_verified(&self, peer: ReplicaId, boot: BootId) -> bool {
+        self.peers[peer.index()].is_verified(boot)
+    }
+
+    /// Sends an announcement if the sender of a message has asked for one, or has yet to be
+    /// verified.
+    fn answer(&mut self, cx: &mut Context, from: ReplicaId, message: &Message) {
+        let Some(ours) = cx.founding else { return };
+        let peer = &mut self.peers[from.index()];
+        let is_asked = matches!(
+            message.body,
+            Body::Announce(Announcement {
+                wants_reply: true,
+                ..
+            })
+        );
+        let wants_reply =
+            !peer.is_verified(message.boot) && (is_asked || cx.now >= peer.next_challenge_at);
+        if wants_reply {
+            peer.next_challenge_at = cx.now + cx.tuning.heartbeat;
+        }
+        if is_asked || wants_reply {
+            let echo = Some(message.boot);
+            cx.send(
+                from,
+                Body::Announce(Announcement {
+                    claim: Claim::Member(ours),
+                    echo,
+                    wants_reply,
+                }),
+            );
+        }
+    }
+
+    /// For a replica on standby. `recorded` is what its superblock durably says, and `empty`
+    /// whether it counts as empty.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        recorded: Membership,
+        empty: bool,
+    ) -> Option<Decision> {
+        let claim = match recorded {
+            Membership::Member(founding) => Claim::Member(founding),
+            _ if empty => Claim::Empty,
+            Membership::Proposed(founding) => Claim::Proposed(founding),
+            Membership::None => Claim::Formatted,
+        };
+        if self.announced.replace(claim) != Some(claim) || cx.now >= self.announce_at {
+            self.announce_at = cx.now + cx.tuning.heartbeat;
+            cx.peers()
+                .iter()
+                .for_each(|peer| self.announce_to(cx, peer, claim));
+        }
+        cx.due(self.announce_at);
+
+        if self.membership.founding().is_none() {
+            if let Some(proposal) = self.proposal(cx).filter(|_| !empty) {
+                self.membership = Membership::Proposed(proposal);
+            }
+            if let Some((founding, empty)) = self.founding_to_join(cx) {
+                self.membership = Membership::Member(founding);
+                return Some(Decision::Join { founding, empty });
+            }
+        }
+        self.running = recorded.founding().is_some() && self.may_run(cx);
+        if self.running {
+            None
+        } else {
+            self.reason_to_stop(cx).map(Decision::Stop)
+        }
+    }
+
+    /// The peers that were last heard with a disk of another founding.
+    pub fn foreign_peers(&self, cx: &Context) -> ReplicaSet {
+        cx.peers()
+            .iter()
+            .filter(|&peer| self.is_foreign(cx, peer))
+            .collect()
+    }
+
+    /// Why no view can form, in an operator's words, if the replicas' foundings are to blame.
+    ///
+    /// None of this may suggest formatting: a disk that is not mounted looks empty, and formatting
+    /// the last such replica would let a second ledger be founded.
+    pub fn obstacle(&self, cx: &Context, empty: bool) -> Option<String> {
+        let foreign: ReplicaSet = self
+            .members(cx)
+            .filter(|&(_, it)| self.excludes(it))
+            .map(|it| it.0)
+            .collect();
+        if !foreign.is_empty() {
+            return Some(format!(
+                "replicas {foreign:?} have disks of another founding than this replica's, and ignore it; check which \
+                 disks are mounted, and erase none of them"
+            ));
+        }
+        let is_member = self.membership.founding().is_some();
+        let members: ReplicaSet = self
+            .members(cx)
+            .map(|(peer, _)| peer)
+            .chain(is_member.then_some(cx.me))
+            .collect();
+        let in_touch: ReplicaSet = self
+            .claims(cx)
+            .map(|(peer, _)| peer)
+            .chain([cx.me])
+            .collect();
+        let (blank, absent) = (
+            in_touch.minus(members),
+            cx.quorums.everyone().minus(in_touch),
+        );
+        if blank.is_empty() {
+            return None;
+        }
+        if !members.is_empty() {
+            let advice = if absent.is_empty() {
+                ""
+            } else {
+                "start or reconnect the others, or "
+            };
+            return Some(format!(
+                "replicas {members:?} hold a ledger, and must be left as they are; replicas {blank:?} are empty or \
+                 newly formatted, and too few others count for them to rebuild; {advice}give them their own disks back"
+            ));
+        }
+        let empty: ReplicaSet = self
+            .claiming(cx, Claim::Empty)
+            .iter()
+            .chain(empty.then_some(cx.me))
+            .collect();
+        if !absent.is_empty() {
+            Some(format!(
+                "only replicas {in_touch:?} are in touch, and none holds a ledger; start or reconnect the others, as \
+                 it takes all of them to found a cluster"
+            ))
+        } else if !empty.is_empty() {
+            Some(format!(
+                "no replica holds a ledger, and replicas {empty:?} were started on empty directories, which never \
+                 found one; if this cluster has ever run, check --data and that its disks are mounted; if it is new, \
+                 see \"Founding a cluster\" in docs/operations.md"
+            ))
+        } else {
+            None
+        }
+    }
+
+    /// The founding to agree to, once every replica has said since we started that it belongs to
+    /// none. That also shows that this replica cannot have acknowledged anything before it was
+    /// formatted.
+    fn proposal(&self, cx: &Context) -> Option<Founding> {
+        let is_unfounded = |&(peer, claim): &(ReplicaId, Claim)| {
+            self.peers[peer.index()].is_fresh
+                && matches!(claim, Claim::Formatted | Claim::Proposed(_))
+        };
+        if self.claims(cx).filter(is_unfounded).count() < cx.peers().len() {
+            return None;
+        }
+        match (self.membership, self.peers[PROPOSER.index()].claim) {
+            (Membership::None, _) if cx.me == PROPOSER => Some(Founding::draw(cx.boot)),
+            (_, Some((Claim::Proposed(founding), _))) => Some(founding),
+            _ => None,
+        }
+    }
+
+    /// The founding to become a member of, and whether to count as empty in it.
+    fn founding_to_join(&self, cx: &Context) -> Option<(Founding, bool)> {
+        if let Membership::Proposed(proposal) = self.membership
+            && (self.claiming(cx, Claim::Proposed(proposal)) == cx.peers()
+                || !self.claiming(cx, Claim::Member(proposal)).is_empty())
+        {
+            return Some((proposal, false));
+        }
+        // Fewer members could be stray disks, and could not confirm us anyway. No two foundings can
+        // have so many.
+        let (founding, _) = self.founding_with(cx, cx.quorums.witnesses())?;
+        (!self.excludes(founding)).then_some((founding, true))
+    }
+
+    /// Whether a member may leave standby. Waiting for its own founding's peers keeps a stray disk
+    /// unchanged.
+    fn may_run(&self, cx: &mut Context) -> bool {
+        let matched = self
+            .peers
+            .iter()
+            .filter(|peer| peer.matched_at.is_some())
+            .count();
+        matched + 1 >= cx.quorums.witnesses()
+            || self.foreign_peers(cx).is_empty() && cx.due(cx.started + cx.tuning.standby())
+    }
+
+    /// Gives a reason once a majority has been of another founding for long enough, with none of
+    /// ours to be heard.
+    pub fn reason_to_stop(&mut self, cx: &mut Context) -> Option<StopReason> {
+        let majority = self
+            .founding_with(cx, cx.quorums.majority())
+            .filter(|&(it, _)| self.excludes(it));
+        self.outvoted_since = majority.map(|_| self.outvoted_since.unwrap_or(cx.now));
+        let ((theirs, peers), since) = majority.zip(self.outvoted_since)?;
+        let logged = Founding {
+            ledger: self.logged.ledger(),
+            incarnation: 0,
+        };
+        let ours = self.membership.founding().unwrap_or(logged);
+        cx.due(since + cx.tuning.outvoted_for())
+            .then_some(StopReason::Foreign {
+                ours,
+                theirs,
+                peers,
+            })
+    }
+
+    /// Whether this replica's disk holds data of another founding than this one.
+    fn excludes(&self, founding: Founding) -> bool {
+        match self.membership {
+            Membership::Member(ours) => ours != founding,
+            _ => self.logged.excludes(founding),
+        }
+    }
+
+    fn is_foreign(&self, cx: &Context, peer: ReplicaId) -> bool {
+        matches!(self.claim_of(cx, peer), Some((Claim::Member(founding), _)) if self.excludes(founding))
+    }
+
+    /// A peer's latest claim. If two processes speak under one number, the one of our own founding
+    /// counts.
+    fn claim_of(&self, cx: &Context, peer: ReplicaId) -> Option<(Claim, Instant)> {
+        let Peer {
+            claim, matched_at, ..
+        } = self.peers[peer.index()];
+        match (claim?, self.membership.founding().zip(matched_at)) {
+            ((_, at), Some((ours, matched_at))) if at - matched_at < cx.tuning.silence() => {
+                Some((Claim::Member(ours), matched_at))
+            }
+            (latest, _) => Some(latest),
+        }
+    }
+
+    /// The claims of the peers that are in touch.
+    fn claims(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, Claim)> {
+        cx.peers().iter().filter_map(move |peer| {
+            let (claim, at) = self.claim_of(cx, peer)?;
+            (cx.now - at < cx.tuning.silence()).then_some((peer, claim))
+        })
+    }
+
+    fn claiming(&self, cx: &Context, claim: Claim) -> ReplicaSet {
+        self.claims(cx)
+            .filter(|&(_, theirs)| theirs == claim)
+            .map(|(peer, _)| peer)
+            .collect()
+    }
+
+    fn members(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, Founding)> {
+        self.claims(cx).filter_map(|(peer, claim)| match claim {
+            Claim::Member(founding) => Some((peer, founding)),
+            _ => None,
+        })
+    }
+
+    /// A founding that at least so many peers are members of, and those peers.
+    fn founding_with(&self, cx: &Context, least: usize) -> Option<(Founding, ReplicaSet)> {
+        let with_peers = |(_, founding)| (founding, self.claiming(cx, Claim::Member(founding)));
+        self.members(cx)
+            .map(with_peers)
+            .find(|(_, peers)| peers.len() >= least)
+    }
+
+    fn announce_to(&self, cx: &mut Context, peer: ReplicaId, claim: Claim) {
+        let echo = self.peers[peer.index()].boot;
+        cx.send(
+            peer,
+            Body::Announce(Announcement {
+                claim,
+                echo,
+                wants_reply: true,
+            }),
+        );
+    }
+}
+
+/// The ledgers whose blocks are in a sample of a disk's log. It is for a disk whose superblock is
+/// lost, which must not be overwritten by another founding just because it cannot say which it
+/// belongs to.
+///
+/// If it finds none, and some reads failed, it also names one of those.
+pub(crate) fn ledgers_in_log(disk: &dyn Disk) -> io::Result<(Vec<LedgerId>, Option<String>)> {
+    let mut ledgers = Vec::new();
+    let mut failure = None;
+    let files = disk
+        .list()?
+        .into_iter()
+        .filter(|file| matches!(file, FileName::LogFile(_)));
+    for file in files.take(SAMPLED_FILES) {
+        for index in 0..SAMPLED_BLOCKS {
+            match disk.read(file, index, 1) {
+                Ok(bytes) => ledgers.extend(Block::verify(bytes).map(|block| block.ledger())),
+                Err(error) => {
+                    disk.check_access(file)?;
+                    failure = Some(format!("cannot read {file}: {error}"));
+                }
+            }
+        }
+    }
+    let failure = failure.filter(|_| ledgers.is_empty());
+    Ok((ledgers, failure))
+}

@@ -1,0 +1,227 @@
+//! What replicas tell one another of their condition, outside the protocol. Nothing that is safe
+//! depends on it being true or fresh; it decides whom to ask, and when to refuse or to step aside.
+//! What they say of their clocks travels with it, and is weighed in `clocks`.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Head, Instant, Position, ReplicaId, ReplicaSet, View};
+use mendlog_state::Checkpoint;
+use mendlog_vsr::{BootId, TrustLevel};
+
+use crate::cluster::clock::ClockSample;
+use crate::cluster::failure_detector::WantedTimeouts;
+use crate::context::Context;
+use crate::message::Body;
+use crate::{PeerStatus, Role, Tuning};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Gossip {
+    pub boot: BootId,
+    pub view: View,
+    pub role: Role,
+    pub trust_level: TrustLevel,
+    pub alarms: Alarms,
+    /// The peers that it is in touch with.
+    pub hears: ReplicaSet,
+    /// The peers whose committed log it has found to differ from its own.
+    pub diverged: ReplicaSet,
+    pub commit: Head,
+    /// Its log view, and the blocks in its log, by which a view change would rank it.
+    pub rank: (View, u64),
+    /// Whether a view has shown that its committed log has not forked.
+    pub may_be_copied: bool,
+    pub applied: Position,
+    /// The checkpoints that it holds whole, newest first, and how much must be read to load the
+    /// newest.
+    pub checkpoints: [Option<Checkpoint>; 2],
+    pub load_blocks: u64,
+    pub damaged_blocks: u64,
+    pub missing_blocks: u64,
+    pub clock_sample: ClockSample,
+    /// From a primary, the longest that a batch has lately taken to be answered.
+    pub latency_micros: u64,
+    /// How long it would wait for a silent peer.
+    pub timeouts: WantedTimeouts,
+}
+
+/// The news that is sent at once when it changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Alarms {
+    /// It can get no intact copy of a committed entry.
+    pub lost: bool,
+    pub full: bool,
+    /// It is replaying the log to make a block that nobody has.
+    pub recomputing: bool,
+    /// The segments in the checkpoint that it is fetching, which peers should keep until it has.
+    pub fetching: Option<u32>,
+    /// It would make a poor primary.
+    pub unfit_to_lead: bool,
+    /// It is loading its state machine after a start, and will not stand for a view until it has.
+    pub loading: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    peers: [Peer; ReplicaId::LIMIT as usize],
+    told: Alarms,
+    tell_at: Instant,
+    /// The segments in the checkpoints that we last offered. A peer may have begun to fetch any of
+    /// them.
+    offered: [Option<u32>; 3],
+}
+
+#[derive(Default)]
+struct Peer {
+    heard_at: Option<Instant>,
+    connected: bool,
+    gossip: Option<Gossip>,
+    gossiped_at: Instant,
+}
+
+impl Tuning {
+    pub(crate) fn gossip_period(&self) -> Duration {
+        self.heartbeat * 4
+    }
+
+    /// A peer that is well is heard this often.
+    fn beat(&self) -> Duration {
+        self.gossip_period() + self.heartbeat
+    }
+
+    /// After this long, a peer is out of touch.
+    pub(crate) fn silence(&self) -> Duration {
+        self.gossip_period() * 3 + self.timeout
+    }
+}
+
+impl Peers {
+    pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
+        if !self.in_touch(cx).contains(from) {
+            self.tell_at = cx.now; // It has missed our gossip, and may need our clock before it can lead.
+        }
+        let peer = &mut self.peers[from.index()];
+        peer.heard_at = Some(cx.now);
+        peer.connected = true;
+    }
+
+    pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: Gossip) {
+        let peer = &mut self.peers[from.index()];
+        (peer.gossip, peer.gossiped_at) = (Some(gossip), cx.now);
+    }
+
+    pub fn disconnected(&mut self, peer: ReplicaId) {
+        self.peers[peer.index()].connected = false;
+    }
+
+    /// Whether it is time to gossip, as it always is when an alarm has changed.
+    pub fn should_tell(&self, cx: &mut Context, alarms: Alarms) -> bool {
+        cx.due(self.tell_at) || alarms != self.told
+    }
+
+    pub fn tell(&mut self, cx: &mut Context, gossip: Gossip) {
+        self.told = gossip.alarms;
+        self.tell_at = cx.now + cx.tuning.gossip_period();
+        self.offered.rotate_right(1);
+        self.offered[0] = gossip.checkpoints[0].map(|checkpoint| checkpoint.manifest.name.end);
+        cx.broadcast(cx.peers(), Body::Gossip(Box::new(gossip)));
+    }
+
+    /// Our own alarms, as we last told them.
+    pub fn told(&self) -> Alarms {
+        self.told
+    }
+
+    pub fn in_touch(&self, cx: &Context) -> ReplicaSet {
+        self.heard_within(cx, cx.tuning.silence())
+    }
+
+    /// Those in touch, and those too that are said to have disconnected since. That may be old
+    /// news.
+    pub fn lately_heard(&self, cx: &Context) -> ReplicaSet {
+        let heard = |peer: &Peer| {
+            peer.heard_at
+                .is_some_and(|at| cx.now - at < cx.tuning.silence())
+        };
+        cx.peers()
+            .iter()
+            .filter(|peer| heard(&self.peers[peer.index()]))
+            .collect()
+    }
+
+    /// Those that have not missed a beat.
+    pub fn lively(&self, cx: &Context) -> ReplicaSet {
+        self.heard_within(cx, cx.tuning.beat())
+    }
+
+    /// Whether so many have missed a beat that they could serve without us.
+    pub fn could_do_without_us(&self, cx: &Context, extra_timeout: Duration) -> bool {
+        self.heard_within(cx, cx.tuning.beat() + extra_timeout)
+            .len()
+            + 1
+            < cx.quorums.witnesses()
+    }
+
+    pub fn has_majority(&self, cx: &Context) -> bool {
+        self.in_touch(cx).len() + 1 >= cx.quorums.majority()
+    }
+
+    /// The latest from each peer that is in touch. Old news is left out, even if other messages
+    /// arrive.
+    pub fn gossip(
+        &self,
+        cx: &Context,
+    ) -> impl Iterator<Item = (ReplicaId, &Gossip)> + Clone + use<'_> {
+        let (now, silence) = (cx.now, cx.tuning.silence());
+        let fresh = move |peer: &ReplicaId| now - self.peers[peer.index()].gossiped_at < silence;
+        let peers = self.in_touch(cx).iter().filter(fresh);
+        peers.filter_map(|peer| Some((peer, self.peers[peer.index()].gossip.as_ref()?)))
+    }
+
+    /// The checkpoints that peers may be fetching, each by the number of its segments.
+    pub fn fetching(&self, cx: &Context) -> Vec<u32> {
+        self.gossip(cx)
+            .map(|(_, gossip)| gossip.alarms.fetching)
+            .chain(self.offered)
+            .flatten()
+            .collect()
+    }
+
+    pub fn statuses(&self, cx: &Context) -> Vec<PeerStatus> {
+        let status = |replica: ReplicaId| {
+            let Peer {
+                heard_at, gossip, ..
+            } = &self.peers[replica.index()];
+            let Gossip {
+                view,
+                role,
+                applied,
+                damaged_blocks,
+                missing_blocks,
+                alarms,
+                ..
+            } = (*gossip)?;
+            let silent_for = cx.now - (*heard_at)?;
+            Some(PeerStatus {
+                replica,
+                silent_for,
+                view,
+                role,
+                applied,
+                damaged_blocks,
+                missing_blocks,
+                full: alarms.full,
+            })
+        };
+        cx.peers().iter().filter_map(status).collect()
+    }
+
+    fn heard_within(&self, cx: &Context, span: Duration) -> ReplicaSet {
+        let heard =
+            |peer: &Peer| peer.connected && peer.heard_at.is_some_and(|at| cx.now - at < span);
+        cx.peers()
+            .iter()
+            .filter(|peer| heard(&self.peers[peer.index()]))
+            .collect()
+    }
+}

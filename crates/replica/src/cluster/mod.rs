@@ -1,0 +1,9 @@
+//! What a replica knows about its cluster: which ledger each member holds, which members are
+//! alive and healthy, and what time it is.
+
+pub(crate) mod clock;
+pub(crate) mod divergence;
+pub(crate) mod failure_detector;
+pub(crate) mod founding;
+pub(crate) mod gossip;
+pub(crate) mod health;

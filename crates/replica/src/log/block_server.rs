@@ -1,0 +1,229 @@
+//! Giving blocks to peers. Even a suspect or an empty replica does this, since the asker trusts
+//! hashes and not the giver. Being asked for a block never sets off a repair of it here.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use mendlog_base::{ReplicaId, View};
+use mendlog_state::{Manifest, SegmentIndex};
+use mendlog_store::{Address, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS, Store};
+
+use super::{Log, walk_back};
+use crate::Lane;
+use crate::context::Context;
+use crate::job::Finished;
+use crate::message::{Blocks, Body, RequestBlocks};
+use crate::repair::ROW_BLOCKS;
+
+const AT_ONCE: usize = 6;
+/// Requests beyond this many are dropped, and their senders try elsewhere.
+const WAITING: usize = 64;
+/// The most blocks given for one request.
+const GIVE_BLOCKS: usize = 512;
+/// Requests for no more than this are repairs, which something may be waiting for.
+const URGENT_BLOCKS: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct BlockServer {
+    waiting: VecDeque<(ReplicaId, Request)>,
+    running: usize,
+}
+
+enum Request {
+    Blocks(RequestBlocks),
+    Log {
+        view: View,
+        range: Range<u64>,
+        history: Vec<SegmentIndex>,
+        tail: Vec<BlockRef>,
+        committed: u64,
+    },
+}
+
+pub(crate) struct Served {
+    to: ReplicaId,
+    reply: Body,
+    /// Met while reading our own committed log.
+    damage: Option<Damage>,
+}
+
+impl BlockServer {
+    pub fn on_ask(&mut self, from: ReplicaId, mut ask: RequestBlocks) {
+        ask.blocks.truncate(GIVE_BLOCKS);
+        self.enqueue(from, Request::Blocks(ask));
+    }
+
+    /// We give only what we know to be in the log of the asker's view. That is what we have
+    /// matched, if we follow it too, or else what is committed; but not if we have seen a later
+    /// view, whose commits the asker would take for its own primary's. Nor do we give a log that
+    /// could have forked (rule 17).
+    pub fn on_pull(
+        &mut self,
+        to: ReplicaId,
+        view: View,
+        from: u64,
+        ours: View,
+        log: &Log,
+        manifest: Option<&Manifest>,
+    ) {
+        let end = match log.matched() {
+            _ if !log.may_be_copied() => 0,
+            Some(matched) if matched.view == view => matched.head.blocks,
+            _ if ours <= view => log.commit().blocks,
+            _ => 0,
+        };
+        let range = from..end.min(from.saturating_add(MAX_BATCH_BLOCKS as u64));
+        let segments = manifest.map_or(&[][..], |manifest| &manifest.segments);
+        let later = &segments[segments.partition_point(|segment| segment.end.blocks <= from)..];
+        let history = later
+            .iter()
+            .take_while(|segment| segment.start.blocks < range.end)
+            .copied()
+            .collect();
+        let tail = log.tail().names(from.max(log.tail().base())..range.end);
+        self.enqueue(
+            to,
+            Request::Log {
+                view,
+                range,
+                history,
+                tail,
+                committed: log.commit().blocks,
+            },
+        );
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        while self.running < AT_ONCE
+            && let Some((to, request)) = self.waiting.pop_front()
+        {
+            self.running += 1;
+            let lane = if request.is_urgent() {
+                Lane::Read
+            } else {
+                Lane::Background
+            };
+            cx.run(lane, "serve", move |store| {
+                Finished::Served(request.serve(store, to))
+            });
+        }
+    }
+
+    pub fn on_served(&mut self, cx: &mut Context, served: Served) -> Option<Damage> {
+        self.running -= 1;
+        cx.send(served.to, served.reply);
+        served.damage
+    }
+
+    fn enqueue(&mut self, from: ReplicaId, request: Request) {
+        match self.waiting.len() {
+            WAITING.. => {}
+            _ if request.is_urgent() => self.waiting.push_front((from, request)),
+            _ => self.waiting.push_back((from, request)),
+        }
+    }
+}
+
+impl Request {
+    fn is_urgent(&self) -> bool {
+        match self {
+            Self::Blocks(ask) => ask.blocks.len() <= URGENT_BLOCKS,
+            Self::Log { range, .. } => {
+                range.end.saturating_sub(range.start) <= URGENT_BLOCKS as u64
+            }
+        }
+    }
+
+    fn serve(self, store: &Store, to: ReplicaId) -> Served {
+        match self {
+            Self::Blocks(ask) => Served {
+                to,
+                reply: Body::Blocks(give(store, &ask)),
+                damage: None,
+            },
+            Self::Log {
+                view,
+                range,
+                history,
+                tail,
+                committed,
+            } => {
+                let (batches, damage) = read_log(store, &range, &history, tail);
+                let is_ours = |damage: &Damage| match damage.block.address {
+                    Address::Log(index) => index < committed,
+                    Address::Table(..) => true,
+                };
+                Served {
+                    to,
+                    reply: Body::Pulled {
+                        view,
+                        from: range.start,
+                        batches,
+                    },
+                    damage: damage.filter(is_ours),
+                }
+            }
+        }
+    }
+}
+
+fn give(store: &Store, ask: &RequestBlocks) -> Blocks {
+    let mut give = Blocks {
+        asker: ask.asker,
+        number: ask.number,
+        blocks: Vec::new(),
+        ancestors: Vec::new(),
+        damaged_copies: Vec::new(),
+    };
+    for (&name, found) in ask.blocks.iter().zip(store.read_each(&ask.blocks)) {
+        match found {
+            Ok(block) => give.blocks.push(block),
+            Err(_) if ask.damaged_copies && matches!(name.address, Address::Log(_)) => {
+                let most = ROW_BLOCKS.div_ceil(ask.blocks.len() as u64);
+                let damaged_copies =
+                    store.damaged_copy_before(name.address.index(), ask.ancestors.into(), most);
+                give.damaged_copies.push((
+                    name,
+                    damaged_copies
+                        .filter(|(_, copy)| copy.iter().any(|&byte| byte != 0))
+                        .collect(),
+                ));
+            }
+            Err(_) => {}
+        }
+    }
+    if let [block] = &give.blocks[..]
+        && let Address::Log(index @ 1..) = block.address()
+    {
+        let parent = BlockRef {
+            address: Address::Log(index - 1),
+            hash: block.parent(),
+        };
+        give.ancestors = walk_back(
+            store,
+            parent,
+            u64::from(ask.ancestors).min(GIVE_BLOCKS as u64),
+            |block| block,
+        )
+        .found;
+    }
+    give
+}
+
+/// The whole batches at the start of a range, and the damage that cut them short.
+fn read_log(
+    store: &Store,
+    range: &Range<u64>,
+    history: &[SegmentIndex],
+    tail: Vec<BlockRef>,
+) -> (Vec<Batch>, Option<Damage>) {
+    let mut names = Vec::new();
+    for segment in history {
+        match segment.log_blocks(store, range.clone()) {
+            Ok(more) => names.extend(more),
+            Err(damage) => return (Vec::new(), Some(damage)),
+        }
+    }
+    names.extend(tail);
+    store.read_batches(&names)
+}

@@ -1,0 +1,152 @@
+//! Keeping a backup's log up with its primary's: taking batches as they are pushed, and pulling the
+//! ones that it missed. Long pulls go to other backups, to spare the primary.
+
+use std::collections::BTreeMap;
+
+use mendlog_base::{Head, Instant, ReplicaId, View};
+use mendlog_store::{BLOCK_SIZE, Batch};
+
+use super::Log;
+use super::relay::PendingRelays;
+use crate::cluster::gossip::Peers;
+use crate::context::Context;
+use crate::message::Body;
+
+/// Of one view.
+#[derive(Default)]
+pub(crate) struct LogPuller {
+    /// Batches that came before their turn, by their first block.
+    early: BTreeMap<u64, Batch>,
+    early_blocks: u64,
+    pub expected: PendingRelays,
+    pull: Option<Pull>,
+    pulls: usize,
+    /// Pulls in a row that brought nothing.
+    failures: u32,
+}
+
+struct Pull {
+    /// `None` once it has answered with nothing.
+    source_peer: Option<ReplicaId>,
+    from: u64,
+    over_at: Instant,
+}
+
+impl LogPuller {
+    /// Whether every peer has had its chance to supply the next block, and none has.
+    pub fn is_starved(&self, cx: &Context) -> bool {
+        self.failures as usize > 2 * cx.peers().len()
+    }
+
+    pub fn offer(&mut self, cx: &Context, batch: Batch) {
+        let blocks = batch.blocks().len() as u64;
+        if self.early_blocks <= cx.tuning.window_blocks * 2
+            && self.early.insert(batch.start(), batch).is_none()
+        {
+            self.early_blocks += blocks;
+        }
+    }
+
+    pub fn on_pulled(
+        &mut self,
+        cx: &mut Context,
+        source_peer: ReplicaId,
+        from: u64,
+        batches: Vec<Batch>,
+        log: &mut Log,
+    ) {
+        let accepted: usize = batches
+            .iter()
+            .filter(|batch| log.accept(cx, batch))
+            .map(|batch| batch.blocks().len())
+            .sum();
+        cx.counters.catch_up_bytes += (accepted * BLOCK_SIZE) as u64;
+        if accepted > 0 {
+            self.pull = None;
+            self.failures = 0;
+        } else if let Some(pull) = self
+            .pull
+            .as_mut()
+            .filter(|pull| (pull.source_peer, pull.from) == (Some(source_peer), from))
+        {
+            pull.source_peer = None;
+            pull.over_at = cx.now + cx.tuning.heartbeat / 4 * self.failures.min(16);
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, log: &mut Log, peers: &Peers, view: View, goal: Head) {
+        while let Some(matched) = log.matched().map(|matched| matched.head.blocks) {
+            if log.unwritten_blocks() > cx.tuning.window_blocks * 2 {
+                return;
+            }
+            let Some(batch) = self
+                .early
+                .first_entry()
+                .filter(|first| *first.key() <= matched)
+            else {
+                return self.pull(cx, peers, view, matched, goal);
+            };
+            let batch = batch.remove();
+            self.early_blocks = self
+                .early_blocks
+                .saturating_sub(batch.blocks().len() as u64);
+            log.accept(cx, &batch);
+        }
+    }
+
+    fn pull(&mut self, cx: &mut Context, peers: &Peers, view: View, from: u64, goal: Head) {
+        if self.expected.is_coming(cx, peers, from) {
+            return (self.pull, self.failures) = (None, 0);
+        }
+        match &self.pull {
+            _ if goal.blocks <= from => {
+                self.pull = None;
+                self.failures = 0;
+                return;
+            }
+            Some(pull) if pull.from != from => self.failures = 0,
+            Some(pull) if cx.due(pull.over_at) => self.failures = self.failures.saturating_add(1),
+            Some(_) => return,
+            None => {}
+        }
+        let (primary, far) = (
+            cx.quorums.owner(view),
+            goal.blocks - from > cx.tuning.window_blocks / 4,
+        );
+        let mut repair_peers: Vec<ReplicaId> = peers
+            .gossip(cx)
+            .filter(|&(peer, gossip)| {
+                peer != primary && gossip.view <= view && gossip.commit.blocks > from
+            })
+            .filter(|(_, gossip)| gossip.hears.contains(cx.me))
+            .map(|(peer, _)| peer)
+            // The primary has the next try after a far pull fails, lest it give up on us for lack
+            // of progress.
+            .filter(|_| {
+                if far {
+                    self.failures != 1
+                } else {
+                    self.failures > 0
+                }
+            })
+            .collect();
+        if repair_peers.is_empty() || self.failures > 0 {
+            repair_peers.push(primary);
+        }
+        self.pulls += 1;
+        let (source_peer, wait) = (
+            repair_peers[self.pulls % repair_peers.len()],
+            if far {
+                cx.tuning.timeout * 2
+            } else {
+                cx.tuning.heartbeat * 2
+            },
+        );
+        self.pull = Some(Pull {
+            source_peer: Some(source_peer),
+            from,
+            over_at: cx.now + wait * (1 + self.failures.min(4)),
+        });
+        cx.send(source_peer, Body::Pull { view, from });
+    }
+}

@@ -1,0 +1,491 @@
+//! Getting the block with this address and this hash from someone.
+//!
+//! Repair, catch-up and a candidate's fetch are all this one mechanism. A wanted block goes round
+//! until it is had:
+//!
+//! 1. Ask each peer in turn for an intact copy. The first usually has one, so a block costs a
+//!    block.
+//! 2. Look at our own disk again, in case the bytes have been put back.
+//! 3. For a log block, ask each peer for whatever it has there, and splice entries from those. If
+//!    its header is gone from them all, do that again with more and more of the blocks before it.
+//! 4. Rest. If everyone in reach has said no, the block is *lost*, until some later round finds it.
+//!
+//! Whoever needs the block holds its name, and goes on when it is no longer
+//! [wanted](Repairer::wants).
+
+mod block_repair;
+mod requests;
+mod scrub;
+mod sweep;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+
+use mendlog_base::{Hash, Instant, Position, ReplicaId, ReplicaSet};
+use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
+use mendlog_vsr::BootId;
+
+use block_repair::{BlockRepair, Stage};
+pub(crate) use block_repair::{Cause, Examined, ROW_BLOCKS};
+use requests::{BlockRequests, RepairPeers};
+pub(crate) use scrub::Scrubber;
+pub(crate) use sweep::{ScanRange, StepId, Sweep, Swept};
+
+use crate::cluster::gossip::Peers;
+use crate::context::Context;
+use crate::job::Finished;
+use crate::message::{Blocks, Body};
+use crate::superblock::Loss;
+use crate::{Event, Lane};
+
+/// The most blocks being looked at again at one time.
+const EXAMINING: usize = 4;
+/// How many mended blocks are remembered, for the sake of sweeps that read them just before.
+const JUST_MENDED: usize = 256;
+/// The most blocks being searched for on behalf of peers. They ask again for the rest in their next
+/// round.
+const FOR_PEERS: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Repairer {
+    wants: BTreeMap<BlockRef, BlockRepair>,
+    asks: BlockRequests,
+    examining: usize,
+    /// When the wants must next be gone through, if nothing happens before.
+    review_at: Instant,
+    summary: Summary,
+    /// A peer has lost an entry, or this disk is full.
+    cannot_recompute: bool,
+    /// A write has failed since nothing was last wanted, so a block that reads back whole may not
+    /// be on the disk.
+    has_failed_write: bool,
+    /// Blocks found damaged, whose surroundings deserve a look.
+    pub hits: Vec<Address>,
+    /// Each with the last step of a sweep that had begun by then.
+    just_mended: VecDeque<(BlockRef, StepId)>,
+}
+
+/// How things stood at the last review.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Summary {
+    pub damaged: u64,
+    /// The first lost log block, and the position of its first lost entry.
+    pub loss: Option<(Loss, Option<Position>)>,
+    /// A lost block that could be recomputed, and since when.
+    pub lost_derived: Option<(BlockRef, Instant)>,
+    /// The block that a candidate last failed to get, with its first lost entry.
+    pub unobtainable: Option<(BlockRef, Option<Position>)>,
+}
+
+impl Repairer {
+    pub fn want(&mut self, cx: &mut Context, damage: Damage, cause: Cause, ancestors: u16) {
+        // A search for a peer gives way to our own, which ends with the block on our disk.
+        if let Some(want) = self
+            .wants
+            .get_mut(&damage.block)
+            .filter(|want| !want.cause.is_for_peer())
+        {
+            want.urgent |= cause != Cause::Gap { urgent: false };
+            if let (Cause::Gap { .. }, Cause::Damage) = (want.cause, cause) {
+                // It was fetched and then went bad, before the gap had closed.
+                want.cause = cause;
+                cx.counters.found_damaged_blocks += 1;
+                cx.event(Event::Damaged(damage));
+                self.summary.damaged += 1;
+            }
+            return;
+        }
+        if let Cause::Damage | Cause::Gap { urgent: true } = cause {
+            self.hits.push(damage.block.address);
+        }
+        if cause == Cause::Damage {
+            cx.counters.found_damaged_blocks += 1;
+            cx.event(Event::Damaged(damage));
+            self.summary.damaged += 1;
+        }
+        self.wants
+            .insert(damage.block, BlockRepair::new(cause, ancestors));
+        self.review_at = cx.now;
+        cx.wake = cx.now;
+    }
+
+    /// A block that was lost before a restart is lost until it has been found.
+    pub fn remember(&mut self, cx: &mut Context, loss: Loss) {
+        self.want(
+            cx,
+            Damage {
+                block: loss.block,
+                flaw: Flaw::Garbled,
+            },
+            Cause::Damage,
+            0,
+        );
+        self.wants
+            .entry(loss.block)
+            .and_modify(|want| want.lost_at = Some(cx.now));
+        self.summary.loss = Some((loss, None));
+    }
+
+    /// A peer that has lost an entry is asking for these. Our own copies get a look, so that if
+    /// they are bad too we seek them as well: we may be in touch with a holder that the peer cannot
+    /// reach.
+    pub fn look_into(&mut self, blocks: &[BlockRef]) {
+        let unknown = blocks.iter().find(|block| !self.wants(block));
+        self.hits.extend(unknown.map(|block| block.address));
+    }
+
+    /// Searches for a block that a peer has given up for lost, and that is beyond our own commit
+    /// point.
+    ///
+    /// Without this, a primary that has lost a block could stay halted for good: the backups that
+    /// it reaches cannot pull the block from it, and the holder that they reach may not know that
+    /// it is committed.
+    pub fn search_for_peer(
+        &mut self,
+        cx: &mut Context,
+        peer: ReplicaId,
+        boot: BootId,
+        block: BlockRef,
+    ) {
+        let searches = self
+            .wants
+            .values()
+            .filter(|want| want.cause.is_for_peer())
+            .count();
+        if searches < FOR_PEERS && !self.wants.contains_key(&block) {
+            self.want(
+                cx,
+                Damage {
+                    block,
+                    flaw: Flaw::Absent,
+                },
+                Cause::ForPeer(peer, boot),
+                0,
+            );
+        }
+    }
+
+    /// Sends peers the blocks that were found for them, and drops the searches whose round has
+    /// ended in vain.
+    fn end_searches_for_peers(&mut self, cx: &mut Context) {
+        self.wants.retain(|_, want| {
+            let Cause::ForPeer(peer, asker) = want.cause else {
+                return true;
+            };
+            match &mut want.stage {
+                Stage::Had(found) => {
+                    // Requests are numbered from 1, so this answers none of them. The block is
+                    // taken for its hash.
+                    let blocks = found.drain(..).take(1).collect();
+                    let give = Blocks {
+                        asker,
+                        number: 0,
+                        blocks,
+                        ancestors: Vec::new(),
+                        damaged_copies: Vec::new(),
+                    };
+                    cx.send(peer, Body::Blocks(give));
+                    false
+                }
+                // Kept until the rest is over, so that a peer that asks often cannot make us search
+                // more often.
+                Stage::Resting(until) => cx.now < *until,
+                _ => true,
+            }
+        });
+    }
+
+    pub fn wants(&self, block: &BlockRef) -> bool {
+        self.wants
+            .get(block)
+            .is_some_and(|want| !want.cause.is_for_peer())
+    }
+
+    /// Whether a read of this block would still fail. Once a verified copy is in the cache it would
+    /// not, so a payment need not wait for the repair to be written and flushed.
+    pub fn blocks_reads_of(&self, cx: &Context, block: &BlockRef) -> bool {
+        let is_cached = |want: &BlockRepair| {
+            matches!(want.stage, Stage::Writing) && cx.store.cached(*block).is_some()
+        };
+        self.wants(block) && !self.wants.get(block).is_some_and(is_cached)
+    }
+
+    /// Whether what a step says of a block is old news.
+    pub fn has_mended_since(&self, block: BlockRef, step: StepId) -> bool {
+        self.just_mended
+            .iter()
+            .any(|&(mended, last)| mended == block && step <= last)
+    }
+
+    pub fn is_lost(&self, block: &BlockRef) -> bool {
+        self.wants
+            .get(block)
+            .is_some_and(|want| want.lost_at.is_some())
+    }
+
+    /// Lost, with no way to make it again. A derived block can be, given the whole log and some
+    /// room.
+    pub fn is_beyond_repair(&self, block: &BlockRef) -> bool {
+        self.is_lost(block) && (self.summary.loss.is_some() || self.cannot_recompute)
+    }
+
+    pub fn summary(&self) -> &Summary {
+        &self.summary
+    }
+
+    /// The peers that have stopped answering requests for blocks, whatever else is heard of them.
+    pub fn mute(&self, cx: &Context) -> ReplicaSet {
+        self.asks.mute(cx)
+    }
+
+    /// Whether so many peers have left requests unanswered since then that our own links must be at
+    /// fault.
+    pub fn is_ill_served(&self, cx: &Context, since: Instant) -> bool {
+        self.asks.failed_since(since) >= cx.quorums.witnesses()
+    }
+
+    /// For a candidate, once everyone has had a chance: the block and its ancestors, or `None` if
+    /// it failed.
+    pub fn collect(&mut self, block: &BlockRef) -> Option<Option<Vec<Block>>> {
+        let Some(want) = self.wants.get_mut(block) else {
+            return Some(None);
+        };
+        let result = match &mut want.stage {
+            Stage::Had(blocks) => Some(std::mem::take(blocks)),
+            Stage::Resting(_) if want.rounds > 1 || want.inconclusive_since.is_none() => None,
+            _ => return None,
+        };
+        self.summary.unobtainable = result.is_none().then_some((*block, want.first_lost));
+        self.wants.remove(block);
+        Some(result)
+    }
+
+    pub fn forget_unobtainable(&mut self) {
+        self.summary.unobtainable = None;
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&BlockRef, Cause) -> bool) {
+        self.wants.retain(|block, want| keep(block, want.cause));
+        self.summarize();
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, peers: &Peers, primary: Option<ReplicaId>) {
+        if self.wants.is_empty() || !cx.due(self.review_at) {
+            return;
+        }
+        self.review_at = cx.now + cx.tuning.heartbeat;
+        cx.due(self.review_at);
+        // A report may be set aside if nobody gives its block, so a candidate leaves nobody out on
+        // a mere hint.
+        let is_standing = self
+            .wants
+            .values()
+            .any(|want| want.cause == Cause::Candidacy);
+        let in_touch = if is_standing {
+            peers.lately_heard(cx)
+        } else {
+            peers.in_touch(cx)
+        };
+        self.end_searches_for_peers(cx);
+        self.asks.expire(cx, in_touch, &mut self.wants);
+        self.asks.repeat(cx);
+        self.cannot_recompute =
+            peers.told().full || peers.gossip(cx).any(|(_, gossip)| gossip.alarms.lost);
+        let tardy = self
+            .asks
+            .late_for(cx, cx.tuning.timeout * block_repair::DERIVED_PATIENCE);
+        for (&block, want) in &mut self.wants {
+            want.advance(cx, block, in_touch, tardy);
+            if matches!(want.stage, Stage::ToExamine) && self.examining < EXAMINING {
+                want.stage = Stage::Examining;
+                self.examining += 1;
+                let reach = want.reach;
+                cx.run(Lane::Read, "examine", move |store| {
+                    Finished::Examined(Examined::look(store, block, reach))
+                });
+            }
+        }
+        if self.asks.send(
+            cx,
+            &mut self.wants,
+            RepairPeers {
+                in_touch,
+                lively: peers.lively(cx),
+                primary,
+            },
+        ) {
+            (self.review_at, cx.wake) = (cx.now, cx.now);
+        }
+        self.summarize();
+    }
+
+    pub fn on_give(&mut self, cx: &mut Context, from: ReplicaId, give: Blocks) {
+        self.review_at = cx.now;
+        let Blocks {
+            number,
+            blocks,
+            ancestors,
+            damaged_copies,
+            ..
+        } = give;
+        let mut to_write = Vec::new();
+        for block in blocks {
+            let Some(want) = self
+                .wants
+                .get_mut(&block.name())
+                .filter(|want| want.is_open())
+            else {
+                continue;
+            };
+            let mut chain = vec![block];
+            for ancestor in ancestors.iter().take(usize::from(want.ancestors)) {
+                let child = &chain[chain.len() - 1];
+                let index = child.address().index().wrapping_sub(1);
+                if ancestor.name()
+                    == (BlockRef {
+                        address: Address::Log(index),
+                        hash: child.parent(),
+                    })
+                {
+                    chain.push(ancestor.clone());
+                }
+            }
+            want.count_bytes(cx, chain.len() * BLOCK_SIZE);
+            to_write.extend(want.take(chain));
+        }
+        for (name, mut copies) in damaged_copies {
+            let Some(want) = self.wants.get_mut(&name).filter(|want| want.is_open()) else {
+                continue;
+            };
+            copies.retain(|&(index, _)| {
+                name.address.index().wrapping_sub(index) <= want.reach.into()
+            });
+            want.count_bytes(cx, copies.len() * BLOCK_SIZE);
+            to_write.extend(want.add_damaged_copies(copies));
+        }
+        self.asks.answered(from, number, &mut self.wants);
+        self.write(cx, to_write);
+    }
+
+    pub fn on_examined(&mut self, cx: &mut Context, examined: Examined) {
+        self.examining -= 1;
+        self.review_at = cx.now;
+        let parent = self.wanted_before(examined.block);
+        if let Some(want) = self
+            .wants
+            .get_mut(&examined.block)
+            .filter(|want| matches!(want.stage, Stage::Examining))
+        {
+            let to_write = want.on_examined(cx, examined, parent);
+            self.write(cx, to_write);
+        }
+    }
+
+    pub fn on_written(&mut self, cx: &mut Context, blocks: &[BlockRef], result: io::Result<()>) {
+        if let Err(error) = result {
+            self.has_failed_write = true;
+            let again_at = cx.write_failed(&error) + cx.tuning.timeout;
+            for block in blocks {
+                if let Some(want) = self.wants.get_mut(block) {
+                    want.stage = Stage::Resting(again_at);
+                    want.lost_at = None;
+                }
+            }
+            return;
+        }
+        for block in blocks {
+            if let Some(want) = self
+                .wants
+                .remove(block)
+                .filter(|want| want.cause == Cause::Damage)
+            {
+                self.just_mended.truncate(JUST_MENDED - 1);
+                self.just_mended.push_front((*block, StepId(cx.steps)));
+                cx.counters.repaired_blocks += 1;
+                cx.event(if want.spliced {
+                    Event::Spliced(block.address)
+                } else {
+                    Event::Mended(block.address)
+                });
+            }
+        }
+        self.summarize();
+    }
+
+    /// The hash of the committed block before this one, if that is wanted too. It may be lost for
+    /// good.
+    fn wanted_before(&self, block: BlockRef) -> Option<Hash> {
+        let Address::Log(index) = block.address else {
+            return None;
+        };
+        let address = Address::Log(index.checked_sub(1)?);
+        let there = self.wants.range(
+            BlockRef {
+                address,
+                hash: Hash::ZERO,
+            }..block,
+        );
+        let mut committed =
+            there.filter(|(name, want)| name.address == address && want.cause.is_own());
+        committed.next().map(|(name, _)| name.hash)
+    }
+
+    /// These are all committed or derived blocks, so nothing else could be writing other bytes
+    /// there.
+    fn write(&self, cx: &mut Context, blocks: Vec<Block>) {
+        if blocks.is_empty() {
+            return;
+        }
+        let urgent = blocks.iter().any(|block| {
+            self.wants
+                .get(&block.name())
+                .is_some_and(|want| want.urgent)
+        });
+        let is_damage = |block: &Block| {
+            self.wants
+                .get(&block.name())
+                .is_some_and(|it| it.cause == Cause::Damage)
+        };
+        let is_repair = blocks.iter().any(is_damage);
+        let after_failure = self.has_failed_write;
+        if urgent {
+            // Into the cache, so that whoever is waiting can go on even if this sector never holds
+            // anything again.
+            blocks.iter().for_each(|block| cx.store.unpin(block));
+        }
+        cx.run(
+            if urgent { Lane::Read } else { Lane::Background },
+            "mend",
+            move |store| {
+                let written = if is_repair {
+                    store.repair(&blocks, after_failure)
+                } else {
+                    store.write(&blocks)
+                };
+                Finished::Mended(blocks.iter().map(Block::name).collect(), written)
+            },
+        );
+    }
+
+    fn summarize(&mut self) {
+        let mut summary = Summary {
+            unobtainable: self.summary.unobtainable,
+            ..Summary::default()
+        };
+        for (&block, want) in self.wants.iter().filter(|(_, want)| want.cause.is_own()) {
+            summary.damaged += u64::from(want.cause == Cause::Damage);
+            match (want.lost_at, block.address, &mut summary.loss) {
+                (None, ..) => {}
+                (Some(_), Address::Log(_), Some((loss, _))) => loss.more = true,
+                (Some(_), Address::Log(_), loss) => {
+                    *loss = Some((Loss { block, more: false }, want.first_lost))
+                }
+                (Some(since), Address::Table(..), _) => {
+                    _ = summary.lost_derived.get_or_insert((block, since))
+                }
+            }
+        }
+        self.summary = summary;
+        self.has_failed_write &= !self.wants.is_empty();
+    }
+}

@@ -1,0 +1,250 @@
+//! Looking for damage before a reader meets it: all the time, on request, and around each hit.
+
+use std::time::Duration;
+
+use mendlog_base::Instant;
+use mendlog_store::{Address, BLOCK_SIZE};
+
+use super::{Repairer, ScanRange, StepId, Sweep, Swept};
+use crate::apply::CheckpointSet;
+use crate::budget::{Budget, TokenBudget};
+use crate::context::Context;
+use crate::log::Log;
+use crate::superblock::SuperblockWriter;
+use crate::{CallToken, Effect, Reply, ScrubReport};
+
+/// How many steps of a requested scrub may run at once.
+const WIDTH: usize = 4;
+/// Beyond this many blocks waiting to be looked at around hits, further hits are left to the scrub.
+const NEARBY_BLOCKS: u64 = 1 << 14;
+
+pub(crate) struct Scrubber {
+    round: Round,
+    /// The segment that the round has reached. It is kept in the superblock.
+    pub reached: u32,
+    pace: TokenBudget,
+    nearby: Sweep,
+    /// Each call is answered by a pass that began after it.
+    waiting: Vec<Option<CallToken>>,
+    pass: Option<ScrubPass>,
+}
+
+/// The background scrub.
+enum Round {
+    NotBefore(Instant),
+    Segments(Sweep, Instant),
+    /// What is not in a segment comes and goes, so it is listed only when its turn has come.
+    Rest(Sweep, Instant),
+}
+
+struct ScrubPass {
+    tokens: Vec<Option<CallToken>>,
+    /// `None` while the state machine is being opened afresh.
+    sweep: Option<Sweep>,
+    report: ScrubReport,
+    /// The superblock writer's count when the pass began.
+    superblock_before: ScrubReport,
+}
+
+impl Scrubber {
+    pub fn new(cx: &Context, reached: u32) -> Self {
+        let round =
+            Round::NotBefore(cx.now + (cx.tuning.scrub_period / 16).min(Duration::from_secs(60)));
+        Self {
+            round,
+            reached,
+            pace: TokenBudget::default(),
+            nearby: Sweep::default(),
+            waiting: Vec::new(),
+            pass: None,
+        }
+    }
+
+    pub fn request(&mut self, token: Option<CallToken>) {
+        self.waiting.push(token);
+    }
+
+    /// The state machine has been put away, and what was listed may be gone.
+    pub fn restart(&mut self, cx: &Context) {
+        self.round = Round::NotBefore(cx.now);
+        self.nearby = Sweep::default();
+        if let Some(pass) = &mut self.pass {
+            // Whatever is not mended by the new state machine, the next sweep will find and count
+            // again.
+            let report = pass
+                .sweep
+                .take()
+                .map(|sweep| sweep.report)
+                .unwrap_or_default();
+            pass.report += ScrubReport {
+                repaired: report.damaged,
+                ..report
+            };
+        }
+    }
+
+    pub fn progress(&self, checkpoints: &CheckpointSet) -> f64 {
+        // All that is not in a segment counts as one more.
+        let rest = match &self.round {
+            Round::Rest(sweep, _) => {
+                sweep.blocks_passed() as f64
+                    / (sweep.blocks_passed() + sweep.blocks_left()).max(1) as f64
+            }
+            _ => 0.0,
+        };
+        (f64::from(self.reached) + rest)
+            / (f64::from(checkpoints.segments().max(self.reached)) + 1.0)
+    }
+
+    /// Whether a requested scrub has yet to list what it will read.
+    pub fn is_beginning(&self) -> bool {
+        self.pass.as_ref().is_none_or(|pass| pass.sweep.is_none())
+    }
+
+    pub fn poll_requests(
+        &mut self,
+        cx: &mut Context,
+        repairer: &Repairer,
+        checkpoints: &CheckpointSet,
+        log: &Log,
+        superblock_writer: &mut SuperblockWriter,
+        budget: &mut Budget,
+    ) {
+        if self.pass.is_none() && !self.waiting.is_empty() {
+            superblock_writer.check_soon();
+            let tokens = std::mem::take(&mut self.waiting);
+            self.pass = Some(ScrubPass {
+                tokens,
+                sweep: None,
+                report: ScrubReport::default(),
+                superblock_before: superblock_writer.checked,
+            });
+        }
+        let Some(pass) = &mut self.pass else { return };
+        if pass.sweep.is_none() && checkpoints.can_list() {
+            pass.sweep = Some(Sweep::over(
+                checkpoints
+                    .segment_pieces(0)
+                    .into_iter()
+                    .chain(checkpoints.other_pieces(log)),
+            ));
+        }
+        let Some(sweep) = &mut pass.sweep else { return };
+        sweep.poll(cx, repairer, checkpoints, WIDTH, &mut budget.sweeps);
+        if !sweep.is_done() || superblock_writer.is_checking() {
+            return;
+        }
+        let mut report = superblock_writer.checked - pass.superblock_before;
+        report += pass.report;
+        report += sweep.report;
+        cx.counters.scrubbed_blocks += report.checked;
+        let tokens = pass.tokens.iter().flatten();
+        cx.effects
+            .extend(tokens.map(|&token| Effect::Reply(token, Ok(Reply::Scrubbed(report)))));
+        self.pass = None;
+        cx.wake = cx.now;
+    }
+
+    pub fn poll_background(
+        &mut self,
+        cx: &mut Context,
+        repairer: &mut Repairer,
+        checkpoints: &CheckpointSet,
+        log: &Log,
+        budget: &mut Budget,
+    ) {
+        let hits = std::mem::take(&mut repairer.hits);
+        if !checkpoints.can_list() {
+            return;
+        }
+        if self.pass.is_none() {
+            self.look_around(cx, &hits, checkpoints, log);
+        }
+        self.nearby
+            .poll(cx, repairer, checkpoints, 1, &mut budget.sweeps);
+
+        let (sweep, began) = match &mut self.round {
+            Round::NotBefore(at) if cx.due(*at) => {
+                self.round = Round::Segments(
+                    Sweep::over(checkpoints.segment_pieces(self.reached)),
+                    cx.now,
+                );
+                return self.set_pace(cx, checkpoints, log);
+            }
+            Round::NotBefore(_) => return,
+            Round::Segments(sweep, began) | Round::Rest(sweep, began) => (sweep, *began),
+        };
+        let before = sweep.report.checked;
+        sweep.poll(cx, repairer, checkpoints, 1, &mut self.pace);
+        cx.counters.scrubbed_blocks += sweep.report.checked - before;
+        match &self.round {
+            Round::Segments(sweep, _) if sweep.is_done() => {
+                self.round = Round::Rest(Sweep::over(checkpoints.other_pieces(log)), began);
+                self.reached = checkpoints.segments();
+            }
+            Round::Segments(sweep, _) => self.reached = sweep.segment().unwrap_or(self.reached),
+            // The pace spaces the rounds out. The wait only keeps a nearly empty replica from
+            // spinning.
+            Round::Rest(sweep, _) if sweep.is_done() => {
+                self.round = Round::NotBefore(began + cx.tuning.scrub_period / 16);
+                self.reached = 0;
+            }
+            _ => {}
+        }
+    }
+
+    pub fn on_swept(
+        &mut self,
+        cx: &mut Context,
+        id: StepId,
+        swept: &Swept,
+        repairer: &mut Repairer,
+        checkpoints: &CheckpointSet,
+    ) {
+        let round = match &mut self.round {
+            Round::Segments(sweep, _) | Round::Rest(sweep, _) => Some(sweep),
+            Round::NotBefore(_) => None,
+        };
+        let pass = self.pass.as_mut().and_then(|pass| pass.sweep.as_mut());
+        for sweep in round.into_iter().chain(pass).chain([&mut self.nearby]) {
+            sweep.on_swept(cx, id, swept, repairer, checkpoints);
+        }
+    }
+
+    /// Fast enough to finish with a fifth of the period to spare, for what is written meanwhile.
+    fn set_pace(&mut self, cx: &Context, checkpoints: &CheckpointSet, log: &Log) {
+        let blocks = (checkpoints.stored_blocks() + log.head().blocks).max(cx.tuning.stride_blocks);
+        self.pace = TokenBudget::of(
+            (blocks * BLOCK_SIZE as u64) as f64 / (cx.tuning.scrub_period.as_secs_f64() * 0.8),
+        );
+    }
+
+    /// Sectors go bad in clusters, and a misdirected write has a second victim.
+    fn look_around(
+        &mut self,
+        cx: &Context,
+        hits: &[Address],
+        checkpoints: &CheckpointSet,
+        log: &Log,
+    ) {
+        let (reach, mut covered) = (cx.tuning.stride_blocks.div_ceil(2), None);
+        for &hit in hits {
+            let window = hit.at(hit.index() / reach);
+            if covered.replace(window) == Some(window) || self.nearby.blocks_left() > NEARBY_BLOCKS
+            {
+                continue;
+            }
+            let around = hit.index().saturating_sub(reach)..hit.index().saturating_add(reach + 1);
+            let Some(piece) = checkpoints.piece_around(hit, around.clone(), log) else {
+                continue;
+            };
+            let all = piece.indexes();
+            let indexes = if let ScanRange::Tail(_) = piece {
+                all
+            } else {
+                around.start.max(all.start)..around.end.min(all.end)
+            };
+            self.nearby.add(indexes, piece);
+        }
+    }
+}

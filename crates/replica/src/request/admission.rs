@@ -1,0 +1,269 @@
+//! Admission: which of the writes at this replica may be forwarded to the primary now.
+//!
+//! Under normal load every write is admitted at once. Under overload the excess must wait
+//! somewhere, and it waits here, in a queue for each bank, where it costs the primary nothing. If
+//! it were all forwarded, it would queue on the links in front of acks and heartbeats, and small
+//! banks would wait behind it.
+//!
+//! The replica keeps about as many transfers in flight as the primary has lately answered for it.
+//! Banks share that limit by a dynamic threshold (Choudhury and Hahne, 1998): a bank may add to
+//! what it has in flight while that is less than a multiple of the room that is still free. So
+//! banks with backlogs get equal parts, and some room is always left for one that has none. Each of
+//! them then has requests in the primary's [fair queue](super::fair_queue), which divides the
+//! throughput across all replicas.
+//!
+//! There is one rule for refusing: a request that has waited in a queue for
+//! `Tuning::max_queue_delay`.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use mendlog_base::Instant;
+use mendlog_ledger::Request;
+
+use super::CallId;
+use super::fair_queue::{PeakDelay, Size, Tenant};
+use crate::{QueueStatus, Tuning};
+
+/// A bank may have this many times the free room in flight. Alone, it gets four fifths of the
+/// limit.
+const FREE_ROOM_MULTIPLE: usize = 4;
+
+/// The writes that are in flight to one view's primary, and those that wait for room.
+#[derive(Default)]
+pub(super) struct Admission {
+    small: Pool,
+    large: Pool,
+}
+
+/// What became of writes that were waiting.
+#[derive(Default)]
+pub(super) struct Released {
+    /// Now in flight. Each must be forwarded, and [finished](Admission::finish) in the end.
+    pub admitted: Vec<Admitted>,
+    /// These have waited too long.
+    pub shed: Vec<CallId>,
+}
+
+/// A write's part of the limit.
+#[derive(Clone, Copy)]
+pub(super) struct Admitted {
+    pub call: CallId,
+    tenant: Tenant,
+    transfers: usize,
+}
+
+/// The requests of one [`Size`].
+#[derive(Default)]
+struct Pool {
+    /// The banks that have anything in flight or waiting.
+    flows: BTreeMap<Tenant, Flow>,
+    /// Those that have anything waiting.
+    backlogged: Vec<Tenant>,
+    in_flight: usize,
+    waiting: usize,
+    answered: RecentTotal,
+    /// Whether room has been freed since the backlogs were last looked at.
+    has_freed: bool,
+    /// No waiting request arrived before this.
+    oldest: Instant,
+    delay: PeakDelay,
+}
+
+#[derive(Default)]
+struct Flow {
+    in_flight: usize,
+    waiting: VecDeque<(Admitted, Instant)>,
+}
+
+impl Admission {
+    /// Admits a write if its bank has room and no backlog, and otherwise queues it.
+    pub fn offer(
+        &mut self,
+        now: Instant,
+        tuning: &Tuning,
+        call: CallId,
+        request: &Request,
+    ) -> Option<Admitted> {
+        let write = Admitted {
+            call,
+            tenant: Tenant::of(request),
+            transfers: request.count(),
+        };
+        self.pool(write).offer(now, tuning, write)
+    }
+
+    /// Frees the room of a write that is no longer in flight. Only one that was `served` raises the
+    /// limit.
+    pub fn finish(&mut self, now: Instant, tuning: &Tuning, write: Admitted, served: bool) {
+        self.pool(write).finish(now, tuning, write, served);
+    }
+
+    /// Admits the waiting writes that now have room, and sheds those that are overdue.
+    pub fn release(&mut self, now: Instant, tuning: &Tuning) -> Released {
+        let mut released = Released::default();
+        self.small.release(now, tuning, &mut released);
+        self.large.release(now, tuning, &mut released);
+        released
+    }
+
+    /// When a waiting write may next be overdue.
+    pub fn shed_at(&self, tuning: &Tuning) -> Option<Instant> {
+        [&self.small, &self.large]
+            .into_iter()
+            .filter_map(|pool| pool.shed_at(tuning))
+            .min()
+    }
+
+    /// The depth and recent delay of all the banks' queues, for metrics.
+    pub fn status(&self, now: Instant) -> QueueStatus {
+        QueueStatus {
+            items: (self.small.waiting + self.large.waiting) as u64,
+            delay: self.small.delay.get(now).max(self.large.delay.get(now)),
+        }
+    }
+
+    /// The most transfers that may be in flight, in requests of both sizes.
+    pub fn limit(&self, now: Instant, tuning: &Tuning) -> usize {
+        self.small.limit(now, tuning) + self.large.limit(now, tuning)
+    }
+
+    fn pool(&mut self, write: Admitted) -> &mut Pool {
+        match Size::of(write.transfers) {
+            Size::Small => &mut self.small,
+            Size::Large => &mut self.large,
+        }
+    }
+}
+
+impl Pool {
+    /// Each answer raises the limit as well as freeing room, so it doubles in each round trip until
+    /// answers take a whole `admission_horizon`.
+    fn limit(&self, now: Instant, tuning: &Tuning) -> usize {
+        tuning.min_window_transfers + self.answered.get(now, tuning.admission_horizon())
+    }
+
+    fn offer(&mut self, now: Instant, tuning: &Tuning, write: Admitted) -> Option<Admitted> {
+        let free = self.limit(now, tuning).saturating_sub(self.in_flight);
+        let flow = self.flows.entry(write.tenant).or_default();
+        if flow.waiting.is_empty() && flow.has_room(free) {
+            flow.in_flight += write.transfers;
+            self.in_flight += write.transfers;
+            return Some(write);
+        }
+        if self.backlogged.is_empty() {
+            self.oldest = now;
+        }
+        if flow.waiting.is_empty() {
+            self.backlogged.push(write.tenant);
+        }
+        flow.waiting.push_back((write, now));
+        self.waiting += write.transfers;
+        None
+    }
+
+    fn finish(&mut self, now: Instant, tuning: &Tuning, write: Admitted, served: bool) {
+        let flow = self
+            .flows
+            .get_mut(&write.tenant)
+            .expect("a bank with a write in flight has a flow");
+        flow.in_flight -= write.transfers;
+        if flow.is_idle() {
+            self.flows.remove(&write.tenant);
+        }
+        self.in_flight -= write.transfers;
+        self.has_freed = true;
+        if served {
+            self.answered
+                .add(now, tuning.admission_horizon(), write.transfers);
+        }
+    }
+
+    fn shed_at(&self, tuning: &Tuning) -> Option<Instant> {
+        (!self.backlogged.is_empty()).then(|| self.oldest + tuning.max_queue_delay)
+    }
+
+    fn release(&mut self, now: Instant, tuning: &Tuning, released: &mut Released) {
+        let has_freed = std::mem::take(&mut self.has_freed);
+        if self.shed_at(tuning).is_none_or(|at| now < at && !has_freed) {
+            return;
+        }
+        let limit = self.limit(now, tuning);
+        let mut backlogged = std::mem::take(&mut self.backlogged);
+        // The banks with the least in flight go first. Among equals, those that have waited longest
+        // do.
+        backlogged.sort_by_cached_key(|tenant| {
+            let flow = &self.flows[tenant];
+            (flow.in_flight, flow.waiting[0].1)
+        });
+        self.oldest = now;
+        for tenant in backlogged {
+            let flow = self
+                .flows
+                .get_mut(&tenant)
+                .expect("a bank with a backlog has a flow");
+            while let Some(&(write, since)) = flow.waiting.front() {
+                if now - since >= tuning.max_queue_delay {
+                    released.shed.push(write.call);
+                } else if flow.has_room(limit.saturating_sub(self.in_flight)) {
+                    flow.in_flight += write.transfers;
+                    self.in_flight += write.transfers;
+                    released.admitted.push(write);
+                } else {
+                    self.oldest = self.oldest.min(since);
+                    self.backlogged.push(tenant);
+                    break;
+                }
+                flow.waiting.pop_front();
+                self.waiting -= write.transfers;
+                self.delay.observe(now, now - since);
+            }
+            if flow.is_idle() {
+                self.flows.remove(&tenant);
+            }
+        }
+    }
+}
+
+impl Flow {
+    fn has_room(&self, free: usize) -> bool {
+        self.in_flight < free * FREE_ROOM_MULTIPLE
+    }
+
+    fn is_idle(&self) -> bool {
+        self.in_flight == 0 && self.waiting.is_empty()
+    }
+}
+
+/// The sum of what was added during the last `horizon`, estimated from two fixed periods of that
+/// length.
+#[derive(Default)]
+struct RecentTotal {
+    period: u64,
+    current: usize,
+    previous: usize,
+}
+
+impl RecentTotal {
+    fn add(&mut self, now: Instant, horizon: Duration, amount: usize) {
+        let period = now.0 / horizon.as_nanos() as u64;
+        (self.current, self.previous) = self.as_of(period);
+        self.period = period;
+        self.current += amount;
+    }
+
+    fn get(&self, now: Instant, horizon: Duration) -> usize {
+        let length = horizon.as_nanos() as u64;
+        let (current, previous) = self.as_of(now.0 / length);
+        let overlap = length - now.0 % length;
+        current + (previous as u64 * overlap / length) as usize
+    }
+
+    fn as_of(&self, period: u64) -> (usize, usize) {
+        match period - self.period {
+            0 => (self.current, self.previous),
+            1 => (0, self.current),
+            _ => (0, 0),
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! When the primary seals a batch that is not full.
+//!
+//! A batch that is sealed while the disks are busy only waits for them, so it may as well go on
+//! growing. The rule is therefore to seal as soon as the primary's own disk is free. There are two
+//! exceptions:
+//!
+//! - Each batch is padded to a whole block, and a very fast disk would fill up with padding. So
+//!   batches are kept far enough apart for the padding to average at most one block in each
+//!   [`linger`](Tuning::linger).
+//! - The backups can commit without the primary's disk, so the wait for it is limited. A disk that
+//!   is always slow gets longer than one that has stalled, because the backups' disks are then
+//!   probably as slow.
+
+use std::time::Duration;
+
+use mendlog_base::Instant;
+use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Batch};
+
+use crate::Tuning;
+use crate::log::Log;
+use crate::superblock::SuperblockWriter;
+
+/// The padding is averaged over about this many batches. Even gaps make for shorter waits than
+/// uneven ones.
+const SMOOTHING: usize = 8;
+
+/// The log counts as stalled after so many times its usual write. A batch may first have to wait
+/// for a superblock.
+const STALL_FACTOR: u32 = 3;
+
+/// What the primary's own disk is doing about the batches that have been sealed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DiskActivity {
+    /// They are all flushed, and so is a superblock of them.
+    Idle,
+    /// Some have yet to be flushed to the log, where a write has lately taken about this long.
+    Appending(Duration),
+    /// They are all in the log, but not yet in the superblock.
+    Recording,
+}
+
+impl DiskActivity {
+    pub fn of(log: &Log, superblock_writer: &SuperblockWriter) -> Self {
+        if !log.is_idle() {
+            Self::Appending(log.usual_write_time())
+        } else if superblock_writer.durable().head != log.head() {
+            Self::Recording
+        } else {
+            Self::Idle
+        }
+    }
+}
+
+/// Works out when the next batch is due.
+#[derive(Default)]
+pub(super) struct BatchTimer {
+    sealed_at: Instant,
+    /// A moving average of the bytes of padding in a batch.
+    padding: usize,
+}
+
+impl BatchTimer {
+    pub fn due_at(&self, tuning: &Tuning, disk: DiskActivity) -> Instant {
+        self.sealed_at + self.gap(tuning, disk)
+    }
+
+    pub fn on_sealed(&mut self, now: Instant, batch: &Batch) {
+        let used = batch
+            .blocks()
+            .last()
+            .expect("a batch has a block")
+            .block()
+            .body()
+            .len();
+        self.padding = (self.padding * (SMOOTHING - 1) + BODY_SIZE - used) / SMOOTHING;
+        self.sealed_at = now;
+    }
+
+    fn gap(&self, tuning: &Tuning, disk: DiskActivity) -> Duration {
+        match disk {
+            DiskActivity::Idle => tuning.linger * self.padding as u32 / BLOCK_SIZE as u32,
+            DiskActivity::Recording => tuning.linger,
+            DiskActivity::Appending(usual) => {
+                (usual * STALL_FACTOR).clamp(tuning.linger, tuning.busy_linger())
+            }
+        }
+    }
+}

@@ -1,0 +1,368 @@
+//! Looking things up in the state machine: clients' reads, and the original answers to their
+//! retries. A look-up that meets damage waits for it to be mended, and is made again.
+//!
+//! There are two queues, each [fair](super::fair_queue) between banks. *Point* reads ask for a few
+//! accounts or transfers, and always run at once. *Scans* are statements, pages of the log and
+//! large look-ups. They make many reads of the disk that the log is flushed to, so the
+//! [budget](crate::budget) limits how many run.
+
+use mendlog_base::Instant;
+use mendlog_ledger::{Caller, Request};
+use mendlog_state::{Answer, Query, RetryLookup, StateMachine};
+use mendlog_store::{Address, BlockRef, Damage};
+
+use super::fair_queue::{FairQueue, Size, Tenant};
+use super::{Answers, CallId, Frontend, Origin};
+use crate::apply::CheckpointSet;
+use crate::context::Context;
+use crate::job::{Finished, Generation};
+use crate::repair::{Repairer, StepId};
+use crate::{Lane, Overload, QueueStatus, Rejection, Reply, Unavailability};
+
+/// The most items in a point read. A job takes reads from its queue until it has this many.
+const POINT_ITEMS: usize = 64;
+/// A job of scans takes them from its queue until it has this many items. With a single statement
+/// in each job, a backlog would be served no faster than the replica's loop hands out jobs.
+const SCAN_JOB_ITEMS: usize = 512;
+/// How many jobs of point reads may run at once.
+const POINT_JOBS: usize = 6;
+
+pub(crate) enum Lookup {
+    Query(CallId, Caller, Query),
+    Retry(Origin, Request),
+    /// A `Retry` that gets this refusal if the request has never run.
+    OverLimit(Origin, Request, Rejection),
+}
+
+/// Which queue a read waits in.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Point,
+    Scan,
+}
+
+pub(crate) struct LookupResult {
+    kind: Kind,
+    size: Size,
+    began: StepId,
+    results: Vec<(Waiting, Result<Finding, Damage>)>,
+}
+
+enum Finding {
+    Answer(Answer),
+    Retry(RetryLookup),
+}
+
+struct Waiting {
+    lookup: Lookup,
+    /// By then its caller has been refused.
+    until: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct QueryScheduler {
+    points: Queue,
+    scans: Queue,
+    blocked: Vec<(BlockRef, Waiting)>,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: FairQueue<Waiting>,
+    /// The jobs that are running, by the size of their reads.
+    small_jobs: usize,
+    large_jobs: usize,
+}
+
+impl Lookup {
+    fn items(&self) -> usize {
+        match self {
+            Self::Query(_, _, query) => query.items(),
+            Self::Retry(_, request) | Self::OverLimit(_, request, _) => request.count(),
+        }
+    }
+
+    fn tenant(&self) -> Tenant {
+        match self {
+            Self::Query(_, caller, _) => Tenant::of_reader(*caller),
+            Self::Retry(_, request) | Self::OverLimit(_, request, _) => Tenant::of(request),
+        }
+    }
+
+    /// Even a short statement is a scan: each line may take a read that depends on the one before.
+    fn kind(&self) -> Kind {
+        let is_statement = matches!(self, Self::Query(_, _, Query::Statement { .. }));
+        if is_statement || self.items() > POINT_ITEMS {
+            Kind::Scan
+        } else {
+            Kind::Point
+        }
+    }
+
+    fn is_cancelled(&self, frontend: &Frontend) -> bool {
+        matches!(self, Self::Query(call, ..) if !frontend.is_awaited(*call))
+    }
+
+    fn run(&self, state_machine: &StateMachine) -> Result<Finding, Damage> {
+        match self {
+            Self::Query(_, caller, query) => {
+                state_machine.query(*caller, query).map(Finding::Answer)
+            }
+            Self::Retry(_, request) | Self::OverLimit(_, request, _) => {
+                state_machine.look_up_retry(request).map(Finding::Retry)
+            }
+        }
+    }
+
+    fn conclude(
+        self,
+        cx: &mut Context,
+        finding: Result<Finding, Rejection>,
+        frontend: &mut Frontend,
+        answers: &mut Answers,
+    ) {
+        match (self, finding) {
+            (Self::Query(call, ..), Ok(Finding::Answer(answer))) => {
+                frontend.answer(cx, call, Ok(Reply::Read(answer)))
+            }
+            (Self::OverLimit(origin, _, refusal), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
+                answers.add(origin, Err(refusal))
+            }
+            (Self::OverLimit(origin, request, _), finding) => {
+                Self::Retry(origin, request).conclude(cx, finding, frontend, answers)
+            }
+            (Self::Query(call, ..), Err(refusal)) => frontend.answer(cx, call, Err(refusal)),
+            (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::Same(receipt)))) => {
+                answers.add(origin, Ok(receipt))
+            }
+            (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::OtherContents))) => {
+                answers.add(origin, Err(Rejection::NumberUsed))
+            }
+            // The state machine has been opened afresh, and have not come as far as the original
+            // again.
+            (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::NeverRan))) => answers.add(
+                origin,
+                Err(Rejection::Unavailable(Unavailability::Reloading)),
+            ),
+            (Self::Retry(origin, _), Err(refusal)) => answers.add(origin, Err(refusal)),
+            _ => unreachable!("an errand finds its own kind of thing"),
+        }
+    }
+
+    fn refuse(self, cx: &mut Context, refusal: Rejection, frontend: &mut Frontend) {
+        let mut answers = Answers::default();
+        self.conclude(cx, Err(refusal), frontend, &mut answers);
+        answers.send(cx);
+    }
+}
+
+impl QueryScheduler {
+    pub fn send_on(&mut self, cx: &Context, lookup: Lookup) {
+        self.enqueue(
+            cx.now,
+            Waiting {
+                lookup,
+                until: cx.now + cx.tuning.patience,
+            },
+        );
+    }
+
+    /// The depth and recent delay of the queues of point reads and of scans, for metrics.
+    pub fn queue_status(&self, now: Instant) -> (QueueStatus, QueueStatus) {
+        (
+            self.points.waiting.status(now),
+            self.scans.waiting.status(now),
+        )
+    }
+
+    /// How many jobs of scans are running.
+    pub fn running_scans(&self) -> usize {
+        self.scans.small_jobs + self.scans.large_jobs
+    }
+
+    /// The state machine is being opened afresh, and will at first be too old for any errand that
+    /// is waiting.
+    pub fn abandon(&mut self, cx: &mut Context, frontend: &mut Frontend) {
+        let blocked = self.blocked.drain(..).map(|(_, waiting)| waiting);
+        let queued = self
+            .points
+            .waiting
+            .drain(cx.now)
+            .chain(self.scans.waiting.drain(cx.now));
+        for waiting in blocked.chain(queued) {
+            waiting.lookup.refuse(
+                cx,
+                Rejection::Unavailable(Unavailability::Reloading),
+                frontend,
+            );
+        }
+    }
+
+    /// Starts what jobs it may. `scan_jobs` is the budget's present limit on scans.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        state_machine: &StateMachine,
+        generation: Generation,
+        repairer: &Repairer,
+        frontend: &mut Frontend,
+        scan_jobs: usize,
+    ) {
+        let is_lost =
+            |block: &BlockRef| matches!(block.address, Address::Log(_)) && repairer.is_lost(block);
+        let now = cx.now;
+        let over = |(block, waiting): &mut (BlockRef, Waiting)| {
+            !repairer.wants(block) || is_lost(block) || now >= waiting.until
+        };
+        for (block, waiting) in self.blocked.extract_if(.., over).collect::<Vec<_>>() {
+            if is_lost(&block) {
+                waiting.lookup.refuse(cx, Rejection::DataLoss, frontend);
+            } else if now < waiting.until {
+                self.enqueue(now, waiting);
+            }
+        }
+        for (kind, jobs, job_items, overload) in [
+            (Kind::Point, POINT_JOBS, POINT_ITEMS, Overload::PointReads),
+            (Kind::Scan, scan_jobs, SCAN_JOB_ITEMS, Overload::Scans),
+        ] {
+            let queue = self.queue(kind);
+            for waiting in queue.waiting.shed(now, cx.tuning.max_queue_delay) {
+                waiting
+                    .lookup
+                    .refuse(cx, Rejection::Overloaded(overload), frontend);
+            }
+            while let Some((size, mut errands)) = queue.next_job(now, jobs, job_items) {
+                let cancelled: Vec<_> = errands
+                    .extract_if(.., |it| it.lookup.is_cancelled(frontend))
+                    .collect();
+                for waiting in cancelled {
+                    waiting.lookup.refuse(
+                        cx,
+                        Rejection::Unavailable(Unavailability::Disconnected),
+                        frontend,
+                    );
+                }
+                if errands.is_empty() {
+                    continue;
+                }
+                *queue.jobs(size) += 1;
+                let state_machine = state_machine.clone();
+                let began = StepId::next(cx);
+                cx.run(Lane::Read, "look up", move |_| {
+                    let run = |waiting: Waiting| {
+                        let result = waiting.lookup.run(&state_machine);
+                        (waiting, result)
+                    };
+                    let results = errands.into_iter().map(run).collect();
+                    Finished::LookupResult(
+                        generation,
+                        LookupResult {
+                            kind,
+                            size,
+                            began,
+                            results,
+                        },
+                    )
+                });
+            }
+            cx.wake_by(queue.waiting.shed_at(cx.tuning.max_queue_delay));
+        }
+    }
+
+    /// `checkpoints` is `None` if these were looked up in state machine that have since been put
+    /// away.
+    pub fn on_looked(
+        &mut self,
+        cx: &mut Context,
+        looked: LookupResult,
+        checkpoints: Option<&CheckpointSet>,
+        repairer: &mut Repairer,
+        frontend: &mut Frontend,
+    ) {
+        *self.queue(looked.kind).jobs(looked.size) -= 1;
+        let mut answers = Answers::default();
+        for (waiting, result) in looked.results {
+            match (result, checkpoints) {
+                (_, None) => waiting.lookup.conclude(
+                    cx,
+                    Err(Rejection::Unavailable(Unavailability::Reloading)),
+                    frontend,
+                    &mut answers,
+                ),
+                (Ok(finding), _) => {
+                    waiting
+                        .lookup
+                        .conclude(cx, Ok(finding), frontend, &mut answers)
+                }
+                (Err(damage), Some(checkpoints)) => {
+                    // A slow job may have read the block before its repair.
+                    if !repairer.has_mended_since(damage.block, looked.began) {
+                        checkpoints.report(cx, repairer, damage);
+                    }
+                    self.blocked.push((damage.block, waiting));
+                }
+            }
+        }
+        answers.send(cx);
+    }
+
+    fn enqueue(&mut self, now: Instant, waiting: Waiting) {
+        let lookup = &waiting.lookup;
+        self.queue(lookup.kind())
+            .waiting
+            .push(now, lookup.tenant(), lookup.items(), waiting);
+    }
+
+    fn queue(&mut self, kind: Kind) -> &mut Queue {
+        match kind {
+            Kind::Point => &mut self.points,
+            Kind::Scan => &mut self.scans,
+        }
+    }
+}
+
+impl Queue {
+    fn jobs(&mut self, size: Size) -> &mut usize {
+        match size {
+            Size::Small => &mut self.small_jobs,
+            Size::Large => &mut self.large_jobs,
+        }
+    }
+
+    /// The reads for another job, if one may start. A large read can run for seconds, so small ones
+    /// count only their own jobs against the limit.
+    fn next_job(
+        &mut self,
+        now: Instant,
+        limit: usize,
+        job_items: usize,
+    ) -> Option<(Size, Vec<Waiting>)> {
+        let size = Size::of(self.waiting.peek()?.lookup.items());
+        let running = self.small_jobs
+            + if size == Size::Large {
+                self.large_jobs
+            } else {
+                0
+            };
+        if running >= limit {
+            return None;
+        }
+        // What is waiting is spread over the jobs that can start now.
+        let wanted = self
+            .waiting
+            .items()
+            .div_ceil(limit - running)
+            .clamp(1, job_items);
+        let mut errands = Vec::new();
+        let mut items = 0;
+        while items < wanted
+            && let Some(waiting) = self
+                .waiting
+                .pop_if(now, |next| Size::of(next.lookup.items()) == size)
+        {
+            items += waiting.lookup.items();
+            errands.push(waiting);
+        }
+        Some((size, errands))
+    }
+}

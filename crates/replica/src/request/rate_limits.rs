@@ -1,0 +1,195 @@
+//! The primary's enforcement of each bank's rates: transfers a second, and new client IDs an hour.
+//!
+//! The limits are replicated, but the token buckets are not. A request that is over a limit is
+//! refused before it is logged, so it costs no disk and changes no state, and replicas need not
+//! agree on it. The buckets belong to one view, and a new primary starts with full ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use mendlog_base::Instant;
+use mendlog_ledger::{BankId, Caller, ClientId, Limit, Request};
+use mendlog_state::StateMachine;
+
+use crate::Rejection;
+
+/// The periods of the two rates. A bucket holds one period's worth, which a bank may use at once.
+const TRANSFERS_PERIOD: Duration = Duration::from_secs(1);
+const NEW_CLIENTS_PERIOD: Duration = Duration::from_secs(3600);
+/// A bank's most recent client IDs are remembered in two generations of this size: about 60 KB a
+/// bank at most.
+const RECENT_CLIENTS: usize = 1024;
+
+/// The buckets of every bank that has sent a request in this view.
+#[derive(Default)]
+pub(super) struct RateLimits(BTreeMap<BankId, BankRates>);
+
+/// Why a request may not be logged now.
+pub(super) struct OverLimit {
+    pub refusal: Rejection,
+    /// It may be a retry of a request that ran. A retry costs the log nothing, and is owed its
+    /// first answer whatever the limits are, so it must be looked up before it is refused.
+    pub may_have_run: bool,
+}
+
+#[derive(Default)]
+struct BankRates {
+    transfers: TokenBucket,
+    new_clients: TokenBucket,
+    clients: RecentClients,
+}
+
+impl RateLimits {
+    /// Charges a request to its bank, or charges nothing and says which limit it would exceed.
+    ///
+    /// Without `state_machine` the limits are unknown. Nothing can be sealed then either, so the
+    /// request may wait uncharged.
+    pub fn charge(
+        &mut self,
+        now: Instant,
+        state_machine: Option<&StateMachine>,
+        request: &Request,
+    ) -> Result<(), OverLimit> {
+        let id = request.id();
+        let (Caller::Bank(bank), Some(state_machine)) = (id.caller, state_machine) else {
+            return Ok(());
+        };
+        let limits = state_machine.limits();
+        let rate = |limit, period| Rate {
+            tokens: limits.get(Some(bank), limit),
+            period,
+        };
+        let rates = self.0.entry(bank).or_default();
+        let transfers = request.count() as u64;
+        let is_new_client = !rates.clients.contains(id.client) && !state_machine.knows_client(id);
+
+        let refusal = if is_new_client
+            && !rates
+                .new_clients
+                .allows(now, rate(Limit::NewClientsPerHour, NEW_CLIENTS_PERIOD), 1)
+        {
+            Rejection::NewClientLimit
+        } else if !rates.transfers.allows(
+            now,
+            rate(Limit::TransfersPerSecond, TRANSFERS_PERIOD),
+            transfers,
+        ) {
+            Rejection::TransferRateLimit
+        } else {
+            rates.transfers.take(transfers);
+            rates.new_clients.take(is_new_client.into());
+            rates.clients.insert(id.client);
+            return Ok(());
+        };
+        Err(OverLimit {
+            refusal,
+            may_have_run: !state_machine.has_never_run(id),
+        })
+    }
+}
+
+/// So many tokens in each period.
+#[derive(Clone, Copy)]
+struct Rate {
+    tokens: u64,
+    period: Duration,
+}
+
+/// A token bucket that is told its rate at each use, since the operator may change it at any time.
+/// It starts full.
+#[derive(Default)]
+struct TokenBucket {
+    /// How far it is from full. More than its size after a request that was larger than the bucket.
+    used: f64,
+    refilled_at: Instant,
+}
+
+impl TokenBucket {
+    /// Refills the bucket, and says whether `count` tokens may be taken. A full bucket allows any
+    /// count and goes into debt, or else a request larger than the bucket would never get through.
+    fn allows(&mut self, now: Instant, rate: Rate, count: u64) -> bool {
+        let size = rate.tokens as f64;
+        let refill = size * (now - self.refilled_at).div_duration_f64(rate.period);
+        self.used = (self.used - refill).max(0.0);
+        self.refilled_at = now;
+        rate.tokens > 0 && self.used + count.min(rate.tokens) as f64 <= size
+    }
+
+    fn take(&mut self, count: u64) {
+        self.used += count as f64;
+    }
+}
+
+/// Client IDs that have been admitted lately.
+///
+/// The table of clients does not have a client until its first request has been applied, and never
+/// has one that arrived after the table was full. Without this, every request of such a client
+/// would count as a new client.
+#[derive(Default)]
+struct RecentClients {
+    newer: BTreeSet<ClientId>,
+    older: BTreeSet<ClientId>,
+}
+
+impl RecentClients {
+    fn contains(&self, client: ClientId) -> bool {
+        self.newer.contains(&client) || self.older.contains(&client)
+    }
+
+    fn insert(&mut self, client: ClientId) {
+        if self.newer.insert(client) && self.newer.len() >= RECENT_CLIENTS {
+            self.older = std::mem::take(&mut self.newer);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers `count` tokens every millisecond for so many seconds from `start`, and gives how many
+    /// were taken.
+    fn taken(
+        bucket: &mut TokenBucket,
+        start: u64,
+        seconds: u64,
+        per_second: u64,
+        count: u64,
+    ) -> u64 {
+        let rate = Rate {
+            tokens: per_second,
+            period: TRANSFERS_PERIOD,
+        };
+        let offer = |millis| {
+            let allowed = bucket.allows(Instant(0) + Duration::from_millis(millis), rate, count);
+            let taken = if allowed { count } else { 0 };
+            bucket.take(taken);
+            taken
+        };
+        (start * 1000..(start + seconds) * 1000).map(offer).sum()
+    }
+
+    #[test]
+    fn a_bucket_gives_one_burst_and_then_its_rate_however_long_it_was_idle() {
+        assert_eq!(taken(&mut TokenBucket::default(), 5000, 10, 100, 10), 1090);
+        assert_eq!(taken(&mut TokenBucket::default(), 0, 10, 0, 1), 0);
+    }
+
+    #[test]
+    fn a_request_larger_than_the_bucket_is_paid_for_afterwards_at_the_newest_rate() {
+        let mut bucket = TokenBucket::default();
+        assert_eq!(taken(&mut bucket, 0, 150, 100, 10_000), 20_000);
+        assert_eq!(taken(&mut bucket, 150, 1, 100, 1), 0);
+        assert_eq!(taken(&mut bucket, 151, 1, 1_000_000, 1), 1000);
+    }
+
+    #[test]
+    fn a_client_that_keeps_sending_is_remembered_among_any_number_of_others() {
+        let mut clients = RecentClients::default();
+        for other in 2..10_000 {
+            clients.insert(ClientId(if other % 500 == 2 { 1 } else { other }));
+            assert!(clients.contains(ClientId(1)));
+        }
+        assert!(clients.newer.len() + clients.older.len() < 2 * RECENT_CLIENTS);
+    }
+}

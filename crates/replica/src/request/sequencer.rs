@@ -1,0 +1,502 @@
+//! The primary's sequencer, for one view: requests wait here, are sealed into batches, and are
+//! answered.
+//!
+//! Requests leave the [`FairQueue`] as the [`ReplicationWindow`] has room for them, so one bank's
+//! backlog cannot hold up the others' payments.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
+use mendlog_ledger::{Operation, Request, Transfer, TransferKind};
+use mendlog_state::{RequestResult, StateMachine, seal};
+use mendlog_store::Batch;
+use mendlog_vsr::BootId;
+
+use super::batch_timer::{BatchTimer, DiskActivity};
+use super::fair_queue::{FairQueue, Tenant};
+use super::inflight_dedup::InflightDedup;
+use super::rate_limits::RateLimits;
+use super::window::{Limits, ReplicationWindow};
+use super::{Answers, ByFrontend, CallId, Lookup, Origin, QueryScheduler};
+use crate::apply::Applied;
+use crate::cluster::clock::Time;
+use crate::context::Context;
+use crate::job::Finished;
+use crate::message::Body;
+use crate::{Event, Lane, Overload, QueueStatus, Rejection, Unavailability};
+
+/// A batch of this many transfers wastes little on padding, so it does not wait to grow.
+const FULL_TRANSFERS: usize = 2_000;
+/// A batch takes up to this many transfers, unless its first request has more. The stages of a
+/// commit work on whole batches, so they overlap less if batches are larger.
+const BATCH_TRANSFERS: usize = 4_000;
+/// Holds that expire close together share a batch.
+const EXPIRY_GAP: Duration = Duration::from_millis(50);
+
+pub(crate) struct Sequencer {
+    view: View,
+    queue: FairQueue<(Origin, Request)>,
+    inflight: VecDeque<InflightBatch>,
+    window: ReplicationWindow,
+    /// Whether a request has found no room in the window, since room was last freed.
+    is_saturated: bool,
+    echoes: InflightDedup,
+    rate_limits: RateLimits,
+    timer: BatchTimer,
+    expiries: Expiries,
+    /// Expiries are sought only in state machine that have applied this many blocks. Others, such
+    /// as state machine that are being recomputed, may not know that a hold has closed.
+    seek_from: u64,
+    /// Never goes back, so that no expiry is stamped earlier than it was found due.
+    time: Timestamp,
+    /// With when it was last felt. One that comes and goes is still the same doubt.
+    doubt: Option<(Doubt, Instant)>,
+    worst_latency: Duration,
+}
+
+/// How things stand for a primary that may order writes.
+pub(crate) struct PrimaryState<'a> {
+    pub state_machine: &'a StateMachine,
+    pub start: Head,
+    pub head: Head,
+    pub applied: Head,
+    pub time: Time,
+    pub disk: DiskActivity,
+}
+
+type Taken = (Vec<Origin>, Vec<Request>);
+
+/// A batch that has been sealed and not yet applied.
+struct InflightBatch {
+    head: Head,
+    sealed_at: Instant,
+    origins: Vec<Origin>,
+    requests: Vec<Request>,
+}
+
+/// No hold can be stamped while the time is in doubt.
+#[derive(Clone, Copy)]
+enum Doubt {
+    /// It may only be that a clock has yet to be heard. Holds are dropped, for their frontends to
+    /// send again.
+    Until(Instant),
+    /// Holds are refused, so that they do not fill the frontends.
+    Lasting,
+}
+
+/// One lot at a time, each sought afresh in state machine that have applied the last.
+enum Expiries {
+    NotBefore(Instant),
+    Seeking,
+    Found(Vec<Transfer>),
+}
+
+impl Sequencer {
+    pub fn new(view: View) -> Self {
+        Self {
+            view,
+            queue: FairQueue::default(),
+            inflight: VecDeque::new(),
+            window: ReplicationWindow::default(),
+            is_saturated: false,
+            echoes: InflightDedup::default(),
+            rate_limits: RateLimits::default(),
+            timer: BatchTimer::default(),
+            expiries: Expiries::NotBefore(Instant(0)),
+            seek_from: 0,
+            time: Timestamp(0),
+            doubt: None,
+            worst_latency: Duration::ZERO,
+        }
+    }
+
+    pub fn view(&self) -> View {
+        self.view
+    }
+
+    /// Since it was last asked.
+    pub fn take_worst_latency(&mut self) -> Duration {
+        std::mem::take(&mut self.worst_latency)
+    }
+
+    /// The depth and recent delay of the queue, for metrics.
+    pub fn queue_status(&self, now: Instant) -> QueueStatus {
+        self.queue.status(now)
+    }
+
+    /// The transfers that are sealed and not yet applied, and the present limit on them.
+    pub fn window_status(&self, cx: &Context) -> (usize, usize) {
+        (self.window.in_flight(), self.window.limits(&cx.tuning).all)
+    }
+
+    /// Whether requests are waiting for room in the replication window.
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated
+    }
+
+    /// Takes the time in which a majority last answered a heartbeat.
+    pub fn on_round_trip(&mut self, cx: &Context, round_trip: Duration) {
+        self.window.on_round_trip(cx.now, round_trip);
+    }
+
+    /// Gives back the retries of what has already run, which need no place in the log.
+    pub fn admit(
+        &mut self,
+        cx: &mut Context,
+        replica: ReplicaId,
+        frontend: BootId,
+        requests: Vec<(CallId, Request)>,
+        state_machine: Option<&StateMachine>,
+    ) -> Vec<Lookup> {
+        let mut answers = Answers::default();
+        let mut recalls = Vec::new();
+        for (call, request) in requests {
+            let origin = Origin {
+                replica,
+                frontend,
+                call,
+            };
+            // Its frontend has asked its own state machine already. For one item, asking ours too
+            // would cost more than now and then logging a retry, as a placeholder.
+            if request.count() > 1
+                && state_machine.is_some_and(|state_machine| state_machine.has_run(request.id()))
+            {
+                recalls.push(Lookup::Retry(origin, request));
+                continue;
+            }
+            if self.echoes.absorb(origin, &request) {
+                continue;
+            }
+            match self.rate_limits.charge(cx.now, state_machine, &request) {
+                Ok(()) => {
+                    self.echoes.expect(&request);
+                    self.queue.push(
+                        cx.now,
+                        Tenant::of(&request),
+                        request.count(),
+                        (origin, request),
+                    );
+                }
+                Err(over) if over.may_have_run => {
+                    recalls.push(Lookup::OverLimit(origin, request, over.refusal))
+                }
+                Err(over) => answers.add(origin, Err(over.refusal)),
+            }
+        }
+        answers.send(cx);
+        recalls
+    }
+
+    /// Turns away all that wait.
+    pub fn refuse(&mut self, cx: &mut Context, refusal: Rejection) {
+        let waiting = self.queue.drain(cx.now);
+        self.dismiss(cx, waiting, Some(refusal));
+    }
+
+    /// Removes the requests that have waited too long. They are refused if the primary
+    /// `is_sealing`. Otherwise overload is not the cause, so they are only dropped, and their
+    /// frontends send them again.
+    pub fn shed(&mut self, cx: &mut Context, is_sealing: bool) {
+        let overdue = self.queue.shed(cx.now, cx.tuning.max_queue_delay);
+        self.dismiss(
+            cx,
+            overdue,
+            is_sealing.then_some(Rejection::Overloaded(Overload::Sequencer)),
+        );
+        cx.wake_by(self.queue.shed_at(cx.tuning.max_queue_delay));
+    }
+
+    fn dismiss(
+        &mut self,
+        cx: &mut Context,
+        requests: impl IntoIterator<Item = (Origin, Request)>,
+        refusal: Option<Rejection>,
+    ) {
+        let mut answers = Answers::default();
+        for (origin, request) in requests {
+            let origins = self.echoes.conclude(origin, &request);
+            if let Some(refusal) = refusal {
+                origins.for_each(|origin| answers.add(origin, Err(refusal)));
+            }
+        }
+        answers.send(cx);
+    }
+
+    /// The next batch, if one is due.
+    pub fn seal(&mut self, cx: &mut Context, lead: &PrimaryState) -> Option<Batch> {
+        self.time = self
+            .time
+            .max(lead.time.latest.unwrap_or(lead.time.earliest))
+            .max(lead.head.time);
+        self.weigh_doubt(cx, lead.time);
+        self.seek_expiries(cx, lead);
+        self.forget_skipped(cx, lead.applied);
+        if !self.is_batch_due(cx, lead) {
+            return None;
+        }
+        let taken = self.take_batch(cx);
+        let (origins, requests) = if lead.time.latest.is_none() {
+            self.without_holds(cx, taken)
+        } else {
+            taken
+        };
+        let expiries = match &mut self.expiries {
+            Expiries::Found(found) => std::mem::take(found),
+            _ => Vec::new(),
+        };
+        if requests.is_empty() && expiries.is_empty() {
+            cx.wake = cx.now; // They were all holds, and others may be waiting.
+            return None;
+        }
+        let batch = seal(
+            cx.store.ledger(),
+            lead.head,
+            self.view,
+            self.time,
+            &requests,
+            &expiries,
+        );
+        if !expiries.is_empty() {
+            let more = expiries.len() == mendlog_state::MAX_EXPIRIES;
+            self.expiries = Expiries::NotBefore(if more { cx.now } else { cx.now + EXPIRY_GAP });
+            self.seek_from = batch.head().blocks;
+        }
+        self.timer.on_sealed(cx.now, &batch);
+        self.inflight.push_back(InflightBatch {
+            head: batch.head(),
+            sealed_at: cx.now,
+            origins,
+            requests,
+        });
+        cx.counters.batches += 1;
+        Some(batch)
+    }
+
+    /// Tells the other frontends where their writes are in the batch that was sealed last.
+    pub fn tell_frontends(&self, cx: &mut Context) {
+        let (Some(inflight_batch), mut frontends) = (self.inflight.back(), ByFrontend::default())
+        else {
+            return;
+        };
+        for (nth, &origin) in (0..)
+            .zip(&inflight_batch.origins)
+            .filter(|(_, origin)| origin.replica != cx.me)
+        {
+            frontends.push(origin, (nth, origin.call));
+        }
+        for (replica, frontend, places) in frontends.0 {
+            cx.send(
+                replica,
+                Body::BatchSlots {
+                    frontend,
+                    head: inflight_batch.head,
+                    places,
+                },
+            );
+        }
+    }
+
+    pub fn on_applied(
+        &mut self,
+        cx: &mut Context,
+        applied: Vec<Applied>,
+        queries: &mut QueryScheduler,
+    ) {
+        let mut answers = Answers::default();
+        for (head, verdicts) in applied {
+            // Any that were passed over went by in a peer's checkpoint. Their frontends will send
+            // them again.
+            while let Some(inflight_batch) = self
+                .inflight
+                .pop_front_if(|inflight_batch| inflight_batch.head.blocks <= head.blocks)
+            {
+                let verdicts = if inflight_batch.head == head {
+                    &verdicts[..]
+                } else {
+                    &[]
+                };
+                self.window.on_applied(cx.now, &inflight_batch.requests);
+                self.is_saturated = false;
+                self.worst_latency = self.worst_latency.max(cx.now - inflight_batch.sealed_at);
+                for (nth, (origin, request)) in inflight_batch
+                    .origins
+                    .into_iter()
+                    .zip(inflight_batch.requests)
+                    .enumerate()
+                {
+                    for origin in self.echoes.conclude(origin, &request) {
+                        match verdicts.get(nth) {
+                            Some(RequestResult::Ran(receipt)) => {
+                                answers.add(origin, Ok(receipt.clone()))
+                            }
+                            Some(RequestResult::Repeated) => {
+                                queries.send_on(cx, Lookup::Retry(origin, request.clone()))
+                            }
+                            None => {}
+                        }
+                    }
+                }
+            }
+        }
+        answers.send(cx);
+    }
+
+    /// Frees the room of batches that will never be reported as applied, because the state was
+    /// replaced by a peer's later checkpoint. If they filled the window, no further batch would be
+    /// sealed to reveal that.
+    fn forget_skipped(&mut self, cx: &mut Context, applied: Head) {
+        while let Some(inflight_batch) = self
+            .inflight
+            .pop_front_if(|inflight_batch| inflight_batch.head.blocks <= applied.blocks)
+        {
+            self.window.on_applied(cx.now, &inflight_batch.requests);
+            self.is_saturated = false;
+            self.dismiss(
+                cx,
+                inflight_batch
+                    .origins
+                    .into_iter()
+                    .zip(inflight_batch.requests),
+                None,
+            );
+        }
+    }
+
+    pub fn on_expiries(&mut self, cx: &Context, found: Vec<Transfer>) {
+        self.expiries = if found.is_empty() {
+            Expiries::NotBefore(cx.now + EXPIRY_GAP)
+        } else {
+            Expiries::Found(found)
+        };
+    }
+
+    fn weigh_doubt(&mut self, cx: &mut Context, time: Time) {
+        let span = cx.tuning.timeout * 8;
+        self.doubt.take_if(|(_, felt_at)| cx.now - *felt_at > span);
+        if time.latest.is_some() {
+            return;
+        }
+        let doubt = match self.doubt {
+            None => Doubt::Until(cx.now + span),
+            Some((Doubt::Until(end), _)) if cx.now >= end => {
+                cx.event(Event::TimeInDoubt);
+                Doubt::Lasting
+            }
+            Some((doubt, _)) => doubt,
+        };
+        self.doubt = Some((doubt, cx.now));
+    }
+
+    fn without_holds(&mut self, cx: &mut Context, (origins, requests): Taken) -> Taken {
+        let is_hold = |it| {
+            matches!(
+                it,
+                Operation::Transfer(Transfer {
+                    kind: TransferKind::Hold { .. },
+                    ..
+                })
+            )
+        };
+        let (mut kept, mut refusals) = (Taken::default(), Answers::default());
+        for (origin, request) in origins.into_iter().zip(requests) {
+            if request.operations().any(is_hold) {
+                self.window.release(&request);
+                let waiting = self.echoes.conclude(origin, &request);
+                if matches!(self.doubt, Some((Doubt::Lasting, _))) {
+                    waiting.for_each(|origin| {
+                        refusals.add(
+                            origin,
+                            Err(Rejection::Unavailable(Unavailability::ClockInDoubt)),
+                        )
+                    });
+                }
+            } else {
+                kept.extend([(origin, request)]);
+            }
+        }
+        refusals.send(cx);
+        kept
+    }
+
+    /// Whether there is something that may be sealed, and it is not worth waiting for more.
+    fn is_batch_due(&mut self, cx: &mut Context, lead: &PrimaryState) -> bool {
+        let limits = self.window.limits(&cx.tuning);
+        let next = if self.all_fit(limits) {
+            None
+        } else {
+            self.queue.peek()
+        };
+        let is_blocked = next.is_some_and(|(_, next)| !self.window.has_room(limits, next));
+        self.is_saturated |= is_blocked;
+        // What waits but has no room does not count, or each scrap of room would get a batch of its
+        // own.
+        let room = if self.is_saturated {
+            0
+        } else {
+            limits.all.saturating_sub(self.window.in_flight())
+        };
+        let is_full = self.queue.items().min(room) >= FULL_TRANSFERS;
+        let has_requests = !self.queue.is_empty() && !is_blocked;
+        if !has_requests && !matches!(self.expiries, Expiries::Found(_)) {
+            return false;
+        }
+        is_full || cx.due(self.timer.due_at(&cx.tuning, lead.disk))
+    }
+
+    /// Whether everything that waits can go in one batch, as it usually can.
+    fn all_fit(&self, limits: Limits) -> bool {
+        self.queue.items() <= BATCH_TRANSFERS
+            && self.window.has_room_for_all(limits, self.queue.items())
+    }
+
+    /// Takes requests in their fair order, for as long as they fit in the batch and in the window.
+    fn take_batch(&mut self, cx: &Context) -> Taken {
+        let limits = self.window.limits(&cx.tuning);
+        let mut taken = Taken::default();
+        if self.all_fit(limits) {
+            taken.extend(
+                self.queue
+                    .drain(cx.now)
+                    .inspect(|(_, request)| self.window.reserve(request)),
+            );
+            return taken;
+        }
+        let mut transfers = 0;
+        while let Some((origin, request)) = self.queue.pop_if(cx.now, |(_, next)| {
+            let fits_batch = transfers == 0 || transfers + next.count() <= BATCH_TRANSFERS;
+            fits_batch && self.window.has_room(limits, next)
+        }) {
+            self.window.reserve(&request);
+            transfers += request.count();
+            taken.extend([(origin, request)]);
+        }
+        taken
+    }
+
+    fn seek_expiries(&mut self, cx: &mut Context, lead: &PrimaryState) {
+        self.seek_from = self
+            .seek_from
+            .max(lead.start.blocks)
+            .max(lead.applied.blocks);
+        let Expiries::NotBefore(at) = self.expiries else {
+            return;
+        };
+        let caught_up = lead.applied.blocks == self.seek_from;
+        if caught_up
+            && lead
+                .state_machine
+                .stats()
+                .next_deadline
+                .is_some_and(|deadline| deadline <= lead.time.earliest)
+            && cx.due(at)
+        {
+            let (state_machine, view, time) =
+                (lead.state_machine.clone(), self.view, lead.time.earliest);
+            self.expiries = Expiries::Seeking;
+            cx.run(Lane::Read, "seek expiries", move |_| {
+                Finished::Expiries(view, state_machine.expiries(time))
+            });
+        }
+    }
+}

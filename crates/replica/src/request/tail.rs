@@ -1,0 +1,93 @@
+//! Reads the newest applied entries for this replica's followers, who share them through a
+//! [`Tail`](mendlog_state::feed::Tail).
+//!
+//! There is one such call at a time however many follow, and none if nobody does. So it has a job
+//! of its own, and never waits behind clients' reads. It needs no read index either: whatever has
+//! been applied is committed.
+
+use std::time::Duration;
+
+use mendlog_base::{Head, Instant, Position};
+use mendlog_state::StateMachine;
+use mendlog_state::feed::TailChunk;
+use mendlog_store::Damage;
+
+use crate::context::Context;
+use crate::job::{Finished, Generation};
+use crate::{CallToken, Effect, Lane, Rejection, Reply, Unavailability};
+
+/// How long a call waits for new entries. It must end some time, as its caller may have gone.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+
+/// The [`Call::Tail`](crate::Call::Tail)s that have not been answered.
+#[derive(Default)]
+pub(crate) struct TailReader {
+    calls: Vec<TailCall>,
+}
+
+struct TailCall {
+    token: CallToken,
+    after: Option<Position>,
+    deadline: Instant,
+    reading: bool,
+}
+
+impl TailReader {
+    pub fn request(&mut self, cx: &Context, token: CallToken, after: Option<Position>) {
+        let deadline = cx.now + MAX_WAIT.min(cx.tuning.patience);
+        self.calls.push(TailCall {
+            token,
+            after,
+            deadline,
+            reading: false,
+        });
+    }
+
+    /// `state` is `None` while this replica may not answer from its own state.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        state: Option<(&StateMachine, Head)>,
+        generation: Generation,
+    ) {
+        self.calls.retain_mut(|call| {
+            if cx.due(call.deadline) {
+                cx.effects
+                    .push(Effect::Reply(call.token, Ok(Reply::Tail(None))));
+                return false;
+            }
+            if let Some((state_machine, applied)) = state
+                && !call.reading
+                && call.after.is_none_or(|after| after < applied.position)
+            {
+                call.reading = true;
+                let TailCall { token, after, .. } = *call;
+                let state_machine = state_machine.clone();
+                cx.run(Lane::Read, "read tail", move |_| {
+                    Finished::TailRead(generation, token, state_machine.read_tail(after))
+                });
+            }
+            true
+        });
+    }
+
+    /// Answers a call, if it is still waiting. `read` is `None` if it is from state machine that
+    /// have since been put away. After a refusal the followers read history, which waits for
+    /// repairs and reports a loss.
+    pub fn on_read(
+        &mut self,
+        cx: &mut Context,
+        token: CallToken,
+        read: Option<Result<TailChunk, Damage>>,
+    ) {
+        let Some(nth) = self.calls.iter().position(|call| call.token == token) else {
+            return;
+        };
+        self.calls.remove(nth);
+        let reply = match read {
+            Some(Ok(chunk)) => Ok(Reply::Tail(Some(chunk))),
+            Some(Err(_)) | None => Err(Rejection::Unavailable(Unavailability::Reloading)),
+        };
+        cx.effects.push(Effect::Reply(token, reply));
+    }
+}

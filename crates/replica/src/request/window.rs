@@ -1,0 +1,188 @@
+//! The replication window: how many transfers the primary may have sealed and not yet applied.
+//!
+//! Once a request is sealed, nothing can overtake it. So the window should be large enough to keep
+//! the links, the disks and the state machine busy, and no larger: whatever else is offered waits
+//! in the [fair queue](super::fair_queue), where a small bank's payment can still go first.
+//!
+//! The size is the highest recent rate times a span of time, as in TCP BBR. The span covers the
+//! network's round trips, plus an allowance for writing and applying. It is not taken from the
+//! latency of batches, because that includes the queueing that the window itself causes, and so
+//! would grow without end.
+//!
+//! The allowance is a trade-off. Under a heavy load from many banks, writing and applying take tens
+//! of milliseconds without any part being saturated, and a short allowance would cap the rate. But
+//! a bank that floods fills whatever it is given, and all of that is added to everyone's wait. So
+//! the window as a whole has a long allowance, and one bank's large requests have a short one.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::time::Duration;
+
+use mendlog_base::Instant;
+use mendlog_ledger::Request;
+
+use super::fair_queue::{Size, Tenant};
+use crate::Tuning;
+
+/// The span of the whole window. A relayed batch commits in one and a half round trips, and twice
+/// that leaves room to catch up after a stall.
+const WHOLE: Span = Span {
+    round_trips: 3,
+    processing: Duration::from_millis(30),
+};
+/// The span for one bank's large requests, which is just enough for its rate to grow.
+const ONE_BANK: Span = Span {
+    round_trips: 2,
+    processing: Duration::from_millis(10),
+};
+/// The rate is measured over at least this long. Batches are applied in bursts, so a shorter time
+/// would overestimate it, and the larger window would then make the bursts larger still.
+const RATE_PERIOD: Duration = Duration::from_millis(100);
+/// How long the highest rate is remembered, at least. It must outlast a stall of the disk.
+const RATE_MEMORY: Duration = Duration::from_millis(500);
+/// How long the lowest round trip is remembered, at least. It must outlast a burst that fills the
+/// links.
+const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(10);
+
+/// The transfers in flight in one view, and the measurements that limit them.
+#[derive(Default)]
+pub(super) struct ReplicationWindow {
+    in_flight: usize,
+    /// How much of that is in small requests, and how much in each bank's large ones.
+    small: usize,
+    large: BTreeMap<Tenant, usize>,
+    /// The transfers that have been applied since the present measurement of the rate began.
+    delivered: usize,
+    measuring_since: Instant,
+    /// In transfers a second.
+    rate: Extreme<u64>,
+    round_trip: Extreme<Duration>,
+}
+
+/// How long transfers may take from being sealed to being applied, without the window limiting the
+/// rate.
+struct Span {
+    round_trips: u32,
+    /// The allowance for writing and applying.
+    processing: Duration,
+}
+
+/// The window's size at one moment, in transfers.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    pub all: usize,
+    /// For one bank's large requests.
+    pub one_bank: usize,
+    /// Small requests may always have this much in flight, even if large ones have filled the
+    /// window.
+    pub small_reserve: usize,
+}
+
+impl ReplicationWindow {
+    pub fn limits(&self, tuning: &Tuning) -> Limits {
+        let rate = self.rate.get(u64::max).unwrap_or(0);
+        let round_trip = self.round_trip.get(Duration::min).unwrap_or_default();
+        let limit = |Span {
+                         round_trips,
+                         processing,
+                     }| {
+            // Batches share their links with heartbeats, which must get through within the timeout.
+            let span = (round_trip * round_trips + processing).min(tuning.timeout * 3 / 4);
+            tuning
+                .min_window_transfers
+                .max((rate as f64 * span.as_secs_f64()) as usize)
+        };
+        let small_reserve = tuning.min_window_transfers.div_ceil(2);
+        Limits {
+            all: limit(WHOLE),
+            one_bank: limit(ONE_BANK),
+            small_reserve,
+        }
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
+    /// Whether a request may be sealed now.
+    pub fn has_room(&self, limits: Limits, request: &Request) -> bool {
+        match Size::of(request.count()) {
+            Size::Small => self.in_flight < limits.all || self.small < limits.small_reserve,
+            Size::Large => {
+                let own = self.large.get(&Tenant::of(request)).copied().unwrap_or(0);
+                self.in_flight < limits.all && own < limits.one_bank
+            }
+        }
+    }
+
+    /// Whether requests of so many transfers in all would have room, whatever their sizes and
+    /// banks.
+    pub fn has_room_for_all(&self, limits: Limits, transfers: usize) -> bool {
+        let most_of_one_bank = self.large.values().copied().max().unwrap_or(0);
+        self.in_flight + transfers <= limits.all && most_of_one_bank + transfers <= limits.one_bank
+    }
+
+    /// Takes room for a request that is being sealed.
+    pub fn reserve(&mut self, request: &Request) {
+        self.in_flight += request.count();
+        match Size::of(request.count()) {
+            Size::Small => self.small += request.count(),
+            Size::Large => *self.large.entry(Tenant::of(request)).or_default() += request.count(),
+        }
+    }
+
+    /// Gives back a request's room.
+    pub fn release(&mut self, request: &Request) {
+        self.in_flight -= request.count();
+        if Size::of(request.count()) == Size::Small {
+            self.small -= request.count();
+        } else if let Entry::Occupied(mut own) = self.large.entry(Tenant::of(request)) {
+            *own.get_mut() -= request.count();
+            if *own.get() == 0 {
+                own.remove();
+            }
+        }
+    }
+
+    /// Frees the room of a batch's requests, and counts them toward the rate.
+    pub fn on_applied(&mut self, now: Instant, requests: &[Request]) {
+        for request in requests {
+            self.release(request);
+            self.delivered += request.count();
+        }
+        let elapsed = now - self.measuring_since;
+        if elapsed >= RATE_PERIOD {
+            let rate = std::mem::take(&mut self.delivered) as f64 / elapsed.as_secs_f64();
+            self.rate.observe(now, RATE_MEMORY, rate as u64, u64::max);
+            self.measuring_since = now;
+        }
+    }
+
+    /// Takes the time in which a majority last answered a heartbeat.
+    pub fn on_round_trip(&mut self, now: Instant, round_trip: Duration) {
+        self.round_trip
+            .observe(now, ROUND_TRIP_MEMORY, round_trip, Duration::min);
+    }
+}
+
+/// The highest or lowest sample of the present period and of the last one that had any.
+#[derive(Default)]
+struct Extreme<T> {
+    began: Instant,
+    current: Option<T>,
+    previous: Option<T>,
+}
+
+impl<T: Copy> Extreme<T> {
+    fn observe(&mut self, now: Instant, period: Duration, sample: T, best: fn(T, T) -> T) {
+        if now - self.began >= period {
+            self.began = now;
+            self.previous = self.current.take();
+        }
+        self.current = Some(self.current.map_or(sample, |current| best(current, sample)));
+    }
+
+    fn get(&self, best: fn(T, T) -> T) -> Option<T> {
+        self.current.into_iter().chain(self.previous).reduce(best)
+    }
+}

@@ -1,0 +1,234 @@
+//! The superblock: what it says, and how it is recovered at a start.
+//!
+//! Rule 13: blocks are flushed, then the superblock that speaks of them, and only then is anything
+//! acknowledged. So a bad block beyond the superblock's head was never acknowledged and is simply
+//! absent, while a bad block within it is damage, and is still reported.
+
+mod recovery;
+mod writer;
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Head, ReplicaId, View};
+use mendlog_state::Checkpoint;
+use mendlog_store::superblock::{self, Change, Reading, Writer};
+use mendlog_store::{BlockRef, Disk, FORMAT_VERSION};
+use mendlog_vsr::HardState;
+
+pub(crate) use recovery::{Recovered, first_error, read_own_superblock, recover, resolve};
+pub(crate) use writer::SuperblockWriter;
+
+use crate::Cluster;
+use crate::apply::Gap;
+use crate::cluster::founding::Membership;
+
+/// A start stops trying a flush that fails this many times in a row.
+pub(crate) const FLUSH_ATTEMPTS: u32 = 5;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Superblock {
+    pub cluster: Cluster,
+    pub me: ReplicaId,
+    pub state: State,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct State {
+    pub critical: Critical,
+    pub head: Head,
+    pub hints: Hints,
+}
+
+/// What could not be worked out again from the log, and so goes to the spare file whenever it
+/// changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Critical {
+    pub hard_state: HardState,
+    /// Counts the times that the head has moved other than by growing.
+    pub truncations: u64,
+    pub checkpoint: Option<Checkpoint>,
+    pub previous: Option<Checkpoint>,
+    pub gap: Option<Gap>,
+    pub loss: Option<Loss>,
+    pub membership: Membership,
+}
+
+/// What only saves work, and can be written at leisure.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Hints {
+    /// At least this much is committed. It is never short of the checkpoint.
+    pub commit: Head,
+    /// The segment that the background scrubber has reached.
+    pub scrubbed: u32,
+}
+
+/// A committed log block of which no copy could be had. A restart must not forget it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Loss {
+    pub block: BlockRef,
+    /// There are others, which only a scrub will find again.
+    pub more: bool,
+}
+
+/// What one superblock says about the log. The simulator's durability checker reads this from each
+/// flushed superblock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordedLog {
+    /// The highest view promised or followed.
+    pub view: View,
+    /// The latest view whose starting log the replica has wholly held.
+    pub log_view: View,
+    /// The end of the log.
+    pub head: Head,
+}
+
+impl RecordedLog {
+    /// Reads a block of the superblock file. `None` if its first copy is not intact.
+    pub fn decode(block: &[u8]) -> Option<Self> {
+        let copy = superblock::decode_first_copy(block)?;
+        let state = Superblock::deserialize(&mut &copy.contents[..]).ok()?.state;
+        Some(Self {
+            view: state.critical.hard_state.view,
+            log_view: state.critical.hard_state.log_view,
+            head: state.head,
+        })
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("it belongs to replica {replica} of {:?}, a cluster of {}", cluster.name, cluster.replicas)]
+    Mismatch {
+        cluster: Cluster,
+        replica: ReplicaId,
+    },
+    #[error("it has format version {0}, and this mendlog reads only version {FORMAT_VERSION}")]
+    Version(u8),
+    #[error("it holds no readable record")]
+    NoSuperblock,
+    #[error("it already holds a replica's files")]
+    NotEmpty,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl Superblock {
+    pub fn write(&self, disk: &dyn Disk, writer: &mut Writer, change: Change) -> io::Result<()> {
+        writer.write(disk, &borsh::to_vec(self)?, change)
+    }
+
+    /// Refuses the superblock of any other replica or cluster.
+    fn expect_owner(self, cluster: &Cluster, me: ReplicaId) -> Result<Self, OpenError> {
+        if (&self.cluster, self.me) == (cluster, me) {
+            Ok(self)
+        } else {
+            Err(OpenError::Mismatch {
+                cluster: self.cluster,
+                replica: self.me,
+            })
+        }
+    }
+
+    /// The newest superblock that can be read, and its number.
+    pub fn decode(reading: &Reading) -> Result<(Self, u64), OpenError> {
+        let copy = reading.newest.as_ref().ok_or(OpenError::NoSuperblock)?;
+        if copy.version != FORMAT_VERSION {
+            return Err(OpenError::Version(copy.version));
+        }
+        let superblock = Self::deserialize(&mut &copy.contents[..])
+            .ok()
+            .filter(Self::is_sane);
+        Ok((superblock.ok_or(OpenError::NoSuperblock)?, copy.sequence))
+    }
+
+    fn is_sane(&self) -> bool {
+        let State {
+            critical,
+            head,
+            hints,
+        } = self.state;
+        let mut checkpoints = critical.checkpoint.iter().chain(&critical.previous);
+        self.cluster.geometry.is_sane()
+            && self.me.0 < self.cluster.replicas
+            && self.cluster.replicas <= ReplicaId::LIMIT
+            && critical.hard_state.log_view <= critical.hard_state.view
+            && checkpoints.all(|checkpoint| checkpoint.head.blocks <= hints.commit.blocks)
+            && hints.commit.blocks <= head.blocks
+            && (critical.membership.founding().is_some() || head == Head::GENESIS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_base::Hash;
+    use mendlog_store::superblock::DirectoryId;
+    use mendlog_store::{Geometry, MemoryDisk, Table, TableKind, TableName};
+
+    use super::*;
+
+    #[test]
+    fn a_superblock_that_contradicts_itself_is_no_superblock_however_good_its_checksum() {
+        let reads_back = |change: fn(&mut Superblock)| {
+            let cluster = Cluster {
+                name: "test".into(),
+                replicas: 6,
+                geometry: Geometry::default(),
+            };
+            let mut superblock = Superblock {
+                cluster,
+                me: ReplicaId(5),
+                state: State::default(),
+            };
+            change(&mut superblock);
+            let disk = MemoryDisk::default();
+            superblock
+                .write(&disk, &mut Writer::new(DirectoryId(1)), Change::Other)
+                .unwrap();
+            Superblock::decode(&superblock::read(&disk)).is_ok()
+        };
+        assert!(reads_back(|_| {}));
+        assert!(!reads_back(|superblock| superblock.me = ReplicaId(6)));
+        assert!(!reads_back(|superblock| superblock.state.head = one_block()));
+        assert!(!reads_back(
+            |superblock| superblock.cluster.replicas = ReplicaId::LIMIT + 1
+        ));
+        assert!(!reads_back(|superblock| superblock
+            .cluster
+            .geometry
+            .log_file_blocks = 0));
+        assert!(!reads_back(|superblock| superblock
+            .state
+            .critical
+            .hard_state
+            .log_view = View(1)));
+        assert!(!reads_back(
+            |superblock| superblock.state.hints.commit = one_block()
+        ));
+        assert!(!reads_back(|superblock| {
+            let name = TableName {
+                kind: TableKind::Manifest,
+                first: 0,
+                end: 1,
+            };
+            let manifest = Table {
+                name,
+                leaves: 1,
+                root: Hash::ZERO,
+            };
+            superblock.state.critical.previous = Some(Checkpoint {
+                head: one_block(),
+                manifest,
+            });
+        }));
+    }
+
+    fn one_block() -> Head {
+        Head {
+            blocks: 1,
+            position: mendlog_base::Position(1),
+            hash: Hash::of(b"block"),
+            ..Head::GENESIS
+        }
+    }
+}

@@ -1,0 +1,513 @@
+//! Works out a replica's state from its disk, at a start and in the offline tools (rules 2 and 14).
+//!
+//! It reads the superblock, and then the log beyond the superblock's head. It overwrites nothing
+//! but the damage that an interrupted repair was about to. A read that fails is never taken for a
+//! blank block or an absent file: if the outcome could depend on one, [`Recovered::obstacle`] says
+//! so, and the replica waits (see `replica/unreadable.rs`).
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use mendlog_base::{Head, ReplicaId, View};
+use mendlog_store::superblock::{self, Doubt, Reading};
+use mendlog_store::{
+    Address, BLOCK_SIZE, Block, Disk, FileName, Flaw, LedgerId, LogBlock, MAX_BATCH_BLOCKS, Store,
+};
+use mendlog_vsr::HardState;
+
+use super::{FLUSH_ATTEMPTS, OpenError, State, Superblock};
+use crate::cluster::founding::ledgers_in_log;
+use crate::log::{WRITE_BLOCKS, last_block};
+use crate::recovery::{LogOrigin, checkpoints_on_disk};
+use crate::{Cluster, Founding};
+
+/// The most that a crash can leave beyond a certain head: one write, and this is the largest.
+const UNRECORDED_BLOCKS: u64 = (WRITE_BLOCKS + MAX_BATCH_BLOCKS) as u64;
+/// Blocks read at a time.
+const STRIDE: u64 = 256;
+/// The most times that a disk in doubt is read in search of two passes that agree.
+const PASSES: u32 = 6;
+
+/// What a disk says.
+pub(crate) struct Recovered {
+    /// Whether it has a superblock at all.
+    pub has_superblock: bool,
+    pub state: State,
+    pub reading: Reading,
+    /// Beyond the head and up to this index, the log's files may hold the remains of an interrupted
+    /// write.
+    pub debris_end: u64,
+    /// Where the log came from, on a disk that has no superblock.
+    pub logged: LogOrigin,
+    /// Set if `state` might have been better, or not ours, had every read succeeded. It names a
+    /// read that failed.
+    pub obstacle: Option<String>,
+}
+
+impl Recovered {
+    /// What is assumed while a disk cannot be read. Nothing is ever written or promised on the
+    /// strength of it.
+    pub fn unknown() -> Self {
+        let mut state = State::default();
+        state.critical.hard_state.empty = true;
+        let reading = Reading::default();
+        Self {
+            has_superblock: false,
+            state,
+            reading,
+            debris_end: 0,
+            logged: LogOrigin::default(),
+            obstacle: None,
+        }
+    }
+
+    /// Whether the replica would give up all that it knew, and not only the end of its log.
+    pub fn is_empty(&self) -> bool {
+        self.state.critical.hard_state.empty && self.state.critical.hard_state.ceiling.is_none()
+    }
+}
+
+/// Reads a replica's own disk at a start, and flushes what a killed process may have left
+/// unflushed.
+///
+/// [`OpenError::Io`] means that a file cannot be opened or listed, and is worth another try. Any
+/// other error is final.
+pub(crate) fn recover(
+    disk: &Arc<dyn Disk>,
+    cluster: &Cluster,
+    me: ReplicaId,
+) -> Result<Recovered, OpenError> {
+    let mut found = recover_once(disk, cluster, me)?;
+    // A read can return wrong bytes without failing, and what is concluded here will soon be
+    // written down.
+    for _ in 1..PASSES {
+        if found.reading.doubt == Doubt::None || found.obstacle.is_some() {
+            break;
+        }
+        let earlier = std::mem::replace(&mut found, recover_once(disk, cluster, me)?);
+        if (earlier.state, earlier.logged) == (found.state, found.logged.clone()) {
+            break;
+        }
+    }
+    Ok(found)
+}
+
+fn recover_once(
+    disk: &Arc<dyn Disk>,
+    cluster: &Cluster,
+    me: ReplicaId,
+) -> Result<Recovered, OpenError> {
+    let decode = |reading: &Reading| {
+        Superblock::decode(reading).and_then(|(superblock, _)| superblock.expect_owner(cluster, me))
+    };
+    let reading = read_own_superblock(&**disk, Some((cluster, me)))?;
+    let decoded = decode(&reading);
+    let is_foreign = !matches!(decoded, Ok(_) | Err(OpenError::NoSuperblock));
+    let unclear_owner = first_error(&reading)
+        .filter(|_| reading.could_be_outvoted && (is_foreign || reading.has_strays))
+        .map(|cause| format!("it is not clear whose directory this is, as {cause}"));
+    if let Some(cause) = unclear_owner.clone().filter(|_| is_foreign) {
+        return Err(io::Error::other(cause).into());
+    }
+    match decoded {
+        // No log is written before the superblock names its founding, so this record is not the
+        // log's.
+        Ok(superblock)
+            if superblock.state.critical.membership.founding().is_none() && has_log(&**disk)? =>
+        {
+            Ok(recover_without_superblock(disk, cluster, reading)?)
+        }
+        Ok(superblock) => {
+            let store = Store::new(
+                disk.clone(),
+                superblock.state.critical.membership.ledger(),
+                cluster.geometry,
+                0,
+            );
+            store.finish_repairs()?;
+            let attempt = || resolve_durably(superblock.state, reading.clone(), &store);
+            let found = (1..FLUSH_ATTEMPTS)
+                .find_map(|_| attempt().ok())
+                .map_or_else(attempt, Ok)?;
+            Ok(Recovered {
+                obstacle: unclear_owner.or(found.obstacle),
+                ..found
+            })
+        }
+        Err(OpenError::NoSuperblock) => Ok(recover_without_superblock(disk, cluster, reading)?),
+        Err(error) => Err(error),
+    }
+}
+
+/// Reads the superblock's slots, leaving out those that were copied in from another replica or
+/// another founding. `owner` is the replica that the directory should belong to, if that is known.
+pub(crate) fn read_own_superblock(
+    disk: &dyn Disk,
+    owner: Option<(&Cluster, ReplicaId)>,
+) -> io::Result<Reading> {
+    let mut reading = read_superblock(disk)?;
+    let found = Superblock::decode(&reading).ok().zip(owner);
+    let has_other_owner =
+        found.is_some_and(|((superblock, _), owner)| (&superblock.cluster, superblock.me) != owner);
+    // One misdirected write can fill a slot, so one slot does not make the directory another
+    // replica's.
+    let is_stray = reading.owned_slots == 1 && has_other_owner;
+    if let Some(stray) = reading.newest.as_ref().filter(|_| is_stray) {
+        let rest = superblock::read_without(disk, stray.directory);
+        // With no copy of our own in sight, the slots that cannot be read may well be the other
+        // replica's.
+        if rest.newest.is_some() || rest.unreadable.is_empty() {
+            reading = rest;
+        }
+    }
+    Ok(without_another_foundings_superblock(disk, &reading)?.unwrap_or(reading))
+}
+
+/// Reads the slots again without their apparent owner, if the log shows that to be a stray from
+/// another founding. It must have only one slot, or else have to share the directory with a whole
+/// file of the log's own superblock.
+fn without_another_foundings_superblock(
+    disk: &dyn Disk,
+    reading: &Reading,
+) -> io::Result<Option<Reading>> {
+    let ledger = |reading: &Reading| {
+        Some(
+            Superblock::decode(reading)
+                .ok()?
+                .0
+                .state
+                .critical
+                .membership
+                .founding()?
+                .ledger,
+        )
+    };
+    let is_contested = reading.has_strays || reading.owned_slots == 1;
+    let Some((owner, claimed)) = reading
+        .newest
+        .as_ref()
+        .zip(ledger(reading))
+        .filter(|_| is_contested)
+    else {
+        return Ok(None);
+    };
+    let (logged, _) = ledgers_in_log(disk)?;
+    if logged.is_empty() || logged.contains(&claimed) {
+        return Ok(None);
+    }
+    let rest = superblock::read_without(disk, owner.directory);
+    // Slots that could not be read at first may be the owner's, and the second reading has now
+    // discarded them.
+    if let Some(cause) =
+        first_error(reading).filter(|_| rest.unreadable.len() < reading.unreadable.len())
+    {
+        return Err(io::Error::other(format!(
+            "it is not clear whose directory this is, as {cause}"
+        )));
+    }
+    let has_rival = rest.owned_slots > 1 && ledger(&rest).is_some_and(|it| logged.contains(&it));
+    Ok((has_rival || reading.owned_slots == 1).then_some(rest))
+}
+
+/// The replica is empty. Its log, if it has one, says which founding it may join.
+fn recover_without_superblock(
+    disk: &Arc<dyn Disk>,
+    cluster: &Cluster,
+    reading: Reading,
+) -> io::Result<Recovered> {
+    let (logged, log_error) = LogOrigin::read(&**disk, cluster.geometry)?;
+    let obstacle = first_error(&reading).or(log_error);
+    let debris_end = log_end(
+        &Store::new(disk.clone(), LedgerId::NONE, cluster.geometry, 0),
+        0,
+    )?;
+    Ok(Recovered {
+        reading,
+        debris_end,
+        logged,
+        obstacle,
+        ..Recovered::unknown()
+    })
+}
+
+fn has_log(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk
+        .list()?
+        .iter()
+        .any(|file| matches!(file, FileName::LogFile(_))))
+}
+
+/// Reads the superblock's slots. It fails if one of their files cannot be opened, which is not
+/// damage to its contents.
+fn read_superblock(disk: &dyn Disk) -> io::Result<Reading> {
+    let reading = superblock::read(disk);
+    reading
+        .unreadable
+        .iter()
+        .try_for_each(|&(file, _)| disk.check_access(file))?;
+    Ok(reading)
+}
+
+/// Names a slot of the superblock whose read failed, if any did.
+pub(crate) fn first_error(reading: &Reading) -> Option<String> {
+    reading
+        .unreadable
+        .first()
+        .map(|(file, error)| format!("cannot read {file}: {error}"))
+}
+
+/// Rule 14: makes up for a later superblock that may have been lost.
+///
+/// | The lost superblock could have said | The log beyond our head | So |
+/// |---|---|---|
+/// | nothing that was acted on | | take any whole batches that follow the head |
+/// | that the log grew | ends cleanly | take the head from the log |
+/// | that the log grew | ends in damage | we may have acknowledged that too: report where it ends |
+/// | that the log grew | may have lost its last file | any amount may be gone: count as empty |
+/// | anything | | we may have promised anything: count as empty |
+///
+/// A replica that counts as empty keeps its blocks, and serves them to anyone who knows their
+/// hashes.
+pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
+    let hard_state = state.critical.hard_state;
+    // A replica acknowledges only in a view that it has installed, and not once it has promised a
+    // later one.
+    let may_have_acked_more =
+        reading.doubt == Doubt::Growth && is_installed(hard_state) && !hard_state.empty;
+
+    let tail = Tail::scan(store, state.head, hard_state, may_have_acked_more)?;
+    let is_cut_short = may_have_acked_more && tail.may_be_cut_short(store, &state, &reading);
+    if tail.head.blocks - state.head.blocks > UNRECORDED_BLOCKS {
+        state.hints.commit =
+            checkpoint_within(store, state.head, tail.head)?.unwrap_or(state.hints.commit);
+    }
+    state.head = tail.head;
+    state.critical.hard_state.log_view = tail.log_view;
+    state.critical.hard_state.view = hard_state.view.max(tail.log_view);
+
+    let mut obstacle = None;
+    if reading.doubt == Doubt::Anything || is_cut_short {
+        state.critical.hard_state.empty = true;
+        state.critical.hard_state.ceiling = None;
+        obstacle = first_error(&reading);
+    } else if may_have_acked_more && tail.damage_end > tail.head.blocks {
+        state.critical.hard_state.empty = true;
+        state.critical.hard_state.ceiling = Some(tail.damage_end);
+        let unreadable = tail
+            .last_unreadable
+            .filter(|&index| index >= tail.head.blocks);
+        let log_error = unreadable.map(|index| format!("cannot read {}", Address::Log(index)));
+        obstacle = first_error(&reading).or(log_error);
+    }
+    Ok(Recovered {
+        has_superblock: true,
+        state,
+        reading,
+        debris_end: tail.used_end,
+        logged: LogOrigin::default(),
+        obstacle,
+    })
+}
+
+/// Whether the replica has installed the latest view that it has promised.
+fn is_installed(hard_state: HardState) -> bool {
+    hard_state.view == hard_state.log_view && hard_state.log_view != View(0)
+}
+
+/// The head of the newest checkpoint on the disk that lies in the log between these heads, and so
+/// is committed. A candidate holds all of its log beyond the commit point in memory, which could be
+/// too much with an old superblock.
+fn checkpoint_within(store: &Store, recorded: Head, head: Head) -> io::Result<Option<Head>> {
+    let files = store.disk().list()?;
+    let mut heads = checkpoints_on_disk(store, &files).map(|checkpoint| checkpoint.head);
+    let is_within = |it: &Head| (recorded.blocks..=head.blocks).contains(&it.blocks);
+    Ok(heads.find(|it| is_within(it) && store.read(last_block(*it)).is_ok()))
+}
+
+/// [`resolve`]s, and flushes the superblock and whatever lies beyond its head. Otherwise the
+/// replica could come to rely on blocks that are not durable, or a power cut could destroy them
+/// together with the next record. A flush that fails may have dropped them, so then the log must be
+/// read again.
+fn resolve_durably(recorded: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
+    let found = resolve(recorded, reading, store)?;
+    let files = log_files(store, recorded.head.blocks..found.debris_end)?;
+    store.flush_log(files.into_iter().map(|blocks| blocks.start))?;
+    superblock::flush(store.disk())?;
+    Ok(found)
+}
+
+/// The parts of a range of the log that have a file, one for each file.
+fn log_files(store: &Store, within: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    let size = u64::from(store.geometry().log_file_blocks);
+    let blocks = |file| {
+        let FileName::LogFile(number) = file else {
+            return None;
+        };
+        let start = number.checked_mul(size)?;
+        Some(start.max(within.start)..start.checked_add(size)?.min(within.end))
+    };
+    Ok(store
+        .disk()
+        .list()?
+        .into_iter()
+        .filter_map(blocks)
+        .filter(|blocks| !blocks.is_empty())
+        .collect())
+}
+
+/// Up to a stride of the log from `first`, within one file. It fails if that file cannot be opened.
+fn survey(store: &Store, first: u64, file: &Range<u64>) -> io::Result<Vec<Result<Block, Flaw>>> {
+    let found = store.survey(Address::Log(first), STRIDE.min(file.end - first) as usize);
+    if found
+        .iter()
+        .any(|block| matches!(block, Err(Flaw::Unreadable)))
+    {
+        store
+            .disk()
+            .check_access(store.geometry().place(Address::Log(first)).0)?;
+    }
+    Ok(found)
+}
+
+/// The index after the last block of any log file that is not blank, or `from` if that is more.
+fn log_end(store: &Store, from: u64) -> io::Result<u64> {
+    for file in log_files(store, from..u64::MAX)?.iter().rev() {
+        for first in (0..(file.end - file.start).div_ceil(STRIDE))
+            .rev()
+            .map(|nth| file.start + nth * STRIDE)
+        {
+            let found = survey(store, first, file)?;
+            if let Some(last) = found
+                .iter()
+                .rposition(|block| !matches!(block, Err(Flaw::Absent)))
+            {
+                return Ok(first + last as u64 + 1);
+            }
+        }
+    }
+    Ok(from)
+}
+
+/// Whether a replica may move its head to the end of a batch of this view, which it has found
+/// beyond its superblock's.
+fn may_adopt(hard_state: HardState, view: View) -> bool {
+    // An empty replica's ceiling belongs to its log view, and a recovery's views to another
+    // incarnation.
+    let is_same_incarnation =
+        Founding::generation_of(view) == Founding::generation_of(hard_state.log_view);
+    view == hard_state.log_view && is_installed(hard_state)
+        || view > hard_state.log_view && !hard_state.empty && is_same_incarnation
+}
+
+/// What the log's files hold beyond the recorded head.
+struct Tail {
+    /// The recorded head, or the end of a later batch.
+    head: Head,
+    /// The view whose log `head` is the end of.
+    log_view: View,
+    /// The index after the last block that is damaged.
+    damage_end: u64,
+    /// The index after the last block that is not blank.
+    used_end: u64,
+    last_unreadable: Option<u64>,
+}
+
+impl Tail {
+    /// Reads on from `recorded`, and moves the head over batches of the log view or a later one.
+    /// Any other block is a leftover.
+    ///
+    /// If the superblock is certain, only batches that follow the head without a break are taken.
+    /// After a crash they were never acknowledged here, but may be the only proof that a peer which
+    /// is unsure of its own head has lost nothing. If the superblock was restored from a backup
+    /// they were, and there may be any number. A primary orders blocks only after its view's
+    /// starting log, so a batch of a later view raises the log view too.
+    ///
+    /// If it is `in_doubt`, every file is read to its end. Since the log view was raised, all
+    /// growth has been that view's, and a view has only one log. So a block with its stamp vouches
+    /// for itself, whatever is missing before.
+    fn scan(
+        store: &Store,
+        recorded: Head,
+        hard_state: HardState,
+        in_doubt: bool,
+    ) -> io::Result<Self> {
+        let used_end = log_end(store, recorded.blocks)?;
+        let mut tail = Self {
+            head: recorded,
+            log_view: hard_state.log_view,
+            damage_end: 0,
+            used_end,
+            last_unreadable: None,
+        };
+        let mut chain = recorded;
+        for file in log_files(store, recorded.blocks..used_end)? {
+            for first in file.clone().step_by(STRIDE as usize) {
+                if first > chain.blocks && !in_doubt {
+                    return Ok(tail);
+                }
+                for (block, index) in survey(store, first, &file)?.into_iter().zip(first..) {
+                    let Some(block) = tail.event(index, block.map(LogBlock::parse)) else {
+                        continue;
+                    };
+                    let follows = index == chain.blocks && block.block().parent() == chain.hash;
+                    let view = block.stamp().view;
+                    if follows || in_doubt && view == hard_state.log_view && view == tail.log_view {
+                        chain = block.head();
+                        if block.ends_batch() && may_adopt(hard_state, view) {
+                            (tail.head, tail.log_view) = (chain, view);
+                        }
+                    }
+                }
+            }
+        }
+        Ok(tail)
+    }
+
+    /// Accounts for one block, and gives it back if it is sound.
+    fn event(&mut self, index: u64, found: Result<Option<LogBlock>, Flaw>) -> Option<LogBlock> {
+        match found {
+            Err(Flaw::Unreadable) => {
+                (self.damage_end, self.last_unreadable) = (index + 1, Some(index))
+            }
+            Ok(_) | Err(Flaw::Absent) => {}
+            Err(_) => self.damage_end = index + 1,
+        }
+        found.ok()?
+    }
+
+    /// Whether the log could have gone on where nothing is left to show it.
+    fn may_be_cut_short(&self, store: &Store, recorded: &State, reading: &Reading) -> bool {
+        // With one file lost, the next may be too. That would leave a log that stops exactly at the
+        // end of a file.
+        let fills_last_file = self
+            .used_end
+            .is_multiple_of(store.geometry().log_file_blocks.into());
+        if reading.has_only_spares() && fills_last_file {
+            return true;
+        }
+        // Files are written in whole blocks, so one that ends within the next block has been
+        // truncated.
+        let (file, offset) = store.geometry().place(Address::Log(self.used_end));
+        if store
+            .disk()
+            .read(file, offset, 1)
+            .is_ok_and(|bytes| (1..BLOCK_SIZE).contains(&bytes.len()))
+        {
+            return true;
+        }
+        // A log that lacks the recorded head's own block has been cut off, unless that block is yet
+        // to be fetched.
+        let State { critical, head, .. } = recorded;
+        let fetched_from = critical.gap.map_or(0, |gap| {
+            gap.tail
+                .max(critical.checkpoint.map_or(0, |it| it.head.blocks))
+        });
+        self.head == *head
+            && head.blocks > fetched_from
+            && matches!(
+                store.survey(Address::Log(head.blocks - 1), 1)[..],
+                [Err(Flaw::Absent)]
+            )
+    }
+}

@@ -1,0 +1,227 @@
+//! Keeping the superblock up to date, one write at a time, and reading it back to find rot.
+//!
+//! The replica says at each poll what it would like the superblock to be. Whatever has changed
+//! while one write was under way goes in the next, so a busy replica pays for one superblock for
+//! many batches.
+
+use std::io;
+use std::time::Duration;
+
+use mendlog_base::Instant;
+use mendlog_store::superblock::{Change, Reading, Writer};
+use mendlog_vsr::Durable;
+
+use super::{Critical, State, Superblock};
+use crate::context::Context;
+use crate::job::{Finished, Purpose};
+use crate::log::Log;
+use crate::{Event, Lane, ScrubReport};
+
+/// How often the superblock is read back. No peer can mend it, so rot must not be left to gather.
+const CHECK_PERIOD: Duration = Duration::from_secs(5);
+
+/// Keeps the superblock on the disk up with the one that the replica would like to have.
+pub(crate) struct SuperblockWriter {
+    durable: Superblock,
+    writer: Writer,
+    /// The number of the last superblock that went to the spare file too.
+    spare: Option<u64>,
+    /// Being written, or to be tried again.
+    attempt: Option<(State, Change)>,
+    busy: bool,
+    writing_since: Instant,
+    not_before: Instant,
+    hints_at: Instant,
+    /// Writes that are owed whatever changes. Two of them renew every copy.
+    renewals: u8,
+    /// What was read at the start may not have been flushed, so it counts for nothing until written
+    /// again.
+    booted: bool,
+    check_at: Instant,
+    checking: bool,
+    /// The sum of all checks whose damage has been mended.
+    pub checked: ScrubReport,
+    found_damaged: Option<u64>,
+}
+
+impl SuperblockWriter {
+    pub fn new(found: Superblock, writer: Writer, now: Instant) -> Self {
+        Self {
+            durable: found,
+            writer,
+            spare: None,
+            attempt: None,
+            busy: false,
+            writing_since: now,
+            not_before: now,
+            hints_at: now,
+            renewals: 2,
+            booted: false,
+            check_at: now + CHECK_PERIOD,
+            checking: false,
+            checked: ScrubReport::default(),
+            found_damaged: None,
+        }
+    }
+
+    pub fn has_booted(&self) -> bool {
+        self.booted
+    }
+
+    pub fn state(&self) -> &State {
+        &self.durable.state
+    }
+
+    pub fn critical(&self) -> Option<&Critical> {
+        self.booted.then_some(&self.state().critical)
+    }
+
+    pub fn is_checking(&self) -> bool {
+        self.check_at == Instant(0) || self.checking || self.found_damaged.is_some()
+    }
+
+    pub fn durable(&self) -> Durable {
+        Durable {
+            hard_state: self.state().critical.hard_state,
+            head: self.state().head,
+        }
+    }
+
+    pub fn check_soon(&mut self) {
+        self.check_at = Instant(0);
+    }
+
+    /// Whether a write is under way, or has failed and left its slots in an unknown state.
+    pub fn is_writing(&self) -> bool {
+        self.attempt.is_some()
+    }
+
+    /// Starts a write or a check, if one is due.
+    ///
+    /// If a power cut destroys a superblock in flight, the next start takes the head from the log,
+    /// and that is exact only if the log ends cleanly. So no superblock is written while the log
+    /// is, and one whose head has debris beyond it goes to the spares as well.
+    pub fn poll(&mut self, cx: &mut Context, wanted: State, log: &Log) {
+        if self.busy || !cx.due(self.not_before) {
+            return;
+        }
+        let mut writer = self.writer;
+        if self.attempt.is_none() && self.renewals == 0 && cx.due(self.check_at) {
+            self.busy = true;
+            self.checking = true;
+            self.check_at = cx.now + CHECK_PERIOD;
+            return cx.run(Lane::Superblock, "check record", move |store| {
+                let reading = writer.check(store.disk());
+                Finished::SuperblockChecked(writer, reading)
+            });
+        }
+        if log.is_writing() {
+            return;
+        }
+        let Some((state, change)) = self
+            .attempt
+            .or_else(|| Some((wanted, self.change(cx, &wanted)?)))
+        else {
+            return;
+        };
+        let change = if log.has_debris_beyond(state.head) {
+            Change::Other
+        } else {
+            change
+        };
+        self.writing_since = cx.now;
+        self.attempt = Some((state, change));
+        self.busy = true;
+        let superblock = Superblock {
+            state,
+            ..self.durable.clone()
+        };
+        if change == Change::Growth {
+            let data =
+                writer.begin_growth(&borsh::to_vec(&superblock).expect("a record can be encoded"));
+            return cx.write(data, Purpose::Superblock(writer));
+        }
+        // Any other record takes several writes, one after another, so it is a job.
+        cx.run(Lane::Superblock, "write record", move |store| {
+            let result = superblock.write(store.disk(), &mut writer, change);
+            Finished::SuperblockWritten(writer, result)
+        });
+    }
+
+    fn change(&self, cx: &mut Context, wanted: &State) -> Option<Change> {
+        let have = self.state();
+        if wanted.critical != have.critical || self.renewals == 2 {
+            Some(Change::Other)
+        } else if wanted.head != have.head
+            || self.renewals > 0
+            || wanted.hints != have.hints && cx.due(self.hints_at)
+        {
+            Some(Change::Growth)
+        } else {
+            None
+        }
+    }
+
+    pub fn on_written(&mut self, cx: &mut Context, writer: Writer, result: io::Result<()>) {
+        cx.counters
+            .superblock_flushes
+            .observe(cx.now - self.writing_since);
+        self.busy = false;
+        self.writer = writer;
+        if let Err(error) = result {
+            self.not_before = cx.write_failed(&error);
+            return;
+        }
+        let (state, change) = self.attempt.take().expect("a record was being written");
+        self.durable.state = state;
+        self.spare = (change == Change::Other)
+            .then_some(writer.sequence())
+            .or(self.spare);
+        self.booted = true;
+        self.hints_at = cx.now + cx.tuning.heartbeat * 2;
+        self.renewals = self.renewals.saturating_sub(1);
+        self.conclude_check(cx);
+    }
+
+    pub fn on_checked(&mut self, cx: &mut Context, writer: Writer, reading: &Reading) {
+        self.busy = false;
+        self.writer = writer;
+        self.checking = false;
+        self.note_damage(cx, reading);
+        let stale = reading
+            .newest
+            .as_ref()
+            .is_none_or(|copy| copy.sequence != writer.sequence())
+            || reading.spare != self.spare;
+        self.renewals = if stale || reading.uneven || !reading.damaged.is_empty() {
+            2
+        } else {
+            0
+        };
+        self.conclude_check(cx);
+    }
+
+    pub fn note_damage(&mut self, cx: &mut Context, reading: &Reading) {
+        reading
+            .damaged
+            .iter()
+            .for_each(|&(file, block)| cx.event(Event::SuperblockDamaged(file, block)));
+        cx.counters.found_damaged_blocks += reading.damaged.len() as u64;
+        self.found_damaged = Some(reading.damaged.len() as u64);
+    }
+
+    pub fn damaged_blocks(&self) -> u64 {
+        self.found_damaged.unwrap_or(0)
+    }
+
+    fn conclude_check(&mut self, cx: &mut Context) {
+        if let Some(damaged) = self.found_damaged.take_if(|_| self.renewals == 0) {
+            cx.counters.repaired_blocks += damaged;
+            self.checked += ScrubReport {
+                checked: Reading::BLOCKS,
+                damaged,
+                repaired: damaged,
+            };
+        }
+    }
+}

@@ -1,0 +1,545 @@
+//! Accepts connections, and runs their handshakes where they cannot harm authenticated traffic.
+//!
+//! Anyone who can reach a port can open sockets and start TLS handshakes. A [`HandshakeQueue`]
+//! bounds what that costs, and shares it so that a flood mostly delays itself:
+//!
+//! - Handshakes run on a thread that serves nobody who has authenticated, and take at most half of
+//!   its time.
+//! - That time goes in turn to each port, to sources that have authenticated before and those that
+//!   have not, and within those to each source address.
+//! - The queue has a fixed size. When it is full, a newcomer evicts the oldest connection of the
+//!   largest group that has one source and one [`Stage`]. So silent sockets evict only silent
+//!   sockets, even behind one NAT.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::io;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use rustix::time::{ClockId, clock_gettime};
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{Mutex as FifoMutex, Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+use crate::log_rate_limiter::LogRateLimiter;
+use crate::observe::CallerMetrics;
+
+/// How long a connection has to authenticate.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Handshakes may use one part in this many of their thread's time.
+const TIME_SHARE: u32 = 2;
+
+/// Unused time is saved for this long, which lets all the banks of a failed replica connect at full
+/// speed.
+const TIME_SAVED: Duration = Duration::from_secs(1);
+
+/// More than all banks' machines together. Beyond it the sources are forgotten, and learned again.
+const MAX_KNOWN_SOURCES: usize = 1 << 16;
+
+/// So many handshakes at once from one address are ordinary, and count against it no more than one
+/// would.
+const USUAL_GROUP: usize = 4;
+const USUAL_KNOWN_GROUP: usize = 16;
+
+/// Enough for every bank to come at once from a replica that has died.
+const BACKLOG: u32 = 4096;
+
+/// Where packets may be huge, as on loopback and in tunnels, a young connection's window can be
+/// smaller than one of them. A sender with a backlog then waits 200 ms for room that never comes
+/// (`journal/packets.md`).
+const LARGEST_SEGMENT: u32 = 16 << 10;
+
+/// Listens on the first of a name's addresses that will have it.
+pub async fn listen(address: &str) -> io::Result<TcpListener> {
+    let bind = |address: SocketAddr| {
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in tokio::net::lookup_host(address).await? {
+        result = result.or_else(|_| bind(address));
+    }
+    result
+}
+
+/// Asks those who connect for segments of at most [`LARGEST_SEGMENT`]. Clients need it, because
+/// after a fail-over they open a connection with a backlog to send. Peers' connections last, and
+/// small segments only slow them down.
+pub fn limit_segment_size(listener: &TcpListener) {
+    // Only speed depends on it.
+    SockRef::from(listener).set_tcp_mss(LARGEST_SEGMENT).ok();
+}
+
+thread_local! {
+    /// When the thread's handshakes so far will have been paid for. All its queues share this.
+    static PAID_UNTIL: Arc<FifoMutex<Option<Instant>>> = Arc::default();
+}
+
+/// One port's connections that have yet to authenticate.
+pub struct HandshakeQueue {
+    listener: TcpListener,
+    capacity: usize,
+    shared: Arc<Shared>,
+    /// A connection that is evicted holds its descriptor until its task has run.
+    descriptors: Arc<Semaphore>,
+    accepted: usize,
+    complaints: LogRateLimiter<()>,
+}
+
+struct Shared {
+    pending: Mutex<Pending>,
+    /// The turns of unknown sources, and of known ones.
+    lanes: [FifoMutex<()>; 2],
+    paid_until: Arc<FifoMutex<Option<Instant>>>,
+    metrics: Arc<CallerMetrics>,
+}
+
+#[derive(Default)]
+struct Pending {
+    groups: HashMap<GroupKey, Group>,
+    count: usize,
+    next_id: u64,
+    known_sources: HashSet<IpAddr>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct GroupKey {
+    source: IpAddr,
+    is_known: bool,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Stage {
+    /// It has sent nothing.
+    Silent,
+    /// It has sent something, and waits for its first turn.
+    Queued,
+    /// It has had a turn.
+    Started,
+}
+
+#[derive(Default)]
+struct Group {
+    /// Oldest first, each with the signal that evicts it.
+    members: BTreeMap<u64, Arc<Notify>>,
+    turn: Arc<FifoMutex<()>>,
+}
+
+/// A connection's place in the queue, which is given up when this is dropped.
+pub struct HandshakePermit {
+    shared: Arc<Shared>,
+    key: GroupKey,
+    id: u64,
+    evicted: Arc<Notify>,
+    _descriptor: OwnedSemaphorePermit,
+}
+
+impl HandshakeQueue {
+    /// Must be called on the thread that will run the handshakes. The capacity is reduced if it
+    /// could use up the descriptors that the disk needs. Evictions and timeouts are counted in
+    /// `metrics`.
+    pub fn new(listener: TcpListener, capacity: usize, metrics: Arc<CallerMetrics>) -> Self {
+        let open_files = getrlimit(Resource::Nofile).current;
+        let capacity = open_files.map_or(capacity, |limit| capacity.min(limit as usize / 8));
+        let paid_until = PAID_UNTIL.with(Arc::clone);
+        Self {
+            listener,
+            capacity,
+            shared: Arc::new(Shared {
+                pending: Mutex::default(),
+                lanes: Default::default(),
+                paid_until,
+                metrics,
+            }),
+            descriptors: Arc::new(Semaphore::new(capacity + batch_size(capacity))),
+            accepted: 0,
+            complaints: LogRateLimiter::new(1, Duration::from_secs(10)),
+        }
+    }
+
+    /// The next connection. Spawn a task on this thread that passes it to [`HandshakePermit::run`].
+    pub async fn accept(&mut self) -> (TcpStream, SocketAddr, HandshakePermit) {
+        loop {
+            match self.listener.accept().await {
+                Ok((socket, address)) if socket.set_nodelay(true).is_ok() => {
+                    return (socket, address, self.permit(address.ip()).await);
+                }
+                Ok(_) => {}
+                Err(error) => {
+                    if let Some(skipped) = self.complaints.admit((), Instant::now().into_std()) {
+                        tracing::warn!(%error, skipped, "cannot accept a connection");
+                    }
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            }
+        }
+    }
+
+    async fn permit(&mut self, address: IpAddr) -> HandshakePermit {
+        self.accepted += 1;
+        if self.accepted.is_multiple_of(batch_size(self.capacity)) {
+            // Let those that have spoken leave the silent stage, and those that were evicted close
+            // their sockets.
+            tokio::task::yield_now().await;
+        }
+        {
+            let mut pending = self.shared.pending.lock();
+            if pending.count >= self.capacity {
+                pending.evict();
+                self.shared.metrics.refused("handshake_queue_full");
+            }
+        }
+        let _descriptor = self
+            .descriptors
+            .clone()
+            .acquire_owned()
+            .await
+            .expect("it is never closed");
+        let (source, evicted) = (source_of(address), Arc::new(Notify::new()));
+        let mut pending = self.shared.pending.lock();
+        let key = GroupKey {
+            source,
+            is_known: pending.known_sources.contains(&source),
+            stage: Stage::Silent,
+        };
+        let id = pending.insert(key, evicted.clone());
+        HandshakePermit {
+            shared: self.shared.clone(),
+            key,
+            id,
+            evicted,
+            _descriptor,
+        }
+    }
+}
+
+/// How many connections are accepted between handshakes. Under a flood, accepting must be the
+/// faster of the two, or honest callers would wait behind the flood in the kernel's backlog.
+fn batch_size(capacity: usize) -> usize {
+    capacity.div_ceil(8)
+}
+
+/// One IPv6 host can use a whole /64.
+fn source_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+impl Pending {
+    fn insert(&mut self, key: GroupKey, evicted: Arc<Notify>) -> u64 {
+        self.count += 1;
+        self.next_id += 1;
+        self.groups
+            .entry(key)
+            .or_default()
+            .members
+            .insert(self.next_id, evicted);
+        self.next_id
+    }
+
+    fn remove(&mut self, key: GroupKey, id: u64) -> Option<Arc<Notify>> {
+        let group = self.groups.get_mut(&key)?;
+        let evicted = group.members.remove(&id)?;
+        if group.members.is_empty() {
+            self.groups.remove(&key);
+        }
+        self.count -= 1;
+        Some(evicted)
+    }
+
+    fn evict(&mut self) {
+        let candidates = self.groups.iter().filter_map(|(&key, group)| {
+            let size = group.members.len()
+                / if key.is_known {
+                    USUAL_KNOWN_GROUP
+                } else {
+                    USUAL_GROUP
+                };
+            Some((key, size, *group.members.keys().next()?))
+        });
+        let victim =
+            candidates.max_by_key(|&(key, size, oldest)| (size, !key.is_known, Reverse(oldest)));
+        if let Some(evicted) = victim.and_then(|(key, _, oldest)| self.remove(key, oldest)) {
+            evicted.notify_one();
+        }
+    }
+}
+
+impl HandshakePermit {
+    /// Runs a handshake once the socket has something to read. `None` if it takes too long or is
+    /// evicted. If it succeeds, its source is known from then on.
+    pub async fn run<T, E, Handshake: Future<Output = Result<T, E>>>(
+        mut self,
+        socket: TcpStream,
+        handshake: impl FnOnce(TcpStream) -> Handshake,
+    ) -> Option<Result<T, E>> {
+        let (shared, evicted, source) =
+            (self.shared.clone(), self.evicted.clone(), self.key.source);
+        let work = async {
+            // A load balancer's probe connects and closes, which is not worth a turn.
+            socket
+                .peek(&mut [0])
+                .await
+                .ok()
+                .filter(|&bytes| bytes > 0)?;
+            // Boxed, so that a silent socket's task is small.
+            self.take_turns(Box::pin(handshake(socket))).await
+        };
+        let outcome = tokio::select! {
+            biased;
+            () = evicted.notified() => None,
+            outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, work) => {
+                outcome.inspect_err(|_| shared.metrics.refused("handshake_timeout")).ok().flatten()
+            }
+        };
+        if let Some(Ok(_)) = outcome {
+            let known_sources = &mut shared.pending.lock().known_sources;
+            if known_sources.len() >= MAX_KNOWN_SOURCES {
+                known_sources.clear();
+            }
+            known_sources.insert(source);
+        }
+        outcome
+    }
+
+    /// Polls a handshake whenever it is woken and its turn has come.
+    async fn take_turns<T>(&mut self, handshake: impl Future<Output = T>) -> Option<T> {
+        let mut handshake = pin!(handshake);
+        let mut group = self.move_to(Stage::Queued)?;
+        loop {
+            {
+                // Only the first in line at each lock waits at the next, which makes this a round
+                // robin.
+                let _group = group.lock().await;
+                let _lane = self.shared.lanes[usize::from(self.key.is_known)]
+                    .lock()
+                    .await;
+                let mut paid_until = self.shared.paid_until.lock().await;
+                if let Some(time) = paid_until.filter(|&time| time > Instant::now()) {
+                    tokio::time::sleep_until(time).await;
+                } else {
+                    // Let the other handshakes line up. Without this they would run in the order of
+                    // their arrival, and a flood would be ahead of everyone.
+                    tokio::task::yield_now().await;
+                }
+                let before = thread_time();
+                let poll = futures::poll!(&mut handshake);
+                let now = Instant::now();
+                let earliest = now.checked_sub(TIME_SAVED).unwrap_or(now);
+                let start = paid_until.map_or(earliest, |time| time.max(earliest));
+                *paid_until = Some(start + (thread_time() - before) * TIME_SHARE);
+                if let Poll::Ready(outcome) = poll {
+                    return Some(outcome);
+                }
+            }
+            if self.key.stage == Stage::Queued {
+                group = self.move_to(Stage::Started)?;
+            }
+            futures::pending!();
+        }
+    }
+
+    /// Joins another group as its newest member, and gives that group's lock. `None` if it has been
+    /// evicted.
+    fn move_to(&mut self, stage: Stage) -> Option<Arc<FifoMutex<()>>> {
+        let mut pending = self.shared.pending.lock();
+        let evicted = pending.remove(self.key, self.id)?;
+        self.key.stage = stage;
+        self.id = pending.insert(self.key, evicted);
+        Some(pending.groups[&self.key].turn.clone())
+    }
+}
+
+impl Drop for HandshakePermit {
+    fn drop(&mut self) {
+        self.shared.pending.lock().remove(self.key, self.id);
+    }
+}
+
+/// The processor time that this thread has used.
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use futures::future::join_all;
+
+    use super::*;
+
+    const FLOOD: [u8; 4] = [10, 0, 0, 1];
+    const HONEST: [u8; 4] = [10, 0, 0, 2];
+
+    async fn queue(capacity: usize) -> HandshakeQueue {
+        HandshakeQueue::new(
+            listen("127.0.0.1:0").await.unwrap(),
+            capacity,
+            Arc::default(),
+        )
+    }
+
+    /// Admits a connection, and drops any that it evicts.
+    async fn admit(
+        queue: &mut HandshakeQueue,
+        source: [u8; 4],
+        others: &mut Vec<HandshakePermit>,
+    ) -> HandshakePermit {
+        let mut permit = pin!(queue.permit(source.into()));
+        loop {
+            if let Poll::Ready(permit) = futures::poll!(&mut permit) {
+                return permit;
+            }
+            others.retain(|other| !is_evicted(other));
+        }
+    }
+
+    fn is_evicted(permit: &HandshakePermit) -> bool {
+        !permit
+            .shared
+            .pending
+            .lock()
+            .groups
+            .get(&permit.key)
+            .is_some_and(|it| it.members.contains_key(&permit.id))
+    }
+
+    #[tokio::test]
+    async fn a_caller_is_told_to_send_segments_that_fit_a_small_window() {
+        let listener = listen("127.0.0.1:0").await.unwrap();
+        limit_segment_size(&listener);
+        let caller = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+
+        assert!(SockRef::from(&caller).tcp_mss().unwrap() <= LARGEST_SEGMENT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_silent_make_way_for_newcomers_and_then_time_out() {
+        let mut queue = queue(2).await;
+        let address = queue.listener.local_addr().unwrap();
+        let mut callers = [(); 3].map(|()| std::net::TcpStream::connect(address).unwrap());
+        io::Write::write_all(&mut callers[2], b"hello").unwrap();
+        let (oldest, older) = (queue.accept().await, queue.accept().await);
+        let stall = |(socket, _, permit): (TcpStream, _, HandshakePermit)| {
+            permit.run(socket, |_| pending::<Result<(), ()>>())
+        };
+
+        let began = Instant::now();
+        let ((socket, _, permit), evicted) = tokio::join!(queue.accept(), stall(oldest));
+        assert!(evicted.is_none() && began.elapsed() < HANDSHAKE_TIMEOUT);
+        socket.readable().await.unwrap();
+        assert_eq!(
+            permit.run(socket, |_| ready(Ok::<_, ()>("hello"))).await,
+            Some(Ok("hello"))
+        );
+
+        let began = Instant::now();
+        assert_eq!(stall(older).await, None);
+        assert!(began.elapsed() >= HANDSHAKE_TIMEOUT);
+        assert_eq!(
+            queue.shared.metrics.refusals(),
+            [("handshake_queue_full", 1), ("handshake_timeout", 1)]
+        );
+    }
+
+    #[tokio::test]
+    async fn a_flood_evicts_neither_another_source_nor_its_own_sources_started_handshake() {
+        let (mut queue, mut flood) = (queue(16).await, Vec::new());
+        let honest = admit(&mut queue, HONEST, &mut flood).await;
+        let mut started = admit(&mut queue, FLOOD, &mut flood).await;
+        started.move_to(Stage::Started).unwrap();
+
+        for _ in 0..100 {
+            let permit = admit(&mut queue, FLOOD, &mut flood).await;
+            flood.push(permit);
+            assert!(!is_evicted(&honest) && !is_evicted(&started));
+        }
+        assert_eq!(
+            flood.iter().filter(|permit| !is_evicted(permit)).count(),
+            14
+        );
+    }
+
+    #[tokio::test]
+    async fn a_flood_from_many_addresses_does_not_evict_a_source_that_has_authenticated() {
+        let (mut queue, mut flood) = (queue(16).await, Vec::new());
+        queue
+            .shared
+            .pending
+            .lock()
+            .known_sources
+            .insert(HONEST.into());
+        let honest = admit(&mut queue, HONEST, &mut flood).await;
+
+        for host in 0..100 {
+            let permit = admit(&mut queue, [10, 9, 9, host], &mut flood).await;
+            flood.push(permit);
+            assert!(!is_evicted(&honest));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn handshakes_get_a_bounded_share_of_time_and_sources_take_turns() {
+        const COST: Duration = Duration::from_millis(2);
+        let mut queue = queue(64).await;
+        let mut permits = Vec::new();
+        for source in [FLOOD; 20].into_iter().chain([HONEST]) {
+            permits.push(queue.permit(source.into()).await);
+        }
+        let began = Instant::now();
+        *queue.shared.paid_until.lock().await = Some(began + COST);
+
+        let handshake = || async {
+            let until = thread_time() + COST;
+            while thread_time() < until {}
+            began.elapsed()
+        };
+        let ended = join_all(
+            permits
+                .iter_mut()
+                .map(|permit| permit.take_turns(handshake())),
+        )
+        .await;
+        assert!(ended[19] >= Some(20 * COST * TIME_SHARE));
+        assert!(
+            ended[20] < ended[2],
+            "the honest source waited for the whole flood"
+        );
+    }
+
+    #[tokio::test]
+    async fn sources_take_turns_even_while_there_is_time_to_spare() {
+        let (mut queue, order) = (queue(64).await, Arc::new(Mutex::new(Vec::new())));
+        let mut handshakes = tokio::task::JoinSet::new();
+        for source in [FLOOD; 20].into_iter().chain([HONEST]) {
+            let (mut permit, order) = (queue.permit(source.into()).await, order.clone());
+            handshakes
+                .spawn(async move { permit.take_turns(async { order.lock().push(source) }).await });
+        }
+        handshakes.join_all().await;
+
+        assert!(order.lock()[..3].contains(&HONEST));
+    }
+}

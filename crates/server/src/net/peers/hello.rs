@@ -1,0 +1,230 @@
+//! The first bytes on a link, which settle who is speaking to whom.
+//!
+//! The dialler sends a hello and the listener answers with its own, even one that it is about to
+//! refuse, so that both logs can say what is wrong. The dialler then sends one byte to show that it
+//! is still there. Without that, a hello that was held up in a partition could displace a newer
+//! connection.
+
+use std::io;
+
+use mendlog_base::ReplicaId;
+use mendlog_store::ClusterId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use super::Class;
+use crate::net::security::Wire;
+
+const MAGIC: [u8; 7] = *b"mendlog";
+/// Goes up whenever the layout of a frame or of any message changes. That of the hello must not.
+const VERSION: u8 = 7;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Hello {
+    magic: [u8; 7],
+    version: u8,
+    cluster: [u8; 8],
+    from: u8,
+    to: u8,
+    class: u8,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Mismatch {
+    #[error("it does not speak mendlog's peer protocol; is this the right port?")]
+    Garbage,
+    #[error(
+        "it speaks version {0} of the peer protocol, and this replica {VERSION}; run the same mendlog on every replica"
+    )]
+    Version(u8),
+    #[error("it is of another cluster, or disagrees about this one's name or number of replicas")]
+    Cluster,
+    #[error(
+        "replica {reached} is at the address given for replica {wanted}; check the order of --peers"
+    )]
+    Address { wanted: u8, reached: u8 },
+    #[error("it claims to be replica {0}, which it cannot be")]
+    Impostor(u8),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl Hello {
+    fn new(cluster: ClusterId, from: ReplicaId, to: u8, class: u8) -> Self {
+        Self {
+            magic: MAGIC,
+            version: VERSION,
+            cluster: cluster.0.to_le_bytes(),
+            from: from.0,
+            to,
+            class,
+        }
+    }
+
+    async fn read(wire: &mut impl Wire) -> Result<Self, Mismatch> {
+        let mut hello = Self::new_zeroed();
+        let (magic, rest) = hello.as_mut_bytes().split_at_mut(MAGIC.len());
+        wire.read_exact(magic).await?;
+        if *magic != MAGIC {
+            return Err(Mismatch::Garbage);
+        }
+        wire.read_exact(rest).await?;
+        Ok(hello)
+    }
+
+    /// Whether this hello and its answer are about the same link.
+    fn check(self, answer: Self) -> Result<(), Mismatch> {
+        if let Some(other) = [self.version, answer.version]
+            .into_iter()
+            .find(|&it| it != VERSION)
+        {
+            Err(Mismatch::Version(other))
+        } else if self.cluster != answer.cluster {
+            Err(Mismatch::Cluster)
+        } else if self.to != answer.from {
+            Err(Mismatch::Address {
+                wanted: self.to,
+                reached: answer.from,
+            })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+async fn say(wire: &mut impl Wire, bytes: &[u8]) -> io::Result<()> {
+    wire.write_all(bytes).await?;
+    wire.flush().await
+}
+
+/// The dialler's side.
+pub async fn offer(
+    wire: &mut impl Wire,
+    cluster: ClusterId,
+    me: ReplicaId,
+    to: ReplicaId,
+    class: Class,
+) -> Result<(), Mismatch> {
+    let hello = Hello::new(cluster, me, to.0, class as u8);
+    say(wire, hello.as_bytes()).await?;
+    hello.check(Hello::read(wire).await?)?;
+    Ok(say(wire, &[0]).await?)
+}
+
+/// The listener's side. It gives who the dialler says it is.
+pub async fn answer(
+    wire: &mut impl Wire,
+    cluster: ClusterId,
+    me: ReplicaId,
+) -> Result<(ReplicaId, Class), Mismatch> {
+    let hello = Hello::read(wire).await?;
+    let class = [Class::Live, Class::Bulk]
+        .get(usize::from(hello.class))
+        .ok_or(Mismatch::Garbage)?;
+    let answer = Hello::new(cluster, me, hello.from, hello.class);
+    say(wire, answer.as_bytes()).await?;
+    hello.check(answer)?;
+    wire.read_u8().await?;
+    Ok((ReplicaId(hello.from), *class))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OURS: ClusterId = ClusterId(7);
+
+    /// Replica 1 of some cluster dials for a replica, and reaches replica 2 of ours.
+    async fn dial(
+        cluster: ClusterId,
+        to: u8,
+    ) -> (Result<(), Mismatch>, Result<(ReplicaId, Class), Mismatch>) {
+        let (mut near, mut far) = tokio::io::duplex(64);
+        tokio::join!(
+            offer(&mut near, cluster, ReplicaId(1), ReplicaId(to), Class::Bulk),
+            answer(&mut far, OURS, ReplicaId(2))
+        )
+    }
+
+    #[tokio::test]
+    async fn both_ends_learn_what_is_wrong() {
+        assert!(matches!(
+            dial(OURS, 2).await,
+            (Ok(()), Ok((ReplicaId(1), Class::Bulk)))
+        ));
+        assert!(matches!(
+            dial(ClusterId(8), 2).await,
+            (Err(Mismatch::Cluster), Err(Mismatch::Cluster))
+        ));
+        assert!(matches!(
+            dial(OURS, 3).await,
+            (
+                Err(Mismatch::Address {
+                    wanted: 3,
+                    reached: 2
+                }),
+                Err(Mismatch::Address { .. })
+            )
+        ));
+    }
+
+    #[tokio::test]
+    async fn a_replica_of_another_version_is_refused_as_that_whichever_end_it_is() {
+        let old = |from, to| Hello {
+            version: 1,
+            ..Hello::new(OURS, ReplicaId(from), to, 0)
+        };
+
+        let (mut near, mut far) = tokio::io::duplex(64);
+        say(&mut near, &[old(1, 2).as_bytes(), &[0]].concat())
+            .await
+            .unwrap();
+        assert!(matches!(
+            answer(&mut far, OURS, ReplicaId(2)).await,
+            Err(Mismatch::Version(1))
+        ));
+        assert_eq!(Hello::read(&mut near).await.unwrap().version, VERSION);
+
+        let (mut near, mut far) = tokio::io::duplex(64);
+        say(&mut far, old(2, 1).as_bytes()).await.unwrap();
+        let offered = offer(&mut near, OURS, ReplicaId(1), ReplicaId(2), Class::Live).await;
+        assert!(matches!(offered, Err(Mismatch::Version(1))));
+    }
+
+    #[tokio::test]
+    async fn a_hello_with_any_byte_changed_or_cut_off_is_refused_or_says_something_else() {
+        let good = [Hello::new(OURS, ReplicaId(1), 2, 0).as_bytes(), &[0]].concat();
+        for (place, byte) in
+            (0..size_of::<Hello>()).flat_map(|place| (0..=255).map(move |byte| (place, byte)))
+        {
+            let mut changed = good.clone();
+            changed[place] = byte;
+            for bytes in [&changed[..], &changed[..place]] {
+                let (mut near, mut far) = tokio::io::duplex(64);
+                say(&mut near, bytes).await.unwrap();
+                near.shutdown().await.unwrap();
+                let link = answer(&mut far, OURS, ReplicaId(2)).await.ok();
+                assert_eq!(
+                    link == Some((ReplicaId(1), Class::Live)),
+                    bytes == good,
+                    "{bytes:?}"
+                );
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_hello_whose_dialler_has_given_up_makes_no_link() {
+        let (mut near, mut far) = tokio::io::duplex(64);
+        say(&mut near, Hello::new(OURS, ReplicaId(1), 2, 0).as_bytes())
+            .await
+            .unwrap();
+        near.shutdown().await.unwrap();
+
+        assert!(matches!(
+            answer(&mut far, OURS, ReplicaId(2)).await,
+            Err(Mismatch::Io(_))
+        ));
+    }
+}

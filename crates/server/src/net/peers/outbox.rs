@@ -1,0 +1,101 @@
+//! The frames that are waiting for one connection.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mendlog_replica::Message;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::observe::QueueMeter;
+
+const MAX_BYTES: usize = 4 * Message::MAX_SIZE;
+
+/// The protocol has said anything this old again, or no longer means it.
+const MAX_AGE: Duration = Duration::from_secs(1);
+
+/// Bounded in bytes and in age. The oldest go first, since the newest say most about the present.
+#[derive(Default)]
+pub struct Outbox {
+    queue: Mutex<Queue>,
+    filled: Notify,
+    meter: Arc<QueueMeter>,
+}
+
+#[derive(Default)]
+struct Queue {
+    frames: VecDeque<(Instant, Bytes)>,
+    bytes: usize,
+}
+
+impl Queue {
+    fn pop(&mut self) -> Option<(Instant, Bytes)> {
+        let (since, frame) = self.frames.pop_front()?;
+        self.bytes -= frame.len();
+        Some((since, frame))
+    }
+}
+
+impl Outbox {
+    pub fn new(meter: Arc<QueueMeter>) -> Self {
+        Self {
+            meter,
+            ..Self::default()
+        }
+    }
+
+    pub fn push(&self, frame: Bytes) {
+        let (mut queue, now) = (self.queue.lock(), Instant::now());
+        queue.bytes += frame.len();
+        self.meter.enter(frame.len());
+        queue.frames.push_back((now, frame));
+        while queue.bytes > MAX_BYTES || now - queue.frames[0].0 > MAX_AGE {
+            self.meter
+                .discard(queue.pop().map_or(0, |(_, frame)| frame.len()));
+        }
+        self.filled.notify_one();
+    }
+
+    pub fn pop(&self) -> Option<Bytes> {
+        let (since, frame) = self.queue.lock().pop()?;
+        self.meter.leave(frame.len(), since.elapsed());
+        Some(frame)
+    }
+
+    pub fn clear(&self) {
+        self.meter
+            .discard(std::mem::take(&mut *self.queue.lock()).bytes);
+    }
+
+    /// Ends when something has been pushed since it last did.
+    pub async fn filled(&self) {
+        self.filled.notified().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_takes_nothing_costs_a_bounded_number_of_bytes_and_seconds() {
+        let outbox = Outbox::default();
+        let large = Bytes::from(vec![0; Message::MAX_SIZE]);
+        outbox.push("oldest".into());
+        (0..10).for_each(|_| outbox.push(large.clone()));
+        assert_eq!(outbox.queue.lock().frames.len(), 4);
+
+        tokio::time::advance(2 * MAX_AGE).await;
+        outbox.push("newest".into());
+        assert_eq!(outbox.pop().unwrap(), "newest");
+        assert_eq!(outbox.pop(), None);
+        assert_eq!(outbox.meter.status().items, 0);
+        assert_eq!(
+            outbox.meter.dropped() as usize,
+            "oldest".len() + 10 * Message::MAX_SIZE
+        );
+    }
+}

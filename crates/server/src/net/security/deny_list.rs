@@ -1,0 +1,87 @@
+//! The list of those who are refused although their certificates are good.
+//!
+//! A line names a holder, which covers all its certificates, or one certificate by its serial
+//! number. It is not by fingerprint, because whoever holds an ECDSA certificate can make a twin
+//! with another.
+
+use std::collections::BTreeSet;
+
+use super::identity::{Claim, Identity, Serial};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Line {
+    Holder(Identity),
+    Certificate(Serial),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DenyList(BTreeSet<Line>);
+
+impl DenyList {
+    /// Takes a new text for the list. A mistake in it may be the mangled name of someone who is
+    /// shut out now, so then the good lines are added and nobody is let back in.
+    pub fn update(&mut self, text: &str) -> Result<(), String> {
+        let (mut lines, mut result) = (BTreeSet::new(), Ok(()));
+        for (line, number) in text.lines().zip(1..) {
+            let line = line.split('#').next().unwrap_or_default().trim();
+            let parsed = match line.strip_prefix("serial=") {
+                Some(serial) => serial.parse().map(Line::Certificate),
+                None if line.is_empty() => continue,
+                None => line.parse().map(Line::Holder),
+            };
+            match parsed {
+                Ok(line) => drop(lines.insert(line)),
+                Err(why) => result = result.and(Err(format!("line {number}: {why}"))),
+            }
+        }
+        if result.is_ok() {
+            self.0.clear();
+        }
+        self.0.extend(lines);
+        result
+    }
+
+    pub fn covers(&self, claim: &Claim) -> bool {
+        self.0.contains(&Line::Holder(claim.identity))
+            || self.0.contains(&Line::Certificate(claim.serial.clone()))
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    fn covers(list: &DenyList, holder: &str, serial: &str) -> bool {
+        let (identity, serial) = (holder.parse().unwrap(), serial.parse().unwrap());
+        list.covers(&Claim {
+            identity,
+            serial,
+            expires: SystemTime::UNIX_EPOCH,
+        })
+    }
+
+    #[test]
+    fn a_mistake_in_the_list_lets_nobody_back_in_and_keeps_nobody_off_it() {
+        let mut list = DenyList::default();
+        list.update("# Suspended\nbank-1  # since Monday\n\nserial=0A1b\n")
+            .unwrap();
+        assert!(covers(&list, "bank-1", "05") && covers(&list, "operator", "00:0a:1b"));
+        assert!(!covers(&list, "bank-2", "05"));
+
+        assert!(
+            list.update("bank 1\nbank-2")
+                .unwrap_err()
+                .starts_with("line 1")
+        );
+        assert!(covers(&list, "bank-1", "05") && covers(&list, "bank-2", "05"));
+
+        list.update("bank-2").unwrap();
+        assert!(!covers(&list, "bank-1", "0a1b"));
+    }
+}

@@ -1,0 +1,189 @@
+//! What a certificate says of its holder.
+//!
+//! It is one URI among the subject's alternative names, such as `urn:mendlog:harrowgate:bank-17`.
+//! Any CA can write that, and the subject's name stays free for whatever else the CA's owner wants
+//! there.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::{Duration, SystemTime};
+
+use mendlog_base::ReplicaId;
+use mendlog_ledger::BankId;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
+
+const PREFIX: &str = "urn:mendlog:";
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
+    .remove(b'-')
+    .remove(b'.')
+    .remove(b'_')
+    .remove(b'~');
+
+/// Spelled `replica-3`, `bank-17` or `operator`: in certificates, their files' names, and the
+/// shut-out list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Identity {
+    Replica(ReplicaId),
+    Bank(BankId),
+    Operator,
+}
+
+impl Identity {
+    /// What a certificate carries to say that its holder is this one, in a cluster.
+    pub fn uri(self, cluster: &str) -> String {
+        format!("{PREFIX}{}:{self}", utf8_percent_encode(cluster, ESCAPED))
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Replica(replica) => write!(f, "replica-{}", replica.0),
+            Self::Bank(bank) => write!(f, "bank-{}", bank.0),
+            Self::Operator => f.write_str("operator"),
+        }
+    }
+}
+
+impl FromStr for Identity {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let identity = match text.split_once('-') {
+            Some(("replica", number)) => number
+                .parse()
+                .ok()
+                .filter(|&at| at < ReplicaId::LIMIT)
+                .map(ReplicaId)
+                .map(Self::Replica),
+            Some(("bank", number)) => number
+                .parse()
+                .ok()
+                .filter(|&n| n > 0)
+                .map(BankId)
+                .map(Self::Bank),
+            _ => Some(Self::Operator),
+        };
+        // Each has one spelling, so a CA that has vetted `bank-017` has not been tricked into
+        // `bank-17`.
+        identity
+            .filter(|identity| identity.to_string() == text)
+            .ok_or_else(|| {
+                format!("{text:?} is not one of replica-I, bank-N (from 1) and operator")
+            })
+    }
+}
+
+/// A certificate's serial number, in hex without leading zeros.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Serial(String);
+
+impl FromStr for Serial {
+    type Err = String;
+
+    /// Takes either case, and colons between the bytes.
+    fn from_str(text: &str) -> Result<Self, String> {
+        let digits = text.replace(':', "").to_ascii_uppercase();
+        if digits.is_empty() || !digits.bytes().all(|digit| digit.is_ascii_hexdigit()) {
+            return Err(format!("{text:?} is not a serial number in hex"));
+        }
+        Ok(Self(digits.trim_start_matches('0').into()))
+    }
+}
+
+impl fmt::Display for Serial {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "serial={:0>1}", self.0)
+    }
+}
+
+/// What a certificate claims. Whether to believe it is another matter.
+#[derive(Clone, Debug)]
+pub struct Claim {
+    pub identity: Identity,
+    pub serial: Serial,
+    pub expires: SystemTime,
+}
+
+impl Claim {
+    pub fn read(certificate: &[u8], cluster: &str) -> Result<Self, String> {
+        let (_, certificate) =
+            X509Certificate::from_der(certificate).map_err(|error| error.to_string())?;
+        let names = certificate
+            .subject_alternative_name()
+            .map_err(|error| error.to_string())?;
+        let uris = names
+            .iter()
+            .flat_map(|names| &names.value.general_names)
+            .filter_map(|name| match name {
+                GeneralName::URI(uri) => Some(*uri),
+                _ => None,
+            });
+        let expires =
+            Duration::from_secs(certificate.validity().not_after.timestamp().max(0) as u64);
+        Ok(Self {
+            identity: identify(uris, cluster)?,
+            serial: certificate.raw_serial_as_string().parse()?,
+            expires: SystemTime::UNIX_EPOCH + expires,
+        })
+    }
+}
+
+fn identify<'a>(uris: impl Iterator<Item = &'a str>, cluster: &str) -> Result<Identity, String> {
+    let uris: Vec<_> = uris.filter(|uri| uri.starts_with(PREFIX)).collect();
+    let [uri] = uris[..] else {
+        let (count, example) = (uris.len(), Identity::Operator.uri(cluster));
+        return Err(format!(
+            "it has {count} alternative names like {example}, and must have one"
+        ));
+    };
+    let identity: Identity = uri.rsplit(':').next().unwrap_or_default().parse()?;
+    if identity.uri(cluster) != uri {
+        return Err(format!(
+            "it is for {uri:?}, which is not in the cluster {cluster:?}"
+        ));
+    }
+    Ok(identity)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_identity_has_one_spelling() {
+        for name in ["replica-0", "bank-4294967295", "operator"] {
+            assert_eq!(name.parse::<Identity>().unwrap().to_string(), name);
+        }
+        for name in [
+            "",
+            "bank-0",
+            "bank-017",
+            "bank-+17",
+            "bank-4294967296",
+            "replica-200",
+            "Operator",
+            "x-1",
+        ] {
+            assert!(name.parse::<Identity>().is_err(), "{name}");
+        }
+    }
+
+    #[test]
+    fn a_certificate_names_one_holder_in_one_cluster() {
+        let (bank, cluster) = (Identity::Bank(BankId(17)), "north:eu é");
+        let (ours, operator) = (bank.uri(cluster), Identity::Operator.uri(cluster));
+        let identify = |uris: &[&str], cluster| identify(uris.iter().copied(), cluster).ok();
+
+        assert_eq!(ours, "urn:mendlog:north%3Aeu%20%C3%A9:bank-17");
+        assert_eq!(
+            identify(&["https://bank.example", &ours], cluster),
+            Some(bank)
+        );
+        assert_eq!(identify(&[&ours], "north"), None);
+        assert_eq!(identify(&["urn:mendlog:north:eu:bank-17"], "north"), None);
+        assert_eq!(identify(&[&ours, &operator], cluster), None);
+        assert_eq!(identify(&[], cluster), None);
+    }
+}

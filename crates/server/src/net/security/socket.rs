@@ -1,0 +1,126 @@
+//! A socket that follows its connection from the handshake thread to the thread that serves it.
+//!
+//! Tokio reports a socket's events through the runtime that registered it. Left registered with the
+//! handshake thread, an authenticated connection would wait whenever that thread is flooded.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::thread::{self, ThreadId};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+/// A TCP stream that registers itself again, once, when another thread first uses it. The default
+/// is closed.
+#[derive(Default)]
+pub struct Socket {
+    stream: Option<TcpStream>,
+    /// The thread that accepted it, until it has moved.
+    accepted_by: Option<ThreadId>,
+}
+
+impl Socket {
+    /// Wraps a stream that the calling thread has accepted.
+    pub fn new(stream: TcpStream) -> Self {
+        Self {
+            stream: Some(stream),
+            accepted_by: Some(thread::current().id()),
+        }
+    }
+
+    /// Has writes wait while the kernel holds this many bytes that it has not sent.
+    pub fn limit_unsent(&mut self, bytes: u32) -> io::Result<()> {
+        socket2::SockRef::from(&*self.stream()?).set_tcp_notsent_lowat(bytes)
+    }
+
+    fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if self
+            .accepted_by
+            .take_if(|&mut id| id != thread::current().id())
+            .is_some()
+            && let Some(stream) = self.stream.take()
+        {
+            self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
+        }
+        self.stream
+            .as_mut()
+            .map(Pin::new)
+            .ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.stream()?.poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.stream()?.poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.stream()?.poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.stream()?.poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::time::Duration;
+
+    use tokio::io::AsyncReadExt;
+    use tokio::runtime::Builder;
+
+    use super::*;
+
+    #[test]
+    fn a_socket_is_served_while_the_thread_that_accepted_it_is_stuck() {
+        let runtime = || Builder::new_current_thread().enable_all().build().unwrap();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let accepted = listener.accept().unwrap().0;
+        accepted.set_nonblocking(true).unwrap();
+        let stuck = runtime();
+        let mut socket =
+            stuck.block_on(async { Socket::new(TcpStream::from_std(accepted).unwrap()) });
+
+        caller.write_all(&[7]).unwrap();
+        let read =
+            async move { tokio::time::timeout(Duration::from_secs(60), socket.read_u8()).await };
+        assert_eq!(
+            thread::spawn(move || runtime().block_on(read))
+                .join()
+                .unwrap()
+                .unwrap()
+                .unwrap(),
+            7
+        );
+    }
+}

@@ -1,0 +1,269 @@
+//! Whom a replica believes, and how it proves who it is itself, as of one reading of its files.
+//!
+//! One function, [`CertVerifier::vet`], decides about every certificate: a client's, a peer's in
+//! either direction, the replica's own, and that of a connection which is open when the files
+//! change. A peer's host name plays no part, since addresses are not identity.
+
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::TLS13;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, RootCertStore,
+    ServerConfig, SignatureScheme,
+};
+
+use super::deny_list::DenyList;
+use super::identity::{Claim, Identity};
+use super::{TlsError, TlsFiles};
+
+/// A chain is kept for as long as its connection, and each certificate in it can cost a signature
+/// check.
+const MAX_CHAIN_CERTIFICATES: usize = 6;
+const MAX_CHAIN_BYTES: usize = 12 << 10;
+
+/// Why a certificate is not believed.
+#[derive(Debug, thiserror::Error)]
+pub enum CertRejection {
+    #[error(transparent)]
+    Chain(#[from] rustls::Error),
+    #[error(
+        "its chain has more than {MAX_CHAIN_CERTIFICATES} certificates or {MAX_CHAIN_BYTES} bytes"
+    )]
+    LongChain,
+    #[error("{0}")]
+    Claim(String),
+    #[error("{} ({}) is shut out", .0.identity, .0.serial)]
+    DenyList(Claim),
+    #[error("it is {0}'s, which has no business on this port")]
+    WrongPort(Identity),
+}
+
+/// The contents of the three PEM files, checked against each other.
+#[derive(Debug)]
+pub struct Keys {
+    cluster: String,
+    authority: Arc<dyn ClientCertVerifier>,
+    mine: Arc<CertifiedKey>,
+}
+
+impl Keys {
+    pub fn parse(
+        files: &TlsFiles,
+        [ca, cert, key]: &[Vec<u8>; 3],
+        cluster: &str,
+    ) -> Result<Self, TlsError> {
+        let authority = authority(ca).map_err(TlsError::about(&files.ca))?;
+        let chain = certificates(cert).map_err(TlsError::about(&files.cert))?;
+        let key = PrivateKeyDer::from_pem_slice(key).map_err(TlsError::about(&files.key))?;
+        let mine = CertifiedKey::from_der(chain, key, &provider())
+            .map_err(|error| format!("it does not go with {}: {error}", files.cert.display()))
+            .map_err(TlsError::about(&files.key))?;
+        Ok(Self {
+            cluster: cluster.into(),
+            authority,
+            mine: Arc::new(mine),
+        })
+    }
+
+    /// What this replica's own certificate says, if its peers would believe it.
+    pub fn own_claim(&self) -> Result<Claim, CertRejection> {
+        self.verify(&self.mine.cert)
+    }
+
+    pub fn verify(&self, chain: &[CertificateDer]) -> Result<Claim, CertRejection> {
+        let (leaf, rest) = chain
+            .split_first()
+            .ok_or(rustls::Error::NoCertificatesPresented)?;
+        let bytes: usize = chain.iter().map(|certificate| certificate.len()).sum();
+        if chain.len() > MAX_CHAIN_CERTIFICATES || bytes > MAX_CHAIN_BYTES {
+            return Err(CertRejection::LongChain);
+        }
+        self.authority
+            .verify_client_cert(leaf, rest, UnixTime::now())?;
+        Claim::read(leaf, &self.cluster).map_err(CertRejection::Claim)
+    }
+
+    /// For a chain that the handshake has just verified.
+    pub fn claim(&self, chain: &[CertificateDer]) -> Option<Claim> {
+        Claim::read(chain.first()?, &self.cluster).ok()
+    }
+}
+
+fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, String> {
+    match CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>() {
+        Ok(found) if found.is_empty() => Err("it holds no certificate in PEM form".into()),
+        found => found.map_err(|error| error.to_string()),
+    }
+}
+
+fn authority(pem: &[u8]) -> Result<Arc<dyn ClientCertVerifier>, Box<dyn std::error::Error>> {
+    let mut roots = RootCertStore::empty();
+    certificates(pem)?
+        .into_iter()
+        .try_for_each(|root| roots.add(root))?;
+    Ok(WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build()?)
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    #[allow(
+        deprecated,
+        reason = "ring has no post-quantum key exchange, but builds anywhere"
+    )]
+    let mut provider = ring::default_provider();
+    // Where both sides have P-384, rustls insists on it, even at the cost of another round trip. It
+    // is most of a handshake's work, and a sixth of the banks dial at once when a replica dies.
+    provider
+        .kx_groups
+        .retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+    Arc::new(provider)
+}
+
+pub struct Trust {
+    pub keys: Arc<Keys>,
+    pub deny_list: Arc<DenyList>,
+    pub for_clients: Arc<ServerConfig>,
+    pub for_peers: Arc<ServerConfig>,
+    pub for_dialling: Arc<ClientConfig>,
+}
+
+impl Trust {
+    /// No session is ever resumed, so that each connection shows its certificate and is judged
+    /// afresh.
+    pub fn new(keys: Arc<Keys>, deny_list: Arc<DenyList>) -> Self {
+        let judge = |port| {
+            Arc::new(CertVerifier {
+                keys: keys.clone(),
+                deny_list: deny_list.clone(),
+                port,
+            })
+        };
+        let mine = Arc::new(SingleCertAndKey::from(keys.mine.clone()));
+        let listening = |port, protocols: &[&str]| {
+            let mut config = ServerConfig::builder_with_provider(provider())
+                .with_protocol_versions(&[&TLS13])
+                .expect("ring has TLS 1.3")
+                .with_client_cert_verifier(judge(port))
+                .with_cert_resolver(mine.clone());
+            config.alpn_protocols = protocols
+                .iter()
+                .map(|name| name.as_bytes().to_vec())
+                .collect();
+            config.session_storage = Arc::new(NoServerSessionStorage {});
+            config.send_tls13_tickets = 0;
+            Arc::new(config)
+        };
+        let mut dialling = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])
+            .expect("ring has TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(judge(Port::Peers))
+            .with_client_cert_resolver(mine.clone());
+        dialling.resumption = Resumption::disabled();
+        dialling.enable_sni = false;
+        Self {
+            for_clients: listening(Port::Clients, &["h2", "http/1.1"]),
+            for_peers: listening(Port::Peers, &[]),
+            for_dialling: Arc::new(dialling),
+            keys,
+            deny_list,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Port {
+    Clients,
+    Peers,
+}
+
+/// It judges inside the handshake, so that whoever is refused is told so by a TLS alert.
+#[derive(Debug)]
+struct CertVerifier {
+    keys: Arc<Keys>,
+    deny_list: Arc<DenyList>,
+    port: Port,
+}
+
+impl CertVerifier {
+    fn vet(&self, leaf: &CertificateDer, rest: &[CertificateDer]) -> Result<(), CertRejection> {
+        let claim = self
+            .keys
+            .verify(&[std::slice::from_ref(leaf), rest].concat())?;
+        if self.deny_list.covers(&claim) {
+            Err(CertRejection::DenyList(claim))
+        } else if matches!(claim.identity, Identity::Replica(_)) != (self.port == Port::Peers) {
+            Err(CertRejection::WrongPort(claim.identity))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl From<CertRejection> for rustls::Error {
+    fn from(rejection: CertRejection) -> Self {
+        match rejection {
+            CertRejection::Chain(error) => error,
+            ours => CertificateError::Other(rustls::OtherError(Arc::new(ours))).into(),
+        }
+    }
+}
+
+/// Both of rustls's verifiers have these methods, which prove that the other end holds the key.
+macro_rules! leave_signatures_to_the_authority {
+    ($($method:ident),*) => {
+        $(fn $method(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            self.keys.authority.$method(message, certificate, signature)
+        })*
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            self.keys.authority.supported_verify_schemes()
+        }
+    };
+}
+
+impl ClientCertVerifier for CertVerifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.keys.authority.root_hint_subjects()
+    }
+
+    fn verify_client_cert(
+        &self,
+        leaf: &CertificateDer,
+        rest: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        self.vet(leaf, rest)?;
+        Ok(ClientCertVerified::assertion())
+    }
+
+    leave_signatures_to_the_authority!(verify_tls12_signature, verify_tls13_signature);
+}
+
+impl ServerCertVerifier for CertVerifier {
+    fn verify_server_cert(
+        &self,
+        leaf: &CertificateDer,
+        rest: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.vet(leaf, rest)?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    leave_signatures_to_the_authority!(verify_tls12_signature, verify_tls13_signature);
+}

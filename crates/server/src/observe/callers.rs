@@ -1,0 +1,215 @@
+//! Counts what each caller does, and every refusal, so that an operator can tell which bank is
+//! doing harm.
+//!
+//! A connection looks up its caller's [`CallerMetrics`] once, and from then on pays only for atomic
+//! additions. Whatever turns a connection or a call away reports it to [`CallerMetrics::refused`],
+//! which is the only source of `mendlog_refusals_total` and of the log's `Refused` lines.
+//! `docs/operations.md` lists the reasons.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use mendlog_ledger::{Caller, Outcome};
+use mendlog_replica::Reply;
+use parking_lot::Mutex;
+
+use crate::log_rate_limiter::LogRateLimiter;
+
+/// Further banks share the label `other`, which bounds the size of a scrape whatever the CA signs.
+const MAX_LABELLED_BANKS: usize = 2048;
+
+/// A caller gets one log line for each reason in this time.
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+/// In an outage every bank is refused for the same reason. So each reason gets 20 lines, and then
+/// one a second.
+static LINES: LazyLock<Mutex<LogRateLimiter<&'static str>>> =
+    LazyLock::new(|| Mutex::new(LogRateLimiter::new(20, Duration::from_secs(1))));
+
+/// The metrics of every caller that has connected since the replica started.
+pub struct Callers {
+    known: Mutex<HashMap<Caller, Arc<CallerMetrics>>>,
+    other: Arc<CallerMetrics>,
+    /// For connections that have shown no valid certificate.
+    pub anonymous: Arc<CallerMetrics>,
+}
+
+/// The counters of one bank, or of the operator.
+#[derive(Default)]
+pub struct CallerMetrics {
+    /// The value of the `bank` label.
+    pub label: String,
+    /// Connections on which it has authenticated, whether or not they were then admitted.
+    pub handshakes: AtomicU64,
+    /// Requests, reads and pages of the log that the replica has answered.
+    pub answers: AtomicU64,
+    /// Entries in those answers that the ledger accepted.
+    pub accepted_entries: AtomicU64,
+    /// Entries that were logged with any other outcome.
+    pub refused_entries: AtomicU64,
+    /// Bytes read from its connections, after decryption.
+    pub received_bytes: AtomicU64,
+    /// Bytes written to its connections, before encryption.
+    pub sent_bytes: AtomicU64,
+    /// Time that the client threads have spent on its connections. It is measured for banks only.
+    pub busy_nanoseconds: AtomicU64,
+    refusals: Mutex<BTreeMap<&'static str, Refusals>>,
+}
+
+/// One caller's refusals for one reason.
+#[derive(Default)]
+struct Refusals {
+    count: u64,
+    count_at_last_line: u64,
+    last_line: Option<Instant>,
+}
+
+impl Default for Callers {
+    fn default() -> Self {
+        Self {
+            known: Mutex::default(),
+            other: CallerMetrics::new("other"),
+            anonymous: CallerMetrics::new("none"),
+        }
+    }
+}
+
+impl Callers {
+    /// The metrics of a caller. This takes a lock, so keep the result.
+    pub fn of(&self, caller: Caller) -> Arc<CallerMetrics> {
+        let mut known = self.known.lock();
+        let label = match caller {
+            Caller::Operator => "operator".to_owned(),
+            Caller::Bank(_)
+                if known.len() >= MAX_LABELLED_BANKS && !known.contains_key(&caller) =>
+            {
+                return self.other.clone();
+            }
+            Caller::Bank(bank) => bank.0.to_string(),
+        };
+        known
+            .entry(caller)
+            .or_insert_with(|| CallerMetrics::new(label))
+            .clone()
+    }
+
+    /// All that have a label, in no particular order.
+    pub(super) fn all(&self) -> Vec<Arc<CallerMetrics>> {
+        let mut all: Vec<_> = self.known.lock().values().cloned().collect();
+        if all.len() >= MAX_LABELLED_BANKS {
+            all.push(self.other.clone());
+        }
+        all
+    }
+}
+
+impl CallerMetrics {
+    /// Counters at zero.
+    pub fn new(label: impl Into<String>) -> Arc<Self> {
+        Arc::new(Self {
+            label: label.into(),
+            ..Self::default()
+        })
+    }
+
+    /// Counts a reply of the replica, and the entries in it.
+    pub fn answered(&self, reply: &Reply) {
+        self.answers.fetch_add(1, Relaxed);
+        if let Reply::Written(receipt) = reply {
+            let accepted = receipt
+                .outcomes
+                .iter()
+                .filter(|&&it| it == Outcome::Accepted)
+                .count();
+            self.accepted_entries.fetch_add(accepted as u64, Relaxed);
+            if accepted < receipt.outcomes.len() {
+                self.refused_entries
+                    .fetch_add((receipt.outcomes.len() - accepted) as u64, Relaxed);
+                if receipt.outcomes.contains(&Outcome::TooManyHolds) {
+                    self.refused("open_hold_limit");
+                }
+            }
+        }
+    }
+
+    /// Counts a refusal, and logs it unless this caller has lately had a line for the same reason.
+    ///
+    /// `reason` is a label in `snake_case` that names the rule which refused. Each rule has its
+    /// own.
+    pub fn refused(&self, reason: &'static str) {
+        if let Some(count) = self.count_refusal(reason, Instant::now()) {
+            tracing::warn!(event = "Refused", bank = %self.label, %reason, count, "refused a caller");
+        }
+    }
+
+    /// If a log line is due, gives the number of refusals since the last one.
+    fn count_refusal(&self, reason: &'static str, now: Instant) -> Option<u64> {
+        let mut refusals = self.refusals.lock();
+        let refusals = refusals.entry(reason).or_default();
+        refusals.count += 1;
+        if refusals
+            .last_line
+            .is_some_and(|last| now < last + LOG_INTERVAL)
+        {
+            return None;
+        }
+        LINES.lock().admit(reason, now)?;
+        refusals.last_line = Some(now);
+        Some(refusals.count - std::mem::replace(&mut refusals.count_at_last_line, refusals.count))
+    }
+
+    /// How often it has been refused, by reason.
+    pub fn refusals(&self) -> Vec<(&'static str, u64)> {
+        self.refusals
+            .lock()
+            .iter()
+            .map(|(&reason, refusals)| (reason, refusals.count))
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_ledger::BankId;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_refusals_is_counted_in_full_and_logged_once_for_each_reason() {
+        let (bank, now) = (CallerMetrics::new("7"), Instant::now());
+
+        assert_eq!(
+            (0..100)
+                .filter_map(|_| bank.count_refusal("flood", now))
+                .collect::<Vec<_>>(),
+            [1]
+        );
+        assert_eq!(bank.count_refusal("rare", now), Some(1));
+        assert_eq!(bank.count_refusal("flood", now + LOG_INTERVAL), Some(100));
+        assert_eq!(bank.refusals(), [("flood", 101), ("rare", 1)]);
+    }
+
+    #[test]
+    fn a_reason_that_every_bank_meets_does_not_fill_the_log() {
+        let now = Instant::now();
+        assert_eq!(
+            (0..900)
+                .filter_map(|_| CallerMetrics::new("7").count_refusal("outage", now))
+                .count(),
+            20
+        );
+    }
+
+    #[test]
+    fn the_number_of_labels_is_bounded() {
+        let callers = Callers::default();
+        (1..10_000).for_each(|bank| drop(callers.of(Caller::Bank(BankId(bank)))));
+
+        assert_eq!(callers.all().len(), MAX_LABELLED_BANKS + 1);
+        assert_eq!(callers.of(Caller::Bank(BankId(17))).label, "17");
+        assert_eq!(callers.of(Caller::Bank(BankId(9_999))).label, "other");
+        assert_eq!(callers.of(Caller::Operator).label, "operator");
+    }
+}

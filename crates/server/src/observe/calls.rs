@@ -1,0 +1,130 @@
+//! Counts and times the calls that this replica answers, from their decoding to their replies.
+
+use std::time::Duration;
+
+use hdrhistogram::Histogram as Waits;
+use mendlog_ledger::Outcome;
+use mendlog_replica::{Rejection, Reply};
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+
+/// In seconds.
+const BUCKETS: [f64; 14] = [
+    0.0005, 0.001, 0.002, 0.003, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.3, 0.5, 1.0, 5.0,
+];
+
+type Label = [(&'static str, &'static str); 1];
+
+#[derive(Clone, Copy, Debug)]
+pub enum CallKind {
+    Write,
+    Read,
+    /// A page of the log, or a wait for one.
+    Feed,
+    /// A scrub or a state hash.
+    Upkeep,
+}
+
+pub struct Calls {
+    durations: Family<Label, Histogram>,
+    failures: Family<Label, Counter>,
+    entries: Family<Label, Counter>,
+    /// Members of those families, found ahead of time.
+    by_kind: [Histogram; 4],
+    accepted: Counter,
+    refused: Counter,
+    /// For each entry acknowledged since the console last looked, in microseconds.
+    waits: Mutex<Waits<u64>>,
+}
+
+/// Microseconds up to a minute, to within a sixteenth.
+pub fn no_waits() -> Waits<u64> {
+    Waits::new_with_max(60_000_000, 1).expect("the bounds are in order")
+}
+
+impl Default for Calls {
+    fn default() -> Self {
+        let durations =
+            Family::<Label, _>::new_with_constructor((|| Histogram::new(BUCKETS)) as fn() -> _);
+        let (failures, entries) = (
+            Family::<Label, Counter>::default(),
+            Family::<Label, Counter>::default(),
+        );
+        let by_kind = ["write", "read", "feed", "upkeep"]
+            .map(|kind| durations.get_or_create_owned(&[("kind", kind)]));
+        let [accepted, refused] =
+            ["accepted", "refused"].map(|it| entries.get_or_create_owned(&[("outcome", it)]));
+        // A rate sees nothing of a series' first value, so each starts at 0.
+        for refusal in Rejection::ALL {
+            failures.get_or_create_owned(&label(refusal));
+        }
+        Self {
+            durations,
+            failures,
+            entries,
+            by_kind,
+            accepted,
+            refused,
+            waits: Mutex::new(no_waits()),
+        }
+    }
+}
+
+impl Calls {
+    /// Runs on the thread that serves the call.
+    pub fn answered(&self, kind: CallKind, latency: Duration, reply: &Result<Reply, Rejection>) {
+        self.by_kind[kind as usize].observe(latency.as_secs_f64());
+        match reply {
+            Ok(Reply::Written(receipt)) => {
+                let entries = receipt.outcomes.len() as u64;
+                let refused = receipt
+                    .outcomes
+                    .iter()
+                    .filter(|&&it| it != Outcome::Accepted)
+                    .count() as u64;
+                self.accepted.inc_by(entries - refused);
+                self.refused.inc_by(refused);
+                self.waits
+                    .lock()
+                    .saturating_record_n(latency.as_micros() as u64, entries);
+            }
+            Ok(_) => {}
+            Err(refusal) => drop(self.failures.get_or_create(&label(*refusal)).inc()),
+        }
+    }
+
+    /// Each wait since the last time, and how many entries had it.
+    pub(super) fn take_waits(&self) -> Vec<(u64, u64)> {
+        let fresh = no_waits();
+        let waits = std::mem::replace(&mut *self.waits.lock(), fresh);
+        waits
+            .iter_recorded()
+            .map(|wait| (wait.value_iterated_to(), wait.count_at_value()))
+            .collect()
+    }
+
+    pub(super) fn register(&self, registry: &mut Registry) {
+        registry.register(
+            "call_duration_seconds",
+            "From a call's decoding to its reply",
+            self.durations.clone(),
+        );
+        registry.register(
+            "failed_calls",
+            "Calls that ended in an error after decoding",
+            self.failures.clone(),
+        );
+        registry.register(
+            "acknowledged_entries",
+            "Entries in the answers to writes",
+            self.entries.clone(),
+        );
+    }
+}
+
+fn label(refusal: Rejection) -> Label {
+    [("reason", refusal.reason())]
+}

@@ -1,0 +1,123 @@
+//! What the console shows: each replica's latest vitals, and ten minutes of the whole cluster's
+//! traffic.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use mendlog_base::ReplicaId;
+use mendlog_replica::Config;
+use serde::Serialize;
+use serde_json::json;
+
+use super::calls::no_waits;
+use super::console_sample::ConsoleSample;
+
+/// One to a second. Longer memories are for Prometheus.
+const POINTS: usize = 600;
+
+/// Vitals older than this are of a second that has been counted already.
+const FRESH: Duration = Duration::from_millis(1250);
+
+pub struct ConsoleState {
+    latest: Vec<Option<(Instant, ConsoleSample)>>,
+    history: VecDeque<Point>,
+}
+
+/// One second, over all the replicas in touch. Waits are in microseconds.
+#[derive(Debug, PartialEq, Serialize)]
+struct Point {
+    time: u64,
+    entries: u64,
+    p50: u64,
+    p99: u64,
+}
+
+impl ConsoleState {
+    pub fn new(replicas: u8) -> Self {
+        Self {
+            latest: vec![None; replicas.into()],
+            history: VecDeque::new(),
+        }
+    }
+
+    pub fn post(&mut self, now: Instant, replica: ReplicaId, console_sample: ConsoleSample) {
+        if let Some(latest) = self.latest.get_mut(replica.index()) {
+            *latest = Some((now, console_sample));
+        }
+    }
+
+    /// Adds a point for `time`, in seconds since 1970.
+    pub fn plot(&mut self, now: Instant, time: u64) {
+        let mut waits = no_waits();
+        for (_, console_sample) in self
+            .latest
+            .iter()
+            .flatten()
+            .filter(|(heard, _)| now - *heard < FRESH)
+        {
+            // Bounded, since they come from a socket and are to be added up.
+            console_sample
+                .waits
+                .iter()
+                .for_each(|&(wait, count)| waits.saturating_record_n(wait, count.min(1 << 32)));
+        }
+        let [p50, p99] = [0.5, 0.99].map(|share| {
+            if waits.is_empty() {
+                0
+            } else {
+                waits.value_at_quantile(share)
+            }
+        });
+        if self.history.len() == POINTS {
+            self.history.pop_front();
+        }
+        self.history.push_back(Point {
+            time,
+            entries: waits.len(),
+            p50,
+            p99,
+        });
+    }
+
+    pub fn to_json(&self, now: Instant, config: &Config, tls: bool) -> String {
+        let replica = |(heard, console_sample): &(Instant, ConsoleSample)| json!({"silent_seconds": (now - *heard).as_secs_f64(), "vitals": console_sample});
+        json!({
+            "cluster": config.cluster.name,
+            "replica": config.me.0,
+            "version": env!("CARGO_PKG_VERSION"),
+            "tls": tls,
+            "replicas": self.latest.iter().map(|latest| latest.as_ref().map(replica)).collect::<Vec<_>>(),
+            "history": self.history,
+        })
+        .to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_point_is_of_all_the_entries_that_were_acknowledged_anywhere_in_its_second() {
+        let (mut console_state, start) = (ConsoleState::new(3), Instant::now());
+        let now = start + Duration::from_secs(2);
+        let console_sample = |wait, count| ConsoleSample {
+            waits: vec![(wait, count)],
+            ..ConsoleSample::default()
+        };
+        console_state.post(start, ReplicaId(0), console_sample(1, 5000));
+        console_state.post(now, ReplicaId(1), console_sample(10, 980));
+        console_state.post(now, ReplicaId(2), console_sample(30, 20));
+
+        console_state.plot(now, 7);
+        assert_eq!(
+            console_state.history,
+            [Point {
+                time: 7,
+                entries: 1000,
+                p50: 10,
+                p99: 30
+            }]
+        );
+    }
+}

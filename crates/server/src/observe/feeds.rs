@@ -1,0 +1,152 @@
+//! Metrics and log lines about `ReadLog`: who follows, how late their entries are, and why a feed
+//! was ended.
+
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use mendlog_ledger::Caller;
+use mendlog_replica::Rejection;
+use mendlog_state::feed::Page;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+
+use crate::log_rate_limiter::LogRateLimiter;
+
+/// In seconds.
+const LAG_BUCKETS: [f64; 10] = [0.005, 0.01, 0.02, 0.03, 0.04, 0.05, 0.1, 0.2, 0.5, 1.0];
+
+type Counters = Family<[(&'static str, &'static str); 1], Counter>;
+
+/// Where a page was read from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PageSource {
+    Tail,
+    History,
+}
+
+/// The metrics of all of a replica's feeds.
+pub struct FeedMetrics {
+    /// Open calls with `follow`.
+    pub followers: Gauge,
+    /// The memory of the shared tail.
+    pub tail_bytes: Gauge,
+    lag: Histogram,
+    fallbacks: Counter,
+    cut_offs: Counters,
+    pages: Counters,
+    entries: Counters,
+    /// The members of `pages` and `entries` for each source, found ahead of time.
+    by_source: [(Counter, Counter); 2],
+    log_limiter: Mutex<LogRateLimiter<&'static str>>,
+}
+
+impl Default for FeedMetrics {
+    fn default() -> Self {
+        let [cut_offs, pages, entries] = <[Counters; 3]>::default();
+        // A rate sees nothing of a series' first value, so each starts at 0.
+        for refusal in Rejection::ALL {
+            if matches!(
+                refusal,
+                Rejection::Overloaded(_) | Rejection::Unavailable(_) | Rejection::DataLoss
+            ) {
+                cut_offs.get_or_create_owned(&[("reason", refusal.reason())]);
+            }
+        }
+        let by_source = ["tail", "history"].map(|source| {
+            let label = [("source", source)];
+            (
+                pages.get_or_create_owned(&label),
+                entries.get_or_create_owned(&label),
+            )
+        });
+        Self {
+            followers: Gauge::default(),
+            tail_bytes: Gauge::default(),
+            lag: Histogram::new(LAG_BUCKETS),
+            fallbacks: Counter::default(),
+            cut_offs,
+            pages,
+            entries,
+            by_source,
+            log_limiter: Mutex::new(LogRateLimiter::new(5, Duration::from_secs(10))),
+        }
+    }
+}
+
+impl FeedMetrics {
+    /// Counts a page that is about to be sent. `previous` is the source of the same feed's page
+    /// before.
+    pub fn sent(&self, page: &Page, source: PageSource, previous: PageSource) {
+        let (pages, entries) = &self.by_source[source as usize];
+        pages.inc();
+        entries.inc_by(page.entries.len() as u64);
+        if (previous, source) == (PageSource::Tail, PageSource::History) {
+            self.fallbacks.inc();
+        }
+        if let (PageSource::Tail, Some(oldest)) = (source, page.entries.first()) {
+            let logged_at = UNIX_EPOCH + Duration::from_nanos(oldest.time.0);
+            self.lag.observe(
+                SystemTime::now()
+                    .duration_since(logged_at)
+                    .unwrap_or_default()
+                    .as_secs_f64(),
+            );
+        }
+    }
+
+    /// Counts and logs a feed that is being ended with an error.
+    pub fn cut_off(&self, caller: Caller, refusal: Rejection) {
+        let reason = refusal.reason();
+        self.cut_offs.get_or_create(&[("reason", reason)]).inc();
+        if let Some(skipped) = self.log_limiter.lock().admit(reason, Instant::now()) {
+            let bank = if let Caller::Bank(bank) = caller {
+                Some(bank.0)
+            } else {
+                None
+            };
+            tracing::warn!(
+                event = "FeedCutOff",
+                bank,
+                reason,
+                skipped,
+                "ended a feed with an error"
+            );
+        }
+    }
+
+    pub(super) fn register(&self, registry: &mut Registry) {
+        registry.register(
+            "feed_followers",
+            "Open ReadLog calls that follow the log",
+            self.followers.clone(),
+        );
+        registry.register(
+            "feed_lag_seconds",
+            "For each page from the tail, the age of its oldest entry when it was sent",
+            self.lag.clone(),
+        );
+        registry.register(
+            "feed_fallbacks",
+            "Times that a follower fell out of the tail, and went back to reading history",
+            self.fallbacks.clone(),
+        );
+        registry.register(
+            "feed_cut_offs",
+            "Feeds that were ended with an error",
+            self.cut_offs.clone(),
+        );
+        registry.register(
+            "feed_pages",
+            "Pages read for feeds, empty ones too",
+            self.pages.clone(),
+        );
+        registry.register(
+            "feed_entries",
+            "Entries sent in feeds",
+            self.entries.clone(),
+        );
+    }
+}

@@ -1,0 +1,624 @@
+//! `/metrics`. All but the counts of calls are read from the replica at the moment of the scrape.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, UNIX_EPOCH};
+
+use mendlog_replica::{DurationHistogram, ReasonCounts, Role, Status};
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+use super::console_sample::{lag, role_name};
+use super::{CallerMetrics, Monitor, QueueName, readiness};
+use crate::rpc::Usage;
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Labels<const N: usize> = [(&'static str, String); N];
+
+/// A histogram that the core has filled.
+#[derive(Debug)]
+struct CoreHistogram(DurationHistogram);
+
+impl EncodeMetric for CoreHistogram {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        let in_seconds = |(bound, count): (Option<Duration>, u64)| {
+            (bound.map_or(f64::INFINITY, |it| it.as_secs_f64()), count)
+        };
+        let buckets: Vec<_> = self.0.buckets().map(in_seconds).collect();
+        encoder.encode_histogram::<NoLabelSet>(
+            self.0.sum().as_secs_f64(),
+            self.0.count(),
+            &buckets,
+            None,
+        )
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}
+
+struct Page(Registry);
+
+impl Page {
+    fn gauges<const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        values: impl IntoIterator<Item = (Labels<N>, f64)>,
+    ) {
+        let family = Family::<Labels<N>, Gauge<f64, AtomicU64>>::default();
+        for (labels, value) in values {
+            family.get_or_create(&labels).set(value);
+        }
+        self.0.register(name, help, family);
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: f64) {
+        self.0.register(name, help, ConstGauge::new(value));
+    }
+
+    fn level(&mut self, name: &str, help: &str, value: impl Into<u64>) {
+        self.0.register(name, help, ConstGauge::new(value.into()));
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(name, help, ConstCounter::new(value));
+    }
+
+    fn counter_by_reason(&mut self, name: &str, help: &str, counts: &ReasonCounts) {
+        let family = Family::<[(&str, &str); 1], Counter>::default();
+        for (reason, count) in counts.iter() {
+            family
+                .get_or_create(&[("reason", reason.label())])
+                .inc_by(count);
+        }
+        self.0.register(name, help, family);
+    }
+
+    fn labelled<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        values: impl IntoIterator<Item = (&'a str, bool)>,
+    ) {
+        let family = Family::<[(String, String); 1], Gauge>::default();
+        for (value, holds) in values {
+            family
+                .get_or_create(&[(name.into(), value.into())])
+                .set(holds.into());
+        }
+        self.0.register(name, help, family);
+    }
+}
+
+pub fn scrape(monitor: &Monitor, status: &Status) -> String {
+    // The library writes a label's value as it is given.
+    let cluster = monitor
+        .config
+        .cluster
+        .name
+        .replace('\\', "\\\\")
+        .replace('"', "\\\"");
+    let labels = [
+        ("cluster".into(), cluster.into()),
+        ("replica".into(), monitor.config.me.0.to_string().into()),
+    ];
+    let mut page = Page(Registry::with_prefix_and_labels(
+        "mendlog",
+        labels.into_iter(),
+    ));
+    replication(&mut page, monitor, status);
+    disk(&mut page, monitor, status);
+    flow_control(&mut page, status);
+    queues(&mut page, monitor, status);
+    clocks(&mut page, status);
+    memory(&mut page, monitor, status);
+    connections(&mut page, monitor);
+    callers(&mut page, monitor);
+    holds_by_bank(&mut page, status);
+    monitor.calls.register(&mut page.0);
+    monitor.feeds.register(&mut page.0);
+
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &page.0)
+        .expect("writing to a string cannot fail");
+    text
+}
+
+fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
+    let roles = [
+        Role::Primary,
+        Role::Backup,
+        Role::ChangingView,
+        Role::Recovering,
+    ];
+    let in_touch = status
+        .peers
+        .iter()
+        .filter(|peer| peer.silent_for < monitor.config.tuning.timeout * 10)
+        .count();
+    page.labelled(
+        "version",
+        "1 for the version that is running",
+        [(env!("CARGO_PKG_VERSION"), true)],
+    );
+    page.labelled(
+        "role",
+        "1 for this replica's role",
+        roles.map(|role| (role_name(role), role == status.role)),
+    );
+    page.level("ready", "1 if /readyz succeeds", readiness(status).is_ok());
+    page.level(
+        "replicas",
+        "Replicas in the cluster",
+        monitor.config.cluster.replicas,
+    );
+    page.level(
+        "replicas_in_touch",
+        "Replicas heard from lately, this one included",
+        in_touch as u64 + 1,
+    );
+    page.level("view", "The view that this replica is in", status.view.0);
+    page.level(
+        "durable_position",
+        "The end of the log that is durable here",
+        status.durable.0,
+    );
+    page.level(
+        "commit_position",
+        "The last position known here to be committed",
+        status.commit.0,
+    );
+    page.level(
+        "applied_position",
+        "The last position applied here",
+        status.applied.0,
+    );
+    page.level(
+        "checkpoint_position",
+        "The position of the newest checkpoint",
+        status.checkpoint.0,
+    );
+    page.level(
+        "lag_entries",
+        "Committed entries that are not applied here",
+        lag(status),
+    );
+    page.counter(
+        "view_changes",
+        "Views that this replica has joined",
+        status.counters.views,
+    );
+    let (resignations, abandoned) = (
+        &status.counters.resignations,
+        &status.counters.abandoned_candidacies,
+    );
+    page.counter_by_reason(
+        "resignations",
+        "Views that this replica has stopped leading",
+        resignations,
+    );
+    page.counter_by_reason(
+        "abandoned_candidacies",
+        "Views that it stood for and never led",
+        abandoned,
+    );
+    let early = "Writes answered from this replica's own books, before a far primary could";
+    page.counter("early_answers", early, status.counters.early_answers);
+    page.counter(
+        "batches",
+        "Batches sealed as the primary",
+        status.counters.batches,
+    );
+    page.counter(
+        "pushed_blocks",
+        "Copies of new blocks sent or passed on",
+        status.counters.pushed_blocks,
+    );
+    page.counter(
+        "checkpoints",
+        "Checkpoints made",
+        status.counters.checkpoints,
+    );
+}
+
+fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
+    let (counters, caught_up) = (
+        status.counters,
+        status.catch_up.map_or(1.0, |it| it.progress),
+    );
+    page.level(
+        "damaged_blocks",
+        "Blocks that failed verification and are not yet mended",
+        status.damaged_blocks,
+    );
+    page.level(
+        "missing_blocks",
+        "Blocks yet to be fetched: a gap, not damage",
+        status.missing_blocks,
+    );
+    page.counter(
+        "found_damaged_blocks",
+        "Blocks found damaged",
+        counters.found_damaged_blocks,
+    );
+    page.counter(
+        "repaired_blocks",
+        "Damaged blocks mended",
+        counters.repaired_blocks,
+    );
+    page.counter(
+        "repair_bytes",
+        "Bytes fetched to mend damage",
+        counters.repair_bytes,
+    );
+    page.counter(
+        "catch_up_bytes",
+        "Bytes fetched to fill gaps",
+        counters.catch_up_bytes,
+    );
+    page.gauge(
+        "catch_up_progress_ratio",
+        "How much of a gap has been filled; 1 if there is none",
+        caught_up,
+    );
+    page.counter(
+        "scrubbed_blocks",
+        "Blocks read back and checked",
+        counters.scrubbed_blocks,
+    );
+    page.gauge(
+        "scrub_progress_ratio",
+        "How far the scrubber is through its round",
+        status.scrub_progress,
+    );
+    let (foreign, diverged) = (
+        status.foreign_peers.len() as u64,
+        status.diverged_peers.len() as u64,
+    );
+    page.level(
+        "foreign_peers",
+        "Peers that are ignored for having a disk of another founding",
+        foreign,
+    );
+    page.level(
+        "diverged_peers",
+        "Peers that are ignored for having committed other entries",
+        diverged,
+    );
+    let (appends, flushes) = (
+        CoreHistogram(counters.log_appends),
+        CoreHistogram(counters.superblock_flushes),
+    );
+    page.0.register(
+        "log_append_seconds",
+        "Time to write and flush new blocks of the log",
+        appends,
+    );
+    page.0.register(
+        "record_flush_seconds",
+        "Time to write and flush a new record",
+        flushes,
+    );
+    page.level("accounts", "Accounts in the ledger", status.accounts);
+    page.level(
+        "open_holds",
+        "Holds that are neither posted, voided nor expired",
+        status.open_holds,
+    );
+    page.level(
+        "stored_bytes",
+        "Bytes kept on the disk",
+        status.stored_bytes,
+    );
+    page.level("free_bytes", "Bytes free on the disk", status.free_bytes);
+    page.level(
+        "reserve_bytes",
+        "The disk counts as full with fewer free",
+        monitor.config.tuning.reserve_bytes,
+    );
+    if let Some(left) = monitor.disk_seconds_left(status) {
+        page.gauge(
+            "disk_left_seconds",
+            "Until the disk is full, at about the last hour's growth",
+            left,
+        );
+    }
+}
+
+/// The present limit of each controller.
+fn flow_control(page: &mut Page, status: &Status) {
+    let flow = &status.flow;
+    page.level(
+        "admission_limit_transfers",
+        "The most that may be in flight to the primary",
+        flow.admission_limit,
+    );
+    page.level(
+        "window_limit_transfers",
+        "The size of the replication window; 0 on a backup",
+        flow.window_limit,
+    );
+    page.level(
+        "window_used_transfers",
+        "Sealed and not yet applied; 0 on a backup",
+        flow.window_used,
+    );
+    page.gauge(
+        "background_share_ratio",
+        "How much of their full speed catch-up, scrubbing and scans have",
+        flow.background_share,
+    );
+}
+
+fn queues(page: &mut Page, monitor: &Monitor, status: &Status) {
+    let flow = &status.flow;
+    let mut local = vec![
+        ("admission", flow.admission),
+        ("sequencer", flow.sequencer),
+        ("point_reads", flow.point_reads),
+        ("scans", flow.scans),
+    ];
+    let mut outboxes = Vec::new();
+    let dropped = Family::<Labels<2>, Counter>::default();
+    for (name, meter) in monitor.queues.all() {
+        match name {
+            QueueName::Local(name) => local.push((name, meter.status())),
+            QueueName::Outbox(peer, link) => {
+                let labels = [("peer", peer.0.to_string()), ("link", link.into())];
+                dropped.get_or_create(&labels).inc_by(meter.dropped());
+                outboxes.push((labels, meter.status()));
+            }
+        }
+    }
+
+    let depths = local
+        .iter()
+        .map(|&(name, queue)| ([("queue", name.into())], queue.items as f64));
+    page.gauges(
+        "queue_depth",
+        "Transfers, items to read, jobs or feeds that are waiting",
+        depths,
+    );
+    let delays = local
+        .iter()
+        .map(|&(name, queue)| ([("queue", name.into())], queue.delay.as_secs_f64()));
+    page.gauges(
+        "queue_delay_seconds",
+        "The longest wait that ended in the last second or two",
+        delays,
+    );
+
+    let depths = outboxes
+        .iter()
+        .map(|(labels, queue)| (labels.clone(), queue.items as f64));
+    page.gauges(
+        "peer_outbox_bytes",
+        "Bytes that are waiting to be sent to a peer",
+        depths,
+    );
+    let delays = outboxes
+        .iter()
+        .map(|(labels, queue)| (labels.clone(), queue.delay.as_secs_f64()));
+    page.gauges(
+        "peer_outbox_delay_seconds",
+        "The longest wait that ended in the last second or two",
+        delays,
+    );
+    page.0.register(
+        "peer_outbox_dropped_bytes",
+        "Bytes dropped because a peer was down or slow",
+        dropped,
+    );
+}
+
+fn clocks(page: &mut Page, status: &Status) {
+    let peers = status
+        .peer_clocks
+        .iter()
+        .map(|peer| ([("peer", peer.replica.0.to_string())], peer));
+    let round_trips = peers
+        .clone()
+        .map(|(labels, peer)| (labels, peer.round_trip.as_secs_f64()));
+    page.gauges(
+        "peer_round_trip_seconds",
+        "The last round trip to a peer, queues included",
+        round_trips,
+    );
+    let offsets = peers.map(|(labels, peer)| (labels, peer.offset));
+    page.gauges(
+        "peer_clock_offset_seconds",
+        "How far a peer's clock is ahead of this replica's",
+        offsets,
+    );
+
+    let bounds = status
+        .clock
+        .into_iter()
+        .flat_map(|it| [("earliest", Some(it.earliest)), ("latest", it.latest)]);
+    let known = bounds.filter_map(|(bound, seconds)| Some(([("bound", bound.into())], seconds?)));
+    page.gauges(
+        "clock_bound_seconds",
+        "How far a bound on the cluster's time is ahead of this replica's clock",
+        known,
+    );
+    let in_doubt = status.clock.is_some_and(|bounds| bounds.latest.is_none());
+    page.level(
+        "clock_in_doubt",
+        "1 if the clocks in reach disagree, so that holds cannot be timed",
+        in_doubt,
+    );
+}
+
+fn memory(page: &mut Page, monitor: &Monitor, status: &Status) {
+    if let Some(resident) = crate::heap::resident_bytes() {
+        page.level(
+            "resident_bytes",
+            "The memory that this process has resident",
+            resident,
+        );
+    }
+    let users = [
+        ("accounts", status.memory.accounts),
+        ("holds", status.memory.holds),
+        ("id_index", status.memory.id_index),
+        ("block_caches", status.memory.block_caches),
+        ("feed_tail", monitor.feeds.tail_bytes.get() as u64),
+        (
+            "callers",
+            monitor
+                .connections
+                .usage()
+                .iter()
+                .map(|caller| caller.memory as u64)
+                .sum(),
+        ),
+    ];
+    let users = users.map(|(user, bytes)| ([("user", user.into())], bytes as f64));
+    page.gauges("memory_bytes", "The memory of the largest users", users);
+}
+
+fn connections(page: &mut Page, monitor: &Monitor) {
+    let refused = monitor.refused_connections.load(Relaxed);
+    page.level(
+        "client_connections",
+        "Open connections of clients",
+        monitor.connections.count() as u64,
+    );
+    page.counter(
+        "refused_connections",
+        "Connections, to either port, that failed their handshake",
+        refused,
+    );
+    if let Some(cert_stats) = monitor.security.cert_stats() {
+        let expires = cert_stats
+            .expires
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default()
+            .as_secs();
+        page.level(
+            "certificate_expiry_timestamp_seconds",
+            "When this replica's certificate expires",
+            expires,
+        );
+        page.level(
+            "tls_files_usable",
+            "0 if a changed TLS file is being ignored",
+            cert_stats.files_usable,
+        );
+        page.level(
+            "shut_out_lines",
+            "Holders and certificates that are shut out",
+            cert_stats.deny_list as u64,
+        );
+    }
+}
+
+/// Each caller's traffic and refusals. These are counts: anyone can read them, so no account or
+/// amount belongs here.
+fn callers(page: &mut Page, monitor: &Monitor) {
+    let usage = monitor.connections.usage();
+    let mut gauge = |name: &str, help: &str, value: fn(&Usage) -> usize| {
+        let family = Family::<Labels<1>, Gauge>::default();
+        for caller in &usage {
+            family
+                .get_or_create(&[("bank", caller.label.clone())])
+                .inc_by(value(caller) as i64);
+        }
+        page.0.register(name, help, family);
+    };
+    gauge("bank_connections", "A bank's open connections", |it| {
+        it.connections
+    });
+    gauge(
+        "bank_open_calls",
+        "A bank's calls and streams that have not ended",
+        |it| it.open_calls,
+    );
+    gauge(
+        "bank_memory_bytes",
+        "Bytes charged to a bank's memory quota",
+        |it| it.memory,
+    );
+
+    let callers = monitor.callers.all();
+    let mut counter =
+        |name: &str, help: &str, unit: f64, value: fn(&CallerMetrics) -> &AtomicU64| {
+            let family = Family::<Labels<1>, Counter<f64>>::default();
+            for caller in &callers {
+                let value = value(caller).load(Relaxed) as f64 * unit;
+                family
+                    .get_or_create(&[("bank", caller.label.clone())])
+                    .inc_by(value);
+            }
+            page.0.register(name, help, family);
+        };
+    counter(
+        "bank_handshakes",
+        "Connections on which a bank has authenticated",
+        1.0,
+        |it| &it.handshakes,
+    );
+    counter(
+        "bank_answers",
+        "Requests, reads and pages of the log answered",
+        1.0,
+        |it| &it.answers,
+    );
+    counter(
+        "bank_accepted_entries",
+        "Entries acknowledged as accepted",
+        1.0,
+        |it| &it.accepted_entries,
+    );
+    counter(
+        "bank_refused_entries",
+        "Entries logged with another outcome",
+        1.0,
+        |it| &it.refused_entries,
+    );
+    counter("bank_received_bytes", "Bytes read from a bank", 1.0, |it| {
+        &it.received_bytes
+    });
+    counter("bank_sent_bytes", "Bytes written to a bank", 1.0, |it| {
+        &it.sent_bytes
+    });
+    counter(
+        "bank_busy_seconds",
+        "Time spent on a bank's connections",
+        1e-9,
+        |it| &it.busy_nanoseconds,
+    );
+
+    let refusals = Family::<Labels<2>, Counter>::default();
+    for caller in callers.iter().chain([&monitor.callers.anonymous]) {
+        for (reason, count) in caller.refusals() {
+            refusals
+                .get_or_create(&[("bank", caller.label.clone()), ("reason", reason.into())])
+                .inc_by(count);
+        }
+    }
+    page.0.register(
+        "refusals",
+        "Calls and connections turned away, by caller and by rule",
+        refusals,
+    );
+}
+
+/// Unlike the other metrics by bank, this is of the whole ledger, and so the same on every replica.
+fn holds_by_bank(page: &mut Page, status: &Status) {
+    let family = Family::<[(&str, u32); 1], Gauge>::default();
+    for &(bank, count) in status.holds_by_bank.iter() {
+        family.get_or_create(&[("bank", bank.0)]).set(count as i64);
+    }
+    page.0.register(
+        "bank_open_holds",
+        "Open holds that a bank has sent; absent if it has none",
+        family,
+    );
+}

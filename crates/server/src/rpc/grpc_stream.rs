@@ -1,0 +1,399 @@
+//! `StreamTransfers` over plain gRPC, framed here rather than by the RPC library.
+//!
+//! The library hands a stream's messages from one task to another one at a time, so each waits for
+//! every other connection of its thread to have a turn. That caps the busiest bank, and only when
+//! the thread is busy, which is where the tail of latency is made (`journal/rpc.md`). Here all that
+//! has arrived is taken at once. Streams in any other protocol or encoding go through the library,
+//! to the same [`TransferStream`].
+
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use buffa::{DecodeOptions, Message};
+use bytes::{BufMut, Bytes, BytesMut};
+use connectrpc::ConnectError;
+use futures::future::RemoteHandle;
+use futures::{Stream, StreamExt};
+use hyper::body::{Body, Frame};
+use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
+use hyper::{Method, Version};
+use mendlog_api as api;
+use mendlog_ledger::{Caller, Request};
+use mendlog_replica::{Overload, Rejection};
+use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
+
+use super::dispatch::Dispatcher;
+use super::frames::PINNED_BUFFER_BYTES;
+use super::offload_thread::{BULKY_BYTES, OffloadThread};
+use super::pipeline::TransferStream;
+use super::quota::{FREE_BYTES, Reservation};
+use super::{CallerContext, MAX_DECODED_BYTES, MAX_MESSAGE, decode, encode};
+
+const PATH: &str = "/mendlog.v1.LedgerService/StreamTransfers";
+
+/// Before each message: a byte that says whether it is compressed, and its length in four.
+const PREFIX: usize = 5;
+
+/// Answers share a buffer of this size, and a frame is sent once it holds as much.
+const ANSWER_BYTES: usize = 4096;
+
+/// What gRPC escapes in the text of an error, besides all that is not ASCII.
+const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
+
+pub fn takes<B>(request: &hyper::Request<B>) -> bool {
+    let header = |name| request.headers().get(name).map(HeaderValue::as_bytes);
+    request.uri().path() == PATH
+        && (request.method(), request.version()) == (&Method::POST, Version::HTTP_2)
+        && matches!(
+            header("content-type"),
+            Some(b"application/grpc" | b"application/grpc+proto")
+        )
+        && matches!(header("grpc-encoding"), None | Some(b"identity"))
+}
+
+pub(super) fn serve<B: Body<Data = Bytes> + Unpin>(
+    dispatcher: Arc<Dispatcher>,
+    offload_thread: OffloadThread,
+    caller_context: CallerContext,
+    body: B,
+) -> hyper::Response<Answers<B>> {
+    let pipeline = TransferStream::new(
+        dispatcher,
+        caller_context.clone(),
+        Requests::new(body, caller_context, offload_thread),
+    );
+    let mut response = hyper::Response::new(Answers {
+        pipeline,
+        buffer: BytesMut::new(),
+        end: End::NotYet,
+    });
+    response
+        .headers_mut()
+        .insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
+    response
+}
+
+struct Requests<B> {
+    body: B,
+    caller_context: CallerContext,
+    /// What is left of the last frame.
+    frame: Bytes,
+    /// The start of a message that spans frames.
+    gathered: Vec<u8>,
+    charge: Option<Reservation>,
+    /// For the connection's buffer, which `frame` keeps alive until it is used up.
+    frame_charge: Reservation,
+    offload_thread: OffloadThread,
+    /// A bulky message, which those behind it wait for.
+    decoding: Option<RemoteHandle<Result<Request, ConnectError>>>,
+}
+
+impl<B> Requests<B> {
+    fn new(body: B, caller_context: CallerContext, offload_thread: OffloadThread) -> Self {
+        Self {
+            body,
+            frame_charge: caller_context.quota.unread(),
+            caller_context,
+            frame: Bytes::new(),
+            gathered: Vec::new(),
+            charge: None,
+            offload_thread,
+            decoding: None,
+        }
+    }
+
+    /// The next message with its prefix, or `None` if the frame is used up before its end.
+    fn take_message(&mut self) -> Result<Option<Bytes>, ConnectError> {
+        if self.gathered.is_empty()
+            && let Some(size) = self
+                .size_of_message(&self.frame)?
+                .filter(|&size| size <= self.frame.len())
+        {
+            return Ok(Some(self.frame.split_to(size)));
+        }
+        self.gather(PREFIX);
+        let Some(size) = self.size_of_message(&self.gathered)? else {
+            return Ok(None);
+        };
+        if size > FREE_BYTES && self.charge.is_none() {
+            let overloaded = || encode::refusal(Rejection::Overloaded(Overload::Memory));
+            self.charge = Some(
+                self.caller_context
+                    .quota
+                    .charge(size)
+                    .ok_or_else(overloaded)?,
+            );
+        }
+        self.gather(size);
+        if self.gathered.len() < size {
+            return Ok(None);
+        }
+        Ok(Some(std::mem::take(&mut self.gathered).into()))
+    }
+
+    /// With its prefix. `None` if the prefix is not all there.
+    fn size_of_message(&self, bytes: &[u8]) -> Result<Option<usize>, ConnectError> {
+        let Some([compressed, length @ ..]) = bytes.first_chunk::<PREFIX>() else {
+            return Ok(None);
+        };
+        match u32::from_be_bytes(*length) as usize {
+            _ if *compressed != 0 => Err(ConnectError::invalid_argument(
+                "compressed, but with no grpc-encoding",
+            )),
+            length @ ..=MAX_MESSAGE => Ok(Some(PREFIX + length)),
+            length => {
+                self.caller_context
+                    .quota
+                    .metrics()
+                    .refused("message_too_large");
+                Err(ConnectError::resource_exhausted(format!(
+                    "a message may have {MAX_MESSAGE} bytes, not {length}; send fewer transfers in each"
+                )))
+            }
+        }
+    }
+
+    fn gather(&mut self, size: usize) {
+        let wanted = size.saturating_sub(self.gathered.len());
+        self.gathered.reserve_exact(wanted);
+        self.gathered
+            .put(self.frame.split_to(wanted.min(self.frame.len())));
+    }
+}
+
+fn decode_message(caller: Caller, message: &[u8]) -> Result<Request, ConnectError> {
+    let view = DecodeOptions::new()
+        .with_element_memory_limit(MAX_DECODED_BYTES)
+        .decode_view(&message[PREFIX..])
+        .map_err(|error| {
+            ConnectError::invalid_argument(format!("not a CreateTransfersRequest: {error}"))
+        })?;
+    decode::transfers(caller, &view)
+}
+
+impl<B: Body<Data = Bytes> + Unpin> Stream for Requests<B> {
+    type Item = Result<Request, ConnectError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        loop {
+            if let Some(decoding) = &mut self.decoding {
+                let request = ready!(Pin::new(decoding).poll(context));
+                (self.decoding, self.charge) = (None, None);
+                return Poll::Ready(Some(request));
+            }
+            let message = self.take_message()?;
+            let holds_buffer = self.caller_context.is_bank() && !self.frame.is_empty();
+            self.frame_charge
+                .set(if holds_buffer { PINNED_BUFFER_BYTES } else { 0 });
+            if let Some(message) = message {
+                let caller = self.caller_context.caller;
+                if message.len() <= BULKY_BYTES {
+                    self.charge = None;
+                    return Poll::Ready(Some(decode_message(caller, &message)));
+                }
+                self.decoding = Some(
+                    self.offload_thread
+                        .run(async move { decode_message(caller, &message) }),
+                );
+                continue;
+            }
+            let error = match ready!(Pin::new(&mut self.body).poll_frame(context)) {
+                Some(Ok(frame)) => {
+                    self.frame = frame.into_data().unwrap_or_default();
+                    continue;
+                }
+                None if self.gathered.is_empty() => return Poll::Ready(None),
+                None => {
+                    ConnectError::invalid_argument("the stream ended in the middle of a message")
+                }
+                Some(Err(_)) => ConnectError::unavailable("the stream of requests broke"),
+            };
+            return Poll::Ready(Some(Err(error)));
+        }
+    }
+}
+
+pub struct Answers<B> {
+    pipeline: TransferStream<Requests<B>>,
+    buffer: BytesMut,
+    end: End,
+}
+
+enum End {
+    NotYet,
+    Due(HeaderMap),
+    Sent,
+}
+
+impl<B> Answers<B> {
+    fn append(&mut self, response: &api::WriteResponse) {
+        if self.buffer.capacity() == 0 {
+            self.buffer.reserve(ANSWER_BYTES);
+        }
+        self.buffer.put_u8(0);
+        self.buffer.put_u32(response.encoded_len());
+        response.encode(&mut self.buffer);
+    }
+}
+
+impl<B: Body<Data = Bytes> + Unpin> Body for Answers<B> {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        while matches!(self.end, End::NotYet)
+            && self.buffer.len() < ANSWER_BYTES
+            && let Poll::Ready(next) = self.pipeline.poll_next_unpin(context)
+        {
+            match next.transpose() {
+                Ok(Some(response)) => self.append(&response),
+                ended => self.end = End::Due(trailers(ended.err())),
+            }
+        }
+        if !self.buffer.is_empty() {
+            return Poll::Ready(Some(Ok(Frame::data(self.buffer.split().freeze()))));
+        }
+        if matches!(self.end, End::NotYet) {
+            return Poll::Pending;
+        }
+        match std::mem::replace(&mut self.end, End::Sent) {
+            End::Due(trailers) => Poll::Ready(Some(Ok(Frame::trailers(trailers)))),
+            _ => Poll::Ready(None),
+        }
+    }
+}
+
+fn trailers(error: Option<ConnectError>) -> HeaderMap {
+    let mut trailers = HeaderMap::new();
+    trailers.insert(
+        "grpc-status",
+        error
+            .as_ref()
+            .map_or(0, |error| error.code.grpc_code())
+            .into(),
+    );
+    if let Some(message) = error.and_then(|error| error.message)
+        && let Ok(message) = utf8_percent_encode(&message, ESCAPED)
+            .to_string()
+            .try_into()
+    {
+        trailers.insert("grpc-message", message);
+    }
+    trailers
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::LazyLock;
+
+    use connectrpc::ErrorCode;
+    use futures::executor::block_on_stream;
+    use http_body_util::StreamBody;
+
+    use super::*;
+    use crate::rpc::quota::MemoryQuota;
+
+    static ROOM: LazyLock<OffloadThread> = LazyLock::new(|| OffloadThread::open(0).unwrap());
+
+    fn message(request_number: u64, transfers: u128) -> Vec<u8> {
+        let transfer = |id| {
+            let id = api::id::format(id);
+            api::Transfer {
+                id,
+                debit_account: 1,
+                credit_account: 2,
+                amount: 3,
+                ..Default::default()
+            }
+        };
+        let (client_id, transfers) = (api::id::format(7), (1..=transfers).map(transfer).collect());
+        let body = api::CreateTransfersRequest {
+            client_id,
+            request_number,
+            transfers,
+            ..Default::default()
+        };
+        [
+            &[0][..],
+            &body.encoded_len().to_be_bytes(),
+            &body.encode_to_vec(),
+        ]
+        .concat()
+    }
+
+    /// The numbers and sizes of the requests in these bytes, when they come in frames of one size.
+    fn read(
+        bytes: &[u8],
+        frame: usize,
+        quota: &Arc<MemoryQuota>,
+    ) -> Result<Vec<(u64, usize)>, ErrorCode> {
+        let frames = bytes
+            .chunks(frame)
+            .map(|chunk| Ok::<_, Infallible>(Frame::data(chunk.to_vec().into())));
+        let caller_context = CallerContext {
+            quota: quota.clone(),
+            ..CallerContext::alone(Caller::Operator)
+        };
+        block_on_stream(Requests::new(
+            StreamBody::new(futures::stream::iter(frames)),
+            caller_context,
+            ROOM.clone(),
+        ))
+        .map(|request| {
+            request
+                .map(|request| (request.id().number, request.count()))
+                .map_err(|e| e.code)
+        })
+        .collect()
+    }
+
+    #[test]
+    fn messages_are_found_wherever_the_frames_are_cut() {
+        let bytes = [message(1, 1), message(2, 1), message(3, 500), message(4, 2)].concat();
+        for frame in (1..300).chain([bytes.len()]) {
+            assert_eq!(
+                read(&bytes, frame, &MemoryQuota::alone()).unwrap(),
+                [(1, 1), (2, 1), (3, 500), (4, 2)]
+            );
+        }
+    }
+
+    #[test]
+    fn bad_framing_is_an_error_and_not_an_end() {
+        let (good, quota) = (message(1, 1), MemoryQuota::alone());
+        for cut in 1..good.len() {
+            assert_eq!(
+                read(&good[..cut], 7, &quota),
+                Err(ErrorCode::InvalidArgument)
+            );
+        }
+        assert_eq!(
+            read(&[&[1], &good[1..]].concat(), 7, &quota),
+            Err(ErrorCode::InvalidArgument)
+        );
+        assert_eq!(
+            read(&[0, 0, 0, 0, 1, 0xff], 7, &quota),
+            Err(ErrorCode::InvalidArgument)
+        );
+        assert_eq!(
+            read(&[0, 0xff, 0xff, 0xff, 0xff], 7, &quota),
+            Err(ErrorCode::ResourceExhausted)
+        );
+    }
+
+    #[test]
+    fn a_large_message_is_not_gathered_unless_the_quota_has_room() {
+        let quota = MemoryQuota::alone();
+        let _all: Vec<_> = std::iter::from_fn(|| quota.charge(FREE_BYTES)).collect();
+
+        assert_eq!(
+            read(&message(1, 500), 1000, &quota),
+            Err(ErrorCode::ResourceExhausted)
+        );
+    }
+}

@@ -1,0 +1,49 @@
+//! Turns the replica's notes into log lines: none in good health, and not too many in bad.
+
+use std::mem::{Discriminant, discriminant};
+use std::time::{Duration, Instant};
+
+use mendlog_replica::Event;
+
+use crate::log_rate_limiter::LogRateLimiter;
+
+pub struct EventLog(LogRateLimiter<Discriminant<Event>>);
+
+impl Default for EventLog {
+    fn default() -> Self {
+        Self(LogRateLimiter::new(20, Duration::from_secs(1)))
+    }
+}
+
+impl EventLog {
+    pub fn log(&mut self, replica_event: &Event) {
+        let Some(skipped) = self.0.admit(discriminant(replica_event), Instant::now()) else {
+            return;
+        };
+        let event = &name(replica_event);
+        match replica_event {
+            Event::Checkpointed(_) => tracing::debug!(event, skipped, "{replica_event}"),
+            Event::Lost(_)
+            | Event::Diverged(_)
+            | Event::DivergedPeer { .. }
+            | Event::Stopped(_) => {
+                tracing::error!(event, skipped, "{replica_event}")
+            }
+            _ if replica_event.is_warning() => tracing::warn!(
+                event,
+                reason = replica_event.reason(),
+                skipped,
+                "{replica_event}"
+            ),
+            _ => tracing::info!(event, skipped, "{replica_event}"),
+        }
+    }
+}
+
+/// The variant's name, for programs that read the log.
+fn name(replica_event: &Event) -> String {
+    format!("{replica_event:?}")
+        .chars()
+        .take_while(char::is_ascii_alphanumeric)
+        .collect()
+}

@@ -1,0 +1,150 @@
+//! Runs small jobs on the driver's own thread, when that pays.
+//!
+//! A job that runs here saves two wake-ups. But everything that a commit waits for queues behind
+//! it, and this is the one thread that cannot be given help. So jobs go to their pools when the
+//! thread is busy, and when recent attempts have failed, as they do if most batches have an old ID
+//! that must be read from the disk.
+//!
+//! The result of a job is the same wherever it runs. The simulator draws the choice at random.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use mendlog_base::Instant;
+use mendlog_replica::{Done, Job, Lane};
+use rustix::time::{ClockId, clock_gettime};
+
+/// Long enough to span many batches, and short enough to react to a burst before a backlog forms.
+const PERIOD: Duration = Duration::from_millis(10);
+
+/// Above this share of a core, messages wait for the thread for longer than it takes to wake
+/// another.
+const MAX_UTILIZATION: f64 = 0.7;
+
+/// The most jobs that are not attempted after a failure. If all attempts fail, 3% of the work is
+/// done twice.
+const MAX_SKIPS: u32 = 31;
+
+/// The jobs that are to be attempted on the driver's thread. It must always be used from that
+/// thread.
+#[derive(Default)]
+pub struct InlineJobs {
+    queued: Vec<Job>,
+    load: Load,
+    backoffs: BTreeMap<Lane, Backoff>,
+}
+
+impl InlineJobs {
+    /// Keeps a job for [`run`](Self::run), or gives it back if it should go to its pool.
+    pub fn offer(&mut self, now: Instant, job: Job) -> Option<Job> {
+        if !job.may_run_inline() {
+            return Some(job);
+        }
+        self.load.update(now, || {
+            clock_gettime(ClockId::ThreadCPUTime)
+                .try_into()
+                .unwrap_or_default()
+        });
+        if self.load.is_busy || !self.backoffs.entry(job.lane()).or_default().take_attempt() {
+            return Some(job);
+        }
+        self.queued.push(job);
+        None
+    }
+
+    /// Whether there is nothing to run.
+    pub fn is_empty(&self) -> bool {
+        self.queued.is_empty()
+    }
+
+    /// Attempts each job that was kept, and gives its result, or the job itself if it would have
+    /// blocked.
+    pub fn run(&mut self) -> impl Iterator<Item = Result<Done, Job>> {
+        self.queued.drain(..).map(|job| {
+            let backoff = self.backoffs.entry(job.lane()).or_default();
+            let result = job.try_inline();
+            backoff.record(result.is_ok());
+            result
+        })
+    }
+}
+
+/// Exponential back-off, counted in jobs.
+#[derive(Default)]
+struct Backoff {
+    skips: u32,
+    /// How many jobs the next failure will cause to be skipped.
+    penalty: u32,
+}
+
+impl Backoff {
+    /// Counts a job, and says whether to attempt it.
+    fn take_attempt(&mut self) -> bool {
+        let attempts = self.skips == 0;
+        self.skips = self.skips.saturating_sub(1);
+        attempts
+    }
+
+    fn record(&mut self, succeeded: bool) {
+        if succeeded {
+            self.penalty /= 2;
+        } else {
+            self.skips = self.penalty;
+            self.penalty = MAX_SKIPS.min(2 * self.penalty + 1);
+        }
+    }
+}
+
+/// The share of a core that one thread used in the last period.
+#[derive(Default)]
+struct Load {
+    period_began: Instant,
+    used_before: Duration,
+    is_busy: bool,
+}
+
+impl Load {
+    fn update(&mut self, now: Instant, processor_time: impl FnOnce() -> Duration) {
+        let elapsed = now - self.period_began;
+        if elapsed >= PERIOD {
+            let used = processor_time();
+            self.is_busy = used.saturating_sub(self.used_before) > elapsed.mul_f64(MAX_UTILIZATION);
+            self.period_began = now;
+            self.used_before = used;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_is_busy_for_one_period_after_each_in_which_it_used_most_of_a_core() {
+        let mut load = Load::default();
+        let busy = [(10, 5), (15, 10), (20, 14), (25, 14), (30, 15)].map(|(now, used)| {
+            load.update(Instant(0) + Duration::from_millis(now), || {
+                Duration::from_millis(used)
+            });
+            load.is_busy
+        });
+        assert_eq!(busy, [false, false, true, true, false]);
+    }
+
+    #[test]
+    fn attempts_become_rare_while_they_fail_and_resume_when_they_succeed() {
+        let mut backoff = Backoff::default();
+        let mut attempts_in_1000 = |succeeded| {
+            let mut attempts = 0;
+            for _ in 0..1000 {
+                if backoff.take_attempt() {
+                    backoff.record(succeeded);
+                    attempts += 1;
+                }
+            }
+            attempts
+        };
+        assert!((30..40).contains(&attempts_in_1000(false)));
+        assert!(attempts_in_1000(true) >= 1000 - MAX_SKIPS);
+    }
+}

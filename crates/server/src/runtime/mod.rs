@@ -1,0 +1,201 @@
+//! The one task that owns the replica.
+//!
+//! It takes all the inputs that have gathered, polls once, hands the effects to those that will
+//! carry them out, and sleeps until there is more or the replica's deadline comes. It never waits
+//! for a disk or a socket. The busier the machine, the more each turn finds waiting, so batches
+//! grow by themselves. While it has time to spare, it also runs the jobs that are small and need
+//! not block.
+
+mod abandoned;
+mod events;
+mod inbox;
+mod inline;
+mod pool;
+mod timer;
+mod waiters;
+
+use std::io;
+use std::time::{Duration, SystemTime};
+
+use mendlog_base::{Instant, ReplicaSet, Timestamp};
+use mendlog_replica::{Call, Effect, Now, Replica};
+use tokio::runtime;
+use tokio::sync::oneshot;
+
+use crate::disk::Writer;
+use crate::net::peers::Links;
+use crate::rpc::{BUFFERED_CALLS, Replies, Waiter};
+use abandoned::OpenReads;
+use events::EventLog;
+pub use inbox::Handle;
+pub(crate) use inbox::Input;
+use inline::InlineJobs;
+use pool::Pools;
+use timer::Timer;
+use waiters::Waiters;
+
+/// A call does not wake the driver if it will wake this soon anyway. A frontend that has just
+/// forwarded writes would only hold the next ones until then.
+const MAX_CALL_DELAY: Duration = Duration::from_micros(500);
+
+#[derive(Clone, Copy)]
+pub struct Clock(std::time::Instant);
+
+impl Clock {
+    pub fn start() -> Self {
+        Self(std::time::Instant::now())
+    }
+
+    pub fn now(self) -> Now {
+        let wall = SystemTime::now()
+            .duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap_or_default();
+        Now {
+            instant: Instant(0) + self.0.elapsed(),
+            wall: Timestamp(0) + wall,
+        }
+    }
+
+    fn when(self, instant: Instant) -> std::time::Instant {
+        self.0 + Duration::from_nanos(instant.0)
+    }
+}
+
+pub struct Driver {
+    replica: Replica,
+    clock: Clock,
+    inbox: Handle,
+    links: Links,
+    replies: Replies,
+    pools: Pools,
+    writer: Writer,
+    events: EventLog,
+    inline_jobs: InlineJobs,
+    waiters: Waiters<Waiter>,
+    open_reads: OpenReads,
+    retiring: Option<oneshot::Sender<()>>,
+}
+
+impl Driver {
+    pub fn new(
+        replica: Replica,
+        clock: Clock,
+        inbox: Handle,
+        links: Links,
+        replies: Replies,
+        writer: Writer,
+    ) -> Self {
+        Self {
+            replica,
+            clock,
+            writer,
+            pools: Pools::new(&inbox, &links.monitor().queues),
+            inbox,
+            links,
+            replies,
+            events: EventLog::default(),
+            inline_jobs: InlineJobs::default(),
+            waiters: Waiters::default(),
+            open_reads: OpenReads::default(),
+            retiring: None,
+        }
+    }
+
+    pub fn spawn(self, runtime: &runtime::Handle) -> io::Result<()> {
+        let _inside = runtime.enter();
+        runtime.spawn(self.run(Timer::new()?));
+        Ok(())
+    }
+
+    async fn run(mut self, mut timer: Timer) {
+        let (mut inputs, mut calls, mut effects) = (Vec::new(), Vec::new(), Vec::new());
+        loop {
+            let now = self.clock.now();
+            inputs.drain(..).for_each(|input| self.take(now, input));
+            calls
+                .drain(..)
+                .for_each(|(call, waiter)| self.call(now, call, waiter));
+            calls.shrink_to(BUFFERED_CALLS);
+            self.open_reads
+                .cancel_abandoned(now.instant, &self.waiters, &mut self.replica);
+            let deadline = self.replica.poll(now, &mut effects);
+            self.carry_out(now, &mut effects);
+            if let Some(retired) = self.retiring.take_if(|_| self.replica.has_retired()) {
+                retired.send(()).ok();
+            }
+            let wait = deadline.max(now.instant) - now.instant;
+            let defers_calls = wait <= MAX_CALL_DELAY;
+            if wait.is_zero() || !self.inline_jobs.is_empty() || self.inbox.is_ready(defers_calls) {
+                // However much is waiting, the links get their turn to send and receive.
+                tokio::task::yield_now().await;
+                self.run_inline_jobs();
+            } else {
+                tokio::select! {
+                    biased;
+                    () = self.inbox.arrival(defers_calls) => {}
+                    () = timer.ring_by(self.clock.when(deadline)) => {}
+                }
+            }
+            self.inbox.collect(&mut inputs, &mut calls);
+        }
+    }
+
+    fn run_inline_jobs(&mut self) {
+        for result in self.inline_jobs.run() {
+            match result {
+                Ok(done) => self.replica.finish(self.clock.now(), done),
+                Err(job) => self.pools.run(job),
+            }
+        }
+    }
+
+    fn call(&mut self, now: Now, call: Call, waiter: Waiter) {
+        let token = self.waiters.insert(waiter);
+        self.open_reads.track(token, &call);
+        self.replica.call(now, token, call);
+    }
+
+    fn take(&mut self, now: Now, input: Input) {
+        match input {
+            Input::Message {
+                from,
+                message,
+                room: _room,
+            } => self.replica.receive(now, from, message),
+            Input::Done(done) => self.replica.finish(now, done),
+            Input::Disconnected(peer) => self.replica.disconnected(now, peer),
+            Input::Status(asker) => drop(asker.send(self.replica.status())),
+            Input::Retire(retired) => {
+                self.replica.retire(now);
+                self.retiring = Some(retired);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Send(peer, message) => {
+                    self.links.push(ReplicaSet::NONE.with(peer), message)
+                }
+                Effect::Broadcast(peers, message) => self.links.push(peers, message),
+                Effect::Reply(token, reply) => {
+                    let waiter = self
+                        .waiters
+                        .remove(token)
+                        .expect("a call gets exactly one reply");
+                    self.replies.push(waiter, reply);
+                }
+                Effect::Run(job) => {
+                    if let Some(job) = self.inline_jobs.offer(now.instant, job) {
+                        self.pools.run(job);
+                    }
+                }
+                Effect::Write(write) => self.writer.submit(write),
+                Effect::Event(event) => self.events.log(&event),
+            }
+        }
+        self.links.flush();
+        self.replies.flush();
+    }
+}

@@ -1,0 +1,136 @@
+//! Threads for jobs: a pool for each lane, so that an append never waits behind a scrub.
+//!
+//! Jobs mostly wait for the disk, so a pool is as wide as its lane, whatever the number of cores.
+//! Threads are made when first needed, and the one that rested last is woken first: a few stay
+//! warm, and the stacks and heaps of the rest are never touched.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::thread::{self, Thread};
+use std::time::Instant;
+
+use mendlog_replica::{Job, Lane};
+use parking_lot::Mutex;
+
+use super::{Handle, Input};
+use crate::observe::{QueueMeter, QueueName, Queues};
+use crate::threads::ThreadPriority;
+
+/// Each lane, and the `queue` label of its waiting jobs.
+const LANES: [(Lane, &str); 7] = [
+    (Lane::Log, "log_jobs"),
+    (Lane::Superblock, "record_jobs"),
+    (Lane::Apply, "apply_jobs"),
+    (Lane::Resolve, "resolve_jobs"),
+    (Lane::Read, "read_jobs"),
+    (Lane::Background, "background_jobs"),
+    (Lane::Archive, "archive_jobs"),
+];
+
+fn width(lane: Lane) -> usize {
+    match lane {
+        Lane::Log | Lane::Superblock | Lane::Apply => 1,
+        Lane::Resolve => 8,
+        Lane::Read => 30,
+        Lane::Background => 12,
+        Lane::Archive => 20,
+    }
+}
+
+fn priority(lane: Lane) -> ThreadPriority {
+    match lane {
+        Lane::Log | Lane::Superblock | Lane::Apply => ThreadPriority::Commit,
+        Lane::Resolve | Lane::Read => ThreadPriority::Live,
+        Lane::Background | Lane::Archive => ThreadPriority::Background,
+    }
+}
+
+pub struct Pools {
+    inbox: Handle,
+    lanes: BTreeMap<Lane, Pool>,
+}
+
+#[derive(Default)]
+struct Pool {
+    threads: usize,
+    queue: Arc<Mutex<Queue>>,
+    meter: Arc<QueueMeter>,
+}
+
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<(Job, Instant)>,
+    resting: Vec<Thread>,
+}
+
+impl Pools {
+    pub fn new(inbox: &Handle, queues: &Queues) -> Self {
+        let pool = |name| Pool {
+            meter: queues.meter(QueueName::Local(name)),
+            ..Pool::default()
+        };
+        Self {
+            inbox: inbox.clone(),
+            lanes: LANES.map(|(lane, name)| (lane, pool(name))).into(),
+        }
+    }
+
+    pub fn run(&mut self, job: Job) {
+        let lane = job.lane();
+        let pool = self.lanes.entry(lane).or_default();
+        pool.meter.enter(1);
+        let resting = {
+            let mut queue = pool.queue.lock();
+            queue.jobs.push_back((job, Instant::now()));
+            queue.resting.pop()
+        };
+        if let Some(thread) = resting {
+            thread.unpark();
+        } else if pool.threads < width(lane) {
+            let (queue, inbox) = (pool.queue.clone(), self.inbox.clone());
+            let meter = pool.meter.clone();
+            let name = format!("{lane:?}-{}", pool.threads).to_lowercase();
+            match thread::Builder::new()
+                .name(name)
+                .spawn(move || work(lane, &queue, &meter, &inbox))
+            {
+                Ok(_) => pool.threads += 1,
+                Err(error) => assert!(
+                    pool.threads > 0,
+                    "cannot start a thread for {lane:?} jobs: {error}"
+                ),
+            }
+        }
+    }
+}
+
+fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
+    priority(lane).declare();
+    let me = thread::current();
+    let mut done = None;
+    loop {
+        let job = {
+            let mut queue = queue.lock();
+            let job = queue.jobs.pop_front();
+            // A park can end for no reason, and leave this thread on the list.
+            queue.resting.retain(|thread| thread.id() != me.id());
+            if job.is_none() {
+                queue.resting.push(me.clone());
+            }
+            job
+        };
+        // Only now, so that a job which follows from the last finds this thread and does not make
+        // another.
+        if let Some(done) = done.take() {
+            inbox.send(Input::Done(done));
+        }
+        let job = job.map(|(job, since)| {
+            meter.leave(1, since.elapsed());
+            job
+        });
+        match job {
+            Some(job) => done = Some(job.run()),
+            None => thread::park(),
+        }
+    }
+}

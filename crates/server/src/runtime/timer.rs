@@ -1,0 +1,89 @@
+//! Wakes the driver at the replica's deadline.
+//!
+//! Tokio's timers round up to a millisecond, which is longer than the wait for a batch. A timer of
+//! the kernel's is good to a few microseconds, and can be waited for along with the sockets.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::time::{Duration, Instant};
+
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+/// Ringing early is harmless, and this keeps any deadline within what the kernel takes.
+const LONGEST: Duration = Duration::from_secs(1);
+
+pub struct Timer {
+    timer: AsyncFd<OwnedFd>,
+    set_for: Option<Instant>,
+}
+
+impl Timer {
+    /// It belongs to the runtime on which it is made.
+    pub fn new() -> io::Result<Self> {
+        let timer = timerfd_create(
+            TimerfdClockId::Monotonic,
+            TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC,
+        )?;
+        // SAFETY: an `OwnedFd` stays open, and the same, until it is dropped, and nothing here
+        // replaces it.
+        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+        Ok(Self {
+            timer,
+            set_for: None,
+        })
+    }
+
+    /// Ends at the deadline, or before: setting a timer costs, so one that is set for sooner is
+    /// left alone.
+    pub async fn ring_by(&mut self, deadline: Instant) {
+        if self.set_for.is_none_or(|set_for| deadline < set_for) {
+            // Zero would turn it off.
+            let wait = deadline
+                .saturating_duration_since(Instant::now())
+                .clamp(Duration::from_nanos(1), LONGEST);
+            let it_value = Timespec::try_from(wait).expect("it is short");
+            let once = Itimerspec {
+                it_value,
+                it_interval: Timespec::default(),
+            };
+            timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)
+                .expect("the timer is ours");
+            self.set_for = Some(deadline);
+        }
+        // Setting it again empties it, so it need not be read.
+        self.timer
+            .readable()
+            .await
+            .expect("the runtime is never shut down")
+            .clear_ready();
+        self.set_for = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn it_rings_again_and_again_and_a_sooner_deadline_replaces_a_later() {
+        let mut timer = Timer::new().unwrap();
+        for micros in [0, 300, 0, 2000] {
+            assert_eq!(
+                timer.ring_by(Instant::now() + 60 * LONGEST).now_or_never(),
+                None
+            );
+            let deadline = Instant::now() + Duration::from_micros(micros);
+            assert_eq!(timer.ring_by(deadline).now_or_never(), None);
+            assert_eq!(timer.set_for, Some(deadline));
+            timer.ring_by(deadline).await;
+            assert!(Instant::now() >= deadline);
+        }
+    }
+}

@@ -1,0 +1,325 @@
+//! Faults that harm a disk, and the budget that keeps them inside the contract.
+//!
+//! Damage to the log or a table needs no budget: whatever it takes, the cluster must stay right,
+//! and it may only refuse. What the contract does limit is forgetting. So there is one old disk at
+//! a time, never so many empty ones that the rest are less than a quorum, and no disk is replaced
+//! that holds the last of a committed block. A fault that would go past one of those limits is not
+//! dealt.
+
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_store::{BLOCK_SIZE, FileName};
+
+use super::nemesis::{Nemesis, Plan};
+use crate::{Condition, Ending, Fault, Files, Harm, Lie, Spot, World, is_superblock};
+
+const HARMS: [Harm; 5] = [
+    Harm::FlipBit,
+    Harm::FlipBit,
+    Harm::GarbleSector,
+    Harm::Zero,
+    Harm::Unreadable,
+];
+
+impl Nemesis {
+    pub(super) fn vandalize(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
+        use Fault::*;
+        match fault {
+            BitFlip => self.scatter(world, victim, Harm::FlipBit),
+            GarbledSector => self.scatter(world, victim, Harm::GarbleSector),
+            ZeroedBlock => self.scatter(world, victim, Harm::Zero),
+            UnreadableSector => self.scatter(world, victim, Harm::Unreadable),
+            DamageOnEveryCopy => self.damage_every_copy(world, victim),
+            MissingFile | TruncatedFile | OverlongFile => self.maim_file(world, fault, victim),
+            MissingMiddleFile => self.lose_middle_file(world, victim),
+            StraySuperblockSector => self.plant_stray_sectors(world, victim),
+            RuinedSuperblock => self.ruin_superblock(world, victim),
+            LostSuperblockWrites | WipedDisk | RolledBackDisk | RolledBackFiles => {
+                self.make_forget(world, fault, victim)
+            }
+            _ => {
+                for victim in self.company(world, victim).iter() {
+                    let files = self
+                        .rng
+                        .of(&[Files::Any, Files::Any, Files::Log, Files::Tables]);
+                    let mut drive = world.drive(victim);
+                    // More wrong reads than this could make a whole record look destroyed. Reads
+                    // that fail say so, and come in any number: see `begin_outage`.
+                    if drive.lies.len() < 3 {
+                        drive.lies.push(Lie {
+                            fault,
+                            after: self.rng.scale(0..=12) as u32,
+                            files,
+                        });
+                    }
+                }
+            }
+        }
+        if !self.reckless {
+            self.keep_a_copy_of_each_entry(world);
+        }
+    }
+
+    /// A block that a replica has written: often the end of its log, and the superblock only if
+    /// that is whole.
+    fn spot(&mut self, world: &World, victim: ReplicaId) -> Option<Spot> {
+        let drive = world.drive(victim);
+        let (medium, files) = (&drive.medium, drive.medium.list().into_iter());
+        let mut log_files = files
+            .clone()
+            .filter(|file| matches!(file, FileName::LogFile(_)));
+        let file = match self.rng.below(8) {
+            0..=2 => {
+                let file = log_files.next_back()?;
+                let written = medium.written(file);
+                return Some((
+                    file,
+                    *written
+                        .iter()
+                        .rev()
+                        .take(self.rng.scale(1..=4) as usize)
+                        .next_back()?,
+                ));
+            }
+            3 | 4 => self.rng.pick(log_files)?,
+            5 | 6 => self
+                .rng
+                .pick(files.filter(|file| matches!(file, FileName::Table(_))))?,
+            _ if medium.superblock_is_whole() && drive.lies.is_empty() => {
+                self.rng.pick(files.filter(|&file| is_superblock(file)))?
+            }
+            _ => return None,
+        };
+        Some((file, self.rng.pick(medium.written(file))?))
+    }
+
+    /// Most of a block is often padding, so aim at its header or an entry more often than chance
+    /// would.
+    fn harm(&mut self, world: &mut World, victim: ReplicaId, harm: Harm, spot: Spot) {
+        let block = world
+            .log_block(victim, spot)
+            .filter(|_| !self.rng.one_in(3));
+        let entry = block.and_then(|block| self.rng.pick(block.entries().map(|entry| entry.span)));
+        let span = entry.unwrap_or_else(|| 0..self.rng.of(&[64, BLOCK_SIZE]));
+        world.harm(victim, harm, spot, span);
+    }
+
+    fn scatter(&mut self, world: &mut World, victim: ReplicaId, harm: Harm) {
+        for victim in self.company(world, victim).iter() {
+            for _ in 0..self.rng.scale(1..=5) {
+                if let Some(spot) = self.spot(world, victim) {
+                    self.harm(world, victim, harm, spot);
+                }
+            }
+        }
+    }
+
+    fn damage_every_copy(&mut self, world: &mut World, victim: ReplicaId) {
+        let Some(spot) = self
+            .spot(world, victim)
+            .filter(|&(file, _)| !is_superblock(file))
+        else {
+            return;
+        };
+        world.inject(
+            Fault::DamageOnEveryCopy,
+            format_args!("block {} of {}", spot.1, spot.0),
+        );
+        for replica in world.setup.everyone().iter() {
+            let harm = self.rng.of(&HARMS);
+            self.harm(world, replica, harm, spot);
+        }
+    }
+
+    /// Damages every copy of a block that only a stranded few have, and restarts those. The next
+    /// candidate must splice it or set their reports aside, which scattered damage seldom calls
+    /// for.
+    pub(super) fn ruin_tail(&mut self, world: &mut World, side: ReplicaSet) {
+        let rest = world.setup.everyone().minus(side);
+        let stranded = world
+            .uncommitted(side)
+            .into_iter()
+            .filter(|block| world.holders(block, rest).is_empty());
+        let Some(block) = self
+            .rng
+            .pick(stranded)
+            .filter(|_| side.len() < world.setup.quorum())
+        else {
+            return;
+        };
+        world.inject(
+            Fault::RuinedTail,
+            format_args!("{side:?}, block {}", block.index()),
+        );
+        for holder in world.holders(&block, side).iter() {
+            let harm = self.rng.of(&HARMS);
+            world.end(holder, Ending::Kill);
+            self.harm(world, holder, harm, world.truth.spot(&block));
+            self.at(world.now(), Plan::Start(holder));
+        }
+    }
+
+    fn maim_file(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
+        let Some((file, _)) = self.spot(world, victim) else {
+            return;
+        };
+        let victims = if is_superblock(file) {
+            ReplicaSet::NONE.with(victim)
+        } else {
+            self.company(world, victim)
+        };
+        for victim in victims.iter() {
+            world.inject(fault, format_args!("r{victim}, {file}"));
+            let medium = &mut world.drive(victim).medium;
+            // Of the superblock, one copy of each pair must stay.
+            let least = if is_superblock(file) {
+                2 * BLOCK_SIZE as u64
+            } else {
+                0
+            };
+            match fault {
+                Fault::OverlongFile => medium.lengthen(file, &mut self.rng),
+                Fault::MissingFile if file != FileName::Superblock => medium.lose_file(file),
+                _ => medium.truncate(
+                    file,
+                    self.rng.within(least..=medium.length(file).max(least)),
+                ),
+            }
+        }
+    }
+
+    /// Destroys copies of the superblock, up to all of them. None goes back to an earlier one, so
+    /// the disk may be beyond repair but is not old.
+    fn ruin_superblock(&mut self, world: &mut World, victim: ReplicaId) {
+        let whole = world.drive(victim).medium.superblock_is_whole();
+        // With no superblock, a disk on which only foreign blocks can be read is rightly taken for
+        // a foreign disk.
+        let could_pass_for_foreign = self.given_foreign_blocks.contains(victim);
+        if !whole
+            || could_pass_for_foreign
+            || !world.may_worsen(
+                victim,
+                Condition {
+                    old: false,
+                    empty: true,
+                },
+            )
+        {
+            return;
+        }
+        world.inject(Fault::RuinedSuperblock, format_args!("r{victim}"));
+        world.machine(victim).condition.empty = true;
+        for (file, first) in [
+            (FileName::Superblock, 0),
+            (FileName::Superblock, 1),
+            (FileName::SpareSuperblock, 0),
+        ] {
+            let copies = self.rng.of(&[&[][..], &[0], &[0, 256], &[0, 256]]);
+            for twin in copies {
+                world.harm(
+                    victim,
+                    self.rng.of(&[Harm::Zero, Harm::Unreadable]),
+                    (file, first + twin),
+                    0..1,
+                );
+            }
+        }
+        if self.rng.one_in(4) {
+            world.drive(victim).medium.lose_file(FileName::Superblock);
+        }
+        if self.rng.one_in(2) {
+            world.end(victim, Ending::Kill);
+        }
+    }
+
+    fn make_forget(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
+        let images = &self.images[victim.index()];
+        let image = images
+            .iter()
+            .rev()
+            .nth(self.rng.scale(1..=images.len().max(1) as u64) as usize - 1);
+        let only_blocks = fault == Fault::RolledBackFiles && self.rng.one_in(2);
+        let condition = match (fault, image) {
+            (Fault::WipedDisk, _) => Condition {
+                old: false,
+                empty: true,
+            },
+            (Fault::RolledBackDisk, Some(image)) => Condition {
+                old: true,
+                ..image.condition
+            },
+            (Fault::RolledBackFiles, _) if world.machine(victim).foreign => return,
+            (Fault::RolledBackFiles, Some(_)) if only_blocks => Condition::default(),
+            // An old superblock over a newer log may speak of blocks that no disk has any more.
+            (Fault::RolledBackFiles, Some(_)) | (Fault::LostSuperblockWrites, _) => Condition {
+                old: true,
+                empty: true,
+            },
+            _ => return,
+        };
+        if !world.may_worsen(victim, condition) {
+            return;
+        }
+        match (fault, image) {
+            (Fault::RolledBackDisk, Some(image)) => return world.roll_back(victim, image),
+            (Fault::RolledBackFiles, Some(image)) => {
+                world.end(victim, Ending::PowerCut);
+                world.inject(
+                    fault,
+                    format_args!(
+                        "r{victim}, {}",
+                        if only_blocks { "blocks" } else { "record" }
+                    ),
+                );
+                world
+                    .drive(victim)
+                    .medium
+                    .roll_back(&image.medium, |file| is_superblock(file) != only_blocks);
+            }
+            (Fault::WipedDisk, _) => return world.wipe(victim),
+            _ => {
+                world.inject(fault, format_args!("r{victim}"));
+                let (lie, count) = (
+                    Lie {
+                        fault: Fault::LostWrite,
+                        after: 0,
+                        files: Files::Superblock,
+                    },
+                    self.rng.scale(2..=12),
+                );
+                let mut drive = world.drive(victim);
+                drive.lies.extend(std::iter::repeat_n(lie, count as usize));
+                drive.fuse = Some(self.rng.within(count..=3 * count) as u32);
+            }
+        }
+        let was = &mut world.machine(victim).condition;
+        *was = Condition {
+            old: was.old || condition.old,
+            empty: was.empty || condition.empty,
+        };
+    }
+
+    /// Takes back just so much of the damage that no committed entry is lost: the very edge of the
+    /// contract.
+    pub(super) fn keep_a_copy_of_each_entry(&mut self, world: &mut World) {
+        for loss in world.committed_losses(world.setup.everyone()) {
+            if let Some(holder) = self.rng.pick(loss.holders.iter()) {
+                world.put_back(holder, &loss);
+            }
+        }
+    }
+}
+
+impl World {
+    /// Whether the contract still holds if this disk is put in such a condition.
+    pub(super) fn may_worsen(&self, victim: ReplicaId, condition: Condition) -> bool {
+        let (replicas, quorum) = (self.machines.len(), self.setup.quorum());
+        let old = self.those(|machine| machine.condition.old).with(victim);
+        let empty = self.those(|machine| machine.condition.empty).with(victim);
+        // An old disk is survived "whatever else happens" only if any two quorums share another
+        // replica.
+        let old_is_allowed = old.len() == 1 && 2 * quorum >= replicas + 2;
+        (!condition.old || old_is_allowed)
+            && (!condition.empty || replicas - empty.len() >= quorum)
+            && self.can_spare(ReplicaSet::NONE.with(victim))
+    }
+}

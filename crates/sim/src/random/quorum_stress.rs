@@ -1,0 +1,205 @@
+//! A siege: the storm that the protocol's rules were written for.
+//!
+//! Scattered faults seldom line up. To need a rule, a write must be held by a bare quorum, one of
+//! those must forget it, and the next view must be formed by just the wrong others. So a siege goes
+//! in bouts, each of which lets only a quorum or so hear one another, and ends at a telling moment:
+//! a promise on its way, a view just started, a write just committed. Between bouts replicas crash
+//! together and disks go back in time.
+
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_replica::Event;
+
+use super::nemesis::Nemesis;
+use crate::{Cluster, Ending, Fate, Fault, Link, Machine, Messages, numbers};
+
+/// Messages that do most harm if they arrive after their sender has changed its mind, or lost it.
+const DELICATE: [&str; 10] = [
+    "do-view-change",
+    "do-view-change",
+    "confirm-view-change-ok",
+    "heartbeat",
+    "prepare-ok",
+    "prepare",
+    "pulled",
+    "recovery-response",
+    "ack",
+    "batch-slots",
+];
+
+impl Nemesis {
+    pub(super) fn quorum_stress(&mut self, cluster: &mut Cluster, bouts: u64) {
+        cluster.world.tell(format_args!("== a siege"));
+        cluster.world.network.weather.repetition = 0.05;
+        let (mut side, violence) = (cluster.world.setup.everyone(), self.rng.of(&[2, 3, 6]));
+        for _ in 0..bouts {
+            self.between_bouts(cluster, side, violence);
+            side = self.next_side(cluster, side);
+            self.bout(cluster, side);
+        }
+    }
+
+    fn between_bouts(&mut self, cluster: &mut Cluster, side: ReplicaSet, violence: u64) {
+        let world = &mut cluster.world;
+        let victim = |nemesis: &mut Self| {
+            nemesis
+                .rng
+                .pick(side.iter())
+                .expect("a side is never empty")
+        };
+        if self.rng.one_in(violence) {
+            let victims = if self.rng.one_in(3) {
+                world.setup.everyone()
+            } else {
+                let victim = victim(self);
+                self.company(world, victim)
+            };
+            world.inject(Fault::Blackout, format_args!("{victims:?}"));
+            victims
+                .iter()
+                .for_each(|victim| world.end(victim, Ending::PowerCut));
+        }
+        for (fault, odds) in [
+            (Fault::RolledBackDisk, 2),
+            (Fault::WipedDisk, 2 * violence),
+            (Fault::WipedDisk, 2 * violence),
+        ] {
+            if self.rng.one_in(odds) {
+                let victim = victim(self);
+                self.vandalize(world, fault, victim);
+            }
+        }
+        if self.rng.one_in(violence) {
+            let victim = victim(self);
+            self.strike(cluster, victim);
+        }
+    }
+
+    /// Usually a bare quorum, with as few of the last side as it can have.
+    fn next_side(&mut self, cluster: &mut Cluster, last: ReplicaSet) -> ReplicaSet {
+        let world = &mut cluster.world;
+        let (everyone, quorum) = (world.setup.everyone(), world.setup.quorum());
+        let size = self
+            .rng
+            .of(&[quorum, quorum, quorum, quorum + 1, everyone.len()]);
+        let fresh = if self.rng.one_in(3) {
+            ReplicaSet::NONE
+        } else {
+            everyone.minus(last)
+        };
+        let others = self.rng.several(
+            size.saturating_sub(fresh.len()),
+            everyone.minus(fresh).iter(),
+        );
+        let side: ReplicaSet = fresh.iter().chain(others).collect();
+        let rest = everyone.minus(side);
+        world.inject(Fault::Partition, format_args!("{side:?} from {rest:?}"));
+        world
+            .network
+            .change(everyone, everyone, |link| *link = Link::default());
+        for (from, to) in [(side, rest), (rest, side)] {
+            world.network.change(from, to, |link| link.cut = true);
+        }
+        // A replica that hears both sides may be led by either.
+        if let Some(go_between) = self.rng.pick(side.iter()).filter(|_| self.rng.one_in(4)) {
+            let go_between = ReplicaSet::NONE.with(go_between);
+            world
+                .network
+                .change(go_between, rest, |link| link.cut = false);
+            world
+                .network
+                .change(rest, go_between, |link| link.cut = false);
+        }
+        side
+    }
+
+    fn bout(&mut self, cluster: &mut Cluster, side: ReplicaSet) {
+        let everyone = cluster.world.setup.everyone();
+        for replica in everyone.iter() {
+            self.start(cluster, replica);
+            if self.rng.one_in(2) {
+                self.take_image(&cluster.world, replica);
+            }
+        }
+        self.settle_old_messages(cluster, side);
+        let (now, tuning) = (cluster.world.now(), cluster.world.setup.tuning.clone());
+        let deposed = cluster
+            .leader()
+            .map(ReplicaId)
+            .filter(|&primary| !side.contains(primary));
+        if let (Some(clients), Some(primary)) = (&mut cluster.clients, deposed) {
+            clients.rush(now, tuning.timeout / 4, Some(primary));
+        }
+
+        let (replica_events, held) = (
+            cluster.world.replica_events.len(),
+            cluster.world.network.held.len(),
+        );
+        let committed = cluster.world.truth.commit_position();
+        let (stop_at_view, stop_at_held) = (self.rng.one_in(4), self.rng.one_in(2));
+        let deadline = now + tuning.grace + tuning.timeout * 3;
+        self.pass_time(cluster, deadline, |world| {
+            let has_view = || {
+                world.replica_events[replica_events..]
+                    .iter()
+                    .any(|(_, event)| matches!(event, Event::Leading { .. }))
+            };
+            world.truth.commit_position() > committed
+                || stop_at_view && has_view()
+                || stop_at_held && world.network.held.len() > held
+        });
+        let round_trip = Self::round_trip(&cluster.world);
+        let linger = if self.rng.one_in(4) {
+            tuning.timeout
+        } else {
+            self.rng.span(round_trip / 16, round_trip * 2)
+        };
+        self.pass_time(cluster, cluster.world.now() + linger, |_| false);
+        for replica in cluster
+            .world
+            .those(Machine::is_running)
+            .iter()
+            .filter(|_| self.rng.one_in(3))
+        {
+            let (now, seen) = (cluster.world.now(), cluster.world.history.seen());
+            cluster
+                .clients
+                .iter_mut()
+                .for_each(|clients| clients.look(now, replica, seen));
+        }
+    }
+
+    /// Lets some of what earlier bouts held back arrive, and chooses what this one holds back or
+    /// copies.
+    fn settle_old_messages(&mut self, cluster: &mut Cluster, side: ReplicaSet) {
+        cluster.world.network.rules.clear();
+        if self.rng.one_in(2) {
+            let longest = self.rng.of(&[
+                Self::round_trip(&cluster.world),
+                cluster.world.setup.tuning.timeout * 2,
+            ]);
+            for packet in std::mem::take(&mut cluster.world.network.held) {
+                cluster.world.deliver(packet, self.rng.about(longest));
+            }
+        }
+        if self.rng.one_in(2) {
+            let (kind, count) = (
+                Messages::of(self.rng.of(&DELICATE)),
+                1 + self.rng.below(side.len()),
+            );
+            let some = numbers(self.rng.several(count, side.iter()).into_iter().collect());
+            let messages = if self.rng.one_in(2) {
+                kind.from(some).to(numbers(side))
+            } else {
+                kind.to(some).from(numbers(side))
+            };
+            cluster
+                .world
+                .inject(Fault::HeldMessages, format_args!("{messages:?}"));
+            cluster
+                .world
+                .network
+                .rules
+                .push((messages, self.rng.of(&[Fate::Held, Fate::Copied])));
+        }
+    }
+}

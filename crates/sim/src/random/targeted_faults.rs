@@ -1,0 +1,142 @@
+//! Faults of the network and of scheduling, which leave replicas with different ideas of what has
+//! happened.
+
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_replica::Lane;
+
+use super::nemesis::{Nemesis, Plan};
+use crate::{Cluster, Fate, Fault, Link, Messages, World, millis, numbers, seconds};
+
+pub(super) const LANES: [Lane; 6] = [
+    Lane::Log,
+    Lane::Superblock,
+    Lane::Apply,
+    Lane::Resolve,
+    Lane::Read,
+    Lane::Background,
+];
+
+/// The steps of the protocol between which a replica is most exposed.
+pub(super) const KINDS: [&str; 16] = [
+    "start-view-change",
+    "do-view-change",
+    "confirm-view-change-ok",
+    "refuse",
+    "resign",
+    "heartbeat",
+    "prepare-ok",
+    "prepare",
+    "pulled",
+    "recovery-response",
+    "read-index-ok",
+    "blocks",
+    "forward",
+    "answer",
+    "ack",
+    "batch-slots",
+];
+
+impl Nemesis {
+    pub(super) fn sever(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
+        let side = self.company(world, victim);
+        let rest = world.setup.everyone().minus(side);
+        // Sometimes a few replicas still reach both sides.
+        let rest = if self.rng.one_in(3) {
+            rest.iter().filter(|_| self.rng.one_in(2)).collect()
+        } else {
+            rest
+        };
+        let (from, to) = self.rng.of(&[(side, rest), (rest, side)]);
+        let link = match fault {
+            Fault::FlappingLink => Link {
+                flaps: Some(self.rng.span(millis(10), seconds(1))),
+                ..Link::default()
+            },
+            Fault::SlowLink => Link {
+                delay: self.rng.span(millis(10), millis(500)),
+                ..Link::default()
+            },
+            _ => Link {
+                cut: true,
+                ..Link::default()
+            },
+        };
+        world.inject(fault, format_args!("{from:?} to {to:?}, {link:?}"));
+        world.network.change(from, to, |old| *old = link);
+        if fault != Fault::OneWayPartition {
+            world.network.change(to, from, |old| *old = link);
+        }
+        self.later(world.now(), Plan::MendLinks(from, to));
+    }
+
+    /// Leaves the primary with too few backups, and gives it writes and reads. The log that they
+    /// then have is one that the rest may never hear of.
+    pub(super) fn strand_primary(&mut self, cluster: &mut Cluster) {
+        let (Some(primary), Some(clients)) =
+            (cluster.leader().map(ReplicaId), &mut cluster.clients)
+        else {
+            return;
+        };
+        let world = &mut cluster.world;
+        let (followers, backups) = (
+            self.rng.below(world.setup.quorum()),
+            world.setup.everyone().without(primary),
+        );
+        let side: ReplicaSet = self
+            .rng
+            .several(followers.saturating_sub(1), backups.iter())
+            .into_iter()
+            .collect();
+        let (side, rest) = (side.with(primary), backups.minus(side));
+        world.inject(
+            Fault::StrandedPrimary,
+            format_args!("r{primary}, with {side:?}"),
+        );
+        world.network.change(side, rest, |link| link.cut = true);
+        world.network.change(rest, side, |link| link.cut = true);
+        let (now, timeout) = (world.now(), world.setup.tuning.timeout);
+        clients.rush(now, timeout / 4, Some(primary));
+        // A primary that is frozen does not learn that it has been replaced.
+        if self.rng.one_in(3) {
+            let (freezes, wakes) = (
+                now + self.rng.about(timeout / 4),
+                now + self.rng.about(timeout * 3),
+            );
+            self.at(freezes, Plan::Pause(primary));
+            self.at(wakes, Plan::Resume(primary));
+            clients.look(wakes, primary, world.history.seen());
+        }
+        let mut mended = now + self.rng.about(timeout * 4);
+        // Before the rest have gone on without them, so that theirs is still the best log.
+        if self.rng.one_in(4) {
+            mended = now + self.rng.about(timeout / 2);
+            self.at(mended, Plan::RuinTail(side));
+        }
+        self.at(mended, Plan::MendLinks(side, rest));
+    }
+
+    pub(super) fn hold_messages(&mut self, world: &mut World, victim: ReplicaId) {
+        let (kind, some) = (
+            Messages::of(self.rng.of(&KINDS)),
+            numbers(self.company(world, victim)),
+        );
+        let messages = if self.rng.one_in(2) {
+            kind.from(some)
+        } else {
+            kind.to(some)
+        };
+        world.inject(Fault::HeldMessages, format_args!("{messages:?}"));
+        world.network.rules.push((messages.clone(), Fate::Held));
+        let released = world.now() + self.rng.span(millis(20), seconds(2));
+        self.at(released, Plan::Release(messages));
+    }
+
+    pub(super) fn stall_jobs(&mut self, world: &mut World, victim: ReplicaId) {
+        let lane = self.rng.of(&LANES);
+        for victim in self.company(world, victim).iter() {
+            world.inject(Fault::StalledJobs, format_args!("r{victim}, {lane:?}"));
+            world.stall(victim, lane, true);
+            self.later(world.now(), Plan::Unstall(victim, lane));
+        }
+    }
+}

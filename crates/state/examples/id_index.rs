@@ -1,0 +1,217 @@
+//! Takes the ID index, alone and on one thread, through many random IDs, and prints what each tenth
+//! cost.
+//!
+//!     cargo run --release -p mendlog-state machine --example id_index -- [MILLIONS [KEYS_IN_A_CHAPTER]]
+//!
+//! The disk is in memory, so allow 25 bytes an ID, and reads are counted rather than waited for.
+//! Merges are made only when they fall due, which leaves the most runs to search.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mendlog_base::Position;
+use mendlog_ledger::{Caller, TransferId};
+use mendlog_state::BoxedWork;
+use mendlog_state::index::{Key, Memtable, Run, look_up, schedule};
+use mendlog_store::{BLOCK_SIZE, Disk, Fault, FileName, Geometry, LedgerId, MemoryDisk, Store};
+
+const BATCH: u64 = 8000;
+const PREFETCH_DISTANCE: usize = 16;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let argument = |nth, default| {
+        std::env::args()
+            .nth(nth)
+            .map_or(Ok(default), |text| text.parse::<u64>())
+    };
+    let (total, segment_keys) = (argument(1, 40)? * 1_000_000, argument(2, 800_000)?);
+    let mut index = Index::new();
+
+    println!(
+        "                 ns a key                    slowest (us)     a million  bytes a key"
+    );
+    println!(
+        "   keys runs  search  claim  write  merge   batch     step      reads  written   disk memory"
+    );
+    for tenth in 1..=10 {
+        let start = index.keys;
+        while index.keys < total * tenth / 10 {
+            index.add_batch()?;
+            if index.memtable.len() as u64 >= segment_keys {
+                index.end_segment()?;
+            }
+        }
+        index.report(index.keys - start);
+    }
+
+    let oldest = look_up(&index.store, &index.runs, &[key(0)])?;
+    let mut opening = Cost::default();
+    for run in &index.runs {
+        opening.finish(Run::open(&index.store, run.table()))?;
+    }
+    println!(
+        "The oldest ID is at {:?}. Opening every run takes {:.2?}.",
+        oldest[0], opening.total
+    );
+    Ok(())
+}
+
+/// Stands for a random ID: the index scrambles every ID, so any that differ will do.
+fn key(nth: u64) -> Key {
+    Key::transfer(
+        Caller::Operator,
+        TransferId(u128::from(nth).wrapping_mul(0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645)),
+    )
+}
+
+#[derive(Default)]
+struct Cost {
+    total: Duration,
+    slowest: Duration,
+}
+
+impl Cost {
+    #[allow(clippy::disallowed_methods, reason = "a benchmark needs a clock")]
+    fn time<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let result = work();
+        let taken = start.elapsed();
+        self.total += taken;
+        self.slowest = self.slowest.max(taken);
+        result
+    }
+
+    fn finish(&mut self, mut work: BoxedWork<Run>) -> Result<Run, Fault> {
+        loop {
+            if let Some(run) = self.time(|| work.step())? {
+                return Ok(run);
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Costs {
+    search: Cost,
+    claim: Cost,
+    write: Cost,
+    merge: Cost,
+    blocks_read: usize,
+    blocks_written: u64,
+}
+
+struct Index {
+    disk: Arc<MemoryDisk>,
+    store: Store,
+    memtable: Memtable,
+    runs: Vec<Run>,
+    segments: u32,
+    keys: u64,
+    costs: Costs,
+}
+
+impl Index {
+    fn new() -> Self {
+        let disk = Arc::new(MemoryDisk::default());
+        let store = Store::new(disk.clone(), LedgerId(0), Geometry::default(), 16_384);
+        let (memtable, costs) = (Memtable::new(0), Costs::default());
+        Self {
+            disk,
+            store,
+            memtable,
+            runs: Vec::new(),
+            segments: 0,
+            keys: 0,
+            costs,
+        }
+    }
+
+    fn add_batch(&mut self) -> Result<(), Fault> {
+        let keys: Vec<Key> = (self.keys..self.keys + BATCH).map(key).collect();
+        let before = self.disk.blocks_read();
+        let found = self
+            .costs
+            .search
+            .time(|| look_up(&self.store, &self.runs, &keys))?;
+        assert!(found.iter().all(Option::is_none));
+        self.costs.blocks_read += self.disk.blocks_read() - before;
+
+        self.costs.claim.time(|| {
+            for (nth, &key) in keys.iter().enumerate() {
+                if let Some(&coming) = keys.get(nth + PREFETCH_DISTANCE) {
+                    self.memtable.prefetch(std::iter::once(coming));
+                }
+                self.keys += 1;
+                assert!(self.memtable.claim(key, Position(self.keys)));
+            }
+        });
+        Ok(())
+    }
+
+    fn end_segment(&mut self) -> Result<(), Fault> {
+        let full = Arc::new(std::mem::replace(
+            &mut self.memtable,
+            Memtable::new(self.keys),
+        ));
+        let run = self
+            .costs
+            .write
+            .finish(Run::write(&self.store, self.segments, full))?;
+        self.costs.blocks_written += run.table().blocks();
+        self.runs.push(run);
+        self.segments += 1;
+
+        let due = schedule::runs(self.segments, self.store.geometry());
+        for (nth, span) in due.into_iter().enumerate() {
+            let parts = self.runs[nth..]
+                .iter()
+                .take_while(|run| run.segments().end <= span.end)
+                .count();
+            if parts > 1 {
+                let inputs: Vec<Run> = self.runs.drain(nth..nth + parts).collect();
+                let run = self
+                    .costs
+                    .merge
+                    .finish(Run::merge(&self.store, inputs.clone()))?;
+                self.costs.blocks_written += run.table().blocks();
+                self.runs.insert(nth, run);
+                inputs
+                    .iter()
+                    .try_for_each(|run| self.disk.remove(FileName::Table(run.table().name)))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn report(&mut self, keys: u64) {
+        let Costs {
+            search,
+            claim,
+            write,
+            merge,
+            blocks_read,
+            blocks_written,
+        } = std::mem::take(&mut self.costs);
+        let each = |cost: &Cost| cost.total.as_nanos() as f64 / keys as f64;
+        let kept = |size: fn(&Run) -> usize| {
+            self.runs.iter().map(size).sum::<usize>() as f64
+                / self.runs.iter().map(Run::keys).sum::<usize>() as f64
+        };
+        println!(
+            "{:6}M {:4} {:7.0} {:6.0} {:6.0} {:6.0} {:7} {:8} {:10.0} {:8.1} {:6.1} {:6.2}",
+            self.keys / 1_000_000,
+            self.runs.len(),
+            each(&search),
+            each(&claim),
+            each(&write),
+            each(&merge),
+            claim.slowest.as_micros(),
+            write.slowest.max(merge.slowest).as_micros(),
+            blocks_read as f64 * 1e6 / keys as f64,
+            (blocks_written as usize * BLOCK_SIZE) as f64 / keys as f64,
+            kept(|run| run.table().blocks() as usize * BLOCK_SIZE),
+            kept(Run::memory),
+        );
+    }
+}

@@ -1,0 +1,237 @@
+//! Times each stage of the state machine on a disk in memory, with maintenance tasks running beside
+//! them.
+//!
+//!     cargo run --release -p mendlog-state machine --example state machine -- ACCOUNTS TRANSFERS REQUESTS_A_BATCH ITEMS_A_REQUEST
+#![expect(
+    clippy::disallowed_methods,
+    reason = "a benchmark needs a clock and threads"
+)]
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use mendlog_base::{Head, Timestamp, View};
+use mendlog_ledger::{
+    Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Reference,
+    Request, RequestId, Transfer, TransferId, TransferKind,
+};
+use mendlog_state::{Manifest, Query, StateMachine, seal};
+use mendlog_store::{BLOCK_SIZE, FileName, Geometry, LedgerId, MemoryDisk, Store, Table};
+use parking_lot::Mutex;
+
+const CLIENTS: u64 = 900;
+
+struct Bench {
+    store: Store,
+    state_machine: StateMachine,
+    head: Head,
+    requests: u64,
+    checkpoint: Arc<Mutex<Option<Manifest>>>,
+    /// Of each batch's sealing, resolving and applying.
+    times: [Vec<Duration>; 3],
+}
+
+fn main() {
+    let numbers: Vec<u64> = std::env::args()
+        .skip(1)
+        .map_while(|it| it.parse().ok())
+        .collect();
+    let [accounts, transfers, requests, items] = numbers
+        .try_into()
+        .unwrap_or([1_000_000, 10_000_000, 1, 8000]);
+    let store = Store::new(
+        Arc::new(MemoryDisk::default()),
+        LedgerId(1),
+        Geometry::default(),
+        16_384,
+    );
+    let state_machine = StateMachine::open(&store, None, 1).finish().unwrap();
+    let (checkpoint, times) = Default::default();
+    let mut bench = Bench {
+        store,
+        state_machine,
+        head: Head::GENESIS,
+        requests: 0,
+        checkpoint,
+        times,
+    };
+
+    for first in (1..=accounts).step_by(MAX_ITEMS) {
+        let request = bench.request((first..=accounts).take(MAX_ITEMS).map(account));
+        bench.commit(&[request]);
+    }
+    bench.report("accounts", accounts);
+
+    let (rng, before) = (&mut Rng::with_seed(1), bench.bytes_kept());
+    for _ in 0..transfers / (requests * items) {
+        let batch: Vec<_> = (0..requests)
+            .map(|_| bench.request((0..items).map(|_| payment(rng, accounts))))
+            .collect();
+        bench.commit(&batch);
+    }
+    bench.report("transfers", transfers);
+    let ((bytes, entries), (old_bytes, old_entries)) = (bench.bytes_kept(), before);
+    println!(
+        "kept on disk: {} bytes a transfer",
+        (bytes - old_bytes) / (entries - old_entries).max(1)
+    );
+
+    let (start, query) = (
+        Instant::now(),
+        Query::Statement {
+            account: AccountId(1),
+            before: None,
+            limit: MAX_ITEMS,
+        },
+    );
+    bench.state_machine.query(Caller::Operator, &query).unwrap();
+    println!("the busiest account's statement: {:.1?}", start.elapsed());
+
+    let Some(manifest) = bench.checkpoint.lock().clone() else {
+        return;
+    };
+    let (start, behind) = (
+        Instant::now(),
+        bench.head.position - manifest.checkpoint.head.position,
+    );
+    let size = (manifest.snapshot.blocks() * BLOCK_SIZE as u64) >> 20;
+    let _state_machine = StateMachine::open(&bench.store, Some(manifest), 2)
+        .finish()
+        .unwrap();
+    println!(
+        "loading a snapshot of {size} MiB: {:.1?}, with {behind} entries to replay",
+        start.elapsed()
+    );
+}
+
+impl Bench {
+    fn request(&mut self, operations: impl Iterator<Item = Operation>) -> Request {
+        let (client, number) = (
+            ClientId((self.requests % CLIENTS + 1).into()),
+            self.requests / CLIENTS + 1,
+        );
+        self.requests += 1;
+        Request::new(
+            RequestId {
+                caller: Caller::Operator,
+                client,
+                number,
+            },
+            &Vec::from_iter(operations),
+        )
+        .unwrap()
+    }
+
+    fn commit(&mut self, requests: &[Request]) {
+        let [sealing, resolving, applying] = &mut self.times;
+        let batch = timed(sealing, || {
+            seal(LedgerId(1), self.head, View(1), Timestamp(1), requests, &[])
+        });
+        self.store
+            .write(&Vec::from_iter(
+                batch.blocks().iter().map(|it| it.block().clone()),
+            ))
+            .unwrap();
+        self.head = batch.head();
+        let resolved = timed(resolving, || self.state_machine.resolve(batch).unwrap());
+        timed(applying, || self.state_machine.apply(&resolved).unwrap());
+        while self.start_maintenance() >= 3 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    /// Gives the backlog.
+    fn start_maintenance(&self) -> usize {
+        while let Some(mut task) = self.state_machine.next_maintenance_task() {
+            let (store, state_machine, checkpoint) = (
+                self.store.clone(),
+                self.state_machine.clone(),
+                self.checkpoint.clone(),
+            );
+            std::thread::spawn(move || {
+                let Some(manifest) = task.work.finish().unwrap() else {
+                    return;
+                };
+                *checkpoint.lock() = Some(manifest);
+                for file in store.disk().list().unwrap() {
+                    if matches!(file, FileName::Table(name) if !state_machine.needs(name)) {
+                        store.disk().remove(file).unwrap();
+                    }
+                }
+            });
+        }
+        self.state_machine.backlog()
+    }
+
+    fn report(&mut self, what: &str, count: u64) {
+        for (stage, mut times) in ["seal", "resolve", "apply"]
+            .into_iter()
+            .zip(std::mem::take(&mut self.times))
+        {
+            times.sort();
+            let each = times.iter().sum::<Duration>().as_nanos() / u128::from(count);
+            let [median, p99, worst] =
+                [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+            println!(
+                "{what}: {stage:7} {each:4} ns each; a batch {median:.1?}, p99 {p99:.1?}, worst {worst:.1?}"
+            );
+        }
+    }
+
+    /// The bytes of log, outcomes and index of the segments that are on disk, and their entries.
+    fn bytes_kept(&self) -> (u64, u64) {
+        let (segments, runs) = self.state_machine.tables();
+        let end = segments.last().map_or(Head::GENESIS, |segment| segment.end);
+        let merged = |inner: &&Table| {
+            runs.iter().any(|run| {
+                run != *inner
+                    && run.name.first <= inner.name.first
+                    && inner.name.end <= run.name.end
+            })
+        };
+        let tables = segments
+            .iter()
+            .map(|it| &it.table)
+            .chain(runs.iter().filter(|run| !merged(run)));
+        (
+            (end.blocks + tables.map(|it| it.blocks()).sum::<u64>()) * BLOCK_SIZE as u64,
+            end.position.0,
+        )
+    }
+}
+
+fn timed<T>(times: &mut Vec<Duration>, act: impl FnOnce() -> T) -> T {
+    let (start, result) = (Instant::now(), act());
+    times.push(start.elapsed());
+    result
+}
+
+fn account(id: u64) -> Operation {
+    let (bank, currency) = (BankId((id % CLIENTS + 1) as u32), Currency(*b"GBP"));
+    Operation::Account(Account {
+        id: AccountId(id),
+        bank,
+        currency,
+        overdraft_limit: 1 << 40,
+    })
+}
+
+/// Accounts are drawn evenly, which is the worst case for the caches, except that one is in every
+/// 500th.
+fn payment(rng: &mut Rng, accounts: u64) -> Operation {
+    let debit = if rng.u16(..500) == 0 {
+        1
+    } else {
+        rng.u64(1..=accounts)
+    };
+    Operation::Transfer(Transfer {
+        id: TransferId(rng.u128(1..)),
+        kind: TransferKind::Immediate,
+        debit: AccountId(debit),
+        credit: AccountId((debit + rng.u64(..accounts - 1)) % accounts + 1),
+        amount: rng.u64(1..1_000_000),
+        linked: false,
+        reference: Reference::EMPTY,
+    })
+}

@@ -1,0 +1,81 @@
+//! Reading thousands of accounts at one position, without keeping `apply` waiting for all of them.
+//!
+//! They are read in short turns, between which batches go on being applied. Meanwhile a *watch* is
+//! told which accounts those batches name, and a last turn reads just those again.
+
+use std::sync::{Arc, Weak};
+
+use mendlog_base::Position;
+use mendlog_ledger::{AccountId, AccountState, Ledger, MAX_ITEMS, Operation};
+use parking_lot::Mutex;
+
+use crate::StateMachine;
+
+/// How many accounts or entries a query looks at before `apply` is given a chance at the lock.
+pub(crate) const ITEMS_PER_TURN: usize = 256;
+/// With this many accounts named, it is no slower to read everything again, and a watch stops
+/// listing them.
+const TOO_MANY: usize = 2 * MAX_ITEMS;
+
+type ChangedAccounts = Mutex<Vec<AccountId>>;
+
+#[derive(Default)]
+pub(crate) struct ChangeTrackers(Mutex<Vec<Weak<ChangedAccounts>>>);
+
+impl ChangeTrackers {
+    fn add(&self) -> Arc<ChangedAccounts> {
+        let (watch, mut watches) = (Arc::default(), self.0.lock());
+        watches.retain(|watch| watch.strong_count() > 0);
+        watches.push(Arc::downgrade(&watch));
+        watch
+    }
+
+    /// Must be called before the ledger that ran these is unlocked.
+    pub fn tell(&self, operations: &[Operation]) {
+        for watch in self.0.lock().iter().filter_map(Weak::upgrade) {
+            let mut named = watch.lock();
+            for operation in operations.iter().take(TOO_MANY.saturating_sub(named.len())) {
+                match operation {
+                    Operation::Account(account) => named.push(account.id),
+                    Operation::Transfer(transfer) => {
+                        named.extend([transfer.debit, transfer.credit])
+                    }
+                    Operation::Control(_) => {}
+                }
+            }
+        }
+    }
+}
+
+impl StateMachine {
+    /// Those of the accounts that exist, in the order asked.
+    pub(crate) fn accounts(&self, asked: &[AccountId]) -> (Position, Vec<AccountState>) {
+        let state = |ledger: &Ledger, id| ledger.account(id).map(|account_head| account_head.state);
+        if asked.len() <= ITEMS_PER_TURN {
+            return self
+                .with_ledger(|ledger| asked.iter().filter_map(|&id| state(ledger, id)).collect());
+        }
+        let mut ids = asked.to_vec();
+        ids.sort_unstable();
+        ids.dedup();
+        let (watch, mut states) = (self.0.watches.add(), Vec::with_capacity(ids.len()));
+        for ids in ids.chunks(ITEMS_PER_TURN) {
+            self.with_ledger(|ledger| states.extend(ids.iter().map(|&id| state(ledger, id))));
+        }
+        let (position, ()) = self.with_ledger(|ledger| {
+            let named = watch.lock();
+            for id in if named.len() < TOO_MANY { &named } else { &ids } {
+                if let Ok(place) = ids.binary_search(id) {
+                    states[place] = state(ledger, *id);
+                }
+            }
+        });
+        (
+            position,
+            asked
+                .iter()
+                .filter_map(|id| states[ids.binary_search(id).ok()?])
+                .collect(),
+        )
+    }
+}

@@ -1,0 +1,132 @@
+//! Epochs: the units in which history is archived and deleted.
+//!
+//! An epoch is a fixed number of segments ([`Geometry::epoch_segments`]), as many as the longest
+//! index run covers. It ends in a *base checkpoint*, which no replica skips, so that a restore or a
+//! replay can begin at any epoch. Its segments are then listed in a table of its own. A manifest
+//! names only that table, so it grows by one small item for each epoch, and a replica keeps nothing
+//! else in memory for the epochs that it has pruned.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Hash, Head};
+use mendlog_store::{BODY_SIZE, Damage, Floor, Geometry, Store, Table, TableKind, TableName};
+
+use crate::work::{self, BoxedWork, nonsense};
+use crate::{Checkpoint, SegmentIndex};
+
+/// An epoch that has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Epoch {
+    /// Epochs are numbered from 0.
+    pub number: u32,
+    /// The end of the epoch before.
+    pub start: Head,
+    pub end: Head,
+    /// The list of its segments.
+    pub table: Table,
+    /// The checkpoint at its end.
+    pub base: Checkpoint,
+    /// The one index run that covers it, once its smaller runs have been merged.
+    pub run: Option<Table>,
+}
+
+impl Epoch {
+    /// The name of an epoch's table.
+    pub fn table_name(number: u32, geometry: Geometry) -> TableName {
+        let first = number.saturating_mul(geometry.epoch_segments());
+        TableName {
+            kind: TableKind::Epoch,
+            first,
+            end: first.saturating_add(geometry.epoch_segments()),
+        }
+    }
+
+    /// The numbers of its segments.
+    pub fn span(&self) -> Range<u32> {
+        self.table.name.first..self.table.name.end
+    }
+
+    /// The floor of a replica that has pruned this epoch and no later one.
+    pub fn floor_after(&self) -> Floor {
+        Floor {
+            segments: self.table.name.end,
+            blocks: self.end.blocks,
+        }
+    }
+
+    /// Reads its segments, through the cache.
+    pub fn segments(&self, store: &Store) -> Result<Vec<SegmentIndex>, Damage> {
+        let leaves: Vec<u64> = (0..u64::from(self.table.leaves)).collect();
+        if !self.table.is_name_cached(store, 0) {
+            self.table.prefetch(store, &leaves);
+        }
+        let mut bytes = Vec::new();
+        for leaf in leaves {
+            bytes.extend_from_slice(self.table.directory_block(store, leaf)?.body());
+        }
+        let rows = bytes
+            .chunks(SegmentRow::SIZE)
+            .map(|row| SegmentRow::try_from_slice(row).ok());
+        let segments = rows
+            .collect::<Option<Vec<_>>>()
+            .and_then(|rows| SegmentRow::link(self.start, self.span(), &rows));
+        segments
+            .filter(|all| all.last().is_some_and(|last| last.end == self.end))
+            .ok_or_else(|| nonsense(self.table))
+    }
+
+    /// Writes an epoch's table.
+    pub(crate) fn write_table(
+        store: &Store,
+        number: u32,
+        segments: &[SegmentIndex],
+    ) -> BoxedWork<Table> {
+        let rows = segments
+            .iter()
+            .map(|segment| borsh::to_vec(&SegmentRow::of(segment)));
+        let bytes: Vec<u8> = rows
+            .flat_map(|row| row.expect("a Vec takes any write"))
+            .collect();
+        let leaves = bytes.chunks(BODY_SIZE).map(<[u8]>::to_vec).collect();
+        work::write_leaves(store, Self::table_name(number, store.geometry()), leaves)
+    }
+}
+
+/// How an epoch's table or a manifest lists a segment. It starts where the one before it ends.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SegmentRow {
+    end: Head,
+    table: Table,
+}
+
+impl SegmentRow {
+    /// A head is three numbers and a hash. A table is a kind, three shorter numbers and a hash.
+    const SIZE: usize = (3 * 8 + Hash::SIZE) + (1 + 3 * 4 + Hash::SIZE);
+
+    pub fn of(segment: &SegmentIndex) -> Self {
+        Self {
+            end: segment.end,
+            table: segment.table,
+        }
+    }
+
+    /// The segments that some rows describe, if they have these numbers and each one advances the
+    /// log.
+    pub fn link(mut start: Head, numbers: Range<u32>, rows: &[Self]) -> Option<Vec<SegmentIndex>> {
+        if rows.len() != numbers.len() {
+            return None;
+        }
+        let segment = |(&Self { end, table }, number): (&Self, u32)| {
+            let start = std::mem::replace(&mut start, end);
+            let is_sound = advances(start, end) && table.name == SegmentIndex::table_name(number);
+            is_sound.then_some(SegmentIndex { start, end, table })
+        };
+        rows.iter().zip(numbers).map(segment).collect()
+    }
+}
+
+/// Whether there are some blocks and some entries between two heads.
+pub(crate) fn advances(start: Head, end: Head) -> bool {
+    start.blocks < end.blocks && start.position < end.position
+}

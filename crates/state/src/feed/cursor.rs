@@ -1,0 +1,153 @@
+//! One consumer's position in a feed.
+//!
+//! Every page, from the tail or from history, is "all of this feed's entries after my position,
+//! through some position". So a cursor can change between the two at any page, with no gap and no
+//! repeat.
+
+use std::time::Duration;
+
+use mendlog_base::Position;
+use mendlog_ledger::Caller;
+
+use super::{Page, Tail};
+use crate::{Answer, Found, Query};
+
+/// The most entries in a page. An entry is under 500 bytes even as JSON, so a page is well under
+/// gRPC's 4 MiB.
+const MAX_PAGE: usize = 4096;
+
+/// The fewest entries that are asked for, but for a bank's first page and on a slow disk. A query
+/// is charged for a full page of memory while it waits, and hundreds of followers may connect at
+/// once, so pages start at this size and grow only if they are filled.
+const MIN_PAGE: usize = 256;
+
+/// The size of a bank's first page. Its entries may each cost several reads, so on a slow disk a
+/// larger page can outlast its call's deadline. The consumer then opens the feed again, and must
+/// get further each time that it does.
+const FIRST_BANK_PAGE: usize = 32;
+
+/// Where a consumer is in a feed, and how far it wants to go.
+///
+/// Until it [is finished](Self::is_finished), get each page with [`read_tail`](Self::read_tail) or,
+/// if that gives none, by making the [`query`](Self::query) and passing the answer to
+/// [`on_answer`](Self::on_answer).
+#[derive(Clone, Debug)]
+pub struct Cursor {
+    feed: Caller,
+    after: Position,
+    /// How many more entries may be given out.
+    remaining: usize,
+    follow: bool,
+    /// Where the log ended when the first page was read.
+    opened_at: Option<Position>,
+    /// How far the log went beyond the last page. `None` before the first.
+    behind: Option<u64>,
+    page_size: usize,
+    /// How many entries the last page was allowed.
+    last_page_size: usize,
+}
+
+impl Cursor {
+    /// A cursor on what `feed` may see of the log after `after`. With `follow`, it does not stop at
+    /// the log's end.
+    pub fn new(feed: Caller, after: Position, limit: Option<usize>, follow: bool) -> Self {
+        let remaining = limit.unwrap_or(usize::MAX);
+        let page_size = if feed == Caller::Operator {
+            MIN_PAGE
+        } else {
+            FIRST_BANK_PAGE
+        };
+        Self {
+            feed,
+            after,
+            remaining,
+            follow,
+            opened_at: None,
+            behind: None,
+            page_size,
+            last_page_size: page_size,
+        }
+    }
+
+    /// Whose feed it reads. Queries must be made as this caller.
+    pub fn feed(&self) -> Caller {
+        self.feed
+    }
+
+    /// Whether it has given out all that was asked for.
+    pub fn is_finished(&self) -> bool {
+        self.remaining == 0 || (!self.follow && self.opened_at.is_some_and(|end| self.after >= end))
+    }
+
+    /// Whether the last page reached the end of the log, so that the next should wait for new
+    /// entries.
+    pub fn is_caught_up(&self) -> bool {
+        self.behind == Some(0)
+    }
+
+    /// Whether the last page ended so far back that the next one's blocks are unlikely to be in the
+    /// cache.
+    pub fn is_far_behind(&self) -> bool {
+        self.behind
+            .is_some_and(|positions| positions > Tail::CAPACITY as u64)
+    }
+
+    /// How far the log has been read.
+    pub fn position(&self) -> Position {
+        self.after
+    }
+
+    /// The next page, if the tail can give it.
+    ///
+    /// The first page never comes from the tail, which may be behind. It is a linearizable read, so
+    /// a feed that is opened after an acknowledgment includes that entry.
+    pub fn read_tail(&mut self, tail: &Tail) -> Option<Page> {
+        self.opened_at?;
+        let page = tail.read(self.feed, self.after, self.page_size.min(self.remaining))?;
+        Some(self.advance(page, tail.through()?))
+    }
+
+    /// The query for the next page of history.
+    pub fn query(&self) -> Query {
+        Query::Log {
+            after: self.after,
+            limit: self.page_size.min(self.remaining),
+        }
+    }
+
+    /// The page in the answer to [`query`](Self::query). `None` if it is the answer to another kind
+    /// of query.
+    pub fn on_answer(&mut self, answer: Answer) -> Option<Page> {
+        let Found::Log { entries, through } = answer.found else {
+            return None;
+        };
+        self.opened_at.get_or_insert(answer.position);
+        Some(self.advance(Page { entries, through }, answer.position))
+    }
+
+    /// Says how long the last query took, so that the next asks for no more than can be read in
+    /// half of its `deadline`. Otherwise pages would grow until one failed, and a slow disk would
+    /// spend most of its time on those.
+    pub fn fit_to_deadline(&mut self, took: Duration, deadline: Duration) {
+        let fits = self.last_page_size as u128 * (deadline / 2).as_nanos() / took.as_nanos().max(1);
+        self.page_size = fits.clamp(1, self.page_size as u128) as usize;
+    }
+
+    /// Asks for the smallest page next, for a consumer that is short of memory.
+    pub fn shrink_pages(&mut self) {
+        self.page_size = self.page_size.min(MIN_PAGE);
+    }
+
+    fn advance(&mut self, mut page: Page, log_end: Position) -> Page {
+        if let Some(end) = self.opened_at.filter(|_| !self.follow) {
+            page.entries.retain(|entry| entry.position <= end);
+            page.through = page.through.min(end).max(self.after);
+        }
+        self.last_page_size = self.page_size;
+        self.page_size = (page.entries.len() * 4).clamp(MIN_PAGE, MAX_PAGE);
+        self.remaining -= page.entries.len();
+        self.after = page.through;
+        self.behind = Some(log_end.0.saturating_sub(page.through.0));
+        page
+    }
+}

@@ -1,0 +1,100 @@
+//! Pages of a feed, read from the log. A bank's page is found through the bank index, so it costs
+//! the blocks that hold that bank's entries and no others.
+
+use std::ops::ControlFlow;
+
+use mendlog_base::Position;
+use mendlog_ledger::{BankId, Caller, Outcome};
+use mendlog_store::Damage;
+
+use super::Page;
+use crate::Entry;
+use crate::reader::{Caching, LogReader};
+
+/// The most segments that one page searches. Each costs a few reads even if it holds nothing for
+/// the bank.
+const MAX_SEGMENTS: usize = 16;
+
+/// A bank's page ends at a multiple of this many positions, whose log blocks take about a sixth of
+/// the cache.
+///
+/// Banks that catch up together then read the same window at the same time, and a block that is
+/// read for one is still cached for the others. Otherwise each block would be read once for every
+/// bank that has an entry in it.
+pub const WINDOW_POSITIONS: u64 = 1 << 16;
+
+/// A page with fewer entries than this goes on into the next window, so that a quiet bank needs few
+/// round trips.
+const MIN_ENTRIES: usize = 32;
+
+/// Up to `limit` entries of the whole log, all from one segment.
+pub(crate) fn whole_page(
+    reader: &LogReader,
+    after: Position,
+    limit: usize,
+) -> Result<Page, Damage> {
+    if after >= reader.position || limit == 0 {
+        return Ok(Page {
+            entries: Vec::new(),
+            through: after,
+        });
+    }
+    let stretch = reader.stretch(after + 1, limit as u64)?;
+    let mut records = reader.records(stretch.clone())?.into_iter();
+    let mut entries = Vec::with_capacity(records.len());
+    reader.visit_stretch(stretch, |payload| {
+        entries.extend(
+            records
+                .next()
+                .map(|record| Entry::new(&payload, record.outcome())),
+        );
+    })?;
+    Ok(Page {
+        through: after + entries.len() as u64,
+        entries,
+    })
+}
+
+/// Up to `limit` entries of one bank's feed.
+pub(crate) fn bank_page(
+    reader: &LogReader,
+    bank: BankId,
+    after: Position,
+    limit: usize,
+) -> Result<Page, Damage> {
+    let mut found: Vec<(Position, Option<Outcome>)> = Vec::new();
+    let mut through = after;
+    for _ in 0..MAX_SEGMENTS {
+        if through >= reader.position {
+            break;
+        }
+        let stretch = reader.stretch(through + 1, reader.position - through)?;
+        through = Position(stretch.end.0 - 1);
+        let scanned = reader.scan_bank(bank, stretch, |position, accepted| {
+            let starts_window = found
+                .last()
+                .is_some_and(|&(last, _)| window(last) != window(position));
+            if found.len() >= limit || (starts_window && found.len() >= MIN_ENTRIES) {
+                return ControlFlow::Break(position);
+            }
+            found.push((position, accepted.then_some(Outcome::Accepted)));
+            ControlFlow::Continue(())
+        })?;
+        if let ControlFlow::Break(left_out) = scanned {
+            through = Position(left_out.0 - 1);
+            break;
+        }
+    }
+    for (position, outcome) in found.iter_mut().filter(|(_, outcome)| outcome.is_none()) {
+        *outcome = reader.record(*position)?.outcome();
+    }
+    let mut entries = reader.entries_with(&found, Caching::Keep)?;
+    entries
+        .iter_mut()
+        .for_each(|entry| entry.redact_for(Caller::Bank(bank)));
+    Ok(Page { entries, through })
+}
+
+fn window(position: Position) -> u64 {
+    position.0 / WINDOW_POSITIONS
+}

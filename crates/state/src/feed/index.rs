@@ -1,0 +1,190 @@
+//! The bank index: for each bank, the entries of one segment that are in its feed.
+//!
+//! It is the last part of the segment's table, so it is verified, scrubbed and repaired with the
+//! rest. It is one sorted list of [`BankKey`]s, stored as differences, which takes about two bytes
+//! for each. A directory of each leaf's first key comes before it, so a look-up reads one directory
+//! leaf and then only the bank's own leaves.
+
+use std::ops::{ControlFlow, Range};
+
+use mendlog_base::varint;
+use mendlog_ledger::BankId;
+use mendlog_store::{BODY_SIZE, Damage, Store, Table};
+
+use crate::work::nonsense;
+
+/// How many leaves of keys one directory leaf describes.
+const DIRECTORY_WIDTH: usize = BODY_SIZE / size_of::<u64>();
+
+/// One entry of one bank's feed, packed so that keys sort by bank and then in log order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BankKey(u64);
+
+impl BankKey {
+    /// The highest offset that fits. A segment has under a million entries.
+    pub const MAX_OFFSET: u64 = (1 << 31) - 1;
+
+    /// `offset` counts entries from the start of the segment or chunk. Marking the entries that
+    /// were `accepted`, as nearly all are, saves reading their outcomes from another block.
+    pub fn new(bank: BankId, offset: u64, accepted: bool) -> Self {
+        assert!(offset <= Self::MAX_OFFSET);
+        Self(u64::from(bank.0) << 32 | offset << 1 | u64::from(accepted))
+    }
+
+    /// A key that is below the bank's keys from `offset` on, and above all earlier ones.
+    pub fn lower_bound(bank: BankId, offset: u64) -> Self {
+        Self::new(bank, offset, false)
+    }
+
+    pub fn bank(self) -> BankId {
+        BankId((self.0 >> 32) as u32)
+    }
+
+    pub fn offset(self) -> u64 {
+        u64::from(self.0 as u32 >> 1)
+    }
+
+    pub fn is_accepted(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+/// The bodies of the index's leaves: the directory, and then the keys. There are none if there are
+/// no keys.
+pub(crate) fn encode(mut keys: Vec<BankKey>) -> Vec<Vec<u8>> {
+    keys.sort_unstable();
+    let mut directory = Vec::new();
+    let mut leaves: Vec<Vec<u8>> = Vec::new();
+    let mut previous = 0;
+    for BankKey(key) in keys {
+        match leaves
+            .last_mut()
+            .filter(|leaf| leaf.len() + varint::MAX_SIZE <= BODY_SIZE)
+        {
+            Some(leaf) => varint::put(leaf, key - previous),
+            None => {
+                let mut leaf = Vec::with_capacity(BODY_SIZE);
+                varint::put(&mut leaf, key);
+                leaves.push(leaf);
+                directory.extend(key.to_le_bytes());
+            }
+        }
+        previous = key;
+    }
+    directory
+        .chunks(DIRECTORY_WIDTH * size_of::<u64>())
+        .map(<[u8]>::to_vec)
+        .chain(leaves)
+        .collect()
+}
+
+/// Shows `visit` the keys in a range, in order, until it breaks off. The index is in `table` from
+/// `first_leaf` on.
+pub(crate) fn scan<B>(
+    store: &Store,
+    table: Table,
+    first_leaf: u64,
+    wanted: Range<BankKey>,
+    mut visit: impl FnMut(BankKey) -> ControlFlow<B>,
+) -> Result<ControlFlow<B>, Damage> {
+    let end = u64::from(table.leaves);
+    let directory_leaves = end
+        .saturating_sub(first_leaf)
+        .div_ceil(DIRECTORY_WIDTH as u64 + 1);
+    let first_key_leaf = first_leaf + directory_leaves;
+
+    // The range begins in the last leaf that starts at or below it, or else in the first.
+    let mut leaves_at_or_below = 0;
+    for leaf in first_leaf..first_key_leaf {
+        let block = table.block(store, leaf)?;
+        let first_keys = block.body().as_chunks().0;
+        let count =
+            first_keys.partition_point(|&key| BankKey(u64::from_le_bytes(key)) <= wanted.start);
+        leaves_at_or_below += count as u64;
+        if count < first_keys.len() {
+            break;
+        }
+    }
+
+    for leaf in first_key_leaf + leaves_at_or_below.saturating_sub(1)..end {
+        let block = table.block(store, leaf)?;
+        let mut bytes = block.body();
+        let mut key = BankKey(0);
+        while !bytes.is_empty() {
+            let next =
+                varint::take(&mut bytes).and_then(|difference| key.0.checked_add(difference));
+            key = BankKey(next.ok_or_else(|| nonsense(table))?);
+            if key >= wanted.end {
+                return Ok(ControlFlow::Continue(()));
+            }
+            if key >= wanted.start
+                && let stop @ ControlFlow::Break(_) = visit(key)
+            {
+                return Ok(stop);
+            }
+        }
+    }
+    Ok(ControlFlow::Continue(()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use mendlog_store::{Geometry, LedgerId, MemoryDisk, TableWriter};
+
+    use super::*;
+    use crate::SegmentIndex;
+
+    #[test]
+    fn every_range_is_found_in_an_index_whose_directory_has_several_leaves() {
+        let rng = &mut fastrand::Rng::with_seed(1);
+        // Banks that are far apart make long differences, and so many leaves from few keys.
+        let mut keys = vec![BankKey::new(BankId(u32::MAX), 0, true)];
+        keys.extend(
+            (0..350_000).map(|offset| BankKey::new(BankId(rng.u32(1..)), offset, rng.bool())),
+        );
+        keys.extend(
+            (0..20_000).map(|offset| BankKey::new(BankId(1 << 31), offset * 3, rng.bool())),
+        );
+        let leaves = encode(keys.clone());
+        assert!(leaves.len() > DIRECTORY_WIDTH + 2);
+        keys.sort_unstable();
+
+        let store = Store::new(
+            Arc::new(MemoryDisk::default()),
+            LedgerId(1),
+            Geometry::default(),
+            2048,
+        );
+        let mut writer = TableWriter::new(&store, SegmentIndex::table_name(0));
+        writer.push(b"another part of the volume");
+        leaves.iter().for_each(|leaf| writer.push(leaf));
+        let table = writer.finish().unwrap();
+
+        let check = |range: Range<BankKey>| {
+            let mut found = Vec::new();
+            let collect = |key| {
+                found.push(key);
+                ControlFlow::<()>::Continue(())
+            };
+            assert!(
+                scan(&store, table, 1, range.clone(), collect)
+                    .unwrap()
+                    .is_continue()
+            );
+            let [start, end] =
+                [range.start, range.end].map(|bound| keys.partition_point(|&key| key < bound));
+            assert_eq!(found, keys[start..end]);
+        };
+        check(BankKey(0)..BankKey(u64::MAX));
+        check(
+            BankKey::lower_bound(BankId(1 << 31), 7)..BankKey::lower_bound(BankId(1 << 31), 50_000),
+        );
+        for leaf in &leaves[2..] {
+            let first = varint::take(&mut &leaf[..]).unwrap();
+            check(BankKey(first)..BankKey(first + 1));
+            check(BankKey(first - (1 << 32))..BankKey(first));
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! The newest entries of the log, decoded once and shared by all of a replica's followers.
+//!
+//! A job reads each new stretch of the log as a [`TailChunk`], and a [`Tail`] keeps the latest
+//! chunks. The tail is only a cache: it says when it cannot answer, and the follower then reads
+//! history instead.
+
+use std::collections::VecDeque;
+
+use mendlog_base::Position;
+use mendlog_ledger::{BankId, Caller};
+use mendlog_store::Damage;
+
+use super::index::BankKey;
+use super::{Page, history};
+use crate::{Entry, StateMachine};
+
+/// The most entries in a chunk, which bounds one job to a few milliseconds.
+const CHUNK_ENTRIES: usize = 16_384;
+
+/// Consecutive applied entries, with a list of them by bank.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TailChunk {
+    after: Position,
+    entries: Vec<Entry>,
+    /// Sorted. Their offsets are into `entries`.
+    keys: Vec<BankKey>,
+    reaches_end: bool,
+}
+
+impl TailChunk {
+    /// The position of its last entry, after which the next chunk should be asked for.
+    pub fn through(&self) -> Position {
+        self.after + self.entries.len() as u64
+    }
+
+    /// Whether nothing more had been applied when it was read.
+    pub fn reaches_end(&self) -> bool {
+        self.reaches_end
+    }
+
+    /// Each bank that has entries in it, once.
+    pub fn banks(&self) -> impl Iterator<Item = BankId> {
+        self.keys
+            .chunk_by(|a, b| a.bank() == b.bank())
+            .map(|keys| keys[0].bank())
+    }
+
+    /// Adds a feed's entries after `after` to `out`, until `out` has `limit`.
+    fn copy(&self, feed: Caller, after: Position, limit: usize, out: &mut Vec<Entry>) {
+        let skipped = after.max(self.after) - self.after;
+        let room = limit - out.len();
+        match feed {
+            Caller::Operator => {
+                out.extend(self.entries[skipped as usize..].iter().take(room).cloned())
+            }
+            Caller::Bank(bank) => {
+                let first = self
+                    .keys
+                    .partition_point(|&key| key < BankKey::lower_bound(bank, skipped));
+                let keys = self.keys[first..]
+                    .iter()
+                    .take_while(|key| key.bank() == bank)
+                    .take(room);
+                out.extend(keys.map(|key| self.entries[key.offset() as usize].clone()));
+            }
+        }
+    }
+}
+
+impl StateMachine {
+    /// The entries that follow `after`, which must have been applied.
+    ///
+    /// It reads only segments that are in memory, and at most [`Tail::CAPACITY`] entries back. If
+    /// `after` is older than that, or is `None`, the chunk is an empty one at the applied position,
+    /// from which the tail starts again.
+    pub fn read_tail(&self, after: Option<Position>) -> Result<TailChunk, Damage> {
+        let applied = self.position();
+        self.read(applied, |reader| {
+            let is_recent =
+                |&after: &Position| after < applied && applied - after <= Tail::CAPACITY as u64;
+            let source = after
+                .filter(is_recent)
+                .and_then(|after| Some((after, reader.open_segment(after + 1)?)));
+            let Some((after, open_segment)) = source else {
+                return Ok(TailChunk {
+                    after: applied,
+                    entries: Vec::new(),
+                    keys: Vec::new(),
+                    reaches_end: true,
+                });
+            };
+            let Page { entries, through } = history::whole_page(reader, after, CHUNK_ENTRIES)?;
+            let mut keys = open_segment.bank_keys(after + 1..through + 1);
+            keys.sort_unstable();
+            Ok(TailChunk {
+                after,
+                entries,
+                keys,
+                reaches_end: through == applied,
+            })
+        })
+    }
+}
+
+/// The latest chunks, without a gap between them.
+pub struct Tail {
+    capacity: usize,
+    chunks: VecDeque<TailChunk>,
+}
+
+impl Default for Tail {
+    fn default() -> Self {
+        Self::with_capacity(Self::CAPACITY)
+    }
+}
+
+impl Tail {
+    /// How many entries a tail usually keeps: about 25 MB, and most of a second at 150,000 a
+    /// second.
+    pub const CAPACITY: usize = 1 << 17;
+
+    /// An empty tail that will keep at most so many entries, or else one chunk.
+    pub fn with_capacity(capacity: usize) -> Self {
+        Self {
+            capacity,
+            chunks: VecDeque::new(),
+        }
+    }
+
+    /// The position of its last entry. `None` until it has been given a chunk.
+    pub fn through(&self) -> Option<Position> {
+        self.chunks.back().map(TailChunk::through)
+    }
+
+    /// Adds a chunk, and drops the oldest to make room. If the chunk does not follow the last one,
+    /// the tail starts again from it and this returns false. Every waiting follower must then look
+    /// again.
+    pub fn push(&mut self, chunk: TailChunk) -> bool {
+        let follows = self.through() == Some(chunk.after);
+        if !follows {
+            self.chunks.clear();
+        } else if chunk.entries.is_empty() {
+            return true;
+        }
+        let through = chunk.through();
+        while self
+            .chunks
+            .pop_front_if(|oldest| through - oldest.after > self.capacity as u64)
+            .is_some()
+        {}
+        self.chunks.push_back(chunk);
+        follows
+    }
+
+    /// Roughly how much memory its entries and their keys hold.
+    pub fn bytes(&self) -> usize {
+        let ends = self.chunks.front().zip(self.through());
+        let entries = ends.map_or(0, |(oldest, through)| through - oldest.after) as usize;
+        // A transfer is usually between two banks.
+        entries * (size_of::<Entry>() + 2 * size_of::<BankKey>())
+    }
+
+    /// Forgets all its entries.
+    pub fn clear(&mut self) {
+        self.chunks = VecDeque::new();
+    }
+
+    /// Up to `limit` of a feed's entries after `after`. `None` if the tail does not go back that
+    /// far.
+    pub(super) fn read(&self, feed: Caller, after: Position, limit: usize) -> Option<Page> {
+        if after < self.chunks.front()?.after {
+            return None;
+        }
+        let mut entries = Vec::new();
+        let mut through = after.max(self.through()?);
+        let first = self
+            .chunks
+            .partition_point(|chunk| chunk.through() <= after);
+        for chunk in self.chunks.range(first..) {
+            chunk.copy(feed, after, limit, &mut entries);
+            if entries.len() == limit {
+                through = entries.last().map_or(after, |last| last.position);
+                break;
+            }
+        }
+        entries.iter_mut().for_each(|entry| entry.redact_for(feed));
+        Some(Page { entries, through })
+    }
+}

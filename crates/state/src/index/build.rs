@@ -1,0 +1,304 @@
+//! Making a run, from a memtable or from other runs.
+//!
+//! Both are merges: a memtable is first sorted in pieces. A step does whatever can fail first,
+//! writing what the last step made and reading ahead, and only then moves on. So a failed step has
+//! lost nothing.
+
+use std::sync::Arc;
+
+use mendlog_store::{Damage, Fault, Store, TableKind, TableName, TableWriter};
+
+use super::filter::FilterBuilder;
+use super::key::{Key, Pair, sort};
+use super::layout::{Shape, Summary, garbled, planes};
+use super::run::STEP_LEAVES;
+use super::{Memtable, Run};
+use crate::{BoxedWork, Work};
+
+/// About a megabyte.
+const STEP_PAIRS: usize = 49_152;
+/// An input is read for up to this many steps at a time, since a step waits for each read in turn.
+const READ_STEPS: usize = 4;
+
+impl Run {
+    /// Writes the run of one segment.
+    pub fn write(store: &Store, segment: u32, memtable: Arc<Memtable>) -> BoxedWork<Self> {
+        let name = TableName {
+            kind: TableKind::Run,
+            first: segment,
+            end: segment.saturating_add(1),
+        };
+        Build::start(
+            store,
+            name,
+            Stage::Sorting {
+                memtable,
+                next_chunk: 0,
+                sorted: Vec::new(),
+            },
+        )
+    }
+
+    /// Merges runs that follow one another, oldest first. A key in several keeps its earliest
+    /// position.
+    pub fn merge(store: &Store, runs: Vec<Self>) -> BoxedWork<Self> {
+        assert!(
+            runs.is_sorted_by(|a, b| a.segments().end == b.segments().start),
+            "{runs:?} leave a gap"
+        );
+        let (first, last) = runs.first().zip(runs.last()).expect("a merge has inputs");
+        let name = TableName {
+            end: last.segments().end,
+            ..first.table.name
+        };
+        let sources = runs.into_iter().map(Source::on_disk).collect();
+        Build::start(
+            store,
+            name,
+            Stage::Merging(Box::new(Merge::new(name, sources))),
+        )
+    }
+}
+
+struct Build {
+    store: Store,
+    name: TableName,
+    writer: TableWriter,
+    stage: Stage,
+}
+
+enum Stage {
+    Sorting {
+        memtable: Arc<Memtable>,
+        next_chunk: usize,
+        sorted: Vec<Source>,
+    },
+    Merging(Box<Merge>),
+    Summing(Arc<Summary>),
+}
+
+impl Build {
+    fn start(store: &Store, name: TableName, stage: Stage) -> BoxedWork<Run> {
+        Box::new(Self {
+            store: store.clone(),
+            name,
+            writer: TableWriter::new(store, name),
+            stage,
+        })
+    }
+}
+
+impl Work for Build {
+    type Output = Run;
+
+    fn step(&mut self) -> Result<Option<Run>, Fault> {
+        if self.writer.buffered() >= STEP_LEAVES / 2 {
+            self.writer.drain()?;
+        }
+        match &mut self.stage {
+            Stage::Sorting {
+                memtable,
+                next_chunk,
+                sorted,
+            } => {
+                let mut piece = Vec::with_capacity(memtable.len().min(STEP_PAIRS));
+                while let Some(chunk) = memtable
+                    .chunks()
+                    .get(*next_chunk)
+                    .filter(|_| piece.len() < STEP_PAIRS)
+                {
+                    piece.extend_from_slice(chunk);
+                    *next_chunk += 1;
+                }
+                sorted.push(Source::in_memory(piece));
+                if *next_chunk == memtable.chunks().len() {
+                    self.stage =
+                        Stage::Merging(Box::new(Merge::new(self.name, std::mem::take(sorted))));
+                }
+            }
+            Stage::Merging(merge) => {
+                if let Some(summary) = merge.advance(&self.store, &mut self.writer)? {
+                    self.stage = Stage::Summing(Arc::new(summary));
+                }
+            }
+            Stage::Summing(summary) => {
+                let (next, end) = (self.writer.leaves() as usize, summary.leaves().end);
+                (next..end)
+                    .take(STEP_LEAVES)
+                    .for_each(|leaf| self.writer.push(&summary.encode(leaf)));
+                if self.writer.leaves() as usize == end {
+                    return Ok(Some(Run {
+                        table: self.writer.finish()?,
+                        summary: summary.clone(),
+                    }));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+struct Merge {
+    sources: Vec<Source>,
+    /// Its `keys` are those written so far.
+    shape: Shape,
+    /// In order, and too few to fill a leaf.
+    pending: Vec<Pair>,
+    fences: Vec<u64>,
+    filter: FilterBuilder,
+}
+
+impl Merge {
+    fn new(name: TableName, sources: Vec<Source>) -> Self {
+        let mut shape = sources
+            .iter()
+            .map(|source| source.shape)
+            .fold(Shape::default(), Shape::join);
+        let (fences, filter) = (Vec::new(), FilterBuilder::new(shape.keys, planes(name)));
+        shape.keys = 0;
+        Self {
+            sources,
+            shape,
+            pending: Vec::new(),
+            fences,
+            filter,
+        }
+    }
+
+    /// Moves a step's worth of pairs to the writer, and gives the summary once they have all gone.
+    fn advance(
+        &mut self,
+        store: &Store,
+        writer: &mut TableWriter,
+    ) -> Result<Option<Summary>, Damage> {
+        let share = STEP_PAIRS.div_ceil(self.sources.len());
+        for (nth, source) in self
+            .sources
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, it)| it.ready().len() <= share)
+        {
+            // Inputs are used up at one rate, so they start out of step, or one step would read
+            // them all.
+            let steps = if self.fences.is_empty() {
+                1 + nth % READ_STEPS
+            } else {
+                READ_STEPS
+            };
+            source.read_ahead(store, share * steps + 1)?;
+        }
+
+        // Every key before this one is in memory, and no source has more than its share of them.
+        let limit = self
+            .sources
+            .iter()
+            .filter_map(|source| source.ready().get(share))
+            .map(Pair::key)
+            .min();
+        for source in &mut self.sources {
+            self.pending.extend_from_slice(source.take_before(limit));
+        }
+        sort(&mut self.pending);
+        self.pending.dedup_by_key(|pair| pair.key());
+
+        let leaf_pairs = self.shape.leaf_pairs();
+        let count = self.pending.len() - limit.map_or(0, |_| self.pending.len() % leaf_pairs);
+        for pairs in self.pending[..count].chunks(leaf_pairs) {
+            writer.push(&self.shape.encode(pairs));
+            self.fences.push(pairs[0].key().high);
+            pairs.iter().for_each(|pair| self.filter.push(pair.key()));
+        }
+        self.pending.drain(..count);
+        self.shape.keys += count;
+
+        Ok(limit.is_none().then(|| {
+            self.fences.shrink_to_fit();
+            let filter = std::mem::replace(&mut self.filter, FilterBuilder::new(0, 1)).finish();
+            Summary {
+                shape: self.shape,
+                fences: std::mem::take(&mut self.fences),
+                filter,
+            }
+        }))
+    }
+}
+
+/// Pairs in order, with no key twice.
+struct Source {
+    shape: Shape,
+    pairs: Vec<Pair>,
+    taken: usize,
+    /// Where more are to come from, and the next leaf of it.
+    run: Option<(Run, usize)>,
+}
+
+impl Source {
+    fn in_memory(mut pairs: Vec<Pair>) -> Self {
+        sort(&mut pairs);
+        let shape = pairs
+            .iter()
+            .map(Shape::of)
+            .fold(Shape::default(), Shape::join);
+        Self {
+            shape,
+            pairs,
+            taken: 0,
+            run: None,
+        }
+    }
+
+    fn on_disk(run: Run) -> Self {
+        Self {
+            shape: run.summary.shape,
+            pairs: Vec::new(),
+            taken: 0,
+            run: Some((run, 0)),
+        }
+    }
+
+    fn ready(&self) -> &[Pair] {
+        &self.pairs[self.taken..]
+    }
+
+    fn take_before(&mut self, limit: Option<Key>) -> &[Pair] {
+        let start = self.taken;
+        self.taken += self
+            .ready()
+            .partition_point(|pair| limit.is_none_or(|limit| pair.key() < limit));
+        &self.pairs[start..self.taken]
+    }
+
+    /// Reads until so many pairs are ready, or there are no more.
+    fn read_ahead(&mut self, store: &Store, wanted: usize) -> Result<(), Damage> {
+        let Some((run, next)) = &mut self.run else {
+            return Ok(());
+        };
+        self.pairs.drain(..std::mem::take(&mut self.taken));
+        let leaves = wanted
+            .saturating_sub(self.pairs.len())
+            .div_ceil(self.shape.leaf_pairs());
+        let end = self.shape.pair_leaves().min(*next + leaves);
+        let mut decoded = Vec::new();
+        for leaf in run.table.read_leaves(store, *next as u64..end as u64)? {
+            let pairs = self.shape.pairs(&leaf)?;
+            decoded.clear();
+            for nth in 0..pairs.len {
+                decoded.push(pairs.get(nth)?);
+            }
+            // The pair at the limit is never taken, so there is always one to compare the next leaf
+            // with.
+            if !self
+                .pairs
+                .last()
+                .into_iter()
+                .chain(&decoded)
+                .is_sorted_by(|a, b| a.key() < b.key())
+            {
+                return Err(garbled(&leaf));
+            }
+            self.pairs.extend_from_slice(&decoded);
+            *next += 1;
+        }
+        Ok(())
+    }
+}

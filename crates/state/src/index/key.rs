@@ -1,0 +1,208 @@
+//! Keys: 128 bits and a kind, so that no ID that a bank can choose is also a key of another kind.
+//!
+//! The bits are scrambled by a fixed bijection. That loses nothing, and spreads ordered IDs evenly,
+//! which makes searches quick. Anyone can invert it, so nothing may *depend* on an even spread.
+//!
+//! A bank's transfer ID does not fit beside the bank's number, so it is hashed, and the number
+//! changes only the last 32 bits. The keys of all the banks that have used one ID are therefore
+//! neighbours, and they share a [`hash`](Key::hash). One probe of a filter and one leaf then serve
+//! both to check one bank's ID and to find every bank's.
+
+use mendlog_base::{Hash, Position};
+use mendlog_ledger::{AccountId, BankId, Caller, RequestId, TransferId};
+
+/// The kind of a bank's transfer ID.
+const BANK_TRANSFER: u8 = 3;
+/// The bits of such a key's `low` that depend on the bank.
+const BANK_BITS: u64 = u32::MAX as u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    pub(super) high: u64,
+    pub(super) low: u64,
+    /// Two bits.
+    pub(super) kind: u8,
+}
+
+impl Key {
+    /// A transfer ID, in the space of its sender.
+    pub fn transfer(sender: Caller, id: TransferId) -> Self {
+        match sender {
+            Caller::Operator => Self::scrambled(0, (id.0 >> 64) as u64, id.0 as u64),
+            Caller::Bank(bank) => Self::bank_transfer(bank, id),
+        }
+    }
+
+    /// The hash must be one-way. Otherwise a bank could work out an ID of its own that has another
+    /// bank's key.
+    fn bank_transfer(bank: BankId, id: TransferId) -> Self {
+        let bits = u128::from_be_bytes(Hash::from(blake3::hash(&id.0.to_be_bytes())).0);
+        Self {
+            high: (bits >> 64) as u64,
+            low: bits as u64 ^ u64::from(bank.0),
+            kind: BANK_TRANSFER,
+        }
+    }
+
+    /// A request's name is longer than a key, so it is hashed, as strongly as a block is.
+    pub fn request(id: RequestId) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        borsh::to_writer(&mut hasher, &id).expect("a hasher takes any write");
+        let bits = u128::from_be_bytes(Hash::from(hasher.finalize()).0);
+        Self::scrambled(1, (bits >> 64) as u64, bits as u64)
+    }
+
+    pub fn skip_key(account: AccountId, ordinal: u64) -> Self {
+        Self::scrambled(2, account.0, ordinal)
+    }
+
+    /// Three Feistel rounds, which can be undone whatever the round function is.
+    fn scrambled(kind: u8, high: u64, low: u64) -> Self {
+        let high = high ^ stir(low);
+        let low = low ^ stir(high);
+        Self {
+            high: high ^ stir(low),
+            low,
+            kind,
+        }
+    }
+
+    /// The same for every bank's key of one transfer ID, and no lower than any of them.
+    #[inline]
+    fn without_bank(self) -> Self {
+        let low = if self.kind == BANK_TRANSFER {
+            self.low | BANK_BITS
+        } else {
+            self.low
+        };
+        Self { low, ..self }
+    }
+
+    /// A word that someone who does not know the seed cannot steer.
+    #[inline]
+    pub(super) fn hash(self, seed: u64) -> u64 {
+        let low = self.without_bank().low.wrapping_add(u64::from(self.kind));
+        fold(self.high ^ seed, low ^ seed.rotate_left(32) ^ ROOT_THREE)
+    }
+}
+
+/// Stands for the keys that one transfer ID has at all the banks.
+#[derive(Clone, Copy, Debug)]
+pub struct AnyBankKey {
+    /// The highest that they can be. If a run has any of them, the filter's shard for this key has
+    /// one.
+    pub(super) last: Key,
+}
+
+impl AnyBankKey {
+    pub fn new(id: TransferId) -> Self {
+        Self {
+            last: Key::bank_transfer(BankId(0), id).without_bank(),
+        }
+    }
+
+    /// This compares only 96 bits of the ID's hash, so check the ID of the entry that it leads to.
+    pub(super) fn matches(self, key: Key) -> bool {
+        key.without_bank() == self.last
+    }
+}
+
+// The fractional parts of the golden ratio and of two square roots: dense, odd, and not chosen by
+// us.
+const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+const ROOT_THREE: u64 = 0xbb67_ae85_84ca_a73b;
+const ROOT_FIVE: u64 = 0x3c6e_f372_fe94_f82b;
+
+/// Makes every bit of the result depend on every bit of the word.
+#[inline]
+pub(super) fn stir(word: u64) -> u64 {
+    fold(word ^ ROOT_FIVE, GOLDEN)
+}
+
+#[inline]
+fn fold(a: u64, b: u64) -> u64 {
+    let product = u128::from(a) * u128::from(b);
+    (product >> 64) as u64 ^ product as u64
+}
+
+/// Takes `word` as a fraction of `range`.
+#[inline]
+pub(super) fn scale(word: u64, range: u64) -> u64 {
+    ((u128::from(word) * u128::from(range)) >> 64) as u64
+}
+
+/// A key and its position, in three words. Pairs sort by key, and then by position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Pair {
+    high: u64,
+    low: u64,
+    kind_and_position: u64,
+}
+
+impl Pair {
+    /// Seventy thousand years at two million a second.
+    pub(super) const LAST_POSITION: u64 = u64::MAX >> 2;
+
+    #[inline]
+    pub(super) fn new(key: Key, position: Position) -> Self {
+        let kind_and_position = u64::from(key.kind) << 62 | position.0.min(Self::LAST_POSITION);
+        Self {
+            high: key.high,
+            low: key.low,
+            kind_and_position,
+        }
+    }
+
+    #[inline]
+    pub(super) fn key(&self) -> Key {
+        Key {
+            high: self.high,
+            low: self.low,
+            kind: (self.kind_and_position >> 62) as u8,
+        }
+    }
+
+    #[inline]
+    pub(super) fn position(&self) -> Position {
+        Position(self.kind_and_position & Self::LAST_POSITION)
+    }
+}
+
+/// Sorts in linear time if the keys are spread evenly over some range, and as usual if they are
+/// not.
+pub(super) fn sort(pairs: &mut Vec<Pair>) {
+    const CROWDED: u32 = 32;
+    let (least, most) = pairs.iter().fold((u64::MAX, 0), |(a, b), pair| {
+        (pair.high.min(a), pair.high.max(b))
+    });
+    let (stretch, buckets) = (
+        (most.wrapping_sub(least) | 1).leading_zeros(),
+        3 * pairs.len(),
+    );
+    let bucket = |pair: &Pair| scale((pair.high - least) << stretch, buckets as u64) as usize;
+
+    let mut places = vec![0u32; buckets];
+    pairs.iter().for_each(|pair| places[bucket(pair)] += 1);
+    if places
+        .iter()
+        .fold(false, |any, &count| any | (count > CROWDED))
+    {
+        return pairs.sort_unstable();
+    }
+    places
+        .iter_mut()
+        .fold(0, |before, place| before + std::mem::replace(place, before));
+    let mut sorted = vec![Pair::default(); pairs.len()];
+    for pair in pairs.iter() {
+        let place = &mut places[bucket(pair)];
+        sorted[*place as usize] = *pair;
+        *place += 1;
+    }
+    for mut nth in 1..sorted.len() {
+        while nth > 0 && sorted[nth] < sorted[nth - 1] {
+            sorted.swap(nth, nth - 1);
+            nth -= 1;
+        }
+    }
+    *pairs = sorted;
+}

@@ -1,0 +1,258 @@
+//! The bytes of a run: leaves of pairs in order, and then leaves of its summary.
+//!
+//! The summary is what stays in memory: the fences and the filter. Each of its leaves begins with
+//! the run's [`Shape`], from which the place of everything else follows, so a reader starts at the
+//! last leaf.
+
+use std::ops::Range;
+
+use mendlog_base::Position;
+use mendlog_store::{BODY_SIZE, Block, Damage, Flaw, TableName};
+
+use super::filter::{Filter, Shard};
+use super::key::{Key, Pair};
+use super::ribbon::{MAX_PLANES, Tile};
+
+const KEY_BYTES: usize = 16;
+const SHAPE_BYTES: usize = 24;
+/// The summary is a list of records of four words: four fences, a shard, or a tile.
+type Record = [u64; 4];
+const RECORD_BYTES: usize = size_of::<Record>();
+const LEAF_RECORDS: usize = (BODY_SIZE - SHAPE_BYTES) / RECORD_BYTES;
+
+/// Short runs hold a small share of the keys but are a large share of the runs, so they get a plane
+/// more.
+pub(super) fn planes(name: TableName) -> usize {
+    if name.end.saturating_sub(name.first) <= 16 {
+        MAX_PLANES
+    } else {
+        MAX_PLANES - 1
+    }
+}
+
+/// For a block that has the hash expected of it, and yet is not what any replica would have
+/// written.
+pub(super) fn garbled(block: &Block) -> Damage {
+    Damage {
+        block: block.name(),
+        flaw: Flaw::Garbled,
+    }
+}
+
+/// How many keys a run has, and bounds on their positions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Shape {
+    pub(super) keys: usize,
+    earliest: u64,
+    latest: u64,
+}
+
+impl Shape {
+    pub(super) fn of(pair: &Pair) -> Self {
+        Self {
+            keys: 1,
+            earliest: pair.position().0,
+            latest: pair.position().0,
+        }
+    }
+
+    pub(super) fn join(self, other: Self) -> Self {
+        match (self.keys, other.keys) {
+            (0, _) => other,
+            (_, 0) => self,
+            _ => Self {
+                keys: self.keys + other.keys,
+                earliest: self.earliest.min(other.earliest),
+                latest: self.latest.max(other.latest),
+            },
+        }
+    }
+
+    /// Reads it from a leaf of the summary.
+    pub(super) fn read(leaf: &Block) -> Result<Self, Damage> {
+        let [keys, earliest, latest] = words(leaf.body().get(..SHAPE_BYTES).ok_or(garbled(leaf))?);
+        let sane = keys < 1 << 40 && earliest <= latest && latest <= Pair::LAST_POSITION;
+        sane.then_some(Self {
+            keys: keys as usize,
+            earliest,
+            latest,
+        })
+        .ok_or(garbled(leaf))
+    }
+
+    /// A pair is its key's bits, and as few bytes as will hold its kind and its distance from
+    /// `earliest`.
+    fn pair_bytes(self) -> usize {
+        KEY_BYTES + (((self.latest - self.earliest) << 2 | 3).ilog2() / 8 + 1) as usize
+    }
+
+    pub(super) fn leaf_pairs(self) -> usize {
+        BODY_SIZE / self.pair_bytes()
+    }
+
+    /// How many leaves hold pairs.
+    pub(super) fn pair_leaves(self) -> usize {
+        self.keys.div_ceil(self.leaf_pairs())
+    }
+
+    pub(super) fn encode(self, pairs: &[Pair]) -> Vec<u8> {
+        let size = self.pair_bytes();
+        // Each pair is written as three whole words, and the next overwrites what was not needed.
+        let mut body = vec![0; pairs.len() * size + size_of::<Pair>()];
+        for (nth, pair) in pairs.iter().enumerate() {
+            let key = pair.key();
+            let tail = (pair.position().0 - self.earliest) << 2 | u64::from(key.kind);
+            let bytes = [key.high, key.low, tail].map(u64::to_le_bytes);
+            body[nth * size..][..size_of::<Pair>()].copy_from_slice(bytes.as_flattened());
+        }
+        body.truncate(pairs.len() * size);
+        body
+    }
+
+    /// The pairs in a leaf, if it is as long as one in its place should be.
+    pub(super) fn pairs(self, leaf: &Block) -> Result<Pairs<'_>, Damage> {
+        let before = leaf.address().index() as usize * self.leaf_pairs();
+        let (len, size) = (
+            self.keys.saturating_sub(before).min(self.leaf_pairs()),
+            self.pair_bytes(),
+        );
+        let pairs = Pairs {
+            leaf,
+            shape: self,
+            len,
+            size,
+        };
+        (len > 0 && leaf.body().len() == len * size)
+            .then_some(pairs)
+            .ok_or(garbled(leaf))
+    }
+}
+
+/// A leaf of at least one pair.
+pub(super) struct Pairs<'a> {
+    leaf: &'a Block,
+    shape: Shape,
+    pub(super) len: usize,
+    size: usize,
+}
+
+impl Pairs<'_> {
+    #[inline]
+    pub(super) fn get(&self, nth: usize) -> Result<Pair, Damage> {
+        let bytes = &self.leaf.body()[nth * self.size..][..self.size];
+        let [high, low] = words(bytes);
+        let [last_word] = words(&bytes[self.size - 8..]);
+        let tail = last_word >> (8 * (size_of::<Pair>() - self.size));
+        let position = self.shape.earliest + (tail >> 2);
+        if position > self.shape.latest {
+            return Err(garbled(self.leaf));
+        }
+        Ok(Pair::new(
+            Key {
+                high,
+                low,
+                kind: tail as u8 & 3,
+            },
+            Position(position),
+        ))
+    }
+}
+
+/// All of a run that is kept in memory.
+pub(super) struct Summary {
+    pub(super) shape: Shape,
+    /// The high word of the first key of each leaf of pairs.
+    pub(super) fences: Vec<u64>,
+    pub(super) filter: Filter,
+}
+
+impl Summary {
+    /// An empty one, for `absorb` to fill.
+    pub(super) fn new(shape: Shape, name: TableName) -> Self {
+        Self {
+            shape,
+            fences: Vec::new(),
+            filter: Filter::new(shape.keys, planes(name)),
+        }
+    }
+
+    /// Where the records of fences, of shards and of tiles end.
+    fn ends(&self) -> [usize; 3] {
+        let (fences, (shards, tiles)) = (self.shape.pair_leaves().div_ceil(4), self.filter.size());
+        [fences, fences + shards, fences + shards + tiles]
+    }
+
+    /// The leaves of the table that hold it.
+    pub(super) fn leaves(&self) -> Range<usize> {
+        let first = self.shape.pair_leaves();
+        first..first + self.ends()[2].div_ceil(LEAF_RECORDS).max(1)
+    }
+
+    fn records_in(&self, leaf: usize) -> Range<usize> {
+        let first = (leaf - self.shape.pair_leaves()) * LEAF_RECORDS;
+        first..self.ends()[2].min(first + LEAF_RECORDS)
+    }
+
+    pub(super) fn encode(&self, leaf: usize) -> Vec<u8> {
+        let [fences, shards, _] = self.ends();
+        let record = |nth: usize| -> Record {
+            if nth < fences {
+                std::array::from_fn(|word| self.fences.get(nth * 4 + word).copied().unwrap_or(0))
+            } else if nth < shards {
+                let Shard { first, seed } = self.filter.shards[nth - fences];
+                [first.high, first.low, u64::from(first.kind), seed]
+            } else {
+                self.filter.tiles[nth - shards].0
+            }
+        };
+        let shape = [
+            self.shape.keys as u64,
+            self.shape.earliest,
+            self.shape.latest,
+        ];
+        let mut body = Vec::with_capacity(BODY_SIZE);
+        body.extend_from_slice(shape.map(u64::to_le_bytes).as_flattened());
+        for nth in self.records_in(leaf) {
+            body.extend_from_slice(record(nth).map(u64::to_le_bytes).as_flattened());
+        }
+        body
+    }
+
+    /// Takes in the next of its leaves, or changes nothing.
+    pub(super) fn absorb(&mut self, leaf: &Block) -> Result<(), Damage> {
+        let records = self.records_in(leaf.address().index() as usize);
+        if Shape::read(leaf)? != self.shape
+            || leaf.body().len() != SHAPE_BYTES + records.len() * RECORD_BYTES
+        {
+            return Err(garbled(leaf));
+        }
+        let [fences, shards, _] = self.ends();
+        for (nth, bytes) in records.zip(leaf.body()[SHAPE_BYTES..].chunks(RECORD_BYTES)) {
+            let record: Record = words(bytes);
+            if nth < fences {
+                self.fences
+                    .extend(record.iter().take(self.shape.pair_leaves() - nth * 4));
+            } else if nth < shards {
+                let [high, low, kind, seed] = record;
+                self.filter.shards.push(Shard {
+                    first: Key {
+                        high,
+                        low,
+                        kind: kind as u8,
+                    },
+                    seed,
+                });
+            } else {
+                self.filter.tiles.push(Tile(record));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The first `N` words of bytes that are known to have that many.
+#[inline]
+fn words<const N: usize>(bytes: &[u8]) -> [u64; N] {
+    let chunks = &bytes.as_chunks().0[..N];
+    std::array::from_fn(|nth| u64::from_le_bytes(chunks[nth]))
+}

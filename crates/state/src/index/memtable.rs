@@ -1,0 +1,249 @@
+//! The keys of one segment, in memory.
+//!
+//! The thread that applies the log makes every claim, so no claim may take long, and a table that
+//! doubles all at once will not do. Pairs are appended to chunks that never move. They are found by
+//! extendible hashing: the top bits of a key's hash choose a page, and a full page splits alone, in
+//! microseconds.
+
+use mendlog_base::Position;
+use mendlog_base::memory::Burst;
+
+use super::key::{AnyBankKey, Key, Pair, stir};
+
+const CHUNK_PAIRS: usize = 4096;
+const PAGE_BUCKETS: usize = 512;
+const BUCKET_SLOTS: usize = 7;
+/// A page this deep grows instead of splitting, so that no run of luck can blow the directory up.
+const MAX_DEPTH: u32 = 16;
+
+pub struct Memtable {
+    seed: u64,
+    /// In the order of their claims.
+    chunks: Vec<Vec<Pair>>,
+    len: usize,
+    /// The page for each value of a hash's top `depth` bits.
+    directory: Vec<u32>,
+    depth: u32,
+    pages: Vec<Page>,
+}
+
+impl Memtable {
+    /// The seed keeps hostile IDs from colliding, and has no effect on any result.
+    pub fn new(seed: u64) -> Self {
+        let pages = vec![Page::new(2, 0, 0)];
+        Self {
+            seed: stir(seed),
+            chunks: Vec::new(),
+            len: 0,
+            directory: vec![0],
+            depth: 0,
+            pages,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// Makes a `claim` or `get` of these keys quicker, if it follows soon.
+    #[inline]
+    pub fn prefetch(&self, keys: impl Iterator<Item = Key>) {
+        Burst::of(|burst| {
+            for hash in keys.map(|key| self.hash(key)) {
+                let page = &self.pages[self.page_for(hash)];
+                burst.add(&page.buckets[page.home(hash)]);
+            }
+        });
+    }
+
+    #[inline]
+    pub fn get(&self, key: Key) -> Option<Position> {
+        self.find(key, self.hash(key))
+    }
+
+    /// Adds to `found` the position of each bank's key.
+    pub fn get_any_bank(&self, wanted: AnyBankKey, found: &mut Vec<Position>) {
+        self.find_by(self.hash(wanted.last), |pair| {
+            if wanted.matches(pair.key()) {
+                found.push(pair.position());
+            }
+            false
+        });
+    }
+
+    /// Gives the key to this position, unless another has it already.
+    #[inline]
+    pub fn claim(&mut self, key: Key, position: Position) -> bool {
+        let hash = self.hash(key);
+        if self.find(key, hash).is_some() {
+            return false;
+        }
+        if self.len.is_multiple_of(CHUNK_PAIRS) {
+            self.chunks
+                .push(Vec::with_capacity(self.len.min(CHUNK_PAIRS)));
+        }
+        self.chunks[self.len / CHUNK_PAIRS].push(Pair::new(key, position));
+        let nth = u32::try_from(self.len).expect("a chapter has far fewer than 2^32 keys");
+        self.len += 1;
+
+        let page = self.page_for(hash);
+        let page = &mut self.pages[page];
+        page.insert(hash, nth);
+        if page.room == 0 {
+            self.make_room(hash);
+        }
+        true
+    }
+
+    pub(super) fn chunks(&self) -> &[Vec<Pair>] {
+        &self.chunks
+    }
+
+    #[inline]
+    fn hash(&self, key: Key) -> u32 {
+        stir(key.hash(self.seed)) as u32
+    }
+
+    #[inline]
+    fn prefix(&self, hash: u32) -> usize {
+        (u64::from(hash) << self.depth >> 32) as usize
+    }
+
+    #[inline]
+    fn page_for(&self, hash: u32) -> usize {
+        self.directory[self.prefix(hash)] as usize
+    }
+
+    #[inline]
+    fn find(&self, key: Key, hash: u32) -> Option<Position> {
+        self.find_by(hash, |pair| pair.key() == key)
+    }
+
+    /// Shows `is_wanted` the pairs that have this hash, until it accepts one.
+    #[inline]
+    fn find_by(&self, hash: u32, mut is_wanted: impl FnMut(&Pair) -> bool) -> Option<Position> {
+        let page = &self.pages[self.page_for(hash)];
+        let mut at = page.home(hash);
+        loop {
+            let bucket = &page.buckets[at];
+            // Nearly always false, and found so without a branch for each slot.
+            if bucket
+                .hashes
+                .iter()
+                .fold(false, |any, &other| any | (other == hash))
+            {
+                let alike = bucket.slots().filter(|&(other, _)| other == hash);
+                let mut pairs = alike.map(|(_, nth)| {
+                    &self.chunks[nth as usize / CHUNK_PAIRS][nth as usize % CHUNK_PAIRS]
+                });
+                if let Some(pair) = pairs.find(|pair| is_wanted(pair)) {
+                    return Some(pair.position());
+                }
+            }
+            if bucket.used < BUCKET_SLOTS {
+                return None;
+            }
+            at = page.after(at);
+        }
+    }
+
+    #[cold]
+    fn make_room(&mut self, hash: u32) {
+        let number = self.page_for(hash);
+        let full = &self.pages[number];
+        let slots = full.buckets.iter().flat_map(Bucket::slots);
+        if full.buckets.len() < PAGE_BUCKETS || full.depth == MAX_DEPTH {
+            let mut bigger = Page::new(full.buckets.len() * 2, full.depth, hash);
+            slots.for_each(|(hash, nth)| bigger.insert(hash, nth));
+            self.pages[number] = bigger;
+            return;
+        }
+
+        let depth = full.depth + 1;
+        let mut halves = [hash, hash.swap_bytes()].map(|rng| Page::new(PAGE_BUCKETS, depth, rng));
+        slots.for_each(|(hash, nth)| halves[(hash >> (32 - depth)) as usize & 1].insert(hash, nth));
+        if depth > self.depth {
+            self.directory = self
+                .directory
+                .iter()
+                .flat_map(|&page| [page, page])
+                .collect();
+            self.depth = depth;
+        }
+        let width = 1 << (self.depth - depth);
+        let upper_prefixes = ((self.prefix(hash) / width) | 1) * width;
+        self.directory[upper_prefixes..][..width].fill(self.pages.len() as u32);
+        let [lower, upper] = halves;
+        self.pages[number] = lower;
+        self.pages.push(upper);
+    }
+}
+
+/// A cache line of slots, each a key's hash and the number of its pair.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket {
+    hashes: [u32; BUCKET_SLOTS],
+    pairs: [u32; BUCKET_SLOTS],
+    used: usize,
+}
+
+impl Bucket {
+    fn slots(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.hashes
+            .iter()
+            .copied()
+            .zip(self.pairs.iter().copied())
+            .take(self.used)
+    }
+}
+
+/// A table for the keys whose hashes share their top `depth` bits. A full bucket spills into the
+/// next.
+struct Page {
+    /// A power of two of them.
+    buckets: Box<[Bucket]>,
+    /// How many more keys it takes before it is full.
+    room: u32,
+    depth: u32,
+}
+
+impl Page {
+    /// Pages fill at one rate, so they are given different limits, lest they all split in the same
+    /// batch.
+    fn new(buckets: usize, depth: u32, rng: u32) -> Self {
+        let slots = (buckets * BUCKET_SLOTS) as u32;
+        let room = slots / 2 + 1 + rng % (slots * 3 / 10);
+        Self {
+            buckets: vec![Bucket::default(); buckets].into(),
+            room,
+            depth,
+        }
+    }
+
+    #[inline]
+    fn home(&self, hash: u32) -> usize {
+        hash as usize & (self.buckets.len() - 1)
+    }
+
+    #[inline]
+    fn after(&self, at: usize) -> usize {
+        (at + 1) & (self.buckets.len() - 1)
+    }
+
+    #[inline]
+    fn insert(&mut self, hash: u32, nth: u32) {
+        let mut at = self.home(hash);
+        while self.buckets[at].used == BUCKET_SLOTS {
+            at = self.after(at);
+        }
+        let bucket = &mut self.buckets[at];
+        (bucket.hashes[bucket.used], bucket.pairs[bucket.used]) = (hash, nth);
+        bucket.used += 1;
+        self.room = self.room.saturating_sub(1);
+    }
+}

@@ -1,0 +1,112 @@
+//! A run: the keys of some consecutive segments, in order, in a table.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use mendlog_store::{Damage, Fault, Store, Table};
+
+use super::layout::{Shape, Summary, garbled};
+use crate::{BoxedWork, Work};
+
+/// A megabyte.
+pub(super) const STEP_LEAVES: usize = 256;
+
+/// Clones share the memory.
+#[derive(Clone)]
+pub struct Run {
+    pub(super) table: Table,
+    pub(super) summary: Arc<Summary>,
+}
+
+impl Run {
+    /// Loads the filter and fences of a run that is on disk.
+    pub fn open(store: &Store, table: Table) -> BoxedWork<Self> {
+        Box::new(Opening {
+            store: store.clone(),
+            table,
+            summary: None,
+            unread: 0..0,
+        })
+    }
+
+    pub fn table(&self) -> Table {
+        self.table
+    }
+
+    pub fn segments(&self) -> Range<u32> {
+        self.table.name.first..self.table.name.end
+    }
+
+    pub fn keys(&self) -> usize {
+        self.summary.shape.keys
+    }
+
+    /// The bytes of memory that it holds.
+    pub fn memory(&self) -> usize {
+        let Summary { fences, filter, .. } = &*self.summary;
+        size_of_val(&fences[..]) + size_of_val(&filter.shards[..]) + size_of_val(&filter.tiles[..])
+    }
+}
+
+impl fmt::Debug for Run {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            f,
+            "run of {} keys from chapters {:?}",
+            self.keys(),
+            self.segments()
+        )
+    }
+}
+
+struct Opening {
+    store: Store,
+    table: Table,
+    summary: Option<Summary>,
+    unread: Range<usize>,
+}
+
+impl Opening {
+    fn begin(&mut self) -> Result<Summary, Damage> {
+        let last = self
+            .table
+            .block(&self.store, u64::from(self.table.leaves.saturating_sub(1)))?;
+        let mut summary = Summary::new(Shape::read(&last)?, self.table.name);
+        self.unread = summary.leaves();
+        if self.unread.end != self.table.leaves as usize {
+            return Err(garbled(&last));
+        }
+        summary.filter.reserve();
+        // If that much cannot be had at once, they grow as they come.
+        let _ = summary
+            .fences
+            .try_reserve_exact(summary.shape.pair_leaves());
+        Ok(summary)
+    }
+}
+
+impl Work for Opening {
+    type Output = Run;
+
+    fn step(&mut self) -> Result<Option<Run>, Fault> {
+        let summary = match self.summary.take() {
+            Some(summary) => summary,
+            None => self.begin()?,
+        };
+        let summary = self.summary.insert(summary);
+        let next = self.unread.start as u64;
+        for leaf in self
+            .table
+            .read_leaves(&self.store, next..next + STEP_LEAVES as u64)?
+        {
+            summary.absorb(&leaf)?;
+            self.unread.start += 1;
+        }
+        let whole = self.summary.take_if(|_| self.unread.is_empty());
+        Ok(whole.map(|summary| Run {
+            table: self.table,
+            summary: Arc::new(summary),
+        }))
+    }
+}

@@ -1,0 +1,244 @@
+//! Which runs there are, as a function of the number of segments and the geometry alone.
+//!
+//! Runs come in tiers. Each segment makes one of the lowest, and each aligned group of `width` runs
+//! of one tier is merged into one of the next, so a key is written once for each tier. A merge may
+//! *start* once its segments are complete, but its run is not *due*, listed in checkpoints in place
+//! of its inputs, until half as many segments again have gone by. So checkpoints agree however fast
+//! each replica merges, and seldom have to wait.
+
+use std::ops::Range;
+
+use mendlog_store::Geometry;
+
+/// Segments `first..end`, which name a run.
+pub type Span = Range<u32>;
+
+/// A merge holds its inputs' filters and its own. For a run longer than this that is too much
+/// memory to overlook, so it waits until the run is a small part of the whole.
+const MODEST_SEGMENTS: u64 = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Merge {
+    pub output: Span,
+    /// Oldest first.
+    pub inputs: Vec<Span>,
+}
+
+/// The runs that a checkpoint after so many segments lists, oldest first. They cover each segment
+/// once.
+pub fn runs(segments: u32, geometry: Geometry) -> Vec<Span> {
+    let (mut spans, mut first) = (Vec::new(), 0);
+    for size in sizes(geometry).into_iter().rev() {
+        while (Group { first, size }).due() <= u64::from(segments) {
+            spans.push(Group { first, size }.span());
+            first += size;
+        }
+    }
+    spans
+}
+
+/// The merges that may be under way after so many segments, smallest first. Each input is one of
+/// [`runs`], or the output of a merge earlier in the list.
+pub fn merges(segments: u32, geometry: Geometry) -> Vec<Merge> {
+    let (listed, mut merges) = (runs(segments, geometry), Vec::new());
+    for &[part, size] in sizes(geometry).array_windows() {
+        let unmerged = listed.iter().find(|span| (span.len() as u64) < size);
+        let Some(mut first) = unmerged.map(|span| u64::from(span.start)) else {
+            continue;
+        };
+        while (Group { first, size }).start() <= u64::from(segments) {
+            let parts = (first..first + size).step_by(part as usize);
+            let inputs = parts
+                .map(|first| Group { first, size: part }.span())
+                .collect();
+            merges.push(Merge {
+                output: Group { first, size }.span(),
+                inputs,
+            });
+            first += size;
+        }
+    }
+    merges
+}
+
+/// Whether any checkpoint after this many segments or more lists the run. Once false, it stays
+/// false.
+pub fn is_needed(span: &Span, segments: u32, geometry: Geometry) -> bool {
+    let (first, size, sizes) = (u64::from(span.start), span.len() as u64, sizes(geometry));
+    if !sizes.contains(&size) || first % size != 0 {
+        return false;
+    }
+    let parent = sizes.into_iter().find(|&bigger| bigger > size);
+    parent.is_none_or(|size| {
+        u64::from(segments)
+            < Group {
+                first: first - first % size,
+                size,
+            }
+            .due()
+    })
+}
+
+/// Whether it is one of [`runs`], without listing them, since the number may be a peer's.
+pub fn is_listed(span: &Span, segments: u32, geometry: Geometry) -> bool {
+    let group = Group {
+        first: span.start.into(),
+        size: span.len() as u64,
+    };
+    is_needed(span, segments, geometry) && group.due() <= u64::from(segments)
+}
+
+/// The segments in a run of each tier, from the lowest. A run of the highest covers an epoch.
+fn sizes(geometry: Geometry) -> Vec<u64> {
+    (0..=geometry.epoch_tiers)
+        .map(|tier| u64::from(geometry.merge_width).pow(tier.into()))
+        .collect()
+}
+
+#[derive(Clone, Copy)]
+struct Group {
+    first: u64,
+    size: u64,
+}
+
+impl Group {
+    fn span(self) -> Span {
+        self.first as u32..(self.first + self.size) as u32
+    }
+
+    fn start(self) -> u64 {
+        let end = self.first + self.size;
+        // Those that were held back then go one at a time, at twice the pace, until they have
+        // caught up.
+        if self.size > MODEST_SEGMENTS {
+            end.max(4 * self.size + self.first / 2)
+        } else {
+            end
+        }
+    }
+
+    fn due(self) -> u64 {
+        self.start() + self.size / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The geometry with the longest epochs of up to 512 segments.
+    fn of_width(merge_width: u8) -> Geometry {
+        Geometry {
+            merge_width,
+            epoch_tiers: 512_u32.ilog(merge_width.into()) as u8,
+            ..Geometry::STANDARD
+        }
+    }
+
+    #[test]
+    fn a_run_is_known_to_be_listed_without_the_list() {
+        for (width, segments) in [2, 3, 8]
+            .into_iter()
+            .flat_map(|it| (0..2600).step_by(7).map(move |n| (it, n)))
+        {
+            let groups = |size: u64| {
+                (0..2700)
+                    .step_by(size as usize)
+                    .map(move |first| Group { first, size })
+            };
+            let all = sizes(of_width(width))
+                .into_iter()
+                .rev()
+                .flat_map(groups)
+                .map(Group::span);
+            let listed: Vec<Span> = all
+                .filter(|span| is_listed(span, segments, of_width(width)))
+                .collect();
+            assert_eq!(listed, runs(segments, of_width(width)));
+        }
+    }
+
+    #[test]
+    fn eight_runs_give_way_to_one_four_segments_after_the_last() {
+        let singles = |segments: Span| segments.map(|first| first..first + 1).collect::<Vec<_>>();
+        assert_eq!(merges(7, Geometry::STANDARD), []);
+        assert_eq!(
+            merges(8, Geometry::STANDARD),
+            [Merge {
+                output: 0..8,
+                inputs: singles(0..8)
+            }]
+        );
+        assert_eq!(runs(11, Geometry::STANDARD), singles(0..11));
+        assert_eq!(
+            runs(12, Geometry::STANDARD),
+            [0..8, 8..9, 9..10, 10..11, 11..12]
+        );
+        assert_eq!(merges(12, Geometry::STANDARD), []);
+    }
+
+    #[test]
+    fn every_listed_run_was_made_in_time_from_runs_that_were_still_kept() {
+        for width in [2, 3, 4, 8, 23, 255] {
+            let mut kept: Vec<Span> = Vec::new();
+            for segments in 1..4200 {
+                kept.push(segments - 1..segments);
+                let listed = runs(segments, of_width(width));
+                assert!(
+                    listed.iter().all(|span| kept.contains(span)),
+                    "{listed:?} from {kept:?}"
+                );
+                assert!(listed.is_sorted_by(|a, b| a.end == b.start));
+                assert_eq!(
+                    (listed[0].start, listed[listed.len() - 1].end),
+                    (0, segments)
+                );
+
+                // A replica that restarts here has only what is listed, and must come to have all
+                // that it needs.
+                let mut restarted = listed;
+                for Merge { output, inputs } in merges(segments, of_width(width)) {
+                    assert!(inputs.iter().all(|input| restarted.contains(input)));
+                    assert!(inputs.iter().cloned().flatten().eq(output.clone()));
+                    kept.extend((!kept.contains(&output)).then_some(output.clone()));
+                    restarted.push(output);
+                }
+                kept.retain(|span| is_needed(span, segments, of_width(width)));
+                assert!(
+                    kept.len() == restarted.len()
+                        && kept.iter().all(|span| restarted.contains(span))
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_run_is_needed_until_it_is_last_listed_and_never_again() {
+        for span in [0..1, 7..8, 8..16, 56..64, 64..128, 448..512] {
+            let last = (0..4000)
+                .rfind(|&segments| runs(segments, Geometry::STANDARD).contains(&span))
+                .unwrap();
+            assert!((0..4000).all(
+                |segments| is_needed(&span, segments, Geometry::STANDARD) == (segments <= last)
+            ));
+        }
+        assert!(is_needed(&(0..512), u32::MAX, Geometry::STANDARD));
+        assert!([0..0, 0..3, 4..12, 0..4096].iter().all(|span| !is_needed(
+            span,
+            0,
+            Geometry::STANDARD
+        )));
+    }
+
+    #[test]
+    fn a_full_disk_has_few_runs_and_one_small_part_of_them_is_being_merged() {
+        for segments in 0..20_000 {
+            assert!(runs(segments, Geometry::STANDARD).len() <= 72);
+            let long: Vec<_> = merges(segments, Geometry::STANDARD)
+                .into_iter()
+                .filter(|merge| merge.output.len() > 64)
+                .collect();
+            assert!(long.len() <= usize::from(segments >= 4 * 512));
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Looking keys up in runs: the filter, then the fences, then one leaf.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use mendlog_base::Position;
+use mendlog_store::{Block, Damage, Store};
+
+use super::{AnyBankKey, Key, Run};
+
+/// How many leaves are held in memory at once.
+const LEAVES_PER_STEP: usize = 64;
+
+/// The position of each key in the first of the runs that has it, so list them oldest first.
+pub fn look_up(store: &Store, runs: &[Run], keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
+    let mut found = vec![None; keys.len()];
+    let mut candidates = Vec::new();
+    for run in runs {
+        run.summary
+            .filter
+            .sift(keys, |nth| candidates.push((run, nth)));
+    }
+    // All the filters are asked first, so that the disk can be given several leaves to read at
+    // once.
+    for candidates in candidates.chunks(LEAVES_PER_STEP) {
+        let mut probes = Vec::with_capacity(candidates.len());
+        let mut names = Vec::with_capacity(candidates.len());
+        for &(run, nth) in candidates.iter().filter(|&&(_, nth)| found[nth].is_none()) {
+            let leaves = run.leaves_for(keys[nth]);
+            if !leaves.is_empty() {
+                names.push(
+                    run.table
+                        .block_name(store, leaves.start.midpoint(leaves.end) as u64)?,
+                );
+                probes.push((run, nth));
+            }
+        }
+        for ((run, nth), leaf) in probes
+            .into_iter()
+            .zip(store.read_scattered_and_cache(&names)?)
+        {
+            if found[nth].is_none() {
+                found[nth] = run.find(store, keys[nth], leaf)?;
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// [`look_up`], unless it would have to read the disk or would meet damage.
+pub fn look_up_cached(store: &Store, runs: &[Run], keys: &[Key]) -> Option<Vec<Option<Position>>> {
+    let mut found = vec![None; keys.len()];
+    let mut candidates = Vec::new();
+    for run in runs {
+        run.summary.filter.sift(keys, |nth| candidates.push(nth));
+        for nth in candidates.drain(..) {
+            for leaf in run.leaves_for(keys[nth]) {
+                if found[nth].is_none() {
+                    let leaf = run.table.cached_block(store, leaf as u64)?;
+                    found[nth] = run.find_in_leaf(&leaf, keys[nth]).ok()?;
+                }
+            }
+        }
+    }
+    Some(found)
+}
+
+/// The positions of all the keys that any of `wanted` stands for, in no order.
+pub fn look_up_any_bank(
+    store: &Store,
+    runs: &[Run],
+    wanted: &[AnyBankKey],
+) -> Result<Vec<Position>, Damage> {
+    let keys: Vec<Key> = wanted.iter().map(|wanted| wanted.last).collect();
+    let mut found = Vec::new();
+    let mut candidates = Vec::new();
+    for run in runs {
+        run.summary.filter.sift(&keys, |nth| candidates.push(nth));
+        for nth in candidates.drain(..) {
+            run.find_any_bank(store, wanted[nth], &mut found)?;
+        }
+    }
+    Ok(found)
+}
+
+impl Run {
+    /// A fence is half a key, so keys that share that half can leave several leaves to choose from.
+    fn leaves_for(&self, key: Key) -> Range<usize> {
+        let fences = &self.summary.fences;
+        let end = fences.partition_point(|&fence| fence <= key.high);
+        let start = fences[..end]
+            .partition_point(|&fence| fence < key.high)
+            .saturating_sub(1);
+        start..end
+    }
+
+    fn find_any_bank(
+        &self,
+        store: &Store,
+        wanted: AnyBankKey,
+        found: &mut Vec<Position>,
+    ) -> Result<(), Damage> {
+        for leaf in self.leaves_for(wanted.last) {
+            let leaf = self.table.block(store, leaf as u64)?;
+            let pairs = self.summary.shape.pairs(&leaf)?;
+            for nth in 0..pairs.len {
+                let pair = pairs.get(nth)?;
+                if wanted.matches(pair.key()) {
+                    found.push(pair.position());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `middle` is the middle one of the key's leaves, and nearly always the only one.
+    fn find(&self, store: &Store, key: Key, middle: Block) -> Result<Option<Position>, Damage> {
+        let mut middle = Some(middle);
+        bisect(self.leaves_for(key), |leaf| {
+            let leaf = middle
+                .take()
+                .map_or_else(|| self.table.block(store, leaf as u64), Ok)?;
+            let pairs = self.summary.shape.pairs(&leaf)?;
+            if key < pairs.get(0)?.key() {
+                return Ok(Look::Earlier);
+            }
+            if key > pairs.get(pairs.len - 1)?.key() {
+                return Ok(Look::Later);
+            }
+            self.find_in_leaf(&leaf, key).map(Look::NoFurther)
+        })
+    }
+
+    fn find_in_leaf(&self, leaf: &Block, key: Key) -> Result<Option<Position>, Damage> {
+        let pairs = self.summary.shape.pairs(leaf)?;
+        bisect(0..pairs.len, |nth| {
+            let pair = pairs.get(nth)?;
+            Ok(match key.cmp(&pair.key()) {
+                Ordering::Less => Look::Earlier,
+                Ordering::Equal => Look::NoFurther(Some(pair.position())),
+                Ordering::Greater => Look::Later,
+            })
+        })
+    }
+}
+
+enum Look {
+    Earlier,
+    Later,
+    NoFurther(Option<Position>),
+}
+
+fn bisect(
+    mut range: Range<usize>,
+    mut look: impl FnMut(usize) -> Result<Look, Damage>,
+) -> Result<Option<Position>, Damage> {
+    while !range.is_empty() {
+        let middle = range.start.midpoint(range.end);
+        match look(middle)? {
+            Look::Earlier => range.end = middle,
+            Look::Later => range.start = middle + 1,
+            Look::NoFurther(found) => return Ok(found),
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,497 @@
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use mendlog_base::{Hash, Position};
+use mendlog_ledger::{AccountId, BankId, Caller, ClientId, RequestId, TransferId};
+use mendlog_store::{
+    Address, BLOCK_SIZE, Damage, Disk, Fault, FileName, Flaw, Geometry, LedgerId, MemoryDisk,
+    Store, Table, TableWriter,
+};
+
+use super::key::stir;
+use super::{AnyBankKey, Key, Memtable, Run, look_up, look_up_any_bank};
+use crate::BoxedWork;
+
+/// If asked, it fails every few calls.
+#[derive(Default)]
+struct TestDisk {
+    memory: MemoryDisk,
+    calls: AtomicUsize,
+    fail_every: usize,
+}
+
+impl TestDisk {
+    fn call(&self) -> io::Result<()> {
+        // Two in a row, since the store tries a read twice.
+        let call = self
+            .calls
+            .fetch_add(1, Relaxed)
+            .checked_rem(self.fail_every);
+        if call.is_some_and(|call| call < 2) {
+            Err(io::ErrorKind::Other.into())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Disk for TestDisk {
+    fn read(&self, file: FileName, first: u64, blocks: usize) -> io::Result<Bytes> {
+        self.call()
+            .and_then(|()| self.memory.read(file, first, blocks))
+    }
+
+    fn write(&self, file: FileName, first: u64, blocks: &[Bytes]) -> io::Result<()> {
+        self.call()
+            .and_then(|()| self.memory.write(file, first, blocks))
+    }
+
+    fn flush(&self, _: FileName) -> io::Result<()> {
+        self.call()
+    }
+
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        self.memory.remove(file)
+    }
+
+    fn list(&self) -> io::Result<Vec<FileName>> {
+        self.memory.list()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.memory.free_bytes()
+    }
+}
+
+fn store_on(disk: TestDisk, cache_blocks: usize) -> (Store, Arc<TestDisk>) {
+    let disk = Arc::new(disk);
+    (
+        Store::new(disk.clone(), LedgerId(7), Geometry::default(), cache_blocks),
+        disk,
+    )
+}
+
+fn store() -> Store {
+    store_on(TestDisk::default(), 4096).0
+}
+
+fn key(id: u64) -> Key {
+    Key::transfer(Caller::Operator, TransferId(id.into()))
+}
+
+fn keys(ids: Range<u64>) -> Vec<Key> {
+    ids.map(key).collect()
+}
+
+/// Transfer `n` is at position `n`.
+fn memtable(ids: Range<u64>) -> Arc<Memtable> {
+    let mut memtable = Memtable::new(0);
+    ids.for_each(|id| assert!(memtable.claim(key(id), Position(id))));
+    Arc::new(memtable)
+}
+
+fn run(store: &Store, segment: u32, ids: Range<u64>) -> Run {
+    Run::write(store, segment, memtable(ids)).finish().unwrap()
+}
+
+/// Writes segments of keys, and holds each run, and their merger, to what a `BTreeMap` says.
+fn assert_agrees_with_a_map(segments: &[Vec<Key>], strangers: &[Key]) {
+    let (store, mut map, mut runs, mut position) =
+        (store(), BTreeMap::new(), Vec::new(), Position(1 << 40));
+    for (keys, segment) in segments.iter().zip(0..) {
+        let mut memtable = Memtable::new(segment.into());
+        for &key in keys {
+            position = position + 3;
+            memtable.claim(key, position);
+            map.entry(key).or_insert(position);
+        }
+        runs.push(
+            Run::write(&store, segment, Arc::new(memtable))
+                .finish()
+                .unwrap(),
+        );
+    }
+    let merged = Run::merge(&store, runs.clone()).finish().unwrap();
+    let reopened = Run::open(&store, merged.table()).finish().unwrap();
+    assert_eq!(
+        (merged.keys(), reopened.memory()),
+        (map.len(), merged.memory())
+    );
+
+    let asked = [&segments.concat(), strangers].concat();
+    let expected: Vec<_> = asked.iter().map(|key| map.get(key).copied()).collect();
+    for runs in [runs, vec![merged], vec![reopened]] {
+        assert!(
+            look_up(&store, &runs, &asked).unwrap() == expected,
+            "{runs:?} disagree"
+        );
+    }
+}
+
+/// Enough keys that some IDs straddle two leaves, and one straddles two shards of the merged run's
+/// filter.
+#[test]
+fn an_id_is_found_for_one_bank_and_for_all_that_have_used_it() {
+    const BANKS: u32 = 900;
+    const IDS: u64 = 40;
+    let bank_key = |bank, id: u64| Key::transfer(Caller::Bank(BankId(bank)), TransferId(id.into()));
+    let position = |bank, id| Position(id * 1000 + u64::from(bank));
+    let store = store();
+    let memtables = [1..=BANKS / 2, BANKS / 2 + 1..=BANKS].map(|banks| {
+        let mut memtable = Memtable::new(0);
+        for bank in banks {
+            (1..=IDS)
+                .for_each(|id| assert!(memtable.claim(bank_key(bank, id), position(bank, id))));
+        }
+        Arc::new(memtable)
+    });
+    let runs = memtables
+        .iter()
+        .zip(0..)
+        .map(|(keys, segment)| Run::write(&store, segment, keys.clone()));
+    let runs: Vec<Run> = runs.map(|mut work| work.finish().unwrap()).collect();
+    let merged = [Run::merge(&store, runs.clone()).finish().unwrap()];
+
+    for id in 1..=IDS + 1 {
+        let wanted = AnyBankKey::new(TransferId(id.into()));
+        let expected: Vec<_> = (1..=BANKS)
+            .filter(|_| id <= IDS)
+            .map(|bank| position(bank, id))
+            .collect();
+        let mut in_memory = Vec::new();
+        memtables
+            .iter()
+            .for_each(|memtable| memtable.get_any_bank(wanted, &mut in_memory));
+        let on_disk =
+            [&runs[..], &merged].map(|runs| look_up_any_bank(&store, runs, &[wanted]).unwrap());
+        for mut found in on_disk.into_iter().chain([in_memory]) {
+            found.sort_unstable();
+            assert_eq!(found, expected);
+        }
+        let keys = [bank_key(7, id), bank_key(BANKS + 1, id), key(id)];
+        assert_eq!(
+            look_up(&store, &merged, &keys).unwrap(),
+            [expected.get(6).copied(), None, None]
+        );
+    }
+}
+
+#[test]
+fn a_banks_new_id_costs_no_read() {
+    let bank_key = |id: u64| Key::transfer(Caller::Bank(BankId(1)), TransferId(id.into()));
+    let (store, disk) = store_on(TestDisk::default(), 0);
+    let mut memtable = Memtable::new(0);
+    (1..=20_000).for_each(|id| assert!(memtable.claim(bank_key(id), Position(id))));
+    let runs = [Run::write(&store, 0, Arc::new(memtable)).finish().unwrap()];
+
+    let before = disk.calls.load(Relaxed);
+    let found = look_up(
+        &store,
+        &runs,
+        &(20_001..=40_000).map(bank_key).collect::<Vec<_>>(),
+    )
+    .unwrap();
+    assert!(found.iter().all(Option::is_none));
+    assert!(
+        disk.calls.load(Relaxed) - before < 20,
+        "the filter passes about one key in 65,536"
+    );
+}
+
+#[test]
+fn keys_of_different_kinds_or_callers_differ() {
+    let skip_key = Key::skip_key(AccountId(1), 2);
+    let transfer = Key::transfer(Caller::Operator, TransferId(1 << 64 | 2));
+    assert_eq!((skip_key.high, skip_key.low), (transfer.high, transfer.low));
+    assert_agrees_with_a_map(&[vec![skip_key]], &[transfer]);
+    assert_agrees_with_a_map(&[vec![transfer], vec![skip_key]], &[]);
+
+    let request = |bank, number| {
+        Key::request(RequestId {
+            caller: Caller::Bank(BankId(bank)),
+            client: ClientId(9),
+            number,
+        })
+    };
+    assert_ne!(request(1, 1), request(2, 1));
+    assert_ne!(request(1, 1), request(1, 2));
+}
+
+#[test]
+fn a_memtable_keeps_the_first_claim_through_every_split() {
+    let (mut memtable, mut map) = (Memtable::new(5), BTreeMap::new());
+    for nth in 0..150_000 {
+        let key = key(stir(nth) % 100_000);
+        assert_eq!(memtable.get(key), map.get(&key).copied());
+        assert_eq!(memtable.claim(key, Position(nth)), !map.contains_key(&key));
+        map.entry(key).or_insert(Position(nth));
+    }
+    assert_eq!(memtable.len(), map.len());
+    assert!(
+        map.iter()
+            .all(|(&key, &position)| memtable.get(key) == Some(position))
+    );
+}
+
+#[test]
+fn runs_of_any_small_size_find_their_keys_and_no_others() {
+    for size in (0..8).chain(222..227).chain([448, 449, 1000]) {
+        assert_agrees_with_a_map(&[keys(0..size)], &keys(size..size + 50));
+        assert_agrees_with_a_map(
+            &[vec![], keys(0..size), vec![], keys(size / 2..size + 1)],
+            &keys(5000..5050),
+        );
+    }
+}
+
+#[test]
+fn large_runs_that_overlap_keep_the_earliest_position() {
+    let segments = [keys(0..65_536), keys(60_000..60_010), keys(50_000..120_000)];
+    assert_agrees_with_a_map(&segments, &keys(200_000..220_000));
+}
+
+#[test]
+fn keys_made_to_crowd_together_are_found_exactly() {
+    let crowd = |high, lows: Range<u64>| {
+        lows.map(move |low| Key {
+            high,
+            low: low / 3 * 2,
+            kind: (low % 3) as u8,
+        })
+    };
+    let segments = [
+        crowd(1 << 63, 0..70_000).chain(keys(0..500)).collect(),
+        crowd(0, 0..1000).chain(crowd(u64::MAX, 0..1000)).collect(),
+    ];
+    let between = |key: &Key| Key {
+        low: key.low ^ 1,
+        ..*key
+    };
+    assert_agrees_with_a_map(
+        &segments,
+        &segments.concat().iter().map(between).collect::<Vec<_>>(),
+    );
+}
+
+#[test]
+fn a_crowd_of_hostile_keys_costs_other_searches_nothing() {
+    let (store, disk) = store_on(TestDisk::default(), 0);
+    let mut memtable = Memtable::new(0);
+    for id in 0..40_000 {
+        memtable.claim(key(id), Position(id));
+        memtable.claim(
+            Key {
+                high: key(id).high / 4,
+                ..key(id)
+            },
+            Position(id),
+        );
+    }
+    let run = Run::write(&store, 0, Arc::new(memtable)).finish().unwrap();
+
+    let found = look_up(&store, &[run], &keys(40_000..540_000)).unwrap();
+    assert!(found.iter().all(Option::is_none));
+    // One stranger in 65,536 should get through, and with no cache each costs three blocks.
+    assert!(
+        disk.memory.blocks_read() < 3 * 25,
+        "{} blocks were read",
+        disk.memory.blocks_read()
+    );
+}
+
+#[test]
+fn a_long_run_takes_under_two_bytes_of_memory_a_key_and_one_leaf_to_find_one() {
+    let (store, disk) = store_on(TestDisk::default(), 4096);
+    let runs = (0..32)
+        .map(|nth| run(&store, nth as u32, nth * 2000..(nth + 1) * 2000))
+        .collect();
+    let merged = Run::merge(&store, runs).finish().unwrap();
+    assert!(merged.memory() * 10 < merged.keys() * 18);
+    assert!(merged.table().blocks() as usize * BLOCK_SIZE < merged.keys() * 22);
+
+    merged.table().names(&store, 0..u64::MAX).unwrap();
+    let before = disk.memory.blocks_read();
+    assert_eq!(
+        look_up(&store, &[merged], &[key(77)]).unwrap(),
+        [Some(Position(77))]
+    );
+    assert_eq!(disk.memory.blocks_read() - before, 1);
+}
+
+#[test]
+fn the_bytes_depend_on_neither_the_seed_nor_the_order_of_claims() {
+    let mut backwards = Memtable::new(0xfeed);
+    (0..60_000)
+        .rev()
+        .for_each(|id| assert!(backwards.claim(key(id), Position(id))));
+    let table = Run::write(&store(), 3, Arc::new(backwards))
+        .finish()
+        .unwrap()
+        .table();
+    assert_eq!(table, run(&store(), 3, 0..60_000).table());
+}
+
+#[test]
+fn the_bytes_are_those_that_clusters_already_hold() {
+    let store = store();
+    let runs = (0..17)
+        .map(|nth| run(&store, nth as u32, nth * 2000..(nth + 1) * 2000))
+        .collect::<Vec<_>>();
+    let tables = [
+        runs[0].table(),
+        Run::merge(&store, runs).finish().unwrap().table(),
+    ];
+    let leaves = tables
+        .map(|table| table.read_leaves(&store, 0..u64::MAX).unwrap())
+        .concat();
+    let bodies: Vec<u8> = leaves
+        .iter()
+        .flat_map(|leaf| leaf.body())
+        .copied()
+        .collect();
+    assert_eq!(
+        Hash::of(&bodies).to_string(),
+        "30a6bddc8d4fba14d529f12c9d4fade0",
+        "this needs a new FORMAT_VERSION"
+    );
+}
+
+#[test]
+fn work_that_keeps_failing_ends_with_the_same_bytes() {
+    let (flaky, _) = store_on(
+        TestDisk {
+            fail_every: 7,
+            ..TestDisk::default()
+        },
+        4096,
+    );
+    let mut failures = 0;
+    let mut persist = |mut work: BoxedWork<Run>| loop {
+        match work.step() {
+            Ok(Some(run)) => return run,
+            Ok(None) => {}
+            Err(_) => failures += 1,
+        }
+    };
+    let inputs = [(0, 0..70_000), (1, 70_000..140_000)];
+    let runs = inputs
+        .clone()
+        .map(|(segment, ids)| persist(Run::write(&flaky, segment, memtable(ids))));
+    let merged = persist(Run::merge(&flaky, runs.into()));
+    assert_eq!(
+        persist(Run::open(&flaky, merged.table())).memory(),
+        merged.memory()
+    );
+    assert!(failures >= 3);
+
+    let honest = store();
+    let runs = inputs.map(|(segment, ids)| run(&honest, segment, ids));
+    assert_eq!(
+        merged.table(),
+        Run::merge(&honest, runs.into()).finish().unwrap().table()
+    );
+}
+
+#[test]
+fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_mended() {
+    let (store, disk) = store_on(TestDisk::default(), 0);
+    let runs = vec![run(&store, 0, 0..300), run(&store, 1, 300..3000)];
+    let (victim, merged) = (
+        runs[1].table(),
+        Run::merge(&store, runs.clone()).finish().unwrap().table(),
+    );
+
+    for index in 0..victim.blocks() {
+        let flip = || {
+            disk.memory.edit(FileName::Table(victim.name), |bytes| {
+                bytes[index as usize * BLOCK_SIZE + 99] ^= 1
+            })
+        };
+        let mut noticed = 0;
+        let mut notice = |damage: Damage| {
+            assert_eq!(damage.block.address, Address::Table(victim.name, index));
+            noticed += 1;
+        };
+        for (mut work, expected) in [
+            (Run::merge(&store, runs.clone()), merged),
+            (Run::open(&store, victim), victim),
+        ] {
+            flip();
+            let first = work.step();
+            flip();
+            let run = first.unwrap_or_else(|fault| {
+                let Fault::Damage(damage) = fault else {
+                    panic!("{fault}")
+                };
+                notice(damage);
+                None
+            });
+            assert_eq!(
+                run.unwrap_or_else(|| work.finish().unwrap()).table(),
+                expected
+            );
+        }
+        flip();
+        if let Err(damage) = look_up(&store, &runs, &keys(0..3000)) {
+            notice(damage);
+        }
+        flip();
+        assert!(noticed > 0, "nothing reads block {index}");
+    }
+}
+
+#[test]
+fn nonsense_with_good_hashes_is_damage_and_never_a_panic() {
+    let honest = store();
+    let table = run(&honest, 0, 0..500).table();
+    let leaves = table.read_leaves(&honest, 0..u64::MAX).unwrap();
+    let mut refused = 0;
+    for seed in 0..2000 {
+        let mut bodies: Vec<Vec<u8>> = leaves.iter().map(|leaf| leaf.body().to_vec()).collect();
+        let rng = |salt: u64, sides: usize| stir(stir(seed) ^ salt) as usize % sides;
+        let (leaf, byte) = (rng(0, bodies.len()), rng(1, 256) as u8);
+        let at = rng(
+            2,
+            if rng(3, 2) == 0 {
+                96
+            } else {
+                bodies[leaf].len()
+            },
+        );
+        match rng(4, 8) {
+            0 => bodies[leaf].truncate(at),
+            1 => bodies[leaf][at..].fill(byte),
+            2 => bodies.swap(leaf, 0),
+            3 => drop(bodies.remove(leaf)),
+            _ => bodies[leaf][at] = byte,
+        }
+        let store = store();
+        let mut writer = TableWriter::new(&store, table.name);
+        bodies.iter().for_each(|body| writer.push(body));
+        if let Err(fault) = use_in_every_way(&store, writer.finish().unwrap()) {
+            assert!(
+                matches!(
+                    fault,
+                    Fault::Damage(Damage {
+                        flaw: Flaw::Garbled,
+                        ..
+                    })
+                ),
+                "{fault}"
+            );
+            refused += 1;
+        }
+    }
+    assert!(refused > 500);
+}
+
+fn use_in_every_way(store: &Store, table: Table) -> Result<(), Fault> {
+    let runs = vec![Run::open(store, table).finish()?, run(store, 1, 500..510)];
+    let found = look_up(store, &runs, &keys(0..100));
+    Run::merge(store, runs).finish()?;
+    Ok(found.map(drop)?)
+}

@@ -1,0 +1,128 @@
+//! What the rest of the replica can learn about banks' limits and usage.
+//!
+//! Clients read them with a linearizable query. The primary's admission and the metrics run on the
+//! replica's loop, which must not wait for the ledger's lock, so they read copies that may be
+//! slightly out of date.
+
+use std::sync::Arc;
+
+use mendlog_base::Position;
+use mendlog_ledger::{BankId, Caller, Ledger, Limit, Limits, RequestId, Seen};
+
+use crate::StateMachine;
+
+/// The limits of one bank, or the defaults, at one position.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BankLimits {
+    /// `None` for the defaults.
+    pub bank: Option<BankId>,
+    /// One for each of [`Limit::ALL`].
+    pub limits: [LimitValue; Limit::ALL.len()],
+    /// How many holds the bank has open. For the defaults, how many all banks have.
+    pub open_holds: u64,
+}
+
+/// The value of a limit, and where it comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LimitValue {
+    /// Which limit.
+    pub limit: Limit,
+    /// The value that is in force.
+    pub value: u64,
+    /// Whether the operator set it. If not, a bank has the default, and the default its built-in
+    /// value.
+    pub is_set: bool,
+}
+
+/// Each bank that has holds open, in order, and how many it has.
+pub type HoldCounts = Arc<[(BankId, u64)]>;
+
+/// Copies of parts of the ledger, for those who cannot wait for its lock.
+#[derive(Default)]
+pub(crate) struct Published {
+    /// As of the last batch that was applied.
+    pub limits: Arc<Limits>,
+    /// As of the last time that they were asked for while the ledger was free.
+    pub hold_counts: (Position, HoldCounts),
+}
+
+impl StateMachine {
+    /// The limits as of the last batch applied. Quick.
+    pub fn limits(&self) -> Arc<Limits> {
+        self.0.published.lock().limits.clone()
+    }
+
+    /// Quick. While a batch is being applied, it repeats its last answer.
+    pub fn hold_counts(&self) -> HoldCounts {
+        let (position, last) = self.0.published.lock().hold_counts.clone();
+        let Some(state) = self
+            .0
+            .state
+            .try_read()
+            .filter(|state| state.position != position)
+        else {
+            return last;
+        };
+        let counts: HoldCounts = state
+            .ledger
+            .hold_counts_by_bank()
+            .map(|(bank, n)| (bank, n as u64))
+            .collect();
+        self.0.published.lock().hold_counts = (state.position, counts.clone());
+        counts
+    }
+
+    /// Whether a request from this client has run. Quick. True is certain; false may be out of date
+    /// or unsure.
+    pub fn knows_client(&self, id: RequestId) -> bool {
+        self.0
+            .clients
+            .try_read()
+            .is_some_and(|clients| clients.contains(id.caller, id.client))
+    }
+
+    /// Whether no request of this name has been applied. Quick. If false, only
+    /// [`StateMachine::look_up_retry`] can tell.
+    pub fn has_never_run(&self, id: RequestId) -> bool {
+        self.0
+            .clients
+            .try_read()
+            .is_some_and(|clients| clients.check(id) == Seen::New)
+    }
+}
+
+/// Answers [`Query::Limits`](crate::Query::Limits).
+pub(crate) fn query(ledger: &Ledger, caller: Caller, asked: Option<BankId>) -> Vec<BankLimits> {
+    let mut banks = match (caller, asked) {
+        (Caller::Bank(own), Some(other)) if other != own => Vec::new(),
+        (Caller::Bank(bank), _) | (Caller::Operator, Some(bank)) => vec![Some(bank)],
+        (Caller::Operator, None) => {
+            let with_settings = ledger.limits().settings().map(|setting| setting.bank);
+            let with_holds = ledger.hold_counts_by_bank().map(|(bank, _)| Some(bank));
+            with_settings.chain(with_holds).chain([None]).collect()
+        }
+    };
+    banks.sort_unstable();
+    banks.dedup();
+    banks
+        .into_iter()
+        .map(|bank| limits_of(ledger, bank))
+        .collect()
+}
+
+fn limits_of(ledger: &Ledger, bank: Option<BankId>) -> BankLimits {
+    let value = |limit| LimitValue {
+        limit,
+        value: ledger.limits().get(bank, limit),
+        is_set: ledger.limits().setting(bank, limit).is_some(),
+    };
+    let open_holds = match bank {
+        Some(bank) => ledger.holds_opened_by(bank),
+        None => ledger.hold_counts_by_bank().map(|(_, count)| count).sum(),
+    };
+    BankLimits {
+        bank,
+        limits: Limit::ALL.map(value),
+        open_holds: open_holds as u64,
+    }
+}

@@ -1,0 +1,553 @@
+//! The background work that keeps memory bounded and restarts short, and the agenda that keeps
+//! track of it.
+//!
+//! *What* is written depends on the log alone, and *when* is up to the replica: maintenance tasks
+//! may run at any pace and end in any order. None waits for another. One that needs another's
+//! result is not handed out until that is there, which is why a checkpoint is two: its snapshot at
+//! once, and its manifest last of all.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use mendlog_base::Position;
+use mendlog_store::{Geometry, Table, TableKind, TableName};
+
+use crate::catalog::Catalog;
+use crate::epoch::SegmentRow;
+use crate::index::Run;
+use crate::index::schedule::{self, Span};
+use crate::manifest::{EpochRow, Listing};
+use crate::open_segment::OpenSegment;
+use crate::snapshot::Scan;
+use crate::work::{self, BoxedWork};
+use crate::{Epoch, Manifest, SegmentIndex, StateMachine, account_table};
+
+/// Each has a sorted copy of its keys meanwhile.
+const SEGMENTS_AT_ONCE: usize = 2;
+/// The filter that a merge of so many segments builds takes more memory than a segment does.
+const LARGE_MERGE: usize = 64;
+/// With this many snapshots unwritten, applying waits. Each holds the old balances of the accounts
+/// that have changed since it began, and base checkpoints cannot be skipped.
+const MAX_OPEN_SNAPSHOTS: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MaintenanceKind {
+    /// Writing a finished segment's table, or its run.
+    SegmentIndex,
+    Merge,
+    AccountTable,
+    Checkpoint,
+}
+
+/// Background work that the state machine need done. It installs its own result; the last
+/// maintenance task of a checkpoint also gives its manifest, once every table in that is durable.
+pub struct MaintenanceTask {
+    pub kind: MaintenanceKind,
+    pub work: BoxedWork<Option<Manifest>>,
+}
+
+pub(crate) struct Maintenance {
+    pub catalog: Arc<Catalog>,
+    geometry: Geometry,
+    /// Runs that have been merged, but that a checkpoint yet to be made may list.
+    retired: Vec<Table>,
+    /// Two for each segment, from the first.
+    halves_begun: u32,
+    /// What has been written of the segments that are still open segments.
+    halves: BTreeMap<u32, Halves>,
+    /// The outputs of the merges that are under way.
+    merging: Vec<Span>,
+    /// The most segments for which no merge is overdue.
+    merged_through: u32,
+    /// The account tables that are on disk, how many the accounts fill, and whether the next is
+    /// being written.
+    account_tables: Vec<Table>,
+    pub account_tables_full: u32,
+    enrolling: bool,
+    /// How many segments the newest whole checkpoint has.
+    checkpointed: u32,
+    /// Those that are being made, oldest first. All but the first are base checkpoints.
+    checkpoints: VecDeque<Making>,
+    /// The next checkpoint is skipped if it falls due before this.
+    hurry_to: Position,
+}
+
+#[derive(Default)]
+struct Halves {
+    segment: Option<SegmentIndex>,
+    run: Option<Run>,
+}
+
+/// A checkpoint that has been begun.
+struct Making {
+    segments: u32,
+    account_tables: u32,
+    /// Until the maintenance task that writes the snapshot has been handed out.
+    scan: Option<Scan>,
+    /// Once that is on disk. The manifest then waits for the segments, runs and account tables that
+    /// it lists.
+    snapshot: Option<Table>,
+    /// Whether the maintenance task that writes the manifest has been handed out.
+    is_listing: bool,
+    /// Another has fallen due since this one.
+    late: bool,
+}
+
+impl StateMachine {
+    /// Quick. Each maintenance task is handed out once; call until `None` after each batch and each
+    /// finished maintenance task.
+    pub fn next_maintenance_task(&self) -> Option<MaintenanceTask> {
+        let maintenance = &mut *self.0.maintenance.lock();
+        self.segment_task(maintenance)
+            .or_else(|| self.account_table_task(maintenance))
+            .or_else(|| self.checkpoint_task(maintenance))
+            .or_else(|| self.merge_task(maintenance))
+    }
+
+    /// Skips the next checkpoint, if it falls due before this position. An open scan halves the
+    /// speed of a replay. It is never more than one, so that crash after crash cannot make replays
+    /// ever longer.
+    pub fn hurry_to(&self, position: Position) {
+        self.0.maintenance.lock().hurry_to = position;
+    }
+
+    /// Quick. How far behind the maintenance tasks are, in segments: 0 while they keep up. From 1
+    /// the replica hurries them, and from 2 it stops applying, which bounds memory. So maintenance
+    /// tasks never wait for `apply`.
+    pub fn backlog(&self) -> usize {
+        let maintenance = self.0.maintenance.lock();
+        // Late merges, account tables and checkpoints are worth hurrying, but hold too little
+        // memory to stop payments for.
+        let late = maintenance.merged_through < maintenance.catalog.written()
+            || maintenance.account_tables.len() + 1 < maintenance.account_tables_full as usize
+            || maintenance
+                .checkpoints
+                .front()
+                .is_some_and(|making| making.late);
+        let open_snapshots = maintenance
+            .checkpoints
+            .iter()
+            .filter(|making| making.snapshot.is_none())
+            .count();
+        let waiting = maintenance.catalog.finished().len().saturating_sub(1);
+        let is_crowded = waiting > 0
+            && maintenance
+                .merging
+                .iter()
+                .any(|output| output.len() >= LARGE_MERGE);
+        (waiting + usize::from(is_crowded))
+            .max(usize::from(late) + usize::from(open_snapshots >= MAX_OPEN_SNAPSHOTS))
+    }
+
+    /// Quick. The segments, and the runs and account tables, that are whole on disk and in use, for
+    /// the scrubber.
+    pub fn tables(&self) -> (Vec<SegmentIndex>, Vec<Table>) {
+        let maintenance = self.0.maintenance.lock();
+        let segments = maintenance.catalog.segments.clone();
+        let others = maintenance
+            .runs()
+            .chain(maintenance.account_tables.iter().copied())
+            .collect();
+        drop(maintenance);
+        (segments.to_vec(), others)
+    }
+
+    /// Quick. Whether a file is in use, or being written, or yet to be. The replica removes those
+    /// that are not and are in none of its checkpoints. Once false for a name, it stays false.
+    pub fn needs(&self, name: TableName) -> bool {
+        let maintenance = self.0.maintenance.lock();
+        match name.kind {
+            TableKind::SegmentIndex | TableKind::Epoch | TableKind::AccountTable => true,
+            TableKind::Run => maintenance.needs_run(name),
+            TableKind::Snapshot | TableKind::Manifest => name.end >= maintenance.checkpointed,
+        }
+    }
+
+    /// Quick. A maintenance task that writes an account table once more, from the accounts in
+    /// memory, if it is one that they have.
+    pub fn write_again(&self, account_table: TableName) -> Option<MaintenanceTask> {
+        let is_written = self
+            .0
+            .maintenance
+            .lock()
+            .account_tables
+            .iter()
+            .any(|it| it.name == account_table);
+        is_written.then(|| {
+            self.task(
+                MaintenanceKind::AccountTable,
+                account_table::write(&self.0, account_table.first),
+                |_, _| None,
+            )
+        })
+    }
+
+    /// A maintenance task waits for the disk at every step, so one at a time could not keep up with
+    /// full batches. A segment's two halves are written side by side, and the next segment does not
+    /// wait for them.
+    fn segment_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
+        let (number, is_run) = (
+            maintenance.halves_begun / 2,
+            maintenance.halves_begun.is_multiple_of(2),
+        );
+        let mut open_segments = maintenance.catalog.finished().iter().take(SEGMENTS_AT_ONCE);
+        let open_segment = open_segments
+            .find(|open_segment| open_segment.number == number)?
+            .clone();
+        maintenance.halves_begun += 1;
+        Some(if is_run {
+            let writing =
+                self.lazily(move |state_machine| open_segment.write_run(&state_machine.0.store));
+            self.task(
+                MaintenanceKind::SegmentIndex,
+                writing,
+                move |state_machine, run| {
+                    state_machine.enter_half(number, |halves| halves.run = Some(run))
+                },
+            )
+        } else {
+            let writing =
+                self.lazily(|state_machine| open_segment.write_table(&state_machine.0.store));
+            self.task(
+                MaintenanceKind::SegmentIndex,
+                writing,
+                move |state_machine, segment| {
+                    state_machine.enter_half(number, |halves| halves.segment = Some(segment))
+                },
+            )
+        })
+    }
+
+    /// Segments reach the catalog whole and in order, however their halves were finished.
+    fn enter_half(&self, number: u32, put: impl FnOnce(&mut Halves)) -> Option<Manifest> {
+        put(self.0.maintenance.lock().halves.entry(number).or_default());
+        loop {
+            let (segment, run) = self.0.maintenance.lock().take_next_segment()?;
+            let catalog = self.catalog();
+            // Pruned segments are forgotten, provided that an epoch's table leads to them.
+            let listed = catalog.epochs.last().map_or(0, |epoch| epoch.span().end);
+            let kept = catalog.segments_in(self.0.store.floor().segments.min(listed)..u32::MAX);
+            let segments = kept.iter().copied().chain([segment]).collect();
+            let _old = self.0.maintenance.lock().revise_catalog(|catalog| {
+                catalog.segments = segments;
+                catalog.runs.push(run);
+                catalog.open_segments.remove(0);
+            });
+        }
+    }
+
+    fn merge_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
+        let (output, inputs) = maintenance.next_merge()?;
+        maintenance.merging.push(output);
+        let merging = self.lazily(|state_machine| Run::merge(&state_machine.0.store, inputs));
+        Some(
+            self.task(MaintenanceKind::Merge, merging, |state_machine, merged| {
+                let (mut maintenance, span) =
+                    (state_machine.0.maintenance.lock(), merged.segments());
+                maintenance.merging.retain(|other| *other != span);
+                let place = |segment| {
+                    maintenance
+                        .catalog
+                        .runs
+                        .partition_point(|run| run.segments().start < segment)
+                };
+                let inputs = place(span.start)..place(span.end);
+                let retiring: Vec<Table> = maintenance.catalog.runs[inputs.clone()]
+                    .iter()
+                    .map(Run::table)
+                    .collect();
+                maintenance.retired.extend(retiring);
+                let _old = maintenance
+                    .revise_catalog(|catalog| drop(catalog.runs.splice(inputs, [merged])));
+                drop(maintenance);
+                None
+            }),
+        )
+    }
+
+    fn account_table_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
+        let number = maintenance.account_tables.len() as u32;
+        if number >= maintenance.account_tables_full
+            || std::mem::replace(&mut maintenance.enrolling, true)
+        {
+            return None;
+        }
+        Some(self.task(
+            MaintenanceKind::AccountTable,
+            account_table::write(&self.0, number),
+            |state_machine, account_table| {
+                let mut maintenance = state_machine.0.maintenance.lock();
+                maintenance.account_tables.push(account_table);
+                maintenance.enrolling = false;
+                None
+            },
+        ))
+    }
+
+    /// Every snapshot is begun at once. Manifests are written in order, since each names the base
+    /// checkpoints before it.
+    fn checkpoint_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
+        if let Some((segments, scan)) = maintenance
+            .checkpoints
+            .iter_mut()
+            .find_map(|it| Some((it.segments, it.scan.take()?)))
+        {
+            return Some(self.snapshot_task(segments, scan));
+        }
+        let making = maintenance
+            .checkpoints
+            .front()
+            .filter(|making| !making.is_listing)?;
+        let (segments, snapshot) = (making.segments, making.snapshot?);
+        let listed = schedule::runs(segments, maintenance.geometry);
+        let runs = listed
+            .iter()
+            .map(|span| maintenance.run(span))
+            .collect::<Option<_>>()?;
+        let account_tables = maintenance
+            .account_tables
+            .get(..making.account_tables as usize)?
+            .to_vec();
+        let making = maintenance.checkpoints.front_mut()?;
+        making.is_listing = true;
+        let listing = Listing {
+            epochs: Vec::new(),
+            segments: Vec::new(),
+            runs,
+            account_tables,
+            snapshot,
+        };
+        Some(self.manifest_task(segments, listing))
+    }
+
+    fn snapshot_task(&self, segments: u32, scan: Scan) -> MaintenanceTask {
+        self.task(
+            MaintenanceKind::Checkpoint,
+            scan.write(&self.0.store, segments),
+            move |state_machine, snapshot| {
+                state_machine
+                    .0
+                    .maintenance
+                    .lock()
+                    .checkpoints
+                    .iter_mut()
+                    .find(|it| it.segments == segments)?
+                    .snapshot = Some(snapshot);
+                None
+            },
+        )
+    }
+
+    fn manifest_task(&self, count: u32, listing: Listing) -> MaintenanceTask {
+        let writing =
+            self.lazily(move |state_machine| state_machine.write_manifest(count, listing));
+        self.task(
+            MaintenanceKind::Checkpoint,
+            writing,
+            move |state_machine, mut manifest| {
+                let mut maintenance = state_machine.0.maintenance.lock();
+                maintenance.checkpoints.pop_front();
+                maintenance.checkpointed = count;
+                if manifest.epochs.len() > maintenance.catalog.epochs.len() {
+                    let epochs = maintenance
+                        .catalog
+                        .epochs
+                        .iter()
+                        .chain(manifest.epochs.last())
+                        .copied()
+                        .collect();
+                    maintenance.revise_catalog(|catalog| catalog.epochs = epochs);
+                }
+                maintenance.retired = maintenance
+                    .retired
+                    .iter()
+                    .copied()
+                    .filter(|run| maintenance.needs_run(run.name))
+                    .collect();
+                let catalog = maintenance.catalog.clone();
+                drop(maintenance);
+                manifest.segments = catalog.segments_in(0..count).to_vec();
+                Some(manifest)
+            },
+        )
+    }
+
+    /// Adds the history to a listing and writes it. For a base checkpoint, the epoch's table is
+    /// written first.
+    fn write_manifest(&self, count: u32, mut listing: Listing) -> BoxedWork<Manifest> {
+        let (store, catalog) = (self.0.store.clone(), self.catalog());
+        let geometry = store.geometry();
+        // Replicas finish a merge at different times, so only the schedule may decide whether its
+        // run is listed.
+        let row = |epoch: &Epoch| EpochRow {
+            end: epoch.end,
+            table: epoch.table,
+            base: Some(epoch.base.manifest),
+            run: epoch
+                .run
+                .filter(|_| schedule::is_listed(&epoch.span(), count, geometry)),
+        };
+        listing.epochs = catalog.epochs.iter().map(row).collect();
+        let number = catalog.epochs.len() as u32;
+        let segments = catalog.segments_in(number * geometry.epoch_segments()..count);
+        if segments.len() < geometry.epoch_segments() as usize {
+            listing.segments = segments.iter().map(SegmentRow::of).collect();
+            return listing.write(&store, count);
+        }
+        let end = segments[segments.len() - 1].end;
+        work::then(Epoch::write_table(&store, number, segments), move |table| {
+            listing.epochs.push(EpochRow {
+                end,
+                table,
+                base: None,
+                run: None,
+            });
+            listing.write(&store, count)
+        })
+    }
+
+    fn task<T: 'static>(
+        &self,
+        kind: MaintenanceKind,
+        work: BoxedWork<T>,
+        install: impl FnOnce(&Self, T) -> Option<Manifest> + Send + 'static,
+    ) -> MaintenanceTask {
+        let state_machine = self.clone();
+        MaintenanceTask {
+            kind,
+            work: work::map(work, move |result| install(&state_machine, result)),
+        }
+    }
+
+    /// Work that is set up by its first step, and not by the thread that asks for it.
+    pub(crate) fn lazily<T: 'static>(
+        &self,
+        set_up: impl FnOnce(&Self) -> BoxedWork<T> + Send + 'static,
+    ) -> BoxedWork<T> {
+        let (state_machine, mut set_up, mut work) = (self.clone(), Some(set_up), None);
+        work::steps(move || {
+            work.get_or_insert_with(|| set_up.take().expect("it is set up once")(&state_machine))
+                .step()
+        })
+    }
+}
+
+impl Maintenance {
+    /// For state machine that stand at a checkpoint, or at the start of the log.
+    pub fn new(geometry: Geometry, catalog: Catalog, account_tables: Vec<Table>) -> Self {
+        Self {
+            checkpointed: catalog.written(),
+            merged_through: catalog.written(),
+            halves_begun: 2 * catalog.written(),
+            catalog: Arc::new(catalog),
+            geometry,
+            retired: Vec::new(),
+            halves: BTreeMap::new(),
+            merging: Vec::new(),
+            account_tables_full: account_tables.len() as u32,
+            account_tables,
+            enrolling: false,
+            checkpoints: VecDeque::new(),
+            hurry_to: Position(0),
+        }
+    }
+
+    /// Whether a checkpoint that has fallen due can be begun. If the last is unfinished, this one
+    /// is skipped, unless it is the base checkpoint of an epoch.
+    pub fn admit_checkpoint(&mut self, position: Position, is_base: bool) -> bool {
+        let in_a_hurry = position < std::mem::take(&mut self.hurry_to);
+        self.checkpoints
+            .iter_mut()
+            .for_each(|making| making.late = true);
+        is_base || self.checkpoints.is_empty() && !in_a_hurry
+    }
+
+    /// Finishes the open segment. The scan is for a checkpoint at its end.
+    pub fn begin_segment(&mut self, next: OpenSegment, scan: Option<Scan>) {
+        if scan.is_some() {
+            self.checkpoints.push_back(Making {
+                segments: next.number,
+                account_tables: self.account_tables_full,
+                scan,
+                snapshot: None,
+
+                is_listing: false,
+                late: false,
+            });
+        }
+        self.revise_catalog(|catalog| catalog.open_segments.push(Arc::new(next)));
+    }
+
+    /// The oldest open segment's halves, if both are written. No other can be taken until it is in
+    /// the catalog.
+    fn take_next_segment(&mut self) -> Option<(SegmentIndex, Run)> {
+        let number = self.catalog.written();
+        let halves = self.halves.get(&number)?;
+        let whole = halves.segment.zip(halves.run.clone())?;
+        self.halves.remove(&number);
+        Some(whole)
+    }
+
+    /// Gives the old catalog back, to be dropped once the agenda is unlocked: freeing an open
+    /// segment takes a while.
+    fn revise_catalog(&mut self, change: impl FnOnce(&mut Catalog)) -> Arc<Catalog> {
+        let mut catalog = Catalog::clone(&self.catalog);
+        change(&mut catalog);
+        catalog.note_merged_epochs();
+        let old = std::mem::replace(&mut self.catalog, Arc::new(catalog));
+        while self.has_runs_for(self.merged_through + 1) {
+            self.merged_through += 1;
+        }
+        old
+    }
+
+    /// One of each size at a time, so that a long merge does not hold up the short ones.
+    fn next_merge(&self) -> Option<(Span, Vec<Run>)> {
+        // Merges that are overdue are no longer on the schedule for today, so look back as far as
+        // they can be.
+        let live = |span: &Span| {
+            self.catalog
+                .runs
+                .iter()
+                .find(|run| run.segments() == *span)
+                .cloned()
+        };
+        (self.merged_through..=self.catalog.written())
+            .flat_map(|segments| schedule::merges(segments, self.geometry))
+            .filter(|merge| {
+                self.merging
+                    .iter()
+                    .all(|other| other.len() != merge.output.len())
+            })
+            .find_map(|merge| {
+                Some((
+                    merge.output,
+                    merge.inputs.iter().map(live).collect::<Option<_>>()?,
+                ))
+            })
+    }
+
+    /// Whether all the runs that a checkpoint after so many segments lists have been made.
+    fn has_runs_for(&self, segments: u32) -> bool {
+        schedule::runs(segments, self.geometry)
+            .iter()
+            .all(|span| self.run(span).is_some())
+    }
+
+    fn runs(&self) -> impl Iterator<Item = Table> {
+        self.catalog
+            .runs
+            .iter()
+            .map(Run::table)
+            .chain(self.retired.iter().copied())
+    }
+
+    fn run(&self, span: &Span) -> Option<Table> {
+        self.runs()
+            .find(|run| (run.name.first..run.name.end) == *span)
+    }
+
+    fn needs_run(&self, name: TableName) -> bool {
+        schedule::is_needed(&(name.first..name.end), self.checkpointed, self.geometry)
+    }
+}

@@ -1,0 +1,227 @@
+//! A checkpoint, and the list of the tables that make it up.
+//!
+//! The list holds each table's hash, each epoch's table holds those of its segments, and each
+//! segment's table holds those of its log blocks. So the one hash in a [`Checkpoint`] vouches for
+//! everything before it, and replicas that agree on it agree on all.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::Head;
+use mendlog_store::{Address, BODY_SIZE, Damage, Geometry, Store, Table, TableKind, TableName};
+
+use crate::epoch::{SegmentRow, advances};
+use crate::work::{self, BoxedWork, STEP_BLOCKS, nonsense};
+use crate::{Epoch, SegmentIndex, account_table};
+
+/// The state machine as they stood at the end of a segment. Identical on every replica that makes
+/// it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    pub head: Head,
+    /// Its name's `end` is the number of segments.
+    pub manifest: Table,
+}
+
+/// What a checkpoint consists of.
+#[derive(Clone, Debug)]
+pub struct Manifest {
+    pub checkpoint: Checkpoint,
+    /// All the epochs that have ended, from the first.
+    pub epochs: Vec<Epoch>,
+    /// The newest segments, without a gap: all since the last epoch, and those of the epochs that
+    /// were above the store's floor when this was read.
+    pub segments: Vec<SegmentIndex>,
+    /// Oldest first.
+    pub runs: Vec<Table>,
+    /// All that the accounts fill, from the first.
+    pub account_tables: Vec<Table>,
+    pub snapshot: Table,
+}
+
+/// A manifest's bytes.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Listing {
+    pub epochs: Vec<EpochRow>,
+    /// Those since the last epoch.
+    pub segments: Vec<SegmentRow>,
+    pub runs: Vec<Table>,
+    pub account_tables: Vec<Table>,
+    pub snapshot: Table,
+}
+
+/// How a manifest lists an [`Epoch`].
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct EpochRow {
+    pub end: Head,
+    pub table: Table,
+    /// The manifest of its base checkpoint. `None` in that manifest itself, which cannot hold its
+    /// own hash.
+    pub base: Option<Table>,
+    pub run: Option<Table>,
+}
+
+impl Manifest {
+    /// Reads a manifest, and the tables of its epochs that are above the store's floor.
+    pub fn read(store: &Store, checkpoint: Checkpoint) -> Result<Self, Damage> {
+        let mut manifest = Self::read_listing(store, checkpoint)?;
+        let mut segments = Vec::new();
+        for epoch in manifest.local_epochs(store) {
+            segments.extend(epoch.segments(store)?);
+        }
+        manifest.segments.splice(..0, segments);
+        Ok(manifest)
+    }
+
+    /// Reads only the manifest's own file, so the result has only the segments since the last
+    /// epoch.
+    pub fn read_listing(store: &Store, checkpoint: Checkpoint) -> Result<Self, Damage> {
+        let (table, mut bytes) = (checkpoint.manifest, Vec::new());
+        for first in (0..u64::from(table.leaves)).step_by(STEP_BLOCKS) {
+            let leaves = table.read_leaves(store, first..first + STEP_BLOCKS as u64)?;
+            leaves
+                .iter()
+                .for_each(|leaf| bytes.extend_from_slice(leaf.body()));
+        }
+        let listing = Listing::try_from_slice(&bytes).ok();
+        let manifest = listing.and_then(|listing| listing.into_manifest(table, store.geometry()));
+        manifest
+            .filter(|it| it.checkpoint == checkpoint && it.is_whole())
+            .ok_or_else(|| nonsense(table))
+    }
+
+    /// The checkpoint that a manifest's file describes, if the file is whole. It is for a disk
+    /// whose record is lost, so nothing vouches for the file but its own hashes.
+    pub fn find(store: &Store, name: TableName) -> Option<Checkpoint> {
+        let blocks =
+            (0..).map_while(|index| store.survey(Address::Table(name, index), 1).remove(0).ok());
+        let blocks: Vec<_> = blocks.collect();
+        let root = blocks.last()?.hash();
+        let mut shapes = (1..=blocks.len() as u32)
+            .rev()
+            .map(|leaves| Table { name, leaves, root });
+        let table = shapes.find(|table| table.blocks() == blocks.len() as u64)?;
+        let bytes: Vec<u8> = blocks[..table.leaves as usize]
+            .iter()
+            .flat_map(|leaf| leaf.body())
+            .copied()
+            .collect();
+        let listing = Listing::try_from_slice(&bytes).ok()?;
+        let checkpoint = listing.into_manifest(table, store.geometry())?.checkpoint;
+        Self::read_listing(store, checkpoint)
+            .ok()
+            .map(|manifest| manifest.checkpoint)
+    }
+
+    /// The epochs that are above the store's floor.
+    pub fn local_epochs(&self, store: &Store) -> &[Epoch] {
+        self.epochs
+            .get(store.floor().epochs(store.geometry()) as usize..)
+            .unwrap_or_default()
+    }
+
+    /// The segment with this number, if it is among [`segments`](Self::segments).
+    pub fn segment(&self, number: u32) -> Option<&SegmentIndex> {
+        self.segments
+            .get(number.checked_sub(self.segments.first()?.number())? as usize)
+    }
+
+    /// About how many blocks the ledger is loaded from. An account table's last leaf is left out,
+    /// as it may be nearly empty.
+    pub fn load_blocks(&self) -> u64 {
+        self.snapshot.blocks()
+            + self
+                .account_tables
+                .iter()
+                .map(|account_table| u64::from(account_table.leaves.saturating_sub(1)))
+                .sum::<u64>()
+    }
+
+    /// Whether the account tables follow one another, and the runs cover exactly the segments.
+    fn is_whole(&self) -> bool {
+        let covered = self.runs.iter().try_fold(0, |end, run| {
+            (run.name.first == end).then_some(run.name.end)
+        });
+        covered == Some(self.checkpoint.manifest.name.end)
+            && self
+                .account_tables
+                .iter()
+                .zip(0..)
+                .all(|(it, number)| it.name == account_table::name(number))
+    }
+}
+
+impl Listing {
+    /// Writes the manifest of the checkpoint that follows so many segments.
+    pub fn write(self, store: &Store, segments: u32) -> BoxedWork<Manifest> {
+        let name = TableName {
+            kind: TableKind::Manifest,
+            first: 0,
+            end: segments,
+        };
+        let bytes = borsh::to_vec(&self).expect("a Vec takes any write");
+        let writing = work::write_leaves(
+            store,
+            name,
+            bytes.chunks(BODY_SIZE).map(<[u8]>::to_vec).collect(),
+        );
+        let geometry = store.geometry();
+        work::map(writing, move |table| {
+            self.into_manifest(table, geometry)
+                .expect("our own listing is in order")
+        })
+    }
+
+    /// `None` unless the epochs and segments follow one another, and are as many as the manifest's
+    /// name says.
+    fn into_manifest(self, manifest: Table, geometry: Geometry) -> Option<Manifest> {
+        let count = manifest.name.end;
+        if self.epochs.len() != (count / geometry.epoch_segments()) as usize {
+            return None;
+        }
+        let mut head = Head::GENESIS;
+        let mut epochs = Vec::with_capacity(self.epochs.len());
+        for (
+            EpochRow {
+                end,
+                table,
+                base,
+                run,
+            },
+            number,
+        ) in self.epochs.into_iter().zip(0..)
+        {
+            let start = std::mem::replace(&mut head, end);
+            let base = Checkpoint {
+                head: end,
+                manifest: base.unwrap_or(manifest),
+            };
+            let name = Epoch::table_name(number, geometry);
+            if !advances(start, end) || table.name != name || base.manifest.name.end != name.end {
+                return None;
+            }
+            epochs.push(Epoch {
+                number,
+                start,
+                end,
+                table,
+                base,
+                run,
+            });
+        }
+        let segments = SegmentRow::link(
+            head,
+            count - count % geometry.epoch_segments()..count,
+            &self.segments,
+        )?;
+        Some(Manifest {
+            checkpoint: Checkpoint {
+                head: segments.last().map_or(head, |segment| segment.end),
+                manifest,
+            },
+            epochs,
+            segments,
+            runs: self.runs,
+            account_tables: self.account_tables,
+            snapshot: self.snapshot,
+        })
+    }
+}

@@ -1,0 +1,255 @@
+//! A segment that is still in memory: the open one, or a finished one that is waiting to be
+//! written.
+//!
+//! An open segment only grows, so a reader that asks about positions that it knows to have been
+//! applied gets the same answer whenever it asks, and needs the locks here only for moments.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use mendlog_base::{Head, Position};
+use mendlog_ledger::{BankId, Outcome};
+use mendlog_store::{Batch, BlockRef, Store, TableWriter};
+use parking_lot::RwLock;
+
+use crate::feed::Recipients;
+use crate::feed::index::{self as bank_index, BankKey};
+use crate::index::{AnyBankKey, Key, Memtable, Run};
+use crate::outcome::OutcomeRecord;
+use crate::segment_index::{RECORDS_PER_LEAF, ROWS_PER_LEAF, Row, SegmentIndex};
+use crate::work::{self, BoxedWork, STEP_BLOCKS};
+
+/// How many keys are looked up before `apply` is given a chance at the lock.
+const KEYS_PER_TURN: usize = 1024;
+/// Likewise, how many entries are searched for one bank's.
+const ENTRIES_PER_TURN: usize = 8192;
+/// How many keys have their memory asked for at once.
+const PREFETCH_KEYS: usize = 48;
+
+pub(crate) struct OpenSegment {
+    pub number: u32,
+    pub start: Head,
+    contents: RwLock<Contents>,
+    /// The `Arc` is shared only once the segment is finished, with the work that writes its run.
+    keys: RwLock<Arc<Memtable>>,
+}
+
+struct Contents {
+    end: Head,
+    rows: Vec<Row>,
+    /// A leaf's worth in each, so that growing never copies much.
+    records: Vec<Vec<OutcomeRecord>>,
+    /// One for each record, in pieces of the same size.
+    recipients: Vec<Vec<Recipients>>,
+}
+
+impl OpenSegment {
+    pub fn new(number: u32, start: Head, seed: u64) -> Self {
+        let contents = RwLock::new(Contents {
+            end: start,
+            rows: Vec::new(),
+            records: Vec::new(),
+            recipients: Vec::new(),
+        });
+        Self {
+            number,
+            start,
+            contents,
+            keys: RwLock::new(Arc::new(Memtable::new(seed))),
+        }
+    }
+
+    pub fn append(&self, batch: &Batch, records: &[OutcomeRecord], recipients: &[Recipients]) {
+        let contents = &mut *self.contents.write();
+        contents.end = batch.head();
+        let rows = batch.blocks().iter().map(|it| Row {
+            hash: it.block().hash(),
+            first: it.stamp().first,
+        });
+        contents.rows.extend(rows);
+        append_in_leaves(&mut contents.records, records);
+        append_in_leaves(&mut contents.recipients, recipients);
+    }
+
+    /// Gives each key its position, unless it has one already, and tells `lost` of those that had.
+    pub fn claim(&self, claims: &[(Key, Position)], mut lost: impl FnMut(Position)) {
+        let mut keys = self.keys.write();
+        let keys = Arc::get_mut(&mut keys).expect("only the open chapter takes keys");
+        for claims in claims.chunks(PREFETCH_KEYS) {
+            keys.prefetch(claims.iter().map(|&(key, _)| key));
+            for &(key, position) in claims {
+                if !keys.claim(key, position) {
+                    lost(position);
+                }
+            }
+        }
+    }
+
+    /// Fills in the positions of those keys that are in this segment.
+    pub fn look_up(&self, wanted: &[Key], found: &mut [Option<Position>]) {
+        for (wanted, found) in wanted
+            .chunks(KEYS_PER_TURN)
+            .zip(found.chunks_mut(KEYS_PER_TURN))
+        {
+            let keys = self.keys.read();
+            for (wanted, found) in wanted
+                .chunks(PREFETCH_KEYS)
+                .zip(found.chunks_mut(PREFETCH_KEYS))
+            {
+                keys.prefetch(wanted.iter().copied());
+                for (&key, found) in wanted.iter().zip(found) {
+                    *found = found.or_else(|| keys.get(key));
+                }
+            }
+        }
+    }
+
+    /// Adds to `found` the positions of this segment's keys that any of `wanted` stands for.
+    pub fn look_up_any_bank(&self, wanted: &[AnyBankKey], found: &mut Vec<Position>) {
+        for wanted in wanted.chunks(KEYS_PER_TURN) {
+            let keys = self.keys.read();
+            wanted
+                .iter()
+                .for_each(|&wanted| keys.get_any_bank(wanted, found));
+        }
+    }
+
+    pub fn end(&self) -> Head {
+        self.contents.read().end
+    }
+
+    /// As [`SegmentIndex::log_blocks`], for blocks that are all in this segment.
+    pub fn log_blocks(&self, indexes: Range<u64>) -> Vec<BlockRef> {
+        let rows = &self.contents.read().rows;
+        indexes
+            .map(|index| rows[(index - self.start.blocks) as usize].name(index))
+            .collect()
+    }
+
+    /// As [`SegmentIndex::locate`].
+    pub fn locate(&self, position: Position) -> BlockRef {
+        let rows = &self.contents.read().rows;
+        let nth = rows.partition_point(|row| row.first <= position) - 1;
+        rows[nth].name(self.start.blocks + nth as u64)
+    }
+
+    /// As [`SegmentIndex::records`].
+    pub fn records(&self, positions: Range<Position>) -> Vec<OutcomeRecord> {
+        let (records, first) = (&self.contents.read().records, self.start.position + 1);
+        let offsets = (positions.start - first) as usize..(positions.end - first) as usize;
+        offsets
+            .map(|offset| records[offset / RECORDS_PER_LEAF][offset % RECORDS_PER_LEAF])
+            .collect()
+    }
+
+    /// As [`SegmentIndex::scan_bank`].
+    pub fn scan_bank<B>(
+        &self,
+        bank: BankId,
+        positions: Range<Position>,
+        mut visit: impl FnMut(Position, bool) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
+        let first = self.start.position + 1;
+        let offsets = (positions.start - first) as usize..(positions.end - first) as usize;
+        for start in offsets.clone().step_by(ENTRIES_PER_TURN) {
+            let contents = self.contents.read();
+            for offset in start..offsets.end.min(start + ENTRIES_PER_TURN) {
+                if contents.recipients(offset).contains(bank) {
+                    visit(first + offset as u64, contents.is_accepted(offset))?;
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// A key for each recipient of each of these entries, in log order, with offsets from the first
+    /// of them.
+    pub fn bank_keys(&self, positions: Range<Position>) -> Vec<BankKey> {
+        let skipped = (positions.start - (self.start.position + 1)) as usize;
+        let count = (positions.end - positions.start) as usize;
+        let mut keys = Vec::with_capacity(2 * count);
+        let contents = self.contents.read();
+        for nth in 0..count {
+            let accepted = contents.is_accepted(skipped + nth);
+            let banks = contents.recipients(skipped + nth).banks();
+            banks.for_each(|bank| keys.push(BankKey::new(bank, nth as u64, accepted)));
+        }
+        keys
+    }
+
+    /// For a finished segment.
+    pub fn write_table(self: Arc<Self>, store: &Store) -> BoxedWork<SegmentIndex> {
+        let (start, end, name) = (
+            self.start,
+            self.end(),
+            SegmentIndex::table_name(self.number),
+        );
+        let mut index_leaves = None;
+        let table = work::write_table(store, name, move |writer| {
+            let positions = start.position + 1..end.position + 1;
+            let index_leaves =
+                index_leaves.get_or_insert_with(|| bank_index::encode(self.bank_keys(positions)));
+            self.contents.read().fill(writer, index_leaves)
+        });
+        work::map(table, move |table| SegmentIndex { start, end, table })
+    }
+
+    /// For a finished segment.
+    pub fn write_run(&self, store: &Store) -> BoxedWork<Run> {
+        Run::write(store, self.number, self.keys.read().clone())
+    }
+}
+
+fn append_in_leaves<T: Copy>(leaves: &mut Vec<Vec<T>>, mut items: &[T]) {
+    while !items.is_empty() {
+        match leaves
+            .last_mut()
+            .filter(|leaf| leaf.len() < RECORDS_PER_LEAF)
+        {
+            Some(leaf) => {
+                let (now, later) = items.split_at(items.len().min(RECORDS_PER_LEAF - leaf.len()));
+                leaf.extend_from_slice(now);
+                items = later;
+            }
+            None => leaves.push(Vec::with_capacity(RECORDS_PER_LEAF)),
+        }
+    }
+}
+
+impl Contents {
+    fn recipients(&self, offset: usize) -> Recipients {
+        self.recipients[offset / RECORDS_PER_LEAF][offset % RECORDS_PER_LEAF]
+    }
+
+    fn is_accepted(&self, offset: usize) -> bool {
+        self.records[offset / RECORDS_PER_LEAF][offset % RECORDS_PER_LEAF].outcome()
+            == Some(Outcome::Accepted)
+    }
+
+    /// Adds the table's next leaves, and says whether they were the last.
+    fn fill(&self, writer: &mut TableWriter, index_leaves: &[Vec<u8>]) -> bool {
+        let table_end = self.rows.len().div_ceil(ROWS_PER_LEAF);
+        let records_end = table_end + self.records.len();
+        let leaves = records_end + index_leaves.len();
+        let mut body = Vec::new();
+        for leaf in (writer.leaves() as usize..leaves).take(STEP_BLOCKS) {
+            body.clear();
+            if leaf < table_end {
+                body.extend(
+                    self.rows[leaf * ROWS_PER_LEAF..]
+                        .iter()
+                        .take(ROWS_PER_LEAF)
+                        .flat_map(Row::encode),
+                );
+            } else if leaf < records_end {
+                self.records[leaf - table_end]
+                    .iter()
+                    .for_each(|record| body.extend_from_slice(&record.0));
+            } else {
+                body.extend_from_slice(&index_leaves[leaf - records_end]);
+            }
+            writer.push(&body);
+        }
+        writer.leaves() as usize == leaves
+    }
+}

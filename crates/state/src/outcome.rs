@@ -1,0 +1,77 @@
+//! What came of one entry, in twelve bytes.
+//!
+//! The size is fixed so that a position leads straight to its record. An accepted transfer's record
+//! links to the transfer before it on each of its accounts, so a statement is found without reading
+//! the log.
+
+use mendlog_ledger::{Link, Outcome, PackedLink, Posting, Side, StatementLink};
+
+const OUTCOME_BITS: u32 = 4;
+/// A side, and the 45 bits that the store allows a position.
+const LINK_BITS: u32 = 46;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct OutcomeRecord(pub [u8; Self::SIZE]);
+
+impl OutcomeRecord {
+    pub const SIZE: usize = 12;
+    /// For an entry that only holds a place.
+    pub const PLACEHOLDER: Self = Self([0; Self::SIZE]);
+
+    pub fn of(posting: &Posting) -> Self {
+        let link = |trail: Option<StatementLink>| {
+            u128::from(PackedLink::of(trail.and_then(|it| it.previous)).0)
+        };
+        let links = link(posting.debit) | link(posting.credit) << LINK_BITS;
+        let bits = posting.outcome as u128 | links << OUTCOME_BITS;
+        Self(*bits.to_le_bytes().first_chunk().expect("twelve of sixteen"))
+    }
+
+    pub fn outcome(self) -> Option<Outcome> {
+        Outcome::from_number(self.0[0] & ((1 << OUTCOME_BITS) - 1))
+    }
+
+    /// The transfer before this one on the statement of its account on that side.
+    pub fn previous(self, side: Side) -> Option<Link> {
+        let mut bytes = [0; 16];
+        bytes[..Self::SIZE].copy_from_slice(&self.0);
+        let shift = OUTCOME_BITS + if side == Side::Credit { LINK_BITS } else { 0 };
+        PackedLink((u128::from_le_bytes(bytes) >> shift) as u64 & ((1 << LINK_BITS) - 1)).unpack()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_base::Position;
+    use mendlog_ledger::BankId;
+
+    use super::*;
+
+    #[test]
+    fn the_highest_position_does_not_spill_into_its_neighbours() {
+        let far = Some(Link {
+            position: Position((1 << 45) - 1),
+            side: Side::Credit,
+        });
+        let trail = |previous| {
+            Some(StatementLink {
+                previous,
+                ordinal: 1,
+                bank: BankId(1),
+            })
+        };
+        for (debit, credit) in [(far, None), (None, far)] {
+            let posting = Posting {
+                outcome: Outcome::Accepted,
+                debit: trail(debit),
+                credit: trail(credit),
+            };
+            let record = OutcomeRecord::of(&posting);
+            assert_eq!(record.outcome(), Some(Outcome::Accepted));
+            assert_eq!(
+                (record.previous(Side::Debit), record.previous(Side::Credit)),
+                (debit, credit)
+            );
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! What is inside an entry: a mark, sometimes the name of its request, and an operation.
+//!
+//! A request's name is half the size of a transfer, so it is written only where it cannot be
+//! inferred: on the request's first entry, and on the first entry of each block, so that any block
+//! can be read alone.
+
+use mendlog_base::{Head, Position, Timestamp, View, varint};
+use mendlog_ledger::{Caller, ClientId, Operation, Request, RequestId, Transfer};
+use mendlog_store::{Batch, BatchWriter, LedgerId, LogBlock};
+
+/// The next item of the same request as the entry before.
+const FOLLOWING: u8 = 0;
+/// An item whose [`Label`] is spelled out.
+const NAMED: u8 = 1;
+/// Written by the cluster itself.
+const OWN: u8 = 2;
+
+/// No more than this is sure to fit in `MAX_BATCH_BLOCKS`, even with `MAX_EXPIRIES` besides. Any
+/// one request does.
+pub const MAX_BATCH_WEIGHT: usize = 1_500_000;
+pub const MAX_EXPIRIES: usize = 2_000;
+
+/// An upper bound on the bytes of log that a request takes, apart from what each block costs.
+pub fn weight(request: &Request) -> usize {
+    request.size() + 8 * request.count() + 40
+}
+
+/// Lays requests out as entries, in order, followed by one entry for each expiry. There must be at
+/// least one entry, and the sum of their `weight` at most `MAX_BATCH_WEIGHT`.
+pub fn seal(
+    ledger: LedgerId,
+    parent: Head,
+    view: View,
+    now: Timestamp,
+    requests: &[Request],
+    expiries: &[Transfer],
+) -> Batch {
+    let entries = requests.iter().map(Request::count).sum::<usize>() + expiries.len();
+    let (mut writer, mut bytes) = (
+        BatchWriter::new(ledger, parent, view, now, entries),
+        Vec::new(),
+    );
+    for request in requests {
+        for (item, index) in request.items().zip(0..) {
+            if index == 0 || writer.would_start_block(1 + item.len()) {
+                bytes.clear();
+                Label {
+                    request: request.id(),
+                    index,
+                    count: request.count() as u16,
+                }
+                .encode(&mut bytes);
+                writer.push(&[&[NAMED], &bytes, item]);
+            } else {
+                writer.push(&[&[FOLLOWING], item]);
+            }
+        }
+    }
+    for &expiry in expiries {
+        bytes.clear();
+        Operation::Transfer(expiry).encode(&mut bytes);
+        writer.push(&[&[OWN], &bytes]);
+    }
+    writer.finish()
+}
+
+/// Which item of which request an entry is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Label {
+    pub request: RequestId,
+    pub index: u16,
+    pub count: u16,
+}
+
+impl Label {
+    fn encode(&self, out: &mut Vec<u8>) {
+        varint::put(out, self.request.caller.number());
+        out.extend_from_slice(&self.request.client.0.to_be_bytes());
+        for number in [self.request.number, self.index.into(), self.count.into()] {
+            varint::put(out, number);
+        }
+    }
+
+    fn take(bytes: &mut &[u8]) -> Option<Self> {
+        let caller = Caller::from_number(varint::take(bytes)?)?;
+        let client = ClientId(u128::from_be_bytes(bytes.split_off(..16)?.try_into().ok()?));
+        let request = RequestId {
+            caller,
+            client,
+            number: varint::take(bytes)?,
+        };
+        let (index, count) = (
+            varint::take(bytes)?.try_into().ok()?,
+            varint::take(bytes)?.try_into().ok()?,
+        );
+        (index < count).then_some(Self {
+            request,
+            index,
+            count,
+        })
+    }
+
+    /// That of the request's next item, if it has one.
+    pub fn next(self) -> Option<Self> {
+        (self.index + 1 < self.count).then_some(Self {
+            index: self.index + 1,
+            ..self
+        })
+    }
+}
+
+/// An entry, taken apart as far as its operation's bytes.
+pub(crate) struct Payload<'a> {
+    pub position: Position,
+    pub time: Timestamp,
+    /// `None` for what the cluster wrote itself.
+    pub label: Option<Label>,
+    /// Empty if the payload makes no sense, and no operation is empty.
+    pub operation: &'a [u8],
+    has_unknown_mark: bool,
+}
+
+impl Payload<'_> {
+    /// Whether it is of a kind that only a newer version could have written.
+    pub fn is_of_unknown_kind(&self) -> bool {
+        self.has_unknown_mark || Operation::is_of_unknown_kind(self.operation)
+    }
+}
+
+pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
+    let (time, mut before) = (block.stamp().time, None::<Label>);
+    block.entries().map(move |entry| {
+        let mut rest = entry.payload;
+        let mark = rest.split_off_first().copied();
+        let label = match mark {
+            Some(FOLLOWING) => before.and_then(Label::next),
+            Some(NAMED) => Label::take(&mut rest),
+            _ => None,
+        };
+        before = label;
+        let operation = if label.is_some() || mark == Some(OWN) {
+            rest
+        } else {
+            &[]
+        };
+        Payload {
+            position: entry.position,
+            time,
+            label,
+            operation,
+            has_unknown_mark: mark > Some(OWN),
+        }
+    })
+}

@@ -1,0 +1,166 @@
+//! The questions that clients ask, and who may see the answers.
+//!
+//! A query notes the position, and whatever it needs of the accounts, in one short visit to the
+//! ledger. The rest comes from history up to that position, which never changes, so it takes its
+//! time unlocked.
+
+use mendlog_base::Position;
+use mendlog_ledger::{AccountId, AccountState, BankId, Caller, Operation, TransferId};
+use mendlog_store::Damage;
+
+use crate::balances::ITEMS_PER_TURN;
+use crate::feed::{Page, history};
+use crate::{BankLimits, Entry, StateMachine, limits, statement};
+
+/// The most entries in a page of the log.
+const MAX_PAGE: usize = 10_000;
+
+/// Sizes have been checked against the API's limits.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Query {
+    Accounts(Vec<AccountId>),
+    /// For each ID, the caller's own entry or, if there is none, those of other senders that it may
+    /// see.
+    Transfers(Vec<TransferId>),
+    /// The entries that own these IDs of one sender.
+    TransfersFrom(Caller, Vec<TransferId>),
+    Statement {
+        account: AccountId,
+        before: Option<Position>,
+        limit: usize,
+    },
+    /// One page of the caller's feed, with at most `limit` entries. It may have fewer, even before
+    /// the log's end.
+    Log {
+        after: Position,
+        limit: usize,
+    },
+    /// One bank's limits and usage. With `None` a bank gets its own, and the operator gets the
+    /// defaults and every bank that has a limit of its own or an open hold.
+    Limits(Option<BankId>),
+}
+
+impl Query {
+    /// The most that its answer can hold, unless several senders have used an ID that is looked up.
+    pub fn items(&self) -> usize {
+        match self {
+            Self::Accounts(ids) => ids.len(),
+            Self::Transfers(ids) | Self::TransfersFrom(_, ids) => ids.len(),
+            Self::Statement { limit, .. } | Self::Log { limit, .. } => *limit,
+            Self::Limits(_) => 1,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// The ledger stood here, between two requests.
+    pub position: Position,
+    pub found: Found,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    Accounts(Vec<AccountState>),
+    Transfers(Vec<Entry>),
+    Statement(AccountState, Vec<Entry>),
+    /// For a statement of an account that does not exist, or that the caller may not see.
+    NoAccount,
+    /// The next page is the one after `through`. A bank is shown only what touches its accounts, so
+    /// there may be fewer entries than positions.
+    Log {
+        entries: Vec<Entry>,
+        through: Position,
+    },
+    /// Empty if a bank asked about another.
+    Limits(Vec<BankLimits>),
+}
+
+impl StateMachine {
+    pub fn query(&self, caller: Caller, query: &Query) -> Result<Answer, Damage> {
+        let (position, found) = match *query {
+            Query::Accounts(ref ids) => {
+                let (position, mut accounts) = self.accounts(ids);
+                accounts.retain(|state| may_see(caller, state));
+                (position, Found::Accounts(accounts))
+            }
+            Query::Transfers(ref ids) => {
+                let position = self.position();
+                (
+                    position,
+                    Found::Transfers(self.transfers(position, caller, None, ids)?),
+                )
+            }
+            Query::TransfersFrom(sender, ref ids) => {
+                let position = self.position();
+                (
+                    position,
+                    Found::Transfers(self.transfers(position, caller, Some(sender), ids)?),
+                )
+            }
+            Query::Statement {
+                account,
+                before,
+                limit,
+            } => {
+                match self.with_ledger(|ledger| {
+                    ledger
+                        .account(account)
+                        .filter(|it| may_see(caller, &it.state))
+                }) {
+                    (position, None) => (position, Found::NoAccount),
+                    (position, Some(account_head)) => {
+                        let mut page = self.read(position, |reader| {
+                            statement::page(reader, account_head, before, limit)
+                        })?;
+                        page.iter_mut().for_each(|entry| entry.redact_for(caller));
+                        (position, Found::Statement(account_head.state, page))
+                    }
+                }
+            }
+            Query::Log { after, limit } => {
+                let position = self.position();
+                let limit = limit.min(MAX_PAGE);
+                let Page { entries, through } = self.read(position, |reader| match caller {
+                    Caller::Operator => history::whole_page(reader, after, limit),
+                    Caller::Bank(bank) => history::bank_page(reader, bank, after, limit),
+                })?;
+                (position, Found::Log { entries, through })
+            }
+            Query::Limits(bank) => {
+                self.with_ledger(|ledger| Found::Limits(limits::query(ledger, caller, bank)))
+            }
+        };
+        Ok(Answer { position, found })
+    }
+
+    /// Those of the entries that name an account of the caller's, as it may see them.
+    pub(crate) fn visible_entries(&self, caller: Caller, mut entries: Vec<Entry>) -> Vec<Entry> {
+        let Caller::Bank(bank) = caller else {
+            return entries;
+        };
+        let mut visible = Vec::with_capacity(entries.len());
+        for entries in entries.chunks(ITEMS_PER_TURN) {
+            self.with_ledger(|ledger| {
+                let owns = |account| ledger.bank_of(account) == Some(bank);
+                visible.extend(entries.iter().map(|entry| match entry.result {
+                    Some((Operation::Account(account), _)) => owns(account.id),
+                    Some((Operation::Transfer(transfer), _)) => {
+                        owns(transfer.debit) || owns(transfer.credit)
+                    }
+                    Some((Operation::Control(_), _)) | None => false,
+                }));
+            });
+        }
+        let mut visible = visible.into_iter();
+        entries.retain(|_| visible.next() == Some(true));
+        entries
+            .iter_mut()
+            .for_each(|entry| entry.redact_for(caller));
+        entries
+    }
+}
+
+fn may_see(caller: Caller, state: &AccountState) -> bool {
+    caller == Caller::Operator || caller == Caller::Bank(state.account.bank)
+}

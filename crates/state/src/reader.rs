@@ -1,0 +1,290 @@
+//! Reading the log as it stood at one position, without minding which segments are on disk.
+
+use std::cell::RefCell;
+use std::ops::{ControlFlow, Range};
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{BankId, Caller, ClientId, Operation, Outcome, RequestId};
+use mendlog_store::{BlockRef, Damage, Flaw, LogBlock, Store};
+
+use crate::SegmentIndex;
+use crate::catalog::Catalog;
+use crate::index::{self, AnyBankKey, Key};
+use crate::open_segment::OpenSegment;
+use crate::outcome::OutcomeRecord;
+use crate::payload::{Payload, payloads};
+use crate::segment_index::LastLeaf;
+use crate::work::STEP_BLOCKS;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub position: Position,
+    pub time: Timestamp,
+    /// `None` for what the cluster wrote itself.
+    pub request: Option<RequestId>,
+    /// `None` where it only holds a place.
+    pub result: Option<(Operation, Outcome)>,
+}
+
+impl Entry {
+    pub(crate) fn new(payload: &Payload, outcome: Option<Outcome>) -> Self {
+        Self {
+            position: payload.position,
+            time: payload.time,
+            request: payload.label.map(|label| label.request),
+            result: outcome
+                .and_then(|outcome| Some((Operation::decode(payload.operation)?, outcome))),
+        }
+    }
+
+    /// Who sent it. `None` for what the cluster wrote itself.
+    pub fn sender(&self) -> Option<Caller> {
+        self.request.map(|request| request.caller)
+    }
+
+    /// Clears what `viewer` may not know of an entry that it may see. Every entry must pass through
+    /// this on its way to a caller. A bank is not shown another sender's client ID and request
+    /// number, which count that sender's traffic.
+    pub fn redact_for(&mut self, viewer: Caller) {
+        if let Some(request) = &mut self.request
+            && viewer != Caller::Operator
+            && viewer != request.caller
+        {
+            *request = RequestId {
+                caller: request.caller,
+                client: ClientId(0),
+                number: 0,
+            };
+        }
+    }
+}
+
+/// Every position that it is asked about must be from 1 to its own.
+pub(crate) struct LogReader<'a> {
+    pub store: &'a Store,
+    pub catalog: &'a Catalog,
+    pub position: Position,
+    last_table: LastLeaf,
+    last_records: LastLeaf,
+    /// The segments of the pruned epoch that it read last.
+    last_epoch: RefCell<Vec<SegmentIndex>>,
+}
+
+/// A stretch of more blocks than this is read in one piece, past every cache.
+const SHORT_STRETCH_BLOCKS: usize = 8;
+
+/// Where log blocks that are read from the disk are kept.
+#[derive(Clone, Copy)]
+pub(crate) enum Caching {
+    /// Other readers are likely to want them soon.
+    Keep,
+    /// Only in the operating system's cache.
+    PageCache,
+    Skip,
+}
+
+enum Source<'a> {
+    Disk(SegmentIndex),
+    Memory(&'a OpenSegment),
+}
+
+impl<'a> LogReader<'a> {
+    /// A reader for one query.
+    pub fn new(store: &'a Store, catalog: &'a Catalog, position: Position) -> Self {
+        Self {
+            store,
+            catalog,
+            position,
+            last_table: LastLeaf::default(),
+            last_records: LastLeaf::default(),
+            last_epoch: RefCell::default(),
+        }
+    }
+
+    /// Where each key leads, leaving out those that came later.
+    pub fn look_up(&self, keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
+        let mut found = self.catalog.look_up_finished(self.store, keys)?;
+        self.catalog.open().look_up(keys, &mut found);
+        let within = Position(1)..=self.position;
+        Ok(found
+            .into_iter()
+            .map(|found| found.filter(|position| within.contains(position)))
+            .collect())
+    }
+
+    /// Where the keys that any of `wanted` stands for lead, in no order, leaving out those that
+    /// came later.
+    pub fn look_up_any_bank(&self, wanted: &[AnyBankKey]) -> Result<Vec<Position>, Damage> {
+        let mut found = index::look_up_any_bank(self.store, &self.catalog.runs, wanted)?;
+        self.catalog
+            .open_segments
+            .iter()
+            .for_each(|open_segment| open_segment.look_up_any_bank(wanted, &mut found));
+        found.retain(|position| (Position(1)..=self.position).contains(position));
+        Ok(found)
+    }
+
+    /// What came of one entry, which the caller is likely to read next.
+    pub fn record(&self, position: Position) -> Result<OutcomeRecord, Damage> {
+        match self.source(position)? {
+            Source::Disk(segment) => segment.record(self.store, position, &self.last_records),
+            Source::Memory(open_segment) => Ok(open_segment.records(position..position + 1)[0]),
+        }
+    }
+
+    /// What came of some entries, which are all in one segment.
+    pub fn records(&self, positions: Range<Position>) -> Result<Vec<OutcomeRecord>, Damage> {
+        match self.source(positions.start)? {
+            Source::Disk(segment) => segment.records(self.store, positions),
+            Source::Memory(open_segment) => Ok(open_segment.records(positions)),
+        }
+    }
+
+    /// Up to `count` positions from `first` on, stopping at the end of its segment.
+    pub fn stretch(&self, first: Position, count: u64) -> Result<Range<Position>, Damage> {
+        let end = match self.source(first)? {
+            Source::Disk(segment) => segment.end,
+            Source::Memory(open_segment) => open_segment.end(),
+        };
+        Ok(first..(first + count).min(end.position.min(self.position) + 1))
+    }
+
+    /// Shows `visit` each entry of a [`stretch`](Self::stretch) that is not empty.
+    pub fn visit_stretch(
+        &self,
+        stretch: Range<Position>,
+        visit: impl FnMut(Payload),
+    ) -> Result<(), Damage> {
+        let (first, last) = (
+            self.locate(stretch.start)?,
+            self.locate(Position(stretch.end.0 - 1))?,
+        );
+        let indexes = first.address.index()..last.address.index() + 1;
+        let names = match self.source(stretch.start)? {
+            Source::Disk(segment) => segment.log_blocks(self.store, indexes)?,
+            Source::Memory(open_segment) => open_segment.log_blocks(indexes),
+        };
+        let caching = if names.len() <= SHORT_STRETCH_BLOCKS {
+            Caching::PageCache
+        } else {
+            Caching::Skip
+        };
+        self.visit(
+            &names,
+            caching,
+            |position| stretch.contains(&position),
+            visit,
+        )
+    }
+
+    /// Shows `visit` the position of each entry of a [`stretch`](Self::stretch) that is in a bank's
+    /// feed, and whether it was accepted, until `visit` breaks off.
+    pub fn scan_bank<B>(
+        &self,
+        bank: BankId,
+        stretch: Range<Position>,
+        visit: impl FnMut(Position, bool) -> ControlFlow<B>,
+    ) -> Result<ControlFlow<B>, Damage> {
+        match self.source(stretch.start)? {
+            Source::Disk(segment) => segment.scan_bank(self.store, bank, stretch, visit),
+            Source::Memory(open_segment) => Ok(open_segment.scan_bank(bank, stretch, visit)),
+        }
+    }
+
+    /// The segment that holds a position, if it is still in memory.
+    pub fn open_segment(&self, position: Position) -> Option<&OpenSegment> {
+        self.catalog
+            .open_segments
+            .iter()
+            .rfind(|open_segment| open_segment.start.position < position)
+            .map(|open_segment| &**open_segment)
+    }
+
+    /// The entries at some scattered positions, which must be rising, with the outcomes given for
+    /// them.
+    pub fn entries(&self, wanted: &[(Position, Option<Outcome>)]) -> Result<Vec<Entry>, Damage> {
+        self.entries_with(wanted, Caching::PageCache)
+    }
+
+    /// [`entries`](Self::entries), with a choice about the cache.
+    pub fn entries_with(
+        &self,
+        wanted: &[(Position, Option<Outcome>)],
+        caching: Caching,
+    ) -> Result<Vec<Entry>, Damage> {
+        let mut names = wanted
+            .iter()
+            .map(|&(position, _)| self.locate(position))
+            .collect::<Result<Vec<_>, _>>()?;
+        names.dedup();
+        let mut entries = Vec::with_capacity(wanted.len());
+        self.visit(
+            &names,
+            caching,
+            |_| true,
+            |payload| {
+                if let Some(&(position, outcome)) = wanted.get(entries.len())
+                    && position == payload.position
+                {
+                    entries.push(Entry::new(&payload, outcome));
+                }
+            },
+        )?;
+        Ok(entries)
+    }
+
+    fn visit(
+        &self,
+        names: &[BlockRef],
+        caching: Caching,
+        wanted: impl Fn(Position) -> bool,
+        mut visit: impl FnMut(Payload),
+    ) -> Result<(), Damage> {
+        for names in names.chunks(STEP_BLOCKS) {
+            let blocks = match caching {
+                Caching::Keep => self.store.read_scattered_and_cache(names)?,
+                Caching::PageCache => self.store.read_scattered(names)?,
+                Caching::Skip => self.store.read_all(names)?,
+            };
+            for block in blocks {
+                let garbled = Damage {
+                    block: block.name(),
+                    flaw: Flaw::Garbled,
+                };
+                let block = LogBlock::parse(block).ok_or(garbled)?;
+                payloads(&block)
+                    .filter(|payload| wanted(payload.position))
+                    .for_each(&mut visit);
+            }
+        }
+        Ok(())
+    }
+
+    fn locate(&self, position: Position) -> Result<BlockRef, Damage> {
+        match self.source(position)? {
+            Source::Disk(segment) => segment.locate_with(self.store, position, &self.last_table),
+            Source::Memory(open_segment) => Ok(open_segment.locate(position)),
+        }
+    }
+
+    fn source(&self, position: Position) -> Result<Source<'_>, Damage> {
+        if let Some(open_segment) = self.open_segment(position) {
+            return Ok(Source::Memory(open_segment));
+        }
+        let find = |segments: &[SegmentIndex]| {
+            let segment = segments
+                .get(segments.partition_point(|segment| segment.end.position < position))?;
+            (segment.start.position < position).then_some(*segment)
+        };
+        let mut old = self.last_epoch.borrow_mut();
+        if let Some(segment) = find(&self.catalog.segments).or_else(|| find(&old)) {
+            return Ok(Source::Disk(segment));
+        }
+        let epochs = &self.catalog.epochs;
+        *old = epochs[epochs.partition_point(|epoch| epoch.end.position < position)]
+            .segments(self.store)?;
+        Ok(Source::Disk(
+            find(&old).expect("an epoch's chapters cover it"),
+        ))
+    }
+}

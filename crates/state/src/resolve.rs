@@ -1,0 +1,286 @@
+//! All that can be done for a batch before its turn comes: decoding it, and searching history.
+//!
+//! A sender's transfer ID belongs to its first entry whatever the outcome, and a finished segment
+//! never changes. So the search of finished segments depends on no balance, and many batches can
+//! make it at once. What is left for [`apply`](StateMachine::apply), which takes one batch at a
+//! time, is the segment that was open.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use mendlog_base::Position;
+use mendlog_ledger::{Caller, Clients, Operation, RequestId, Seen, Transfer, TransferId};
+use mendlog_store::{Batch, Damage};
+use parking_lot::RwLockReadGuard;
+
+use crate::StateMachine;
+use crate::catalog::Catalog;
+use crate::index::Key;
+use crate::payload::{Label, payloads};
+use crate::state_machine::Shared;
+
+/// A batch, decoded, with all that must be looked up on disk already looked up.
+pub struct Resolved {
+    pub(crate) decoded: Decoded,
+    pub(crate) findings: Findings,
+}
+
+impl Resolved {
+    pub fn batch(&self) -> &Batch {
+        &self.decoded.batch
+    }
+
+    /// The first entry of a kind that this version does not know. A batch that has one must not be
+    /// applied: a newer version gives the entry an effect, and every later outcome could depend on
+    /// it.
+    pub fn unknown_entry(&self) -> Option<Position> {
+        self.decoded.unknown_entry
+    }
+}
+
+pub(crate) struct Decoded {
+    pub batch: Batch,
+    /// Entries that make no sense are in no group, and only hold their places.
+    pub groups: Vec<Group>,
+    pub operations: Vec<Operation>,
+    pub unknown_entry: Option<Position>,
+}
+
+/// One request, or one entry that the cluster wrote itself.
+pub(crate) struct Group {
+    pub request: Option<RequestId>,
+    pub first: Position,
+    /// Its part of [`Decoded::operations`].
+    pub operations: Range<usize>,
+}
+
+/// What history says about a batch, so far.
+#[derive(Clone)]
+pub(crate) struct Findings {
+    /// Other state machine may stand elsewhere in the log, so these findings mean nothing to them.
+    pub state_machine: Weak<Shared>,
+    /// How many segments have been searched.
+    pub segments: u32,
+    /// For each group, whether its name is known to have been used.
+    pub repeated: Vec<bool>,
+    /// The transfer IDs that were not found, in order, with the entries that want them.
+    pub claims: Vec<(Key, Position)>,
+    /// For each entry, whether its transfer ID was found.
+    pub taken: Vec<bool>,
+}
+
+impl StateMachine {
+    /// Decodes a batch and looks its IDs up on disk. It changes nothing, so it can run for many
+    /// batches at once, well ahead of `apply`, even for one that is never committed.
+    pub fn resolve(&self, batch: Batch) -> Result<Resolved, Damage> {
+        let decoded = Decoded::new(batch);
+        let findings = self.with_catalog(|catalog| self.search(catalog, &decoded))?;
+        Ok(Resolved { decoded, findings })
+    }
+
+    /// [`resolve`](Self::resolve), unless it would have to read the disk or wait for `apply`.
+    pub fn try_resolve(&self, batch: Batch) -> Option<Resolved> {
+        let decoded = Decoded::new(batch);
+        let catalog = self.catalog();
+        let look_up = |keys: &[Key]| {
+            catalog
+                .look_up_finished_cached(&self.0.store, keys)
+                .ok_or(())
+        };
+        let findings = self
+            .search_with(&catalog, &decoded, self.0.clients.try_read()?, look_up)
+            .ok()?;
+        Some(Resolved { decoded, findings })
+    }
+
+    /// Searches every finished segment in the catalog.
+    pub(crate) fn search(&self, catalog: &Catalog, decoded: &Decoded) -> Result<Findings, Damage> {
+        let look_up = |keys: &[Key]| catalog.look_up_finished(&self.0.store, keys);
+        self.search_with(catalog, decoded, self.0.clients.read(), look_up)
+    }
+
+    fn search_with<E>(
+        &self,
+        catalog: &Catalog,
+        decoded: &Decoded,
+        clients: RwLockReadGuard<Clients>,
+        look_up: impl Fn(&[Key]) -> Result<Vec<Option<Position>>, E>,
+    ) -> Result<Findings, E> {
+        let (groups, mut repeated) = (&decoded.groups, vec![false; decoded.groups.len()]);
+        // `apply` asks again. Asking now is only for what is on disk, and for what follows.
+        Self::mark_repeats(clients, groups, &mut repeated, &look_up)?;
+        decoded.mark_inner_repeats(&mut repeated);
+
+        // Each transfer of a late retry would cost a read, were it not left out here.
+        let mut claims = Vec::with_capacity(decoded.operations.len());
+        for (group, _) in groups
+            .iter()
+            .zip(&repeated)
+            .filter(|(_, repeated)| !**repeated)
+        {
+            let operations = decoded.operations[group.operations.clone()].iter().zip(0..);
+            let Some(RequestId { caller, .. }) = group.request else {
+                continue;
+            };
+            claims.extend(
+                operations.filter_map(|(it, nth)| Some((claim_of(caller, it)?, group.first + nth))),
+            );
+        }
+        let taken = vec![false; decoded.entries()];
+        let (state_machine, segments) = (Arc::downgrade(&self.0), catalog.open().number);
+        let mut findings = Findings {
+            state_machine,
+            segments,
+            repeated,
+            claims,
+            taken,
+        };
+        findings.strike_owned(decoded, look_up)?;
+        Ok(findings)
+    }
+
+    /// Marks the groups whose names are used. `look_up` is asked about those that memory is unsure
+    /// of.
+    pub(crate) fn mark_repeats<E>(
+        clients: RwLockReadGuard<Clients>,
+        groups: &[Group],
+        repeated: &mut [bool],
+        look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, E>,
+    ) -> Result<(), E> {
+        let mut ids = Vec::with_capacity(groups.len());
+        ids.extend(groups.iter().filter_map(|group| group.request));
+        let mut seen = clients.check_all(&ids).into_iter();
+        drop(clients);
+        let mut unsure = Vec::new();
+        for (group, repeated) in groups.iter().zip(repeated) {
+            match group
+                .request
+                .and_then(|id| Some((id, seen.next()?)))
+                .filter(|_| !*repeated)
+            {
+                Some((_, Seen::Used)) => *repeated = true,
+                Some((id, Seen::AskIndex)) => unsure.push((id, repeated)),
+                Some((_, Seen::New)) | None => {}
+            }
+        }
+        if !unsure.is_empty() {
+            let found = look_up(
+                &unsure
+                    .iter()
+                    .map(|&(id, _)| Key::request(id))
+                    .collect::<Vec<_>>(),
+            )?;
+            unsure
+                .into_iter()
+                .zip(found)
+                .for_each(|((_, repeated), found)| *repeated = found.is_some());
+        }
+        Ok(())
+    }
+}
+
+impl Findings {
+    /// Drops the claims to IDs for which `look_up` finds an owner.
+    pub fn strike_owned<E>(
+        &mut self,
+        decoded: &Decoded,
+        look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, E>,
+    ) -> Result<(), E> {
+        let mut owners =
+            look_up(&self.claims.iter().map(|&(key, _)| key).collect::<Vec<_>>())?.into_iter();
+        self.claims.retain(|&(_, position)| {
+            let owned = owners.next().flatten().is_some();
+            self.taken[decoded.offset(position)] = owned;
+            !owned
+        });
+        Ok(())
+    }
+}
+
+/// The key of the transfer ID that an operation would own.
+pub(crate) fn claim_of(sender: Caller, operation: &Operation) -> Option<Key> {
+    match operation {
+        Operation::Transfer(transfer) if transfer.id != TransferId::NIL => {
+            Some(Key::transfer(sender, transfer.id))
+        }
+        _ => None,
+    }
+}
+
+impl Decoded {
+    fn new(batch: Batch) -> Self {
+        let entries = (batch.head().position - batch.stamp().first + 1) as usize;
+        let (mut groups, mut operations) = (Vec::<Group>::new(), Vec::with_capacity(entries));
+        // The request that is under way, if its entries have all made sense so far, and what must
+        // come next.
+        let (mut group, mut expected) = (None::<Group>, None::<Label>);
+        let mut unknown_entry = None;
+        for payload in batch.blocks().iter().flat_map(payloads) {
+            let label = payload.label;
+            if label.is_none_or(|label| label.index == 0) {
+                let (request, start) = (label.map(|label| label.request), operations.len());
+                group = Some(Group {
+                    request,
+                    first: payload.position,
+                    operations: start..start,
+                });
+            } else if label != expected {
+                group = None;
+            }
+            expected = label.and_then(Label::next);
+            match (&mut group, Operation::decode(payload.operation)) {
+                (Some(group), Some(operation)) if is_expiry(&operation) == label.is_none() => {
+                    operations.push(operation);
+                    group.operations.end += 1;
+                }
+                _ => {
+                    group = None;
+                    unknown_entry =
+                        unknown_entry.or(payload.is_of_unknown_kind().then_some(payload.position));
+                }
+            }
+            if expected.is_none() {
+                groups.extend(group.take());
+            }
+        }
+        Self {
+            batch,
+            groups,
+            operations,
+            unknown_entry,
+        }
+    }
+
+    /// Marks each group whose name an earlier one in this batch has.
+    fn mark_inner_repeats(&self, repeated: &mut [bool]) {
+        let named = self
+            .groups
+            .iter()
+            .enumerate()
+            .filter_map(|(nth, group)| Some((group.request?, nth)));
+        let mut names: Vec<_> = named.collect();
+        names.sort_unstable_by_key(|&(id, nth)| (id.number, id, nth));
+        names
+            .array_windows()
+            .for_each(|[(before, _), (id, nth)]| repeated[*nth] |= id == before);
+    }
+
+    pub fn entries(&self) -> usize {
+        self.offset(self.batch.head().position) + 1
+    }
+
+    /// How many of the batch's entries come before this one.
+    pub fn offset(&self, position: Position) -> usize {
+        (position - self.batch.stamp().first) as usize
+    }
+}
+
+fn is_expiry(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::Transfer(Transfer {
+            id: TransferId::NIL,
+            ..
+        })
+    )
+}

@@ -1,0 +1,168 @@
+//! Answering a retry, however late, from the log itself.
+//!
+//! No answers are kept. Nearly every request is the owner of its first transfer's ID, so the index
+//! of IDs already leads to it; only the others are indexed under their own names. A retry with the
+//! same contents is therefore always found, and a used name that is not found must have had other
+//! contents.
+
+use mendlog_base::Position;
+use mendlog_ledger::{Request, Seen};
+use mendlog_store::Damage;
+
+use crate::index::Key;
+use crate::payload::Label;
+use crate::reader::LogReader;
+use crate::resolve::claim_of;
+use crate::{Receipt, StateMachine};
+
+/// What became of the request that first had some name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RetryLookup {
+    Same(Receipt),
+    OtherContents,
+    NeverRan,
+}
+
+impl StateMachine {
+    pub fn look_up_retry(&self, request: &Request) -> Result<RetryLookup, Damage> {
+        // In this order, so that a request that is seen to have run is within the reader's reach.
+        let seen = self.0.clients.read().check(request.id());
+        if seen == Seen::New {
+            return Ok(RetryLookup::NeverRan);
+        }
+        let found = self.read(self.position(), |reader| find(reader, request))?;
+        Ok(found.unwrap_or(if seen == Seen::Used {
+            RetryLookup::OtherContents
+        } else {
+            RetryLookup::NeverRan
+        }))
+    }
+}
+
+fn find(reader: &LogReader, request: &Request) -> Result<Option<RetryLookup>, Damage> {
+    let first_id = request
+        .operations()
+        .next()
+        .and_then(|first| claim_of(request.id().caller, &first));
+    for key in first_id.into_iter().chain([Key::request(request.id())]) {
+        if let Some(first) = reader.look_up(&[key])?[0]
+            && let Some(look_up_retry) = compare(reader, first, request)?
+        {
+            return Ok(Some(look_up_retry));
+        }
+    }
+    Ok(None)
+}
+
+/// `None` if the entry at `first` belongs to a request of another name.
+fn compare(
+    reader: &LogReader,
+    first: Position,
+    request: &Request,
+) -> Result<Option<RetryLookup>, Damage> {
+    let stretch = reader.stretch(first, request.count() as u64)?;
+    let mut expected = Some(Label {
+        request: request.id(),
+        index: 0,
+        count: request.count() as u16,
+    });
+    let (mut items, mut named, mut same) = (request.items(), false, true);
+    reader.visit_stretch(stretch.clone(), |payload| {
+        named |=
+            payload.position == first && payload.label.is_some_and(|it| it.request == request.id());
+        same &= payload.label == expected && Some(payload.operation) == items.next();
+        expected = expected.and_then(Label::next);
+    })?;
+    if !same || expected.is_some() {
+        return Ok(named.then_some(RetryLookup::OtherContents));
+    }
+    let outcomes: Option<_> = reader
+        .records(stretch)?
+        .iter()
+        .map(|record| record.outcome())
+        .collect();
+    Ok(outcomes.map(|outcomes| RetryLookup::Same(Receipt { first, outcomes })))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use mendlog_base::{Head, Timestamp, View};
+    use mendlog_ledger::{
+        Account, AccountId, BankId, Caller, ClientId, Currency, Operation, RequestId,
+    };
+    use mendlog_store::{Geometry, LedgerId, MemoryDisk, Store};
+
+    use super::*;
+    use crate::seal;
+
+    /// `apply` marks a request as used, and then advances the position. A look-up that saw the mark
+    /// but kept the old position would not find the request, and would tell its retry that it had
+    /// other contents.
+    #[test]
+    #[allow(
+        clippy::disallowed_methods,
+        reason = "the test is of a race between two threads"
+    )]
+    fn a_retry_that_is_looked_up_while_its_original_is_being_applied_is_found() {
+        let store = Store::new(
+            Arc::new(MemoryDisk::default()),
+            LedgerId(7),
+            Geometry::default(),
+            0,
+        );
+        let state_machine = StateMachine::open(&store, None, 1).finish().unwrap();
+        let account = Account {
+            id: AccountId(1),
+            bank: BankId(1),
+            currency: Currency(*b"GBP"),
+            overdraft_limit: 0,
+        };
+        let id = RequestId {
+            caller: Caller::Operator,
+            client: ClientId(1),
+            number: 1,
+        };
+        let request = Request::new(id, &[Operation::Account(account)]).unwrap();
+        let batch = seal(
+            store.ledger(),
+            Head::GENESIS,
+            View(1),
+            Timestamp(1),
+            std::slice::from_ref(&request),
+            &[],
+        );
+        store
+            .write(
+                &batch
+                    .blocks()
+                    .iter()
+                    .map(|block| block.block().clone())
+                    .collect::<Vec<_>>(),
+            )
+            .unwrap();
+        state_machine
+            .apply(&state_machine.resolve(batch).unwrap())
+            .unwrap();
+        let applied = state_machine.position();
+
+        // Go back to the middle of `apply`: the look-up begins at the old position, and waits for
+        // the clients.
+        let clients = state_machine.0.clients.write();
+        state_machine.0.state.write().position = Position(0);
+        let look_up_retry = std::thread::scope(|scope| {
+            let look_up = scope.spawn(|| state_machine.look_up_retry(&request));
+            std::thread::sleep(Duration::from_millis(200));
+            state_machine.0.state.write().position = applied;
+            drop(clients);
+            look_up.join().unwrap()
+        });
+
+        assert!(
+            matches!(look_up_retry, Ok(RetryLookup::Same(_))),
+            "{look_up_retry:?}"
+        );
+    }
+}

@@ -1,0 +1,269 @@
+//! A segment: a stretch of the log, and the table that describes it.
+//!
+//! The table's first leaves are a table, with a row for each log block: its hash, and its first
+//! position. That lets an old block be found and verified without following the chain back to it.
+//! The next leaves hold an [`OutcomeRecord`] for each entry, and the last are the [bank
+//! index](crate::feed::index).
+
+use std::cell::Cell;
+use std::ops::{ControlFlow, Range};
+
+use mendlog_base::{Hash, Head, Position};
+use mendlog_ledger::BankId;
+use mendlog_store::{
+    Address, BODY_SIZE, Block, BlockRef, Damage, Store, Table, TableKind, TableName,
+};
+
+use crate::feed::index::{self, BankKey};
+use crate::outcome::OutcomeRecord;
+use crate::work::nonsense;
+
+pub(crate) const ROWS_PER_LEAF: usize = BODY_SIZE / Row::SIZE;
+pub(crate) const RECORDS_PER_LEAF: usize = BODY_SIZE / OutcomeRecord::SIZE;
+
+/// One log block in a segment's table.
+#[derive(Clone, Copy)]
+pub(crate) struct Row {
+    pub hash: Hash,
+    pub first: Position,
+}
+
+impl Row {
+    const SIZE: usize = Hash::SIZE + 8;
+
+    pub fn encode(&self) -> impl Iterator<Item = u8> + use<> {
+        self.hash.0.into_iter().chain(self.first.0.to_le_bytes())
+    }
+
+    fn decode(bytes: &[u8; Self::SIZE]) -> Self {
+        let (hash, first) = bytes
+            .first_chunk()
+            .zip(bytes.last_chunk())
+            .expect("a row holds both");
+        Self {
+            hash: Hash(*hash),
+            first: Position(u64::from_le_bytes(*first)),
+        }
+    }
+
+    pub fn name(&self, index: u64) -> BlockRef {
+        BlockRef {
+            address: Address::Log(index),
+            hash: self.hash,
+        }
+    }
+}
+
+/// The leaf that one reader used last. Neighboring entries share a leaf, so a page reads each leaf
+/// once however little the store's cache holds.
+#[derive(Default)]
+pub(crate) struct LastLeaf(Cell<Option<Block>>);
+
+impl LastLeaf {
+    fn get_or_read(
+        &self,
+        table: Table,
+        index: u64,
+        read: impl FnOnce() -> Result<Block, Damage>,
+    ) -> Result<Block, Damage> {
+        let last = self
+            .0
+            .take()
+            .filter(|leaf| leaf.address() == Address::Table(table.name, index));
+        let leaf = last.map_or_else(read, Ok)?;
+        self.0.set(Some(leaf.clone()));
+        Ok(leaf)
+    }
+}
+
+/// A stretch of the log, and the table that holds its blocks' hashes and its entries' outcomes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SegmentIndex {
+    pub start: Head,
+    pub end: Head,
+    pub table: Table,
+}
+
+impl SegmentIndex {
+    pub(crate) fn table_name(number: u32) -> TableName {
+        TableName {
+            kind: TableKind::SegmentIndex,
+            first: number,
+            end: number + 1,
+        }
+    }
+
+    /// Segments are numbered from 0.
+    pub fn number(&self) -> u32 {
+        self.table.name.first
+    }
+
+    /// Names those of these log blocks that are in this segment.
+    pub fn log_blocks(&self, store: &Store, indexes: Range<u64>) -> Result<Vec<BlockRef>, Damage> {
+        let (first, end) = (
+            indexes.start.max(self.start.blocks),
+            indexes.end.min(self.end.blocks),
+        );
+        let rows = self.items(
+            store,
+            0,
+            first - self.start.blocks..end.saturating_sub(self.start.blocks),
+        )?;
+        Ok(rows
+            .iter()
+            .zip(first..)
+            .map(|(row, index)| Row::decode(row).name(index))
+            .collect())
+    }
+
+    /// The log block that holds a position of this segment.
+    pub fn locate(&self, store: &Store, position: Position) -> Result<BlockRef, Damage> {
+        self.locate_with(store, position, &LastLeaf::default())
+    }
+
+    /// [`locate`](Self::locate), for a reader that will locate several.
+    pub(crate) fn locate_with(
+        &self,
+        store: &Store,
+        position: Position,
+        last: &LastLeaf,
+    ) -> Result<BlockRef, Damage> {
+        // Blocks hold much the same number of entries, so a guess by proportion usually finds the
+        // right leaf at once. After two misses, the traffic was uneven and halving is safer.
+        let (mut leaves, mut positions) = (
+            0..self.table_leaves(),
+            self.start.position + 1..self.end.position + 1,
+        );
+        let mut best = None;
+        for attempt in 0.. {
+            if leaves.is_empty() || !positions.contains(&position) {
+                break;
+            }
+            let (part, whole) = if attempt < 2 {
+                (position - positions.start, positions.end - positions.start)
+            } else {
+                (1, 2)
+            };
+            let leaf = leaves.start + part.saturating_mul(leaves.end - leaves.start) / whole;
+            let block =
+                last.get_or_read(self.table, leaf, || self.table.directory_block(store, leaf))?;
+            let rows = block.body().as_chunks().0;
+            let reached = rows.partition_point(|row| Row::decode(row).first <= position);
+            let Some(nth) = reached.checked_sub(1) else {
+                leaves.end = leaf;
+                positions.end = rows
+                    .first()
+                    .map_or(positions.start, |row| Row::decode(row).first);
+                continue;
+            };
+            let row = Row::decode(&rows[nth]);
+            best = Some(row.name(self.start.blocks + leaf * ROWS_PER_LEAF as u64 + nth as u64));
+            if reached < rows.len() {
+                break;
+            }
+            leaves.start = leaf + 1;
+            positions.start = row.first;
+        }
+        best.ok_or_else(|| nonsense(self.table))
+    }
+
+    /// What came of one of this segment's entries. The reader is likely to want the entry too, so
+    /// in a part of the segment that has not been read lately, its row of the table is fetched at
+    /// the same time.
+    pub(crate) fn record(
+        &self,
+        store: &Store,
+        position: Position,
+        last: &LastLeaf,
+    ) -> Result<OutcomeRecord, Damage> {
+        let offset = position - (self.start.position + 1);
+        let leaf = self.table_leaves() + offset / RECORDS_PER_LEAF as u64;
+        let block = last.get_or_read(self.table, leaf, || {
+            if !self.table.is_name_cached(store, leaf) {
+                let entries = self.end.position - self.start.position;
+                let likely_table_leaf = offset.saturating_mul(self.table_leaves()) / entries.max(1);
+                self.table.prefetch(store, &[likely_table_leaf, leaf]);
+            }
+            self.table.block(store, leaf)
+        })?;
+        let record = block
+            .body()
+            .as_chunks()
+            .0
+            .get((offset % RECORDS_PER_LEAF as u64) as usize);
+        record
+            .copied()
+            .map(OutcomeRecord)
+            .ok_or_else(|| nonsense(self.table))
+    }
+
+    /// What came of some of this segment's entries.
+    pub(crate) fn records(
+        &self,
+        store: &Store,
+        positions: Range<Position>,
+    ) -> Result<Vec<OutcomeRecord>, Damage> {
+        let first = self.start.position + 1;
+        let records = self.items(
+            store,
+            self.table_leaves(),
+            positions.start - first..positions.end - first,
+        )?;
+        Ok(records.into_iter().map(OutcomeRecord).collect())
+    }
+
+    /// As [`LogReader::scan_bank`](crate::reader::LogReader::scan_bank), for positions in this
+    /// segment.
+    pub(crate) fn scan_bank<B>(
+        &self,
+        store: &Store,
+        bank: BankId,
+        positions: Range<Position>,
+        mut visit: impl FnMut(Position, bool) -> ControlFlow<B>,
+    ) -> Result<ControlFlow<B>, Damage> {
+        let entries = self.end.position - self.start.position;
+        if entries >= BankKey::MAX_OFFSET {
+            return Err(nonsense(self.table));
+        }
+        let first = self.start.position + 1;
+        let bound = |position: Position| BankKey::lower_bound(bank, position - first);
+        let first_leaf = self.table_leaves() + entries.div_ceil(RECORDS_PER_LEAF as u64);
+        index::scan(
+            store,
+            self.table,
+            first_leaf,
+            bound(positions.start)..bound(positions.end),
+            |key| visit(first + key.offset(), key.is_accepted()),
+        )
+    }
+
+    fn table_leaves(&self) -> u64 {
+        (self.end.blocks - self.start.blocks).div_ceil(ROWS_PER_LEAF as u64)
+    }
+
+    /// Reads part of an array of items of one size, which starts at `first_leaf`.
+    fn items<const SIZE: usize>(
+        &self,
+        store: &Store,
+        first_leaf: u64,
+        mut wanted: Range<u64>,
+    ) -> Result<Vec<[u8; SIZE]>, Damage> {
+        let (per_leaf, mut items) = ((BODY_SIZE / SIZE) as u64, Vec::new());
+        while !wanted.is_empty() {
+            let (leaf, slot) = (
+                first_leaf + wanted.start / per_leaf,
+                wanted.start % per_leaf,
+            );
+            let count = (wanted.end - wanted.start).min(per_leaf - slot);
+            let block = self.table.block(store, leaf)?;
+            let found = block
+                .body()
+                .as_chunks()
+                .0
+                .get(slot as usize..(slot + count) as usize);
+            items.extend_from_slice(found.ok_or_else(|| nonsense(self.table))?);
+            wanted.start += count;
+        }
+        Ok(items)
+    }
+}

@@ -1,0 +1,225 @@
+//! The state machine themselves: what they hold, and how threads share it.
+//!
+//! One thread applies, many read, and the replica's loop must wait for none of them. So there are
+//! three main locks, taken in this order and never held across I/O: the *state*, which `apply`
+//! holds for a batch; the *clients*, which the loop only ever tries; and the *agenda*, which nobody
+//! holds for more than a moment. The loop itself resolves and applies small batches, but only if it
+//! gets the first two without waiting.
+
+use std::sync::Arc;
+
+use mendlog_base::{Hash, Head, Position, Timestamp};
+use mendlog_ledger::{Clients, Ledger, RequestId, Seen, Transfer};
+use mendlog_store::{Damage, Store};
+use parking_lot::{Mutex, RwLock};
+
+use crate::balances::ChangeTrackers;
+use crate::catalog::Catalog;
+use crate::index::Run;
+use crate::limits::Published;
+use crate::maintenance::Maintenance;
+use crate::open_segment::OpenSegment;
+use crate::reader::LogReader;
+use crate::snapshot::{self, Mark, Scan};
+use crate::work::{self, BoxedWork};
+use crate::{MAX_EXPIRIES, Manifest};
+
+/// A handle on the state machine. Clones share them.
+#[derive(Clone)]
+pub struct StateMachine(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub store: Store,
+    pub seed: u64,
+    /// Shared with the scans that are under way.
+    pub state: Arc<RwLock<State>>,
+    pub clients: RwLock<Clients>,
+    pub watches: ChangeTrackers,
+    pub maintenance: Mutex<Maintenance>,
+    pub stats: Mutex<Stats>,
+    pub published: Mutex<Published>,
+}
+
+/// What can be learned of the ledger without waiting for its lock, as of the last batch applied.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub accounts: u64,
+    pub open_holds: u64,
+    /// The memory of the two tables.
+    pub account_bytes: u64,
+    pub hold_bytes: u64,
+    /// The earliest of any open hold.
+    pub next_deadline: Option<Timestamp>,
+}
+
+impl Stats {
+    pub(crate) fn at(ledger: &Ledger) -> Self {
+        let (accounts, open_holds) = (ledger.account_count() as u64, ledger.hold_count() as u64);
+        Self {
+            accounts,
+            open_holds,
+            account_bytes: ledger.account_bytes() as u64,
+            hold_bytes: ledger.hold_bytes() as u64,
+            next_deadline: ledger.next_deadline(),
+        }
+    }
+}
+
+pub(crate) struct State {
+    pub ledger: Ledger,
+    pub position: Position,
+    /// Where a checkpoint last fell due, whether or not this replica made it.
+    pub last_due: Mark,
+}
+
+impl StateMachine {
+    /// Loads a checkpoint, or with `None` starts from an empty log. `seed` keys the tables in
+    /// memory against hostile IDs, and has no effect on any result.
+    ///
+    /// It reads only the account tables, the snapshot and the runs' filters. The manifest's other
+    /// blocks need not be here yet.
+    pub fn open(store: &Store, manifest: Option<Manifest>, seed: u64) -> BoxedWork<Self> {
+        let store = store.clone();
+        let Some(manifest) = manifest else {
+            return work::steps(move || {
+                let clients = Clients::new(seed, snapshot::client_limits(&store));
+                Ok(Some(Self::new(
+                    store.clone(),
+                    seed,
+                    Ledger::new(seed),
+                    clients,
+                    None,
+                    Vec::new(),
+                )))
+            });
+        };
+        let runs = work::each(
+            manifest
+                .runs
+                .iter()
+                .map(|&table| Run::open(&store, table))
+                .collect(),
+        );
+        let loading = work::both(runs, snapshot::load(&store, &manifest, seed));
+        work::map(loading, move |(runs, (ledger, clients))| {
+            Self::new(store, seed, ledger, clients, Some(manifest), runs)
+        })
+    }
+
+    fn new(
+        store: Store,
+        seed: u64,
+        ledger: Ledger,
+        clients: Clients,
+        manifest: Option<Manifest>,
+        runs: Vec<Run>,
+    ) -> Self {
+        let checkpoint = manifest.as_ref().map(|manifest| manifest.checkpoint);
+        let head = checkpoint.map_or(Head::GENESIS, |checkpoint| checkpoint.head);
+        let written = checkpoint.map_or(0, |checkpoint| checkpoint.manifest.name.end);
+        let (epochs, segments, account_tables) = manifest
+            .map(|it| (it.epochs.into(), it.segments.into(), it.account_tables))
+            .unwrap_or_default();
+        let last_due = Mark::new(head, &ledger, &clients);
+        let open_segments = vec![Arc::new(OpenSegment::new(written, head, seed))];
+        Self(Arc::new(Shared {
+            maintenance: Mutex::new(Maintenance::new(
+                store.geometry(),
+                Catalog {
+                    epochs,
+                    segments,
+                    runs,
+                    open_segments,
+                },
+                account_tables,
+            )),
+            stats: Mutex::new(Stats::at(&ledger)),
+            published: Mutex::new(Published {
+                limits: ledger.limits().clone(),
+                ..Published::default()
+            }),
+            state: Arc::new(RwLock::new(State {
+                ledger,
+                position: head.position,
+                last_due,
+            })),
+            clients: RwLock::new(clients),
+            watches: ChangeTrackers::default(),
+            store,
+            seed,
+        }))
+    }
+
+    /// Quick, and never waits for a batch to be applied. True is certain; false may be out of date
+    /// or unsure.
+    pub fn has_run(&self, id: RequestId) -> bool {
+        self.0
+            .clients
+            .try_read()
+            .is_some_and(|clients| clients.check(id) == Seen::Used)
+    }
+
+    /// Quick.
+    pub fn stats(&self) -> Stats {
+        *self.0.stats.lock()
+    }
+
+    /// The memory that the runs of the ID index hold. Quick.
+    pub fn index_bytes(&self) -> u64 {
+        self.catalog()
+            .runs
+            .iter()
+            .map(|run| run.memory() as u64)
+            .sum()
+    }
+
+    /// Expiries for up to `MAX_EXPIRIES` overdue holds, shared fairly among banks. Seal them at
+    /// `now` or later.
+    pub fn expiries(&self, now: Timestamp) -> Vec<Transfer> {
+        self.with_ledger(|ledger| ledger.due(now, MAX_EXPIRIES)).1
+    }
+
+    /// Hashes the accounts with all their terms, the holds, limits and clients as they stand at its
+    /// first step.
+    pub fn state_hash(&self) -> BoxedWork<(Position, Hash)> {
+        self.lazily(|state_machine| Scan::begin(&state_machine.0, 0).hash())
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        self.0.state.read().position
+    }
+
+    /// Looks at the ledger, and says where it stood. `apply` waits meanwhile.
+    pub(crate) fn with_ledger<T>(&self, look: impl FnOnce(&Ledger) -> T) -> (Position, T) {
+        let state = self.0.state.read();
+        (state.position, look(&state.ledger))
+    }
+
+    /// Reads history up to a position that has been applied.
+    pub(crate) fn read<T>(
+        &self,
+        position: Position,
+        read: impl Fn(&LogReader) -> Result<T, Damage>,
+    ) -> Result<T, Damage> {
+        self.with_catalog(|catalog| read(&LogReader::new(&self.0.store, catalog, position)))
+    }
+
+    /// Reads from the current catalog. A run may be merged away and removed under a slow reader,
+    /// and that is not damage, so it then starts again.
+    pub(crate) fn with_catalog<T>(
+        &self,
+        read: impl Fn(&Arc<Catalog>) -> Result<T, Damage>,
+    ) -> Result<T, Damage> {
+        loop {
+            let catalog = self.catalog();
+            let result = read(&catalog);
+            if result.is_ok() || Arc::ptr_eq(&catalog, &self.catalog()) {
+                return result;
+            }
+        }
+    }
+
+    pub(crate) fn catalog(&self) -> Arc<Catalog> {
+        self.0.maintenance.lock().catalog.clone()
+    }
+}

@@ -1,0 +1,153 @@
+//! Long work in short steps, and the few ways in which the state machine put such work together.
+
+use mendlog_store::{Address, BlockRef, Damage, Fault, Flaw, Store, Table, TableName, TableWriter};
+
+/// How many blocks one step reads or writes: a megabyte.
+pub(crate) const STEP_BLOCKS: usize = 256;
+
+/// Long work, done a bounded step (a megabyte or so) at a time so that the replica can pace it. A
+/// step that fails can be made again. Dropping it abandons it.
+pub trait Work: Send {
+    type Output;
+
+    /// `Ok(None)` means that there is more to do.
+    fn step(&mut self) -> Result<Option<Self::Output>, Fault>;
+
+    /// Makes all the remaining steps, for callers that have nothing to pace.
+    fn finish(&mut self) -> Result<Self::Output, Fault> {
+        loop {
+            if let Some(output) = self.step()? {
+                return Ok(output);
+            }
+        }
+    }
+}
+
+pub type BoxedWork<T> = Box<dyn Work<Output = T>>;
+
+/// Work whose every step is a call of `step`.
+pub(crate) fn steps<T>(
+    step: impl FnMut() -> Result<Option<T>, Fault> + Send + 'static,
+) -> BoxedWork<T> {
+    struct Steps<F>(F);
+
+    impl<T, F: FnMut() -> Result<Option<T>, Fault> + Send> Work for Steps<F> {
+        type Output = T;
+
+        fn step(&mut self) -> Result<Option<T>, Fault> {
+            self.0()
+        }
+    }
+
+    Box::new(Steps(step))
+}
+
+/// Some work, and then a last touch that cannot fail.
+pub(crate) fn map<A: 'static, B>(
+    mut work: BoxedWork<A>,
+    last: impl FnOnce(A) -> B + Send + 'static,
+) -> BoxedWork<B> {
+    let mut last = Some(last);
+    steps(move || {
+        Ok(work
+            .step()?
+            .map(|output| last.take().expect("work ends once")(output)))
+    })
+}
+
+/// One piece of work after another.
+pub(crate) fn both<A: Send + 'static, B: 'static>(
+    mut first: BoxedWork<A>,
+    mut second: BoxedWork<B>,
+) -> BoxedWork<(A, B)> {
+    let mut output = None;
+    steps(move || {
+        if output.is_none() {
+            output = first.step()?;
+            return Ok(None);
+        }
+        Ok(second
+            .step()?
+            .and_then(|second| Some((output.take()?, second))))
+    })
+}
+
+/// Some work, and then more work that is made from its result.
+pub(crate) fn then<A: 'static, B: 'static>(
+    mut first: BoxedWork<A>,
+    next: impl FnOnce(A) -> BoxedWork<B> + Send + 'static,
+) -> BoxedWork<B> {
+    let mut next = Some(next);
+    let mut second: Option<BoxedWork<B>> = None;
+    steps(move || {
+        if let Some(second) = &mut second {
+            return second.step();
+        }
+        second = first
+            .step()?
+            .map(|output| next.take().expect("work ends once")(output));
+        Ok(None)
+    })
+}
+
+/// Many pieces of work, in order.
+pub(crate) fn each<T: Send + 'static>(mut works: Vec<BoxedWork<T>>) -> BoxedWork<Vec<T>> {
+    let mut outputs = Vec::new();
+    steps(move || {
+        if let Some(work) = works.get_mut(outputs.len()) {
+            outputs.extend(work.step()?);
+        }
+        Ok((outputs.len() == works.len()).then(|| std::mem::take(&mut outputs)))
+    })
+}
+
+/// Writes a table. Each call of `fill` adds a step's worth of leaves, and says whether they were
+/// the last.
+pub(crate) fn write_table(
+    store: &Store,
+    name: TableName,
+    mut fill: impl FnMut(&mut TableWriter) -> bool + Send + 'static,
+) -> BoxedWork<Table> {
+    let (mut writer, mut filled) = (TableWriter::new(store, name), false);
+    steps(move || {
+        // Leaves are left over only by a write that failed, and a full disk must not fill the
+        // memory too.
+        if !filled && writer.buffered() == 0 {
+            filled = fill(&mut writer);
+        }
+        if filled {
+            return Ok(Some(writer.finish()?));
+        }
+        writer.drain()?;
+        Ok(None)
+    })
+}
+
+/// Writes a table whose leaves are all in memory.
+pub(crate) fn write_leaves(
+    store: &Store,
+    name: TableName,
+    leaves: Vec<Vec<u8>>,
+) -> BoxedWork<Table> {
+    write_table(store, name, move |writer| {
+        leaves
+            .iter()
+            .skip(writer.leaves() as usize)
+            .take(STEP_BLOCKS)
+            .for_each(|leaf| writer.push(leaf));
+        writer.leaves() as usize == leaves.len()
+    })
+}
+
+/// The complaint about a table that has the right hash and yet makes no sense. No replica writes
+/// one.
+pub(crate) fn nonsense(table: Table) -> Damage {
+    let address = Address::Table(table.name, table.blocks() - 1);
+    Damage {
+        block: BlockRef {
+            address,
+            hash: table.root,
+        },
+        flaw: Flaw::Garbled,
+    }
+}

@@ -1,0 +1,180 @@
+//! What a bank's feed costs to read, and where a cursor gets its pages. The simulator checks their
+//! contents too.
+
+use std::sync::Arc;
+
+use mendlog_base::Position;
+use mendlog_ledger::{Account, AccountId, BankId, Caller, Currency, Operation};
+use mendlog_state::feed::{Cursor, Page, Tail};
+use mendlog_state::{Manifest, StateMachine};
+use mendlog_store::{Disk, Geometry, LedgerId, Store};
+
+use crate::rig::Rig;
+use crate::traffic::{payment, request};
+
+const BANKS: u64 = 50;
+/// It has an account, and is paid only now and then.
+const QUIET_BANK: u64 = BANKS + 1;
+
+fn bank(number: u64) -> Caller {
+    Caller::Bank(BankId(number as u32))
+}
+
+/// Bank N has account N.
+fn rig_with_banks() -> Rig {
+    let mut rig = Rig::new(Geometry::default());
+    let open = |id| Account {
+        id: AccountId(id),
+        bank: BankId(id as u32),
+        currency: Currency(*b"GBP"),
+        overdraft_limit: 1 << 40,
+    };
+    rig.commit(&[request(
+        1,
+        1,
+        (1..=QUIET_BANK).map(open).map(Operation::Account),
+    )]);
+    rig
+}
+
+/// One request, whose first transfer pays the quiet bank.
+fn pay(rig: &mut Rig, count: u64) {
+    let first = rig.head().position.0 + 1;
+    let credit = |nth| {
+        if nth == first {
+            QUIET_BANK
+        } else {
+            (nth + 7) % BANKS + 1
+        }
+    };
+    let transfers =
+        (first..first + count).map(|nth| payment(nth.into(), nth % BANKS + 1, credit(nth)));
+    rig.commit(&[request(1, first, transfers)]);
+    rig.finish_maintenance();
+}
+
+fn read_history(state_machine: &StateMachine, cursor: &mut Cursor) -> Page {
+    cursor
+        .on_answer(state_machine.query(cursor.feed(), &cursor.query()).unwrap())
+        .unwrap()
+}
+
+fn fill(tail: &mut Tail, state_machine: &StateMachine) -> bool {
+    tail.push(state_machine.read_tail(tail.through()).unwrap())
+}
+
+#[test]
+fn a_bank_that_is_far_behind_reads_only_the_blocks_with_its_own_entries() {
+    let mut rig = rig_with_banks();
+    (0..20).for_each(|_| pay(&mut rig, 10_000));
+    let mut cursor = Cursor::new(bank(QUIET_BANK), Position(0), None, false);
+
+    let mut page = None;
+    let reads = rig.reads_during(|| page = Some(read_history(&rig.state_machine, &mut cursor)));
+
+    assert_eq!(
+        page.map(|page| (page.entries.len(), page.through)),
+        Some((21, rig.head().position))
+    );
+    assert!(cursor.is_finished());
+    // With no cache at all, each entry costs its block, its row of the table, and the tree above
+    // that.
+    assert!(
+        rig.head().blocks > 1500 && reads < 150,
+        "{reads} reads in {} blocks",
+        rig.head().blocks
+    );
+}
+
+#[test]
+fn banks_that_catch_up_together_share_their_reads_of_a_log_that_is_larger_than_the_cache() {
+    const CACHE_BLOCKS: usize = 2400;
+    let mut rig = rig_with_banks();
+    (0..40).for_each(|_| pay(&mut rig, 10_000));
+    let blocks = rig.head().blocks as usize;
+    assert!(blocks > CACHE_BLOCKS);
+    let disk: Arc<dyn Disk> = rig.disk.clone();
+    let store = Store::new(disk, LedgerId(7), Geometry::default(), CACHE_BLOCKS);
+    let checkpoint = rig.checkpoints.values().last().copied();
+    let manifest = checkpoint.map(|checkpoint| Manifest::read(&store, checkpoint).unwrap());
+    rig.state_machine = StateMachine::open(&store, manifest, 1).finish().unwrap();
+    let unapplied = rig
+        .log
+        .iter()
+        .filter(|(batch, _)| checkpoint.is_none_or(|it| batch.start() >= it.head.blocks));
+    unapplied.for_each(|(batch, _)| rig.replay(batch).unwrap());
+
+    // Each of these banks has an entry in every block.
+    let mut cursors: Vec<_> = (1..=10)
+        .map(|number| Cursor::new(bank(number), Position(0), None, false))
+        .collect();
+    let reads = rig.reads_during(|| {
+        while !cursors.is_empty() {
+            cursors
+                .iter_mut()
+                .for_each(|cursor| _ = read_history(&rig.state_machine, cursor));
+            cursors.retain(|cursor| !cursor.is_finished());
+        }
+    });
+    assert!(reads < blocks * 3 / 2, "{reads} reads of {blocks} blocks");
+}
+
+#[test]
+fn the_first_page_is_never_from_the_tail_which_may_be_behind() {
+    let mut rig = rig_with_banks();
+    let mut tail = Tail::default();
+    fill(&mut tail, &rig.state_machine);
+    let mut cursor = Cursor::new(bank(QUIET_BANK), rig.head().position, None, true);
+    pay(&mut rig, 10);
+
+    assert_eq!(cursor.read_tail(&tail), None);
+    assert_eq!(
+        read_history(&rig.state_machine, &mut cursor).entries.len(),
+        1
+    );
+    // The cursor is ahead of the tail now, and stays where it is.
+    assert_eq!(
+        cursor.read_tail(&tail),
+        Some(Page {
+            entries: Vec::new(),
+            through: rig.head().position
+        })
+    );
+}
+
+#[test]
+fn a_tail_keeps_only_its_capacity_and_says_when_it_cannot_answer() {
+    let mut rig = rig_with_banks();
+    let mut tail = Tail::with_capacity(25);
+    assert!(!fill(&mut tail, &rig.state_machine));
+    let mut slow = Cursor::new(bank(QUIET_BANK), Position(0), None, true);
+    read_history(&rig.state_machine, &mut slow);
+
+    for _ in 0..2 {
+        pay(&mut rig, 10);
+        assert!(fill(&mut tail, &rig.state_machine));
+    }
+    assert_eq!(slow.clone().read_tail(&tail).unwrap().entries.len(), 2);
+    pay(&mut rig, 10);
+    fill(&mut tail, &rig.state_machine);
+    assert_eq!(slow.read_tail(&tail), None);
+    assert_eq!(read_history(&rig.state_machine, &mut slow).entries.len(), 3);
+    assert!(slow.read_tail(&tail).is_some());
+}
+
+#[test]
+fn a_feed_that_does_not_follow_ends_where_the_log_did_when_it_began() {
+    let mut rig = rig_with_banks();
+    pay(&mut rig, 500);
+    let end = rig.head().position;
+    let mut cursor = Cursor::new(Caller::Operator, Position(0), None, false);
+    let first = read_history(&rig.state_machine, &mut cursor);
+    pay(&mut rig, 500);
+
+    let second = read_history(&rig.state_machine, &mut cursor);
+    assert!(cursor.is_finished());
+    assert_eq!(
+        (first.entries.len() + second.entries.len(), second.through),
+        (end.0 as usize, end)
+    );
+}

@@ -1,0 +1,80 @@
+//! Resolving and applying without blocking, as the replica's own thread does for small batches.
+
+use mendlog_state::Resolved;
+use mendlog_store::Geometry;
+
+use crate::rig::{Rig, TINY};
+use crate::traffic::Traffic;
+
+/// Says whether the batch was applied inline.
+fn apply_either_way(rig: &Rig, resolved: &Resolved) -> bool {
+    let mut verdicts = None;
+    assert_eq!(
+        rig.reads_during(|| verdicts = rig.state_machine.try_apply(resolved)),
+        0
+    );
+    let (_, expected) = rig
+        .log
+        .iter()
+        .rfind(|(batch, _)| batch.head() == resolved.batch().head())
+        .unwrap();
+    match &verdicts {
+        Some(verdicts) => assert_eq!(verdicts, expected),
+        None => rig.apply(resolved).unwrap(),
+    }
+    verdicts.is_some()
+}
+
+#[test]
+fn attempts_never_read_the_disk_and_either_agree_with_the_model_or_change_nothing() {
+    let mut traffic = Traffic::new(1);
+    let mut rig = Rig::new(Geometry {
+        segment_blocks: 8,
+        ..TINY
+    });
+    let (mut resolved_inline, mut applied_inline) = (0, 0);
+    const BATCHES: usize = 600;
+    for _ in 0..BATCHES {
+        let batch = rig.seal(&traffic.requests());
+        let mut resolved = None;
+        assert_eq!(
+            rig.reads_during(|| resolved = rig.state_machine.try_resolve(batch.clone())),
+            0
+        );
+        resolved_inline += usize::from(resolved.is_some());
+        let resolved = resolved.unwrap_or_else(|| rig.state_machine.resolve(batch).unwrap());
+        if traffic.rng.bool() {
+            rig.finish_maintenance();
+        }
+        applied_inline += usize::from(apply_either_way(&rig, &resolved));
+        rig.spot_check(&mut traffic);
+    }
+    assert!(
+        (10..BATCHES - 10).contains(&resolved_inline),
+        "{resolved_inline}"
+    );
+    assert!(
+        (10..BATCHES - 10).contains(&applied_inline),
+        "{applied_inline}"
+    );
+}
+
+#[test]
+fn a_batch_that_was_resolved_before_a_segment_was_written_is_not_searched_again_inline() {
+    let mut traffic = Traffic::new(2);
+    let mut rig = Rig::new(Geometry {
+        segment_blocks: 8,
+        ..TINY
+    });
+    (0..100).for_each(|_| rig.commit(&traffic.requests()));
+    let batches = rig.reopen(None, 2).unwrap();
+
+    let all: Vec<_> = batches
+        .into_iter()
+        .map(|batch| rig.state_machine.resolve(batch).unwrap())
+        .collect();
+    for resolved in &all {
+        apply_either_way(&rig, resolved);
+        rig.finish_maintenance();
+    }
+}

@@ -1,0 +1,221 @@
+//! The state machine as a list of entries that is searched from end to end. The rules of money are
+//! the ledger's.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{
+    AccountId, Caller, ClientId, Ledger, Operation, Outcome, Request, RequestId, Transfer,
+    TransferId,
+};
+use mendlog_state::{Entry, Found, Query, Receipt, RequestResult, RetryLookup};
+
+pub struct Model {
+    ledger: Ledger,
+    pub log: Vec<Entry>,
+    ids: BTreeSet<(Caller, TransferId)>,
+    opened_at: BTreeMap<AccountId, Position>,
+    requests: BTreeMap<RequestId, (Request, Receipt)>,
+}
+
+impl Model {
+    pub fn new() -> Self {
+        Self {
+            ledger: Ledger::new(0),
+            log: Vec::new(),
+            ids: BTreeSet::new(),
+            opened_at: BTreeMap::new(),
+            requests: BTreeMap::new(),
+        }
+    }
+
+    pub fn apply(
+        &mut self,
+        time: Timestamp,
+        requests: &[Request],
+        expiries: &[Transfer],
+    ) -> Vec<RequestResult> {
+        let verdicts = requests
+            .iter()
+            .map(|request| self.submit(time, request))
+            .collect();
+        for &expiry in expiries {
+            self.run(time, None, &[Operation::Transfer(expiry)]);
+        }
+        verdicts
+    }
+
+    fn submit(&mut self, time: Timestamp, request: &Request) -> RequestResult {
+        if self.requests.contains_key(&request.id()) {
+            (0..request.count()).for_each(|_| self.push(time, Some(request.id()), None));
+            return RequestResult::Repeated;
+        }
+        let receipt = self.run(
+            time,
+            Some(request.id()),
+            &request.operations().collect::<Vec<_>>(),
+        );
+        self.requests
+            .insert(request.id(), (request.clone(), receipt.clone()));
+        RequestResult::Ran(receipt)
+    }
+
+    fn run(
+        &mut self,
+        time: Timestamp,
+        request: Option<RequestId>,
+        operations: &[Operation],
+    ) -> Receipt {
+        let caller = request.map_or(Caller::Operator, |id| id.caller);
+        let is_taken = |it: &Operation| matches!(it, Operation::Transfer(it) if !self.ids.insert((caller, it.id)));
+        let taken: Vec<bool> = operations.iter().map(is_taken).collect();
+        let (first, mut postings) = (Position(self.log.len() as u64 + 1), Vec::new());
+        self.ledger
+            .apply(caller, time, first, operations, &taken, &mut postings);
+        for (&operation, posting) in operations.iter().zip(&postings) {
+            self.push(time, request, Some((operation, posting.outcome)));
+            if let (Operation::Account(account), Outcome::Accepted) = (operation, posting.outcome) {
+                self.opened_at
+                    .insert(account.id, Position(self.log.len() as u64));
+            }
+        }
+        Receipt {
+            first,
+            outcomes: postings.iter().map(|posting| posting.outcome).collect(),
+        }
+    }
+
+    fn push(
+        &mut self,
+        time: Timestamp,
+        request: Option<RequestId>,
+        result: Option<(Operation, Outcome)>,
+    ) {
+        self.log.push(Entry {
+            position: Position(self.log.len() as u64 + 1),
+            time,
+            request,
+            result,
+        });
+    }
+
+    pub fn look_up_retry(&self, request: &Request) -> RetryLookup {
+        match self.requests.get(&request.id()) {
+            Some((original, receipt)) if original == request => RetryLookup::Same(receipt.clone()),
+            Some(_) => RetryLookup::OtherContents,
+            None => RetryLookup::NeverRan,
+        }
+    }
+
+    /// A page of the log covers `limit` positions, or as many as there are.
+    pub fn query(&self, caller: Caller, query: &Query) -> Found {
+        let may_see = |id| {
+            caller == Caller::Operator || self.ledger.bank_of(id).map(Caller::Bank) == Some(caller)
+        };
+        let account = |id| {
+            self.ledger
+                .account(id)
+                .filter(|_| may_see(id))
+                .map(|account_head| account_head.state)
+        };
+        let visible = |entry: &&Entry| {
+            caller == Caller::Operator || accounts_of(entry).into_iter().any(may_see)
+        };
+        let redacted = |entry: &Entry| match entry.request {
+            Some(id) if caller != Caller::Operator && caller != id.caller => Entry {
+                request: Some(RequestId {
+                    client: ClientId(0),
+                    number: 0,
+                    ..id
+                }),
+                ..entry.clone()
+            },
+            _ => entry.clone(),
+        };
+        let owners = |id| {
+            self.log.iter().filter(move |entry| {
+                transfer_of(entry).is_some_and(|it| it.id == id)
+                    && !has_outcome(entry, Outcome::DuplicateId)
+            })
+        };
+        match *query {
+            Query::Accounts(ref ids) => {
+                Found::Accounts(ids.iter().copied().filter_map(account).collect())
+            }
+            Query::Transfers(ref ids) => {
+                let mut found = Vec::new();
+                for (nth, &id) in ids.iter().enumerate() {
+                    let others: Vec<&Entry> = owners(id)
+                        .filter(|entry| {
+                            caller == Caller::Operator || has_outcome(entry, Outcome::Accepted)
+                        })
+                        .filter(visible)
+                        .collect();
+                    if let Some(own) = owners(id).find(|entry| entry.sender() == Some(caller)) {
+                        found.push(own);
+                    } else if others.len() == 1 || !ids[..nth].contains(&id) {
+                        found.extend(others);
+                    }
+                }
+                Found::Transfers(found.into_iter().map(redacted).collect())
+            }
+            Query::TransfersFrom(sender, ref ids) => {
+                let found = ids
+                    .iter()
+                    .filter_map(|&id| owners(id).find(|entry| entry.sender() == Some(sender)));
+                Found::Transfers(
+                    found
+                        .filter(|entry| sender == caller || visible(entry))
+                        .map(redacted)
+                        .collect(),
+                )
+            }
+            Query::Statement {
+                account: id,
+                before,
+                limit,
+            } => {
+                let lines = self.log.iter().rev().filter(|entry| {
+                    matches!(
+                        entry.result,
+                        Some((Operation::Transfer(_), Outcome::Accepted))
+                    ) && accounts_of(entry).contains(&id)
+                        && before.is_none_or(|before| entry.position < before)
+                });
+                let lines = lines.take(limit).map(redacted).collect();
+                account(id).map_or(Found::NoAccount, |state| Found::Statement(state, lines))
+            }
+            Query::Limits(_) => unreachable!("the simulator has the model of limits"),
+            Query::Log { after, limit } => {
+                let in_feed = |entry: &&Entry| {
+                    let was_theirs = |id| may_see(id) && self.opened_at[&id] <= entry.position;
+                    caller == Caller::Operator || accounts_of(entry).into_iter().any(was_theirs)
+                };
+                let page = self.log.iter().skip(after.0 as usize).take(limit);
+                Found::Log {
+                    through: after + page.len() as u64,
+                    entries: page.filter(in_feed).map(redacted).collect(),
+                }
+            }
+        }
+    }
+}
+
+pub fn transfer_of(entry: &Entry) -> Option<Transfer> {
+    match entry.result? {
+        (Operation::Transfer(transfer), _) => Some(transfer),
+        (Operation::Account(_) | Operation::Control(_), _) => None,
+    }
+}
+
+fn has_outcome(entry: &Entry, wanted: Outcome) -> bool {
+    entry.result.is_some_and(|(_, outcome)| outcome == wanted)
+}
+
+fn accounts_of(entry: &Entry) -> Vec<AccountId> {
+    match entry.result {
+        Some((Operation::Account(account), _)) => vec![account.id],
+        Some((Operation::Transfer(transfer), _)) => vec![transfer.debit, transfer.credit],
+        Some((Operation::Control(_), _)) | None => Vec::new(),
+    }
+}

@@ -1,0 +1,236 @@
+//! What a replica does for the state machine, at its simplest, with the model alongside to check
+//! each answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use mendlog_base::{Hash, Head, Position, View};
+use mendlog_ledger::{Caller, Request};
+use mendlog_state::{
+    Checkpoint, Found, MaintenanceTask, Manifest, Query, RequestResult, Resolved, StateMachine,
+    seal,
+};
+use mendlog_store::{Batch, Damage, Disk, Fault, FileName, Geometry, LedgerId, MemoryDisk, Store};
+
+use crate::model::Model;
+use crate::traffic::Traffic;
+
+pub const TINY: Geometry = Geometry {
+    log_file_blocks: 16,
+    segment_blocks: 2,
+    merge_width: 2,
+    epoch_tiers: 3,
+    skip_key_gap: 2,
+    clients: 3,
+    client_ranges: 2,
+    account_table_accounts: 3,
+};
+
+pub struct Rig {
+    pub disk: Arc<MemoryDisk>,
+    /// It has no cache, so that every read meets the disk.
+    pub store: Store,
+    pub state_machine: StateMachine,
+    pub model: Model,
+    /// Every batch that was sealed, with the model's verdicts.
+    pub log: Vec<(Batch, Vec<RequestResult>)>,
+    pub checkpoints: BTreeMap<u32, Checkpoint>,
+    pub maintenance: Vec<MaintenanceTask>,
+}
+
+impl Rig {
+    pub fn new(geometry: Geometry) -> Self {
+        let disk = Arc::new(MemoryDisk::default());
+        let store = Store::new(disk.clone(), LedgerId(7), geometry, 0);
+        let state_machine = StateMachine::open(&store, None, 1).finish().unwrap();
+        let (log, checkpoints, maintenance) = Default::default();
+        Self {
+            disk,
+            store,
+            state_machine,
+            model: Model::new(),
+            log,
+            checkpoints,
+            maintenance,
+        }
+    }
+
+    /// A rig that has committed so many batches of traffic, and kept up with its maintenance tasks.
+    pub fn after(traffic: &mut Traffic, batches: usize) -> Self {
+        let mut rig = Self::new(TINY);
+        for _ in 0..batches {
+            rig.commit(&traffic.requests());
+            rig.finish_maintenance();
+        }
+        rig
+    }
+
+    pub fn head(&self) -> Head {
+        self.log
+            .last()
+            .map_or(Head::GENESIS, |(batch, _)| batch.head())
+    }
+
+    /// Logs a batch a fifth of a second after the last, with any expiries that are due.
+    pub fn seal(&mut self, requests: &[Request]) -> Batch {
+        let now = self.head().time + Duration::from_millis(200);
+        let expiries = self.state_machine.expiries(now);
+        let batch = seal(
+            self.store.ledger(),
+            self.head(),
+            View(1),
+            now,
+            requests,
+            &expiries,
+        );
+        let verdicts = self.model.apply(now, requests, &expiries);
+        self.append(batch.clone(), verdicts);
+        batch
+    }
+
+    pub fn append(&mut self, batch: Batch, verdicts: Vec<RequestResult>) {
+        self.store
+            .write(
+                &batch
+                    .blocks()
+                    .iter()
+                    .map(|it| it.block().clone())
+                    .collect::<Vec<_>>(),
+            )
+            .unwrap();
+        self.log.push((batch, verdicts));
+    }
+
+    pub fn apply(&self, resolved: &Resolved) -> Result<(), Damage> {
+        let (_, expected) = self
+            .log
+            .iter()
+            .rfind(|(batch, _)| batch.head() == resolved.batch().head())
+            .unwrap();
+        assert_eq!(self.state_machine.apply(resolved)?, *expected);
+        Ok(())
+    }
+
+    pub fn replay(&self, batch: &Batch) -> Result<(), Damage> {
+        self.apply(&self.state_machine.resolve(batch.clone())?)
+    }
+
+    pub fn commit(&mut self, requests: &[Request]) {
+        let batch = self.seal(requests);
+        self.replay(&batch).unwrap();
+    }
+
+    /// Makes one step of any one maintenance task, and says whether there was one.
+    pub fn step_task(&mut self, rng: &mut Rng) -> Result<bool, Fault> {
+        self.maintenance.extend(std::iter::from_fn(|| {
+            self.state_machine.next_maintenance_task()
+        }));
+        let Some(nth) = rng.choice(0..self.maintenance.len()) else {
+            return Ok(false);
+        };
+        if let Some(result) = self.maintenance[nth].work.step()? {
+            self.maintenance.remove(nth);
+            result.into_iter().for_each(|manifest| self.keep(manifest));
+        }
+        Ok(true)
+    }
+
+    pub fn finish_maintenance(&mut self) {
+        while self.step_task(&mut Rng::with_seed(0)).unwrap() {}
+    }
+
+    /// A checkpoint that was made before must come out the same.
+    fn keep(&mut self, Manifest { checkpoint, .. }: Manifest) {
+        assert_eq!(
+            *self
+                .checkpoints
+                .entry(checkpoint.manifest.name.end)
+                .or_insert(checkpoint),
+            checkpoint
+        );
+    }
+
+    pub fn remove_unneeded_files(&self) {
+        for file in self.disk.list().unwrap() {
+            if matches!(file, FileName::Table(name) if !self.state_machine.needs(name)) {
+                self.disk.remove(file).unwrap();
+            }
+        }
+    }
+
+    /// Starts again from a checkpoint, and gives the batches that must be replayed.
+    pub fn reopen(
+        &mut self,
+        checkpoint: Option<Checkpoint>,
+        seed: u64,
+    ) -> Result<Vec<Batch>, Fault> {
+        let manifest = checkpoint
+            .map(|checkpoint| Manifest::read(&self.store, checkpoint))
+            .transpose()?;
+        self.state_machine = StateMachine::open(&self.store, manifest, seed).finish()?;
+        self.maintenance.clear();
+        let batches = self.log.iter().map(|(batch, _)| batch.clone());
+        Ok(batches
+            .filter(|batch| checkpoint.is_none_or(|it| batch.start() >= it.head.blocks))
+            .collect())
+    }
+
+    pub fn state_hash(&self) -> (Position, Hash) {
+        self.state_machine.state_hash().finish().unwrap()
+    }
+
+    pub fn check_query(&self, caller: Caller, query: &Query) -> Result<(), Damage> {
+        let answer = self.state_machine.query(caller, query)?;
+        assert_eq!(answer.position, self.head().position);
+        let query = match (query, &answer.found) {
+            (
+                &Query::Log { after, limit },
+                &Found::Log {
+                    through,
+                    ref entries,
+                },
+            ) => {
+                assert!(entries.len() <= limit && (through > after || after >= answer.position));
+                &Query::Log {
+                    after,
+                    limit: (through - after) as usize,
+                }
+            }
+            _ => query,
+        };
+        assert_eq!(
+            answer.found,
+            self.model.query(caller, query),
+            "{caller:?} asked {query:?}"
+        );
+        Ok(())
+    }
+
+    pub fn check_retry_lookup(&self, request: &Request) -> Result<(), Damage> {
+        assert_eq!(
+            self.state_machine.look_up_retry(request)?,
+            self.model.look_up_retry(request),
+            "{:?}",
+            request.id()
+        );
+        Ok(())
+    }
+
+    /// Checks a query, a retry, and a request that is new but whose name may not be.
+    pub fn spot_check(&self, traffic: &mut Traffic) {
+        self.check_query(traffic.caller(), &traffic.query(self.model.log.len()))
+            .unwrap();
+        self.check_retry_lookup(traffic.rng.choice(&traffic.sent).unwrap())
+            .unwrap();
+        self.check_retry_lookup(&traffic.request()).unwrap();
+    }
+
+    /// How many blocks were read meanwhile.
+    pub fn reads_during(&self, act: impl FnOnce()) -> usize {
+        let before = self.disk.blocks_read();
+        act();
+        self.disk.blocks_read() - before
+    }
+}

@@ -1,0 +1,226 @@
+//! The superblock says what it last said, or else says how much it may have forgotten.
+
+use mendlog_store::superblock::{self, Change, DirectoryId, Doubt, Writer};
+use mendlog_store::{BLOCK_SIZE, Disk, FileName};
+
+use crate::{FallibleDisk, flip};
+
+type Place = (FileName, u64);
+
+const SECTOR: usize = 512;
+const EVEN: [Place; 2] = [(FileName::Superblock, 0), (FileName::Superblock, 256)];
+const ODD: [Place; 2] = [(FileName::Superblock, 1), (FileName::Superblock, 257)];
+const SPARE: [Place; 2] = [
+    (FileName::SpareSuperblock, 0),
+    (FileName::SpareSuperblock, 256),
+];
+
+/// Records 0 to 3 promised things, and those after them differ as `later` says. Each holds its own
+/// number.
+fn disk_after(later: &[Change]) -> FallibleDisk {
+    let disk = FallibleDisk::default();
+    for (&change, sequence) in [Change::Other; 4].iter().chain(later).zip(0..) {
+        superblock::write(&disk, sequence, &[sequence as u8; 100], change).unwrap();
+    }
+    assert_eq!(disk.faults.lock().unflushed, []);
+    disk
+}
+
+impl FallibleDisk {
+    fn destroy(self, places: &[Place]) -> Self {
+        places
+            .iter()
+            .for_each(|&place| self.tamper(place, |bytes| bytes.fill(0)));
+        self
+    }
+
+    fn copy_of(&self, place: Place) -> Vec<u8> {
+        self.tamper(place, |bytes| bytes.to_vec())
+    }
+
+    fn says(&self) -> (Option<u64>, Doubt) {
+        let reading = superblock::read(self);
+        if let Some(copy) = &reading.newest {
+            let mut contents = vec![copy.sequence as u8; 100];
+            contents.resize(superblock::CONTENTS_SIZE, 0);
+            assert_eq!(copy.contents, contents);
+        }
+        (reading.newest.map(|copy| copy.sequence), reading.doubt)
+    }
+}
+
+#[test]
+fn an_empty_disk_could_have_said_anything() {
+    assert_eq!(FallibleDisk::default().says(), (None, Doubt::Anything));
+}
+
+#[test]
+fn any_flipped_bit_of_a_sector_spoils_that_copy_and_is_reported() {
+    let disk = disk_after(&[Change::Growth]);
+    assert_eq!(superblock::read(&disk).damaged, []);
+    for bit in 0..SECTOR * 8 {
+        let bit = bit % 8 * SECTOR * 8 + bit;
+        disk.tamper(EVEN[1], |bytes| flip(bytes, bit));
+        assert_eq!(
+            (disk.says(), superblock::read(&disk).damaged),
+            ((Some(4), Doubt::None), vec![EVEN[1]])
+        );
+        disk.tamper(EVEN[1], |bytes| flip(bytes, bit));
+    }
+}
+
+#[test]
+fn one_sector_of_the_sixteen_is_enough() {
+    let disk = disk_after(&[Change::Growth]).destroy(&[EVEN[0]]);
+    disk.tamper(EVEN[1], |bytes| bytes[..BLOCK_SIZE - SECTOR].fill(0xff));
+    assert_eq!(disk.says(), (Some(4), Doubt::None));
+}
+
+#[test]
+fn the_doubt_depends_on_which_twins_are_both_gone() {
+    // Record 3 is the last promise. After it the log grew three times, so the twins hold 6 and 5.
+    for (gone, newest, doubt) in [
+        (vec![], Some(6), Doubt::None),
+        (vec![SPARE], Some(6), Doubt::None),
+        (vec![EVEN], Some(5), Doubt::Growth),
+        (vec![ODD], Some(6), Doubt::Growth),
+        (vec![EVEN, ODD], Some(3), Doubt::Growth),
+        (vec![EVEN, SPARE], Some(5), Doubt::Anything),
+        (vec![ODD, SPARE], Some(6), Doubt::Anything),
+        (vec![EVEN, ODD, SPARE], None, Doubt::Anything),
+    ] {
+        assert_eq!(
+            disk_after(&[Change::Growth; 3])
+                .destroy(&gone.concat())
+                .says(),
+            (newest, doubt),
+            "{gone:?}"
+        );
+    }
+}
+
+#[test]
+fn whatever_blocks_are_destroyed_the_doubt_covers_all_that_is_forgotten() {
+    let places = [EVEN, ODD, SPARE].concat();
+    for history in 0..8 {
+        let later = [0, 1, 2].map(|nth| {
+            if history >> nth & 1 == 1 {
+                Change::Other
+            } else {
+                Change::Growth
+            }
+        });
+        let last_promise = later
+            .iter()
+            .rposition(|&change| change == Change::Other)
+            .map_or(3, |nth| 4 + nth);
+        for chosen in 0..64 {
+            let gone: Vec<Place> = (0..6)
+                .filter(|nth| chosen >> nth & 1 == 1)
+                .map(|nth| places[nth])
+                .collect();
+            let disk = disk_after(&later).destroy(&gone);
+            assert_eq!(superblock::read(&disk).damaged, gone);
+            match disk.says() {
+                (newest, Doubt::None) => assert_eq!(newest, Some(6)),
+                (newest, Doubt::Growth) => assert!(newest >= Some(last_promise as u64)),
+                (_, Doubt::Anything) => assert!(gone.len() >= 4),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_write_torn_at_any_sectors_leaves_the_new_superblock_or_the_last_without_doubt() {
+    let (before, after) = (disk_after(&[]), disk_after(&[Change::Growth]));
+    let torn = disk_after(&[]);
+    for (first, second) in (0..=255u8).flat_map(|kept| [(kept, 0), (0, kept), (kept, !kept)]) {
+        for (place, kept) in EVEN.into_iter().zip([first, second]) {
+            let (old, new) = (before.copy_of(place), after.copy_of(place));
+            let byte = |at: usize| {
+                if kept >> (at / SECTOR) & 1 == 1 {
+                    new[at]
+                } else {
+                    old[at]
+                }
+            };
+            torn.tamper(place, |bytes| {
+                bytes
+                    .iter_mut()
+                    .enumerate()
+                    .for_each(|(at, place)| *place = byte(at))
+            });
+        }
+        assert_eq!(
+            torn.says(),
+            (Some(if first | second == 0 { 3 } else { 4 }), Doubt::None)
+        );
+    }
+}
+
+#[test]
+fn a_write_torn_within_every_sector_costs_only_the_superblock_being_written() {
+    let (torn, after) = (disk_after(&[]), disk_after(&[Change::Other]));
+    for place in EVEN {
+        let new = after.copy_of(place);
+        torn.tamper(place, |bytes| {
+            bytes
+                .chunks_mut(SECTOR)
+                .for_each(|sector| sector[..40].copy_from_slice(&new[..40]))
+        });
+    }
+    assert_eq!(torn.says(), (Some(3), Doubt::Growth));
+}
+
+#[test]
+fn an_old_superblock_that_landed_on_the_newest_is_not_taken_for_its_predecessor() {
+    let disk = disk_after(&[Change::Growth]);
+    let stray = disk.copy_of(ODD[0]);
+    EVEN.into_iter()
+        .for_each(|place| disk.tamper(place, |bytes| bytes.copy_from_slice(&stray)));
+    assert_eq!(disk.says(), (Some(3), Doubt::Growth));
+}
+
+#[test]
+fn a_failed_flush_is_reported_and_harms_no_earlier_superblock() {
+    let disk = disk_after(&[]);
+    disk.faults.lock().flushes = 1;
+    superblock::write(&disk, 4, &[4; 100], Change::Other).unwrap_err();
+    assert_eq!(disk.says().0, Some(3));
+
+    superblock::write(&disk, 4, &[4; 100], Change::Other).unwrap();
+    disk.remove(FileName::Superblock).unwrap();
+    assert_eq!(disk.says(), (Some(4), Doubt::Growth));
+}
+
+#[test]
+fn a_read_that_fails_once_is_no_damage() {
+    let disk = disk_after(&[]);
+    disk.faults.lock().reads = 1;
+    assert_eq!(superblock::read(&disk).damaged, []);
+}
+
+/// A failed flush of this disk destroys what it covered, as a power cut may.
+#[test]
+fn no_series_of_destroyed_writes_costs_more_than_one_pair_of_twins() {
+    const CUTS: u32 = 4;
+    for history in 0..3usize.pow(CUTS) {
+        let disk = disk_after(&[]);
+        disk.faults.lock().flushes = 1;
+        superblock::write(&disk, 4, &[4; 100], Change::Growth).unwrap_err();
+
+        for good_flushes in (0..CUTS).map(|cut| history / 3usize.pow(cut) % 3) {
+            let mut writer = Writer::resume(&superblock::read(&disk), DirectoryId(1));
+            disk.faults.lock().good_flushes = good_flushes;
+            disk.faults.lock().flushes = 1;
+            while writer.write(&disk, &[9; 100], Change::Other).is_ok() {}
+
+            let reading = superblock::read(&disk);
+            assert_eq!(
+                (reading.damaged.len(), reading.doubt == Doubt::Anything),
+                (2, false),
+                "{history}"
+            );
+        }
+    }
+}
