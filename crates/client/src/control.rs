@@ -20,6 +20,21 @@ pub enum Control {
         /// `None` returns a bank to the default, or the default to its built-in value.
         value: Option<u64>,
     },
+    /// The first entry after those that a restore kept. It appears in the log, and cannot be sent.
+    Restored {
+        /// Names the log from here on.
+        incarnation: u64,
+        /// The incarnation whose log was restored.
+        parent_incarnation: u64,
+        /// The hash of the block in the parent's log that holds the last entry that was kept, in
+        /// hex.
+        parent_hash: String,
+    },
+    /// Opens a restored ledger to writes and expiries.
+    Open {
+        /// From a replica's status. With any other, the outcome is `NotPermitted`.
+        incarnation: u64,
+    },
 }
 
 /// A kind of limit on a bank. The operator has none. It is displayed as a few words for a person.
@@ -66,7 +81,13 @@ pub struct LimitValue {
 impl Control {
     /// Checks the rules of form, as sending it would.
     pub fn check(&self) -> Result<()> {
-        let Self::SetLimit { bank, limit, .. } = *self;
+        require(
+            !matches!(self, Self::Restored { .. }),
+            "only `mendlog restore` can log a restore",
+        )?;
+        let Self::SetLimit { bank, limit, .. } = *self else {
+            return Ok(());
+        };
         require(bank != Some(0), "a bank's number cannot be 0")?;
         require(
             bank.is_none() || limit != Limit::TotalOpenHolds,
@@ -75,27 +96,56 @@ impl Control {
     }
 
     pub(crate) fn to_wire(&self) -> api::Control {
-        let Self::SetLimit { bank, limit, value } = *self;
-        let change = api::SetLimit {
-            bank,
-            limit: limit.to_wire().into(),
-            value,
-            ..Default::default()
+        let kind = match self.clone() {
+            Self::SetLimit { bank, limit, value } => api::SetLimit {
+                bank,
+                limit: limit.to_wire().into(),
+                value,
+                ..Default::default()
+            }
+            .into(),
+            Self::Restored {
+                incarnation,
+                parent_incarnation,
+                parent_hash,
+            } => api::Restored {
+                incarnation,
+                parent_incarnation,
+                parent_hash,
+                ..Default::default()
+            }
+            .into(),
+            Self::Open { incarnation } => api::Open {
+                incarnation,
+                ..Default::default()
+            }
+            .into(),
         };
         api::Control {
-            kind: change.into(),
+            kind,
             ..Default::default()
         }
     }
 
     /// `None` if it is of a kind that this client does not know.
     pub(crate) fn from_wire(wire: &api::ControlView) -> Option<Self> {
-        let api::control::KindView::SetLimit(change) = wire.kind.as_ref()?;
-        let limit = Limit::from_wire(change.limit.as_known()?)?;
-        Some(Self::SetLimit {
-            bank: change.bank,
-            limit,
-            value: change.value,
+        Some(match wire.kind.as_ref()? {
+            api::control::KindView::SetLimit(change) => {
+                let limit = Limit::from_wire(change.limit.as_known()?)?;
+                Self::SetLimit {
+                    bank: change.bank,
+                    limit,
+                    value: change.value,
+                }
+            }
+            api::control::KindView::Restored(restored) => Self::Restored {
+                incarnation: restored.incarnation,
+                parent_incarnation: restored.parent_incarnation,
+                parent_hash: restored.parent_hash.to_owned(),
+            },
+            api::control::KindView::Open(open) => Self::Open {
+                incarnation: open.incarnation,
+            },
         })
     }
 }

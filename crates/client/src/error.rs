@@ -42,6 +42,10 @@ pub enum Error {
     /// A statement was asked for an account that does not exist.
     #[error("{0}")]
     NotFound(String),
+    /// The ledger has been restored to a point before a feed's cursor, so some of the entries that
+    /// were read are no longer in the log. The message says from where to resume.
+    #[error("{0}")]
+    StaleCursor(String),
 }
 
 /// A write whose outcome is not known, kept whole so that it can be sent again as the same request.

@@ -28,6 +28,7 @@ pub struct Feed {
     route: Arc<Route>,
     deadline: Duration,
     after: u64,
+    incarnation: u64,
     remaining: Option<u64>,
     follow: bool,
     bank: Option<u32>,
@@ -41,6 +42,7 @@ impl Feed {
             route,
             deadline,
             after,
+            incarnation: 0,
             remaining: None,
             follow: false,
             bank: None,
@@ -75,6 +77,23 @@ impl Feed {
             open: None,
             ..self
         }
+    }
+
+    /// Says which [`incarnation`](Self::incarnation) the starting position was read from. Without
+    /// this it is taken to be from before any restore. If a restore has given that position up,
+    /// reading fails with [`Error::StaleCursor`].
+    pub fn in_incarnation(self, incarnation: u64) -> Self {
+        Self {
+            incarnation,
+            open: None,
+            ..self
+        }
+    }
+
+    /// The incarnation of the log that has been read, which changes only when the ledger is
+    /// restored. Store it with the [`position`](Self::position).
+    pub fn incarnation(&self) -> u64 {
+        self.incarnation
     }
 
     /// How many times a stream that had been opened broke off or fell silent, so that another was
@@ -148,6 +167,7 @@ impl Feed {
             closed => {
                 let request = api::ReadLogRequest {
                     after_position: self.after,
+                    incarnation: self.incarnation,
                     limit: self.remaining.unwrap_or(0),
                     follow: self.follow,
                     bank: self.bank.unwrap_or(0),
@@ -166,6 +186,7 @@ impl Feed {
                 .last()
                 .map_or(self.after, |last| last.position)
                 .max(page.through_position);
+            self.incarnation = page.incarnation;
             self.remaining = self
                 .remaining
                 .map(|count| count.saturating_sub(entries.len() as u64));

@@ -78,7 +78,7 @@ impl Tls {
             .kx_groups
             .sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
         let mut config = rustls::ClientConfig::builder_with_provider(Arc::new(provider))
-            .with_safe_default_protocol_versions()
+            .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("ring supports the default versions")
             .with_root_certificates(roots)
             .with_client_auth_cert(certificates(cert)?, secret)

@@ -5,11 +5,11 @@
 //! exactly one encoding: a retry is told from a different request under the same name by comparing
 //! bytes.
 
-use mendlog_base::varint;
+use mendlog_base::{Hash, varint};
 
 use crate::{
-    Account, AccountId, BankId, Control, Currency, Limit, Operation, Reference, SetLimit, Transfer,
-    TransferId, TransferKind,
+    Account, AccountId, BankId, Control, Currency, Limit, Operation, Reference, Restored, SetLimit,
+    Transfer, TransferId, TransferKind,
 };
 
 const IMMEDIATE: u8 = 0;
@@ -24,6 +24,8 @@ const LINKED: u8 = 8;
 
 /// The kinds of control.
 const SET_LIMIT: u8 = 0;
+const RESTORED: u8 = 8;
+const OPEN: u8 = 9;
 
 impl Operation {
     /// The size of the longest: a post of the largest amount, with the longest reference.
@@ -39,6 +41,16 @@ impl Operation {
             Self::Control(Control::SetLimit(change)) => {
                 out.extend_from_slice(&[CONTROL, SET_LIMIT]);
                 change.encode(out);
+            }
+            Self::Control(Control::Restored(restored)) => {
+                out.extend_from_slice(&[CONTROL, RESTORED]);
+                varint::put(out, restored.incarnation);
+                varint::put(out, restored.parent);
+                out.extend_from_slice(&restored.parent_hash.0);
+            }
+            Self::Control(Control::Open { incarnation }) => {
+                out.extend_from_slice(&[CONTROL, OPEN]);
+                varint::put(out, *incarnation);
             }
         }
     }
@@ -59,6 +71,7 @@ impl Operation {
     pub fn is_of_unknown_kind(bytes: &[u8]) -> bool {
         match *bytes {
             [] | [ACCOUNT, ..] | [CONTROL] | [CONTROL, SET_LIMIT] => false,
+            [CONTROL, RESTORED | OPEN, ..] => false,
             [CONTROL, SET_LIMIT, limit, ..] => Limit::from_number(limit).is_none(),
             [flags, ..] => flags & !LINKED > EXPIRE,
         }
@@ -69,6 +82,14 @@ impl Control {
     fn take(bytes: &mut &[u8]) -> Option<Self> {
         match *bytes.split_off_first()? {
             SET_LIMIT => SetLimit::take(bytes).map(Self::SetLimit),
+            RESTORED => Some(Self::Restored(Restored {
+                incarnation: varint::take(bytes)?,
+                parent: varint::take(bytes)?,
+                parent_hash: Hash(take_array(bytes)?),
+            })),
+            OPEN => Some(Self::Open {
+                incarnation: varint::take(bytes)?,
+            }),
             _ => None,
         }
     }

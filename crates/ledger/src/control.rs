@@ -5,6 +5,8 @@
 //! its rules of form in `form.rs` and its effect in `Ledger::run_control`. A replica that does not
 //! know the code stops instead of skipping the entry.
 
+use mendlog_base::Hash;
+
 use crate::{BankId, Limit};
 
 /// One instruction from the operator.
@@ -12,6 +14,11 @@ use crate::{BankId, Limit};
 pub enum Control {
     /// Changes one limit.
     SetLimit(SetLimit),
+    /// Begins a new incarnation of the log, which is closed to writes. Only `mendlog restore` logs
+    /// it.
+    Restored(Restored),
+    /// Opens a restored ledger to writes and expiries, if this is its incarnation.
+    Open { incarnation: u64 },
 }
 
 /// A change to one limit of one bank, or to its default.
@@ -24,4 +31,15 @@ pub struct SetLimit {
     /// `None` removes the setting: a bank returns to the default, and the default to its built-in
     /// value.
     pub value: Option<u64>,
+}
+
+/// The first entry after those that a restore kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Restored {
+    /// The incarnation that begins here. Not 0.
+    pub incarnation: u64,
+    /// The incarnation whose log was restored.
+    pub parent: u64,
+    /// The hash of the block in the parent's log that holds the last entry that was kept.
+    pub parent_hash: Hash,
 }

@@ -10,8 +10,8 @@ use crate::holds::Holds;
 use crate::rules::EntryContext;
 use crate::snapshot::Scans;
 use crate::{
-    AccountHead, AccountId, BankId, Caller, Limits, Operation, Posting, Reference, Transfer,
-    TransferId, TransferKind,
+    AccountHead, AccountId, BankId, Caller, Limits, Operation, Posting, Reference, Restores,
+    Transfer, TransferId, TransferKind,
 };
 
 /// How many operations are prefetched at a time: enough to overlap their misses, and few enough to
@@ -24,6 +24,8 @@ pub struct Ledger {
     pub(crate) holds: Holds,
     /// Copied on write, so that a scan or the primary can keep a version.
     pub(crate) limits: Arc<Limits>,
+    /// Copied on write, like the limits.
+    pub(crate) restores: Arc<Restores>,
     pub(crate) scans: Scans,
     /// No entry after this position has changed anything.
     pub(crate) applied: Position,
@@ -36,6 +38,7 @@ impl Ledger {
             accounts: Accounts::new(seed),
             holds: Holds::new(seed),
             limits: Arc::default(),
+            restores: Arc::default(),
             scans: Scans::default(),
             applied: Position(0),
         }
@@ -92,7 +95,7 @@ impl Ledger {
                     out.push(self.run_alone(context, transfer, taken[done]))
                 }
                 [Operation::Control(control)] => {
-                    out.push(self.run_control(caller, *control).into())
+                    out.push(self.run_control(caller, context.position, *control).into())
                 }
                 _ => self.run_chain(context, chain, &taken[done..end], out),
             }
@@ -224,6 +227,11 @@ impl Ledger {
     /// The limits that are in force.
     pub fn limits(&self) -> &Arc<Limits> {
         &self.limits
+    }
+
+    /// The restores that the log has been through.
+    pub fn restores(&self) -> &Arc<Restores> {
+        &self.restores
     }
 
     /// Expiries for up to `limit` holds whose time is up, longest overdue first. Log them at `now`

@@ -20,12 +20,13 @@ mod limits;
 mod operation;
 mod posting;
 mod request;
+mod restores;
 mod rules;
 mod snapshot;
 mod validation;
 
 pub use clients::{ClientLimits, Clients, ClientsRestore, ClientsScan, Seen, TrackedBy};
-pub use control::{Control, SetLimit};
+pub use control::{Control, Restored, SetLimit};
 pub use ledger::Ledger;
 pub use limits::{Limit, Limits};
 pub use operation::{
@@ -34,5 +35,6 @@ pub use operation::{
 };
 pub use posting::{AccountHead, Link, PackedLink, Posting, Side, StatementLink};
 pub use request::{ClientId, Invalid, MAX_ITEMS, Request, RequestId};
+pub use restores::{Restores, StaleCursor};
 pub use snapshot::{BadSnapshot, Restore, ScanId};
 pub use validation::{MAX_AMOUNT, MAX_BANK_AMOUNT, MAX_TIMEOUT_SECONDS};

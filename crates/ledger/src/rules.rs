@@ -55,12 +55,23 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn run_control(&mut self, caller: Caller, control: Control) -> Outcome {
+    pub(crate) fn run_control(
+        &mut self,
+        caller: Caller,
+        position: Position,
+        control: Control,
+    ) -> Outcome {
         if caller != Caller::Operator {
             return Outcome::NotPermitted;
         }
         match control {
             Control::SetLimit(change) => Arc::make_mut(&mut self.limits).set(change),
+            Control::Restored(restored) => {
+                Arc::make_mut(&mut self.restores).restore(position, restored)
+            }
+            Control::Open { incarnation } => {
+                return Arc::make_mut(&mut self.restores).open(incarnation);
+            }
         }
         Outcome::Accepted
     }

@@ -139,6 +139,8 @@ pub enum Unavailability {
     Reloading,
     #[error("the replicas' clocks disagree, so holds cannot be timed")]
     ClockInDoubt,
+    #[error("the ledger has been restored, and is closed to writes until the operator opens it")]
+    Closed,
     /// The caller has gone, its connection broke, or the process is ending. A replica gives it only
     /// for the first.
     #[error("the replica has stopped")]
@@ -147,7 +149,7 @@ pub enum Unavailability {
 
 impl Rejection {
     /// Every refusal that there is, so that each one's metric can start at zero.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -161,6 +163,7 @@ impl Rejection {
         Self::Unavailable(Unavailability::Standby),
         Self::Unavailable(Unavailability::Reloading),
         Self::Unavailable(Unavailability::ClockInDoubt),
+        Self::Unavailable(Unavailability::Closed),
         Self::Unavailable(Unavailability::Disconnected),
         Self::DataLoss,
         Self::TransferRateLimit,
@@ -183,6 +186,7 @@ impl Rejection {
             Self::Unavailable(Unavailability::Standby) => "unavailable_standby",
             Self::Unavailable(Unavailability::Reloading) => "unavailable_reloading",
             Self::Unavailable(Unavailability::ClockInDoubt) => "unavailable_clock_in_doubt",
+            Self::Unavailable(Unavailability::Closed) => "unavailable_closed",
             Self::Unavailable(Unavailability::Disconnected) => "unavailable_disconnected",
             Self::DataLoss => "data_loss",
             Self::TransferRateLimit => "transfer_rate_limit",

@@ -54,6 +54,12 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The founding that this replica belongs to, once it has joined one.
     pub founding: Option<Founding>,
+    /// The incarnation that the last restore began, or 0. Feeds' cursors name it.
+    pub incarnation: u64,
+    /// The position of the last `Restored` entry.
+    pub restored_at: Option<Position>,
+    /// Whether the operator has yet to open the ledger after a restore.
+    pub closed: bool,
     /// The peers that are ignored, because they were last heard with a disk of another founding.
     pub foreign_peers: ReplicaSet,
     /// The peers that are ignored, because their committed log differs from this replica's.

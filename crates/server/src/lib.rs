@@ -20,6 +20,7 @@
 //! message, all of which the replica expects; only [`FileDisk`] is trusted, to flush when it says
 //! it has.
 
+mod archive;
 mod disk;
 mod heap;
 mod log_rate_limiter;
@@ -31,6 +32,7 @@ mod server;
 mod status_cache;
 mod threads;
 
+pub use archive::{ArchiveUrl, ArchiveUrlError, IfAbsent};
 pub use disk::{DirectoryError, FileDisk, IoInUse, IoMode};
 pub use net::security::{Claim, Identity, Security, TlsError, TlsFiles};
 pub use runtime::Handle;

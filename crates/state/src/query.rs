@@ -4,8 +4,10 @@
 //! ledger. The rest comes from history up to that position, which never changes, so it takes its
 //! time unlocked.
 
+use std::sync::Arc;
+
 use mendlog_base::Position;
-use mendlog_ledger::{AccountId, AccountState, BankId, Caller, Operation, TransferId};
+use mendlog_ledger::{AccountId, AccountState, BankId, Caller, Operation, Restores, TransferId};
 use mendlog_store::Damage;
 
 use crate::balances::ITEMS_PER_TURN;
@@ -38,6 +40,8 @@ pub enum Query {
     /// One bank's limits and usage. With `None` a bank gets its own, and the operator gets the
     /// defaults and every bank that has a limit of its own or an open hold.
     Limits(Option<BankId>),
+    /// The restores that the log has been through, against which a feed's cursor is checked.
+    Restores,
 }
 
 impl Query {
@@ -47,7 +51,7 @@ impl Query {
             Self::Accounts(ids) => ids.len(),
             Self::Transfers(ids) | Self::TransfersFrom(_, ids) => ids.len(),
             Self::Statement { limit, .. } | Self::Log { limit, .. } => *limit,
-            Self::Limits(_) => 1,
+            Self::Limits(_) | Self::Restores => 1,
         }
     }
 }
@@ -74,6 +78,8 @@ pub enum Found {
     },
     /// Empty if a bank asked about another.
     Limits(Vec<BankLimits>),
+    /// The answer to [`Query::Restores`].
+    Restores(Arc<Restores>),
 }
 
 impl StateMachine {
@@ -126,6 +132,9 @@ impl StateMachine {
                     Caller::Bank(bank) => history::bank_page(reader, bank, after, limit),
                 })?;
                 (position, Found::Log { entries, through })
+            }
+            Query::Restores => {
+                self.with_ledger(|ledger| Found::Restores(ledger.restores().clone()))
             }
             Query::Limits(bank) => {
                 self.with_ledger(|ledger| Found::Limits(limits::query(ledger, caller, bank)))

@@ -50,6 +50,12 @@ pub struct Stats {
     pub hold_bytes: u64,
     /// The earliest of any open hold.
     pub next_deadline: Option<Timestamp>,
+    /// The incarnation that the last restore began, or 0.
+    pub incarnation: u64,
+    /// The position of the last `Restored` entry.
+    pub restored_at: Option<Position>,
+    /// Whether the operator has yet to open the ledger after that.
+    pub closed: bool,
 }
 
 impl Stats {
@@ -61,6 +67,9 @@ impl Stats {
             account_bytes: ledger.account_bytes() as u64,
             hold_bytes: ledger.hold_bytes() as u64,
             next_deadline: ledger.next_deadline(),
+            incarnation: ledger.restores().incarnation(),
+            restored_at: ledger.restores().restored_at(),
+            closed: ledger.restores().is_closed(),
         }
     }
 }

@@ -1,8 +1,18 @@
 """The Python client of mendlog. Start with `Client`."""
 
 from mendlog._client import Client
-from mendlog._controls import set_limit
-from mendlog._errors import Denied, Error, IdConflict, Invalid, NotFound, OutcomeUnknown, Refused, Unavailable
+from mendlog._controls import open_ledger, set_limit
+from mendlog._errors import (
+    Denied,
+    Error,
+    IdConflict,
+    Invalid,
+    NotFound,
+    OutcomeUnknown,
+    Refused,
+    StaleCursor,
+    Unavailable,
+)
 from mendlog._idempotency import Receipt
 from mendlog._route import Tls
 from mendlog._transfers import hold, post, transfer, void
@@ -35,11 +45,13 @@ __all__ = [
     "OutcomeUnknown",
     "Receipt",
     "Refused",
+    "StaleCursor",
     "Tls",
     "Transfer",
     "TransferKind",
     "Unavailable",
     "hold",
+    "open_ledger",
     "post",
     "set_limit",
     "transfer",

@@ -131,6 +131,8 @@ class Client:
         follow: bool = False,
         bank: int | None = None,
         on_progress: Callable[[int], None] | None = None,
+        incarnation: int = 0,
+        on_incarnation: Callable[[int], None] | None = None,
     ) -> Generator[api.Entry, None, None]:
         """Each committed entry after a position, once and in order, whichever replicas fail meanwhile.
 
@@ -139,10 +141,14 @@ class Client:
 
         `on_progress` is called with a position once you have taken every entry up to it and asked for the
         next, and also while there are no entries. Store it, and pass it as `after` when you start again.
+
+        `incarnation` is that of the log which `after` was read from, and is 0 until the ledger is restored.
+        `on_incarnation` is called with a new one before any entry of it is given; store that too. If a restore
+        has given up entries that you have read, this raises `StaleCursor`.
         """
         if bank is not None and not 0 < bank < 2**32:
             raise Invalid("banks are numbered from 1")
-        return read_log(self._route, after, follow, bank or 0, on_progress)
+        return read_log(self._route, after, incarnation, follow, bank or 0, on_progress, on_incarnation)
 
     def _next(self) -> int:
         with self._lock:

@@ -9,3 +9,8 @@ def set_limit(limit: api.Limit, value: int | None, *, bank: int | None) -> api.C
     A `value` of 0 allows none. `None` returns a bank to the default, or the default to its built-in value.
     """
     return api.Control(set_limit=api.SetLimit(bank=bank, limit=limit, value=value))
+
+
+def open_ledger(incarnation: int) -> api.Control:
+    """Opens a restored ledger to writes and expiries. `mendlog restore` and `mendlog status` print its incarnation."""
+    return api.Control(open=api.Open(incarnation=incarnation))

@@ -61,3 +61,7 @@ class Denied(Error):
 
 class NotFound(Error):
     """A statement was asked for an account that does not exist."""
+
+
+class StaleCursor(Error):
+    """The ledger has been restored to a point before a feed's cursor. The message says from where to resume."""

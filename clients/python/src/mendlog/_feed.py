@@ -17,7 +17,13 @@ QUIET = 0.5
 
 
 def read_log(
-    route: Route, after: int, follow: bool, bank: int, on_progress: Callable[[int], None] | None
+    route: Route,
+    after: int,
+    incarnation: int,
+    follow: bool,
+    bank: int,
+    on_progress: Callable[[int], None] | None,
+    on_incarnation: Callable[[int], None] | None,
 ) -> Generator[api.Entry, None, None]:
     attempts = Attempts(route)
     # gRPC cannot wait for a stream's next message with a timeout, so another thread does the waiting.
@@ -25,7 +31,8 @@ def read_log(
         while True:
             link = route.link
             start: grpc.UnaryStreamMultiCallable[bytes, bytes] = link.channel.unary_stream(LEDGER + "ReadLog")
-            stream = start(api.ReadLogRequest(after_position=after, follow=follow, bank=bank).SerializeToString())
+            request = api.ReadLogRequest(after_position=after, incarnation=incarnation, follow=follow, bank=bank)
+            stream = start(request.SerializeToString())
             try:
                 while True:
                     reading = reader.submit(lambda: next(iter(stream), None))
@@ -41,6 +48,10 @@ def read_log(
                     if (message := reading.result()) is None:
                         break
                     page = api.ReadLogResponse.FromString(message)
+                    if page.incarnation != incarnation:
+                        incarnation = page.incarnation
+                        if on_incarnation:
+                            on_incarnation(incarnation)
                     yield from page.entries
                     if page.through_position > after:
                         after = page.through_position

@@ -19,7 +19,7 @@ import grpc
 from google.protobuf.message import Message
 from grpc import StatusCode
 
-from mendlog._errors import Denied, Error, Invalid, NotFound, Unavailable
+from mendlog._errors import Denied, Error, Invalid, NotFound, StaleCursor, Unavailable
 from mendlog.v1 import ledger_pb2 as api
 
 Answer = TypeVar("Answer", bound=Message)
@@ -41,6 +41,7 @@ FINAL: dict[StatusCode, type[Error]] = {
     StatusCode.INVALID_ARGUMENT: Invalid,
     StatusCode.ALREADY_EXISTS: Invalid,
     StatusCode.NOT_FOUND: NotFound,
+    StatusCode.FAILED_PRECONDITION: StaleCursor,
     StatusCode.PERMISSION_DENIED: Denied,
 }
 

@@ -163,7 +163,23 @@ async fn set(
 }
 
 /// What a control does, in a few words.
-pub fn describe(&Control::SetLimit { bank, limit, value }: &Control) -> String {
+pub fn describe(control: &Control) -> String {
+    match *control {
+        Control::SetLimit { bank, limit, value } => describe_limit(bank, limit, value),
+        Control::Restored {
+            incarnation,
+            parent_incarnation,
+            ..
+        } => {
+            format!(
+                "the ledger closed: restored from incarnation {parent_incarnation} as {incarnation}"
+            )
+        }
+        Control::Open { incarnation } => format!("the ledger open, in incarnation {incarnation}"),
+    }
+}
+
+fn describe_limit(bank: Option<u32>, limit: Limit, value: Option<u64>) -> String {
     match (bank, value) {
         (Some(bank), Some(value)) => format!("bank {bank}'s limit of {limit} to {value}"),
         (Some(bank), None) => format!("bank {bank}'s limit of {limit} to the default"),

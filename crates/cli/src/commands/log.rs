@@ -1,6 +1,6 @@
 //! `mendlog log`: the committed entries, in the one order that everybody sees.
 
-use mendlog_client::{Account, Entry, Operation, Outcome, Transfer};
+use mendlog_client::{Account, Entry, Feed, Operation, Outcome, Transfer};
 
 use crate::connect::Cluster;
 use crate::error::{Error, Result};
@@ -19,6 +19,10 @@ pub struct Args {
     /// Start after this position
     #[arg(long, value_name = "POSITION", default_value_t = 0)]
     after: u64,
+    /// The incarnation that --after was read from. It is 0 until the ledger is restored; --progress
+    /// prints it
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    incarnation: u64,
     /// Stop after this many entries
     #[arg(long)]
     limit: Option<u64>,
@@ -42,10 +46,28 @@ pub struct Args {
 #[derive(serde::Serialize)]
 struct Progress {
     through_position: u64,
+    #[serde(skip_serializing_if = "is_original")]
+    incarnation: u64,
+}
+
+fn is_original(incarnation: &u64) -> bool {
+    *incarnation == 0
+}
+
+/// The flags that resume a feed where it is.
+fn resume_flags(feed: &Feed) -> String {
+    match feed.incarnation() {
+        0 => format!("--after {}", feed.position()),
+        incarnation => format!("--after {} --incarnation {incarnation}", feed.position()),
+    }
 }
 
 pub async fn run(args: Args) -> Result {
-    let mut feed = args.cluster.client()?.read_log(args.after);
+    let mut feed = args
+        .cluster
+        .client()?
+        .read_log(args.after)
+        .in_incarnation(args.incarnation);
     if args.follow {
         feed = feed.follow();
     }
@@ -56,6 +78,7 @@ pub async fn run(args: Args) -> Result {
         feed = feed.of_bank(bank);
     }
     let mut printed = args.after;
+    let mut printed_incarnation = args.incarnation;
     loop {
         match feed.next_or_progress().await {
             Ok(None) => return Ok(()),
@@ -66,12 +89,22 @@ pub async fn run(args: Args) -> Result {
                     })?;
                     printed = last.position;
                 }
-                if args.progress && feed.position() > printed {
+                let incarnation = feed.incarnation();
+                if args.progress
+                    && (feed.position() > printed || incarnation != printed_incarnation)
+                {
                     printed = feed.position();
-                    let text = || format!("{printed:>8}  (read through here)");
+                    printed_incarnation = incarnation;
+                    let text = || match incarnation {
+                        0 => format!("{printed:>8}  (read through here)"),
+                        _ => format!(
+                            "{printed:>8}  (read through here, in incarnation {incarnation})"
+                        ),
+                    };
                     args.format.print_one(
                         &Progress {
                             through_position: printed,
+                            incarnation,
                         },
                         text,
                     )?;
@@ -85,9 +118,7 @@ pub async fn run(args: Args) -> Result {
             }
             Err(error) if feed.position() == args.after => return Err(error.into()),
             Err(error) => {
-                return Err(
-                    Error::from(error).help(format!("go on with --after {}", feed.position()))
-                );
+                return Err(Error::from(error).help(format!("go on with {}", resume_flags(&feed))));
             }
         }
     }

@@ -13,6 +13,7 @@ mod inspect;
 mod limits;
 mod log;
 mod lookup;
+mod open;
 mod pay;
 mod post;
 mod recover;
@@ -48,6 +49,7 @@ pub enum Command {
     Verify(verify::Args),
     Inspect(inspect::Args),
     Recover(recover::Args),
+    Open(open::Args),
     Bench(bench::Args),
     Simulate(simulate::Args),
     Completions(completions::Args),
@@ -76,6 +78,7 @@ impl Command {
             Self::Verify(args) => verify::run(args),
             Self::Inspect(args) => inspect::run(args),
             Self::Recover(args) => recover::run(args),
+            Self::Open(args) => block_on(open::run(args)),
             Self::Bench(args) => block_on(bench::run(args)),
             Self::Simulate(args) => simulate::run(args),
             Self::Completions(args) => completions::run(args),

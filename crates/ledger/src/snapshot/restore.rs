@@ -12,6 +12,7 @@ use crate::accounts::{Balances, Record};
 use crate::codec::take_u32;
 use crate::expiry::ExpiryKey;
 use crate::hash_table::{Burst, Slot};
+use crate::restores::Fork;
 use crate::{Account, BankId, Caller, Ledger, Limit, MAX_AMOUNT, PackedLink, SetLimit, TransferId};
 
 /// How many accounts wait to be added, while their places in the index are fetched.
@@ -37,6 +38,7 @@ impl Restore {
             last_hold: ExpiryKey::default(),
             settings_left: None,
             last_setting: None,
+            forks_left: None,
         };
         Self {
             feed: ChunkBuffer::default(),
@@ -88,6 +90,8 @@ struct Reader {
     /// How many settings of limits are still to come. `None` until their count has been read.
     settings_left: Option<u32>,
     last_setting: Option<(Option<BankId>, Limit)>,
+    /// How many restores are still to come. `None` until their count has been read.
+    forks_left: Option<u32>,
 }
 
 impl Reader {
@@ -130,8 +134,32 @@ impl Reader {
                 *left -= 1;
                 self.read_hold(bytes)
             }
+            Some(_) if self.settings_left == Some(0) => self.read_restores(bytes),
             Some(_) => self.read_limits(bytes),
         }
+    }
+
+    /// Reads the count of restores, or the next of them.
+    fn read_restores(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
+        let restores = Arc::make_mut(&mut self.ledger.restores);
+        let Some(left) = &mut self.forks_left else {
+            let count_and_flag = take_u32(bytes).ok_or(BadSnapshot::UNREADABLE)?;
+            self.forks_left = Some(count_and_flag >> 1);
+            restores.closed = count_and_flag & 1 == 1;
+            return if count_and_flag > 1 {
+                Ok(())
+            } else {
+                Err(BadSnapshot::TOO_LONG)
+            };
+        };
+        *left = left.checked_sub(1).ok_or(BadSnapshot::TOO_LONG)?;
+        let fork = Fork::take(bytes).ok_or(BadSnapshot::UNREADABLE)?;
+        require(
+            fork.position > restores.restored_at().unwrap_or_default(),
+            "the restores are out of order",
+        )?;
+        restores.forks.push(fork);
+        Ok(())
     }
 
     /// Reads the count of settings, or the next of them.
@@ -257,7 +285,7 @@ impl Reader {
     }
 
     fn finish(self) -> Result<Ledger, BadSnapshot> {
-        if self.settings_left != Some(0) {
+        if self.settings_left != Some(0) || self.forks_left > Some(0) {
             return Err(BadSnapshot::TOO_SHORT);
         }
         let each = self

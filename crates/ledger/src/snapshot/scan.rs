@@ -19,7 +19,7 @@ use crate::expiry::ExpiryKey;
 use crate::hash_table::Slot;
 use crate::holds::{Hold, Holds};
 use crate::rules::Change;
-use crate::{Ledger, Limits, PackedLink};
+use crate::{Ledger, Limits, PackedLink, Restores};
 
 /// Old figures are put aside unsorted, in a pile for each run of this many accounts.
 const PILE: Slot = 2048;
@@ -72,6 +72,7 @@ impl Ledger {
             holds_left: counts.holds,
             closed_holds: BTreeMap::new(),
             limits: Some(self.limits.clone()),
+            restores: self.restores.clone(),
         });
         id
     }
@@ -115,6 +116,7 @@ impl Ledger {
         let ended = scan.next_account == scan.counts.accounts && scan.holds_left == 0;
         if let Some(limits) = scan.limits.take_if(|_| ended) {
             put_limits(out, &limits);
+            scan.restores.encode(out);
         }
         ended
     }
@@ -150,6 +152,7 @@ struct Scan {
     closed_holds: BTreeMap<ExpiryKey, Hold>,
     /// As they were when the scan began. `None` once they have been written.
     limits: Option<Arc<Limits>>,
+    restores: Arc<Restores>,
 }
 
 impl Scan {

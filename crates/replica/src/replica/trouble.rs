@@ -12,6 +12,8 @@ const BRING_BACK: &str = "start a replica that has it, or put the bytes back fro
 const LAST_RESORT: &str = "if what it needs is lost for good, see `mendlog recover --help`";
 const SUPERBLOCK_LOST: &str = "this replica has lost its record but still has its log, so do not empty its directory, and \
     see `mendlog recover --help`";
+const CLOSED: &str =
+    "the ledger has been restored, and is closed; check it, and then run `mendlog open`";
 const OWN_DISK_FULL: &str = "this replica's disk is full, and the others go on without it; it catches up when there is room";
 
 impl Replica {
@@ -29,6 +31,7 @@ impl Replica {
         let why = match self.why_halted() {
             Some(why) => why,
             None if self.health.must_not_grow(&self.cx) => return Some(OWN_DISK_FULL.into()),
+            None if self.active.is_some() && self.is_closed() => CLOSED.into(),
             None if !loaders.is_empty() && self.cx.now - self.cx.started > self.cx.tuning.grace => {
                 format!(
                     "replicas {loaders:?} are loading the ledger; the first to finish will lead"
@@ -40,6 +43,13 @@ impl Replica {
             None => format!("{}; {LAST_RESORT}", self.why_no_view()?),
         };
         Some(format!("writes are refused: {why}"))
+    }
+
+    fn is_closed(&self) -> bool {
+        self.applier
+            .checkpoints
+            .state_machine()
+            .is_some_and(|state_machine| state_machine.stats().closed)
     }
 
     fn why_halted(&self) -> Option<String> {

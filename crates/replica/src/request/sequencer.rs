@@ -230,12 +230,18 @@ impl Sequencer {
             .max(lead.time.latest.unwrap_or(lead.time.earliest))
             .max(lead.head.time);
         self.weigh_doubt(cx, lead.time);
-        self.seek_expiries(cx, lead);
+        let is_closed = is_closed(cx, lead)?;
+        if !is_closed {
+            self.seek_expiries(cx, lead);
+        }
         self.forget_skipped(cx, lead.applied);
         if !self.is_batch_due(cx, lead) {
             return None;
         }
-        let taken = self.take_batch(cx);
+        let mut taken = self.take_batch(cx);
+        if is_closed {
+            taken = self.only_controls(cx, taken);
+        }
         let (origins, requests) = if lead.time.latest.is_none() {
             self.without_holds(cx, taken)
         } else {
@@ -388,6 +394,24 @@ impl Sequencer {
         self.doubt = Some((doubt, cx.now));
     }
 
+    /// Refuses everything but the operator's controls, one of which will open the ledger.
+    fn only_controls(&mut self, cx: &mut Context, (origins, requests): Taken) -> Taken {
+        let is_control = |(_, request): &(Origin, Request)| {
+            matches!(request.operations().next(), Some(Operation::Control(_)))
+        };
+        let (controls, refused): (Vec<_>, Vec<_>) =
+            origins.into_iter().zip(requests).partition(is_control);
+        for (_, request) in &refused {
+            self.window.release(request);
+        }
+        self.dismiss(
+            cx,
+            refused,
+            Some(Rejection::Unavailable(Unavailability::Closed)),
+        );
+        controls.into_iter().unzip()
+    }
+
     fn without_holds(&mut self, cx: &mut Context, (origins, requests): Taken) -> Taken {
         let is_hold = |it| {
             matches!(
@@ -499,4 +523,15 @@ impl Sequencer {
             });
         }
     }
+}
+
+/// Whether the ledger is closed after a restore. `None` if the primary cannot tell yet, because a
+/// `Restored` entry could be in the part of the log that it has not applied.
+fn is_closed(cx: &Context, lead: &PrimaryState) -> Option<bool> {
+    let applied = lead.state_machine.stats();
+    let has_applied_restore = cx
+        .founding
+        .is_some_and(|it| it.incarnation == applied.incarnation);
+    let is_known_open = has_applied_restore && !applied.closed;
+    (is_known_open || lead.applied.blocks >= lead.start.blocks).then_some(applied.closed)
 }

@@ -21,6 +21,12 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
                 value: change.value,
             })
         }
+        api::control::KindView::Restored(_) => {
+            return Err(".restored must not be sent, as only `mendlog restore` logs it");
+        }
+        api::control::KindView::Open(open) => Control::Open {
+            incarnation: open.incarnation,
+        },
     };
     Ok(Operation::Control(control))
 }
@@ -32,10 +38,23 @@ pub fn encode(control: Control) -> api::Control {
             limit: i32::from(limit as u8).into(),
             value,
             ..Default::default()
-        },
+        }
+        .into(),
+        Control::Restored(restored) => api::Restored {
+            incarnation: restored.incarnation,
+            parent_incarnation: restored.parent,
+            parent_hash: restored.parent_hash.to_string(),
+            ..Default::default()
+        }
+        .into(),
+        Control::Open { incarnation } => api::Open {
+            incarnation,
+            ..Default::default()
+        }
+        .into(),
     };
     api::Control {
-        kind: kind.into(),
+        kind,
         ..Default::default()
     }
 }

@@ -248,7 +248,7 @@ fn size_up(call: &Call) -> (CallKind, usize) {
         Call::Read(_, Query::Statement { limit, .. }) => (CallKind::Read, entries(*limit)),
         Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),
         Call::Read(_, Query::Limits(_)) => (CallKind::Read, size_of::<BankLimits>()),
-        Call::Tail(_) => (CallKind::Feed, 0),
+        Call::Tail(_) | Call::Read(_, Query::Restores) => (CallKind::Feed, 0),
         Call::StateHash | Call::Scrub => (CallKind::Upkeep, 0),
     }
 }

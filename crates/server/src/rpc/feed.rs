@@ -12,9 +12,10 @@ use connectrpc::ConnectError;
 use futures::{Stream, stream};
 use mendlog_api as api;
 use mendlog_base::Position;
-use mendlog_ledger::{BankId, Caller};
+use mendlog_ledger::{BankId, Caller, StaleCursor};
 use mendlog_replica::{Call, Overload, Rejection, Reply};
 use mendlog_state::feed::{Cursor, Page};
+use mendlog_state::{Answer, Found, Query};
 use tokio::time::{Instant, sleep};
 
 use super::dispatch::Dispatcher;
@@ -36,6 +37,8 @@ pub struct Feed {
     followers: Arc<Followers>,
     caller_context: CallerContext,
     cursor: Cursor,
+    /// The incarnation of the log that the consumer has read up to the cursor.
+    incarnation: u64,
     /// `None` without `follow`.
     subscription: Option<Subscription>,
     last_source: PageSource,
@@ -88,6 +91,7 @@ impl Feed {
             followers: followers.clone(),
             caller_context,
             cursor,
+            incarnation: request.incarnation,
             subscription,
             last_source,
             charge: None,
@@ -96,6 +100,7 @@ impl Feed {
 
     pub fn into_stream(self) -> impl Stream<Item = Result<api::ReadLogResponse, ConnectError>> {
         stream::try_unfold(self, |mut feed| async {
+            feed.check_cursor().await?;
             while !feed.cursor.is_finished() {
                 let page = feed.next_page().await.map_err(|refusal| {
                     feed.followers
@@ -109,10 +114,12 @@ impl Feed {
                 if !page.entries.is_empty() || feed.cursor.feed() != Caller::Operator {
                     let entries = encode::entries(page.entries);
                     let through_position = page.through.0;
+                    let incarnation = feed.incarnation;
                     return Ok(Some((
                         api::ReadLogResponse {
                             entries,
                             through_position,
+                            incarnation,
                             ..Default::default()
                         },
                         feed,
@@ -121,6 +128,43 @@ impl Feed {
             }
             Ok(None)
         })
+    }
+
+    /// Refuses a cursor that is past entries which a restore has given up.
+    async fn check_cursor(&mut self) -> Result<(), ConnectError> {
+        let restores = match self.followers.restores.get() {
+            Some(restores) => restores,
+            None => {
+                let call = Call::Read(self.caller_context.caller, Query::Restores);
+                let reply = self
+                    .dispatcher
+                    .call(&self.caller_context, call)
+                    .await
+                    .map_err(encode::refusal)?;
+                let Reply::Read(Answer {
+                    found: Found::Restores(restores),
+                    ..
+                }) = reply
+                else {
+                    return Err(encode::mismatch());
+                };
+                self.followers.restores.get_or_init(|| restores)
+            }
+        };
+        let after = self.cursor.position();
+        if let Err(StaleCursor {
+            shared_through,
+            current,
+        }) = restores.check_cursor(self.incarnation, after)
+        {
+            return Err(ConnectError::failed_precondition(format!(
+                "the ledger has been restored, and position {after} of incarnation {} is not in its log; undo or \
+                 reconcile what you read after position {shared_through}, and resume from there in incarnation {current}",
+                self.incarnation
+            )));
+        }
+        self.incarnation = restores.incarnation();
+        Ok(())
     }
 
     async fn next_page(&mut self) -> Result<Page, Rejection> {

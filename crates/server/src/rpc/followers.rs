@@ -8,11 +8,11 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use mendlog_base::Position;
-use mendlog_ledger::{BankId, Caller};
+use mendlog_ledger::{BankId, Caller, Restores};
 use mendlog_replica::{Call, Rejection, Reply};
 use mendlog_state::Query;
 use mendlog_state::feed::{Cursor, Page, Tail, TailChunk};
@@ -50,6 +50,9 @@ pub struct Followers {
     pub monitor: Arc<Monitor>,
     /// For those that are reading history.
     pub convoy: Convoy,
+    /// What cursors are checked against. A running cluster never logs a restore, so one read of it
+    /// lasts.
+    pub restores: OnceLock<Arc<Restores>>,
     tail: RwLock<Tail>,
     feeds: Mutex<Feeds>,
     subscribed: Notify,
@@ -96,6 +99,7 @@ impl Followers {
             convoy: Convoy::new(meter("feed_catch_up")),
             monitor,
             tail: RwLock::default(),
+            restores: OnceLock::new(),
             feeds: Mutex::new(feeds),
             subscribed: Notify::new(),
         });

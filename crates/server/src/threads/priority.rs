@@ -9,6 +9,9 @@ use rustix::process::{getpid, getpriority_process};
 const SHORT_TURN_NANOS: u64 = 300_000;
 /// How much less nice than the process's other threads.
 const PRECEDENCE: i32 = 10;
+/// How much nicer the archive's threads are. They then get a quarter of a contended core, so
+/// uploads never starve.
+const ARCHIVE_NICENESS: i32 = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ThreadPriority {
@@ -17,6 +20,8 @@ pub enum ThreadPriority {
     /// Some calls wait for it.
     Live,
     Background,
+    /// Only the archive waits for it.
+    Archive,
 }
 
 impl ThreadPriority {
@@ -28,6 +33,8 @@ impl ThreadPriority {
         };
         if self == Self::Background {
             schedule(usual, 0);
+        } else if self == Self::Archive {
+            schedule(usual + ARCHIVE_NICENESS, 0);
         } else if !schedule(usual - PRECEDENCE, SHORT_TURN_NANOS) {
             schedule(usual, SHORT_TURN_NANOS);
         }

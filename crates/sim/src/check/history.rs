@@ -405,6 +405,13 @@ impl Replay<'_> {
         coverage: &mut Coverage,
     ) -> Vec<Outcome> {
         let entries = &self.log[self.done..];
+        let is_allowed = !self.model.is_closed() || matches!(operations[0], Operation::Control(_));
+        ensure!(
+            is_allowed,
+            Promise::Ledger,
+            "{:?} was logged while the ledger was closed",
+            entries[0]
+        );
         let outcomes = self
             .model
             .run(caller, (entries[0].position, entries[0].time), operations);

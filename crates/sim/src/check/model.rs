@@ -45,6 +45,9 @@ struct Money {
     open_holds: BTreeMap<HoldName, (Caller, Transfer, Timestamp)>,
     /// Every accepted change of a limit, in order.
     limit_changes: Vec<SetLimit>,
+    /// The incarnation that the last restore began, and whether it has yet to be opened.
+    incarnation: u64,
+    closed: bool,
 }
 
 impl Model {
@@ -54,6 +57,11 @@ impl Model {
 
     pub(crate) fn may_see(&self, caller: Caller, id: AccountId) -> bool {
         self.account(id).is_some_and(|state| owns(caller, state))
+    }
+
+    /// Whether only controls may be logged, because of a restore.
+    pub(crate) fn is_closed(&self) -> bool {
+        self.money.closed
     }
 
     /// When each open hold times out.
@@ -203,11 +211,19 @@ impl Money {
         Outcome::Accepted
     }
 
-    fn control(&mut self, caller: Caller, Control::SetLimit(change): Control) -> Outcome {
+    fn control(&mut self, caller: Caller, control: Control) -> Outcome {
         if caller != Caller::Operator {
             return Outcome::NotPermitted;
         }
-        self.limit_changes.push(change);
+        match control {
+            Control::SetLimit(change) => self.limit_changes.push(change),
+            Control::Restored(restored) => {
+                self.incarnation = restored.incarnation;
+                self.closed = true;
+            }
+            Control::Open { incarnation } if incarnation == self.incarnation => self.closed = false,
+            Control::Open { .. } => return Outcome::NotPermitted,
+        }
         Outcome::Accepted
     }
 

@@ -139,6 +139,7 @@ impl Model {
             })
         };
         match *query {
+            Query::Restores => Found::Restores(Default::default()),
             Query::Accounts(ref ids) => {
                 Found::Accounts(ids.iter().copied().filter_map(account).collect())
             }

@@ -71,8 +71,13 @@ struct Seen {
 }
 
 impl Followers {
-    /// Opens each feed after position `after`, and returns once all have answered.
-    pub async fn start(args: &Args, expected: &Arc<ExpectedBalances>, after: u64) -> Result<Self> {
+    /// Opens each feed at a cursor, which is an incarnation and a position, and returns once all
+    /// have answered.
+    pub async fn start(
+        args: &Args,
+        expected: &Arc<ExpectedBalances>,
+        cursor: (u64, u64),
+    ) -> Result<Self> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let threads = args.threads.map_or(cores / 4, usize::from).clamp(1, 4);
         let mut starting = Vec::new();
@@ -98,7 +103,7 @@ impl Followers {
                 expected.clone(),
                 args.payee_posts,
                 away,
-                after,
+                cursor,
             ))
         };
         let started = try_join_all(starting.into_iter().map(start))
@@ -194,10 +199,14 @@ impl Follower {
         expected: Arc<ExpectedBalances>,
         posts_holds: bool,
         away: Option<Duration>,
-        after: u64,
+        (incarnation, after): (u64, u64),
     ) -> mendlog_client::Result<Arc<Self>> {
         let client = Client::new(addresses, options)?;
-        let mut feed = client.read_log(after).of_bank(bank).follow();
+        let mut feed = client
+            .read_log(after)
+            .in_incarnation(incarnation)
+            .of_bank(bank)
+            .follow();
         let seen = Mutex::new(Seen {
             through: after,
             digest: FeedDigest::default(),
@@ -227,6 +236,7 @@ impl Follower {
             feed = self
                 .client
                 .read_log(feed.position())
+                .in_incarnation(feed.incarnation())
                 .of_bank(self.bank)
                 .follow();
             tokio::time::sleep(away).await;

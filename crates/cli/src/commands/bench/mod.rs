@@ -190,7 +190,10 @@ pub async fn run(args: Args) -> Result {
             .statement(AccountId(expected.first_account), None, 1)
             .await?
             .position;
-        followers = Some(Followers::start(&args, &expected, log_end).await?);
+        let mut first_entry = client.read_log(0).limit(1);
+        first_entry.next_or_progress().await?;
+        followers =
+            Some(Followers::start(&args, &expected, (first_entry.incarnation(), log_end)).await?);
     }
     // The load has threads of its own. This one has nothing to do meanwhile, and its client would
     // be stale.

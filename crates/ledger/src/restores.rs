@@ -1,0 +1,205 @@
+//! The restores that the ledger has been through, and whether it is still closed after the last
+//! one.
+//!
+//! `mendlog restore` ends the log that it keeps with a [`Restored`] entry. Positions after that
+//! entry may have been used before, by the cluster that was replaced. So each restore begins a new
+//! *incarnation* of the log, and a feed's cursor names the incarnation that it was read from. This
+//! is part of the replicated state and of snapshots.
+
+use mendlog_base::{Position, varint};
+
+use crate::{Outcome, Restored};
+
+/// One restore, as the ledger remembers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Fork {
+    /// The position of the [`Restored`] entry. Everything before it was kept.
+    pub position: Position,
+    pub incarnation: u64,
+    pub parent: u64,
+}
+
+/// The history of restores. A ledger that has never been restored is open, in incarnation 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Restores {
+    /// Oldest first.
+    pub(crate) forks: Vec<Fork>,
+    pub(crate) closed: bool,
+}
+
+/// A feed's cursor may be past entries that this log does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StaleCursor {
+    /// The last position that is known to be the same in the cursor's incarnation and in this one.
+    pub shared_through: Position,
+    /// The incarnation that the log is in now.
+    pub current: u64,
+}
+
+impl Restores {
+    /// The incarnation that the last restore began, or 0.
+    pub fn incarnation(&self) -> u64 {
+        self.forks.last().map_or(0, |fork| fork.incarnation)
+    }
+
+    /// The position of the last [`Restored`] entry.
+    pub fn restored_at(&self) -> Option<Position> {
+        self.forks.last().map(|fork| fork.position)
+    }
+
+    /// Whether the operator has yet to open the ledger after a restore. The primary then logs only
+    /// controls.
+    pub fn is_closed(&self) -> bool {
+        self.closed
+    }
+
+    /// Checks that a consumer who has read `incarnation` through `after` has seen only entries of
+    /// this log.
+    pub fn check_cursor(&self, incarnation: u64, after: Position) -> Result<(), StaleCursor> {
+        let current = self.incarnation();
+        if incarnation == current {
+            return Ok(());
+        }
+        let shared_through = self.shared_with(incarnation);
+        if after <= shared_through {
+            Ok(())
+        } else {
+            Err(StaleCursor {
+                shared_through,
+                current,
+            })
+        }
+    }
+
+    /// How much of an earlier incarnation's log was kept. Nothing is known of one that this log
+    /// does not descend from.
+    fn shared_with(&self, incarnation: u64) -> Position {
+        let mut previous = 0;
+        for fork in &self.forks {
+            // The parent is not `previous` if the restore went back to before the parent's own
+            // `Restored` entry.
+            if incarnation == previous || incarnation == fork.parent {
+                return Position(fork.position.0 - 1);
+            }
+            previous = fork.incarnation;
+        }
+        Position(0)
+    }
+
+    pub(crate) fn restore(&mut self, position: Position, restored: Restored) {
+        self.forks.push(Fork {
+            position,
+            incarnation: restored.incarnation,
+            parent: restored.parent,
+        });
+        self.closed = true;
+    }
+
+    /// An `Open` names its incarnation, so that a late retry of one cannot open the ledger after a
+    /// second restore.
+    pub(crate) fn open(&mut self, incarnation: u64) -> Outcome {
+        if incarnation != self.incarnation() {
+            return Outcome::NotPermitted;
+        }
+        self.closed = false;
+        Outcome::Accepted
+    }
+
+    /// Appends the last part of a snapshot: the number of restores with the `closed` flag in the
+    /// low bit, and then each one. A ledger that has never been restored has no such part.
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        if self.forks.is_empty() {
+            return;
+        }
+        varint::put(out, (self.forks.len() as u64) << 1 | u64::from(self.closed));
+        for fork in &self.forks {
+            for number in [fork.position.0, fork.incarnation, fork.parent] {
+                varint::put(out, number);
+            }
+        }
+    }
+}
+
+impl Fork {
+    pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self {
+            position: Position(varint::take(bytes)?),
+            incarnation: varint::take(bytes)?,
+            parent: varint::take(bytes)?,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_base::Hash;
+
+    use super::*;
+
+    fn restored(history: &[(u64, u64, u64)]) -> Restores {
+        let mut restores = Restores::default();
+        for &(position, incarnation, parent) in history {
+            restores.restore(
+                Position(position),
+                Restored {
+                    incarnation,
+                    parent,
+                    parent_hash: Hash::ZERO,
+                },
+            );
+        }
+        restores
+    }
+
+    /// The last position at which a cursor of this incarnation is accepted, up to 1,000.
+    fn accepted_through(restores: &Restores, incarnation: u64) -> u64 {
+        let accepted = |&after: &u64| restores.check_cursor(incarnation, Position(after)).is_ok();
+        (0..=1000).take_while(accepted).last().unwrap()
+    }
+
+    #[test]
+    fn a_cursor_is_accepted_only_as_far_as_its_incarnation_was_kept() {
+        let twice = restored(&[(101, 7, 0), (201, 8, 7)]);
+        assert_eq!(
+            [0, 7, 8, 9].map(|it| accepted_through(&twice, it)),
+            [100, 200, 1000, 0]
+        );
+
+        // The second restore went back to before the first.
+        let undone = restored(&[(51, 8, 7)]);
+        assert_eq!(
+            [0, 7, 8].map(|it| accepted_through(&undone, it)),
+            [50, 50, 1000]
+        );
+
+        // A cursor from a restored cluster means nothing to the original.
+        assert_eq!(
+            [0, 7].map(|it| accepted_through(&restored(&[]), it)),
+            [1000, 0]
+        );
+    }
+
+    #[test]
+    fn a_snapshot_keeps_the_restores() {
+        let mut ledger = crate::Ledger::new(1);
+        ledger.restores = restored(&[(101, 7, 0), (201, u64::MAX, 7)]).into();
+        let (scan, mut bytes) = (ledger.begin_scan(0), Vec::new());
+        assert!(ledger.scan(scan, &mut bytes, usize::MAX));
+        let mut loader = crate::Restore::new(2);
+        loader.feed(&bytes).unwrap();
+        assert_eq!(loader.finish().unwrap().restores, ledger.restores);
+    }
+
+    #[test]
+    fn only_an_open_of_the_present_incarnation_opens_the_ledger() {
+        let mut restores = restored(&[(101, 7, 0), (201, 8, 7)]);
+        assert_eq!(
+            (restores.open(7), restores.is_closed()),
+            (Outcome::NotPermitted, true)
+        );
+        assert_eq!(
+            (restores.open(8), restores.is_closed()),
+            (Outcome::Accepted, false)
+        );
+    }
+}

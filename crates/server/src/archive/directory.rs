@@ -1,0 +1,412 @@
+//! A directory as a bucket: each object is a file, and its key is its path.
+//!
+//! A put writes and flushes a temporary file, renames it into place and flushes the directories
+//! above it. So an object is whole or absent after a power cut, and any number of processes may
+//! share the directory. The directory may be on a network file system that hangs, so calls run on
+//! helper threads, which the caller can abandon.
+
+use std::collections::HashSet;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use mendlog_archive::{Bucket, BucketError, Outage, OutageCause, PutMode};
+use parking_lot::Mutex;
+use rustix::fs::{Advice, CWD, RenameFlags};
+use rustix::io::Errno;
+use tokio::sync::Semaphore;
+
+use super::{Caller, IfAbsent, unreachable};
+
+/// The subdirectory for files that are still being written.
+const INCOMING: &str = ".incoming";
+
+/// A temporary file of this age was left by a process that died.
+const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
+
+/// The most helper threads, which bounds the threads and the memory that a hung file system can
+/// hold.
+const MAX_CALLS: usize = 32;
+
+/// The most directories that are remembered as durable. Only the newest few get more objects.
+const MAX_FLUSHED_DIRECTORIES: usize = 1024;
+
+/// More than any object. It keeps a stray file from being read into memory whole.
+const MAX_OBJECT_BYTES: u64 = 8 << 20;
+
+pub(super) struct DirectoryBucket {
+    name: String,
+    files: Arc<Files>,
+    calls: Arc<Semaphore>,
+    caller: Caller,
+}
+
+/// The blocking operations.
+struct Files {
+    root: PathBuf,
+    /// Whether a missing root is a store that has yet to be made. Once the root has been seen, it
+    /// is an outage.
+    may_create_root: AtomicBool,
+    /// Whether abandoned temporary files have been looked for.
+    is_swept: AtomicBool,
+    /// Directories whose own names are known to be durable, all the way up to the root.
+    flushed: Mutex<HashSet<PathBuf>>,
+}
+
+impl DirectoryBucket {
+    pub fn new(name: String, root: PathBuf, if_absent: IfAbsent, caller: Caller) -> Self {
+        let files = Files {
+            root,
+            may_create_root: AtomicBool::new(if_absent == IfAbsent::Create),
+            is_swept: AtomicBool::new(false),
+            flushed: Mutex::default(),
+        };
+        Self {
+            name,
+            files: Arc::new(files),
+            calls: Arc::new(Semaphore::new(MAX_CALLS)),
+            caller,
+        }
+    }
+
+    fn run<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        operation: impl FnOnce(&Files) -> Result<T, BucketError> + Send + 'static,
+    ) -> Result<T, BucketError> {
+        let files = self.files.clone();
+        self.caller.wait(bytes, async {
+            let permit = self.calls.clone().acquire_owned().await;
+            let helper = tokio::task::spawn_blocking(move || {
+                let _permit = permit;
+                operation(&files)
+            });
+            helper
+                .await
+                .map_err(|error| unreachable(error.to_string()))?
+        })
+    }
+}
+
+impl Bucket for DirectoryBucket {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {
+        let path = self.files.root.join(key);
+        self.run(bytes.len() as u64, move |files| {
+            match files.put(&path, &bytes, mode).map_err(outage)? {
+                Stored::Now => Ok(()),
+                Stored::Already => Err(BucketError::AlreadyExists),
+            }
+        })
+    }
+
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        let path = self.files.root.join(key);
+        let bytes = range
+            .as_ref()
+            .map_or(0, |range| range.end.saturating_sub(range.start));
+        self.run(bytes, move |files| {
+            let result = read(&path, range.unwrap_or(0..MAX_OBJECT_BYTES));
+            files.check_root().map_err(outage)?;
+            match result {
+                Err(error) if error.kind() == ErrorKind::NotFound => Err(BucketError::NotFound),
+                result => result.map_err(outage),
+            }
+        })
+    }
+
+    fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
+        let (prefix, after) = (prefix.to_owned(), after.to_owned());
+        self.run(0, move |files| {
+            let mut keys = Vec::new();
+            files
+                .list(&prefix, &after, limit, &mut keys)
+                .map_err(outage)?;
+            files.check_root().map_err(outage)?;
+            Ok(keys)
+        })
+    }
+}
+
+enum Stored {
+    Now,
+    Already,
+}
+
+impl Files {
+    /// Gives whether the root exists. It fails if the root should exist and does not.
+    fn check_root(&self) -> io::Result<bool> {
+        match fs::metadata(&self.root) {
+            Ok(found) if found.is_dir() => {
+                self.may_create_root.store(false, Ordering::Relaxed);
+                Ok(true)
+            }
+            Ok(_) => Err(ErrorKind::NotADirectory.into()),
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            Err(_) if self.may_create_root.load(Ordering::Relaxed) => Ok(false),
+            Err(_) => Err(io::Error::other("the directory does not exist")),
+        }
+    }
+
+    fn put(&self, path: &Path, bytes: &[u8], mode: PutMode) -> io::Result<Stored> {
+        if !self.check_root()? {
+            self.create_root()?;
+        }
+        let directory = path.parent().unwrap_or(&self.root);
+        self.create_durable_directory(directory)?;
+        let stored = if mode == PutMode::Create && path.try_exists()? {
+            Stored::Already
+        } else {
+            let temporary = self.temporary_path()?;
+            let stored = write_flushed(&temporary, bytes)
+                .and_then(|()| move_into_place(&temporary, path, mode));
+            fs::remove_file(&temporary).ok();
+            stored?
+        };
+        // Also if it was there already: the process that put it may not have got this far.
+        flush_directory(directory)?;
+        Ok(stored)
+    }
+
+    fn create_root(&self) -> io::Result<()> {
+        let absent = self
+            .root
+            .ancestors()
+            .take_while(|path| !path.exists())
+            .count();
+        create_directories(&self.root)?;
+        self.root
+            .ancestors()
+            .skip(1)
+            .take(absent)
+            .try_for_each(flush_directory)
+    }
+
+    fn create_durable_directory(&self, directory: &Path) -> io::Result<()> {
+        if self.flushed.lock().contains(directory) && directory.is_dir() {
+            return Ok(());
+        }
+        create_directories(directory)?;
+        let parents = directory
+            .ancestors()
+            .skip(1)
+            .take_while(|parent| parent.starts_with(&self.root));
+        parents.into_iter().try_for_each(flush_directory)?;
+        let mut flushed = self.flushed.lock();
+        if flushed.len() >= MAX_FLUSHED_DIRECTORIES {
+            flushed.clear();
+        }
+        flushed.insert(directory.to_owned());
+        Ok(())
+    }
+
+    fn temporary_path(&self) -> io::Result<PathBuf> {
+        let incoming = self.root.join(INCOMING);
+        create_directories(&incoming)?;
+        if !self.is_swept.swap(true, Ordering::Relaxed) {
+            for entry in fs::read_dir(&incoming)?.flatten() {
+                let age = entry
+                    .metadata()
+                    .and_then(|it| it.modified())
+                    .ok()
+                    .and_then(|at| at.elapsed().ok());
+                if age.is_some_and(|age| age > ABANDONED_AFTER) {
+                    fs::remove_file(entry.path()).ok();
+                }
+            }
+        }
+        Ok(incoming.join(format!("{:016x}", getrandom::u64()?)))
+    }
+
+    /// Adds the keys under `prefix` that are greater than `after`, in order, until there are
+    /// `limit`.
+    fn list(
+        &self,
+        prefix: &str,
+        after: &str,
+        limit: usize,
+        keys: &mut Vec<String>,
+    ) -> io::Result<()> {
+        let entries = match fs::read_dir(self.root.join(prefix)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            entries => entries?,
+        };
+        let mut children = Vec::new();
+        for entry in entries {
+            let entry = entry?;
+            let Ok(name) = entry.file_name().into_string() else {
+                continue;
+            };
+            if !name.starts_with('.') {
+                let slash = if entry.file_type()?.is_dir() { "/" } else { "" };
+                children.push(format!("{prefix}{name}{slash}"));
+            }
+        }
+        children.sort_unstable();
+        for child in children {
+            if keys.len() >= limit {
+                break;
+            }
+            if !child.ends_with('/') {
+                keys.extend(Some(child).filter(|key| key.as_str() > after));
+            } else if child.as_str() > after || after.starts_with(&child) {
+                self.list(&child, after, limit, keys)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn create_directories(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o750).create(path)
+}
+
+fn flush_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+fn write_flushed(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::options()
+        .write(true)
+        .create_new(true)
+        .mode(0o640)
+        .open(path)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    // So that a read-back comes from the medium, and the archive does not crowd the replica out of
+    // the page cache.
+    rustix::fs::fadvise(&file, 0, None, Advice::DontNeed).ok();
+    Ok(())
+}
+
+fn move_into_place(temporary: &Path, path: &Path, mode: PutMode) -> io::Result<Stored> {
+    if mode == PutMode::Overwrite {
+        return fs::rename(temporary, path).map(|()| Stored::Now);
+    }
+    let moved = match rustix::fs::renameat_with(CWD, temporary, CWD, path, RenameFlags::NOREPLACE) {
+        // NFS has no such rename, but it has links.
+        Err(Errno::INVAL | Errno::NOSYS) => fs::hard_link(temporary, path),
+        renamed => renamed.map_err(io::Error::from),
+    };
+    match moved {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(Stored::Already),
+        moved => moved.map(|()| Stored::Now),
+    }
+}
+
+fn read(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+    let mut file = File::open(path)?;
+    let length = range
+        .end
+        .min(file.metadata()?.len())
+        .saturating_sub(range.start)
+        .min(MAX_OBJECT_BYTES);
+    let mut bytes = Vec::with_capacity(length as usize);
+    file.seek(SeekFrom::Start(range.start))?;
+    file.take(length).read_to_end(&mut bytes)?;
+    Ok(bytes.into())
+}
+
+fn outage(error: io::Error) -> BucketError {
+    let cause = match error.kind() {
+        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => OutageCause::Refused,
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => OutageCause::Full,
+        _ => OutageCause::Unreachable,
+    };
+    Outage::new(cause, error.to_string()).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_archive::MemoryBucket;
+
+    use super::*;
+    use crate::archive::ArchiveUrl;
+
+    fn open(path: &Path, if_absent: IfAbsent) -> Arc<dyn Bucket> {
+        ArchiveUrl::spell_directory(path)
+            .parse::<ArchiveUrl>()
+            .unwrap()
+            .open(if_absent)
+            .unwrap()
+    }
+
+    #[test]
+    fn a_directory_answers_as_the_bucket_in_memory_does() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (real, model) = (
+            open(&scratch.path().join("a/b"), IfAbsent::Create),
+            MemoryBucket::default(),
+        );
+        // `-` and `.` sort before `/`, and digits after it.
+        let keys = ["p/a/1", "p/a-1", "p/a.b/1", "p/a0", "p/a/2/x", "q", "p/b/1"];
+        for (mode, bytes) in [
+            (PutMode::Create, "first"),
+            (PutMode::Create, "second"),
+            (PutMode::Overwrite, "3rd"),
+        ] {
+            for key in keys {
+                assert_eq!(real.get(key, None), model.get(key, None));
+                assert_eq!(
+                    real.put(key, bytes.into(), mode),
+                    model.put(key, bytes.into(), mode)
+                );
+                for range in [1..3, 2..99, 50..60] {
+                    assert_eq!(
+                        real.get(key, Some(range.clone())),
+                        model.get(key, Some(range))
+                    );
+                }
+            }
+        }
+        for after in keys.into_iter().chain(["", "p/a/", "p/a/15"]) {
+            for (prefix, limit) in [("p/", 100), ("p/", 2), ("p/a/", 100), ("none/", 1)] {
+                assert_eq!(
+                    real.list(prefix, after, limit),
+                    model.list(prefix, after, limit),
+                    "{prefix} {after}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_directory_that_has_vanished_is_an_outage_and_is_not_made_again() {
+        let scratch = tempfile::tempdir().unwrap();
+        let root = scratch.path().join("archive");
+        assert!(matches!(
+            open(&root, IfAbsent::Fail).get("key", None),
+            Err(BucketError::Unavailable(_))
+        ));
+
+        let bucket = open(&root, IfAbsent::Create);
+        assert_eq!(bucket.get("key", None), Err(BucketError::NotFound));
+        assert!(!root.exists());
+        bucket.put("key", "bytes".into(), PutMode::Create).unwrap();
+        bucket.get("key", None).unwrap();
+        fs::remove_dir_all(&root).unwrap();
+
+        assert!(matches!(
+            bucket.get("key", None),
+            Err(BucketError::Unavailable(_))
+        ));
+        assert!(matches!(
+            bucket.list("p/", "", 1),
+            Err(BucketError::Unavailable(_))
+        ));
+        assert!(matches!(
+            bucket.put("key", "bytes".into(), PutMode::Create),
+            Err(BucketError::Unavailable(_))
+        ));
+        assert!(!root.exists());
+    }
+}

@@ -1,0 +1,135 @@
+//! The HTTP client under `object_store`.
+//!
+//! It is built from the hyper and rustls that the server has anyway, which saves compiling a second
+//! HTTP stack and a second cryptography library. It also reduces each error response to its status
+//! and its S3 error code, because the body of a 403 quotes the access key and the session token.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::StatusCode;
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::{self, connect};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
+    HttpResponse, HttpResponseBody, HttpService,
+};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+
+use super::ArchiveUrlError;
+
+/// Leaves time within a call's timeout to try another of the host's addresses.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// S3 closes a connection that has been idle for about 20 s.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Twice the largest object. A store that sends more must not be able to use up a replica's memory.
+const MAX_BODY_BYTES: usize = 8 << 20;
+
+/// The longest S3 error code that is passed on.
+const MAX_CODE_LENGTH: usize = 48;
+
+/// A response that is not a success.
+#[derive(Debug, thiserror::Error)]
+#[error("HTTP {status}{}", if code.is_empty() { String::new() } else { format!(" ({code})") })]
+pub(super) struct ErrorResponse {
+    pub status: StatusCode,
+    /// Such as `NoSuchKey`. Empty if the body has none.
+    pub code: String,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Client(legacy::Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>);
+
+impl Client {
+    /// A client that trusts the certificates in `ca`, or else the system's.
+    pub fn new(ca: Option<&Path>) -> Result<Self, ArchiveUrlError> {
+        let mut roots = RootCertStore::empty();
+        if let Some(path) = ca {
+            let unusable =
+                |why: String| ArchiveUrlError::new(format!("cannot use {}: {why}", path.display()));
+            let certificates =
+                CertificateDer::pem_file_iter(path).map_err(|error| unusable(error.to_string()))?;
+            roots.add_parsable_certificates(certificates.flatten());
+            if roots.is_empty() {
+                return Err(unusable("it holds no CA certificate".into()));
+            }
+        } else {
+            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        }
+        #[allow(
+            deprecated,
+            reason = "ring has no post-quantum key exchange, but builds anywhere"
+        )]
+        let provider = rustls::crypto::ring::default_provider();
+        let tls = ClientConfig::builder_with_provider(Arc::new(provider))
+            .with_safe_default_protocol_versions()
+            .expect("ring supports the default versions")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+
+        let mut tcp = connect::HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let connector = HttpsConnectorBuilder::new()
+            .with_tls_config(tls)
+            .https_or_http()
+            .enable_http1();
+        let mut builder = legacy::Client::builder(TokioExecutor::new());
+        builder
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_TIMEOUT);
+        Ok(Self(builder.build(connector.wrap_connector(tcp))))
+    }
+}
+
+impl HttpConnector for Client {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Client {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let response = self.0.request(request).await;
+        let (head, body) = response
+            .map_err(|error| HttpError::new(HttpErrorKind::Request, error))?
+            .into_parts();
+        let body = Limited::new(body, MAX_BODY_BYTES).collect().await;
+        let body = body
+            .map_err(|error| HttpError::new_boxed(HttpErrorKind::Interrupted, error))?
+            .to_bytes();
+        if !head.status.is_success() {
+            let response = ErrorResponse {
+                status: head.status,
+                code: error_code(&body),
+            };
+            return Err(HttpError::new(HttpErrorKind::Unknown, response));
+        }
+        let body = Full::<Bytes>::new(body).map_err(|never| match never {});
+        Ok(HttpResponse::from_parts(head, HttpResponseBody::new(body)))
+    }
+}
+
+/// The word between `<Code>` and `</Code>`, or nothing.
+fn error_code(body: &[u8]) -> String {
+    let body = String::from_utf8_lossy(body);
+    let code = body
+        .split_once("<Code>")
+        .and_then(|(_, rest)| rest.split_once("</Code>"))
+        .map(|(code, _)| code);
+    let is_a_word = |code: &&str| {
+        code.len() <= MAX_CODE_LENGTH && code.chars().all(|c| c.is_ascii_alphabetic())
+    };
+    code.filter(is_a_word).unwrap_or_default().to_owned()
+}

@@ -1,0 +1,86 @@
+//! The real stores of the archive: S3 buckets and directories, as [`Bucket`]s.
+//!
+//! An [`ArchiveUrl`] is parsed without touching its store, and [opened](ArchiveUrl::open) without
+//! calling it, so a store that is down cannot delay a start. Every call gives up after a timeout,
+//! and runs at a low priority. Nothing that is logged, shown or returned as an error contains a
+//! key.
+
+mod directory;
+mod http;
+mod s3;
+mod url;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_archive::{Bucket, BucketError, Outage, OutageCause};
+use tokio::runtime;
+pub use url::{ArchiveUrl, ArchiveUrlError};
+
+use crate::threads::{ThreadPriority, spawn_runtime};
+use directory::DirectoryBucket;
+use s3::S3Bucket;
+use url::Location;
+
+/// How long a call may take if it moves few bytes. A store that works answers in well under a
+/// second, and a call that hangs holds up the uploads behind it for this long.
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A call gets one more second for each of these that it moves, which makes 26 s for the largest
+/// object.
+const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
+
+/// Whether a directory that does not exist may be made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IfAbsent {
+    /// It counts as an empty store, and is made by the first put. If it vanishes later, that is an
+    /// outage.
+    Create,
+    /// Every call fails.
+    Fail,
+}
+
+impl ArchiveUrl {
+    /// Prepares to use the store. It reads the local files that the URL names, and makes no call to
+    /// the store.
+    ///
+    /// Calls to the result block, so they must not be made from an asynchronous task.
+    pub fn open(&self, if_absent: IfAbsent) -> Result<Arc<dyn Bucket>, ArchiveUrlError> {
+        let caller = Caller::start().map_err(|error| ArchiveUrlError::new(error.to_string()))?;
+        let name = self.to_string();
+        Ok(match &self.location {
+            Location::Directory(root) => {
+                Arc::new(DirectoryBucket::new(name, root.clone(), if_absent, caller))
+            }
+            Location::S3(location) => Arc::new(S3Bucket::new(name, location, caller)?),
+        })
+    }
+}
+
+/// Runs one store's calls with a timeout. Each store has its own thread, so that one cannot hold up
+/// the other.
+struct Caller(runtime::Handle);
+
+impl Caller {
+    fn start() -> io::Result<Self> {
+        spawn_runtime("archive-io".into(), ThreadPriority::Archive).map(Self)
+    }
+
+    /// Blocks until a call that moves about so many bytes has ended, or has run out of time.
+    fn wait<T>(
+        &self,
+        bytes: u64,
+        call: impl Future<Output = Result<T, BucketError>>,
+    ) -> Result<T, BucketError> {
+        let timeout = CALL_TIMEOUT + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND);
+        let result = self
+            .0
+            .block_on(async { tokio::time::timeout(timeout, call).await });
+        result.unwrap_or_else(|_| Err(unreachable(format!("it did not answer within {timeout:?}"))))
+    }
+}
+
+fn unreachable(detail: impl Into<String>) -> BucketError {
+    Outage::new(OutageCause::Unreachable, detail).into()
+}

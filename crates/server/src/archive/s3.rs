@@ -1,0 +1,323 @@
+//! An S3 bucket, through `object_store`.
+//!
+//! It needs only `PutObject`, `GetObject` and `ListBucket`. It makes one attempt at each call,
+//! since the replica decides when to try again.
+
+use std::error::Error;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hyper::StatusCode;
+use mendlog_archive::{Bucket, BucketError, Outage, OutageCause, PutMode};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::{CredentialProvider, GetOptions, ObjectStore, RetryConfig};
+
+use super::http::{Client, ErrorResponse};
+use super::url::{S3Location, check_endpoint};
+use super::{ArchiveUrlError, Caller, unreachable};
+
+pub(super) struct S3Bucket {
+    name: String,
+    prefix: String,
+    store: AmazonS3,
+    caller: Caller,
+}
+
+impl S3Bucket {
+    pub fn new(
+        name: String,
+        location: &S3Location,
+        caller: Caller,
+    ) -> Result<Self, ArchiveUrlError> {
+        let mut builder = AmazonS3Builder::from_env()
+            .with_bucket_name(&location.bucket)
+            .with_http_connector(Client::new(location.ca.as_deref())?)
+            .with_retry(RetryConfig {
+                max_retries: 0,
+                ..RetryConfig::default()
+            });
+        let endpoint_keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+        let from_environment = endpoint_keys
+            .iter()
+            .find_map(|key| builder.get_config_value(key));
+        if let Some(endpoint) = location.endpoint.clone().or(from_environment) {
+            builder =
+                builder.with_config(AmazonS3ConfigKey::S3Endpoint, check_endpoint(&endpoint)?);
+        }
+        if let Some(region) = &location.region {
+            builder = builder.with_region(region);
+        }
+        if let Some(path) = &location.credentials {
+            // The path is not quoted, in case somebody has put the keys themselves there.
+            read_credentials(path)
+                .map_err(|why| ArchiveUrlError::new(format!("its credentials file {why}")))?;
+            builder = builder.with_credentials(Arc::new(CredentialsFile(path.clone())));
+        }
+        let store = builder
+            .build()
+            .map_err(|error| ArchiveUrlError::new(error.to_string()))?;
+        Ok(Self {
+            name,
+            prefix: location.prefix.clone(),
+            store,
+            caller,
+        })
+    }
+
+    fn path(&self, key: &str) -> object_store::path::Path {
+        format!("{}{key}", self.prefix).into()
+    }
+}
+
+impl Bucket for S3Bucket {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {
+        let mode = match mode {
+            PutMode::Create => object_store::PutMode::Create,
+            PutMode::Overwrite => object_store::PutMode::Overwrite,
+        };
+        self.caller.wait(bytes.len() as u64, async {
+            let put = self
+                .store
+                .put_opts(&self.path(key), bytes.into(), mode.into())
+                .await;
+            put.map(drop).map_err(|error| classify(&error))
+        })
+    }
+
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        let bytes = range
+            .as_ref()
+            .map_or(0, |range| range.end.saturating_sub(range.start));
+        // HTTP cannot ask for no bytes.
+        let is_empty = range.as_ref().is_some_and(Range::is_empty);
+        let options = GetOptions::new().with_range(if is_empty { Some(0..1) } else { range });
+        self.caller.wait(bytes, async {
+            let get = async {
+                self.store
+                    .get_opts(&self.path(key), options)
+                    .await?
+                    .bytes()
+                    .await
+            };
+            match get.await {
+                Ok(_) if is_empty => Ok(Bytes::new()),
+                Ok(bytes) => Ok(bytes),
+                Err(error) if response_of(&error).is_some_and(starts_past_the_end) => {
+                    Ok(Bytes::new())
+                }
+                Err(error) => Err(classify(&error)),
+            }
+        })
+    }
+
+    fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
+        let prefix = format!("{}{prefix}", self.prefix);
+        let offset = (!after.is_empty()).then(|| format!("{}{after}", self.prefix));
+        self.caller.wait(0, async {
+            let mut keys = Vec::new();
+            let mut page_token = None;
+            // A page may be short even though there are more.
+            while keys.len() < limit {
+                let max_keys = Some(limit - keys.len());
+                let options = PaginatedListOptions {
+                    offset: offset.clone(),
+                    max_keys,
+                    page_token,
+                    ..Default::default()
+                };
+                let page = self.store.list_paginated(Some(&prefix), options).await;
+                let page = page.map_err(|error| classify(&error).into_outage())?;
+                let paths = page
+                    .result
+                    .objects
+                    .iter()
+                    .map(|object| object.location.as_ref());
+                keys.extend(
+                    paths
+                        .filter_map(|path| path.strip_prefix(&self.prefix))
+                        .map(String::from),
+                );
+                page_token = page.page_token;
+                if page_token.is_none() {
+                    break;
+                }
+            }
+            keys.truncate(limit);
+            Ok(keys)
+        })
+    }
+}
+
+fn starts_past_the_end(response: &ErrorResponse) -> bool {
+    response.status == StatusCode::RANGE_NOT_SATISFIABLE
+}
+
+fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    std::iter::successors(Some(error), |&error| error.source())
+}
+
+fn response_of(error: &object_store::Error) -> Option<&ErrorResponse> {
+    causes(error).find_map(|cause| cause.downcast_ref())
+}
+
+/// Only S3's own word that a key is absent means that it is. A 404 may also come from a proxy, or
+/// be about the bucket.
+fn classify(error: &object_store::Error) -> BucketError {
+    let Some(response) = response_of(error) else {
+        let root_cause = causes(error).last().unwrap_or(error);
+        if root_cause.is::<UnusableCredentials>() {
+            return Outage::new(OutageCause::Refused, root_cause.to_string()).into();
+        }
+        return unreachable(root_cause.to_string());
+    };
+    let cause = match (response.status, response.code.as_str()) {
+        (StatusCode::NOT_FOUND, "NoSuchKey") => return BucketError::NotFound,
+        (StatusCode::PRECONDITION_FAILED, _) => return BucketError::AlreadyExists,
+        (StatusCode::INSUFFICIENT_STORAGE, _) | (_, "QuotaExceeded" | "InsufficientCapacity") => {
+            OutageCause::Full
+        }
+        (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN, _) => OutageCause::Refused,
+        (_, "ExpiredToken" | "InvalidToken" | "AuthorizationHeaderMalformed") => {
+            OutageCause::Refused
+        }
+        _ => OutageCause::Unreachable,
+    };
+    Outage::new(cause, response.to_string()).into()
+}
+
+/// Keys in a file, which is read for each call so that they can be rotated without a restart.
+#[derive(Debug)]
+struct CredentialsFile(PathBuf);
+
+#[derive(Debug, thiserror::Error)]
+#[error("its credentials file {0}")]
+struct UnusableCredentials(String);
+
+#[async_trait::async_trait]
+impl CredentialProvider for CredentialsFile {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        let unusable = |why| object_store::Error::Generic {
+            store: "S3",
+            source: Box::new(UnusableCredentials(why)),
+        };
+        read_credentials(&self.0).map(Arc::new).map_err(unusable)
+    }
+}
+
+/// Reads lines of `name = value`, as in one profile of AWS's own credentials file, or in a file of
+/// variables.
+fn read_credentials(path: &Path) -> Result<AwsCredential, String> {
+    let text = std::fs::read_to_string(path).map_err(|error| format!("cannot be read: {error}"))?;
+    let settings = text.lines().filter_map(|line| line.split_once('='));
+    let find = |wanted: &str| {
+        let mut found = settings
+            .clone()
+            .filter(|(name, _)| name.trim().eq_ignore_ascii_case(wanted));
+        let value = found
+            .next()
+            .map(|(_, value)| value.trim().trim_matches('"').to_owned());
+        match value {
+            _ if found.next().is_some() => Err(format!("gives {wanted} more than once")),
+            Some(value) if !value.chars().all(|c| c.is_ascii_graphic()) => {
+                Err(format!("has a malformed {wanted}"))
+            }
+            value => Ok(value),
+        }
+    };
+    let require = |wanted: &str| find(wanted)?.ok_or_else(|| format!("has no {wanted}"));
+    Ok(AwsCredential {
+        key_id: require("aws_access_key_id")?,
+        secret_key: require("aws_secret_access_key")?,
+        token: find("aws_session_token")?,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::archive::{ArchiveUrl, IfAbsent};
+
+    /// The result of a get from a server that gives this response.
+    fn get_answered_with(status: u16, body: &'static str) -> Result<Bytes, BucketError> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut keys = tempfile::NamedTempFile::new().unwrap();
+        writeln!(
+            keys,
+            "[default]\naws_access_key_id = AKIAHUNTER2\naws_secret_access_key = hunter2"
+        )
+        .unwrap();
+        let url = format!(
+            "s3://b?endpoint=http://{}&credentials={}",
+            listener.local_addr().unwrap(),
+            keys.path().display()
+        );
+        std::thread::spawn(move || {
+            let (mut socket, _) = listener.accept().unwrap();
+            BufReader::new(&socket)
+                .lines()
+                .map_while(Result::ok)
+                .take_while(|line| !line.is_empty())
+                .for_each(drop);
+            write!(
+                socket,
+                "HTTP/1.1 {status} \r\ncontent-length: {}\r\n\r\n{body}",
+                body.len()
+            )
+            .unwrap();
+        });
+        url.parse::<ArchiveUrl>()
+            .unwrap()
+            .open(IfAbsent::Fail)
+            .unwrap()
+            .get("key", Some(5..9))
+    }
+
+    fn outage(status: u16, body: &'static str) -> Outage {
+        match get_answered_with(status, body) {
+            Err(BucketError::Unavailable(outage)) => outage,
+            other => panic!("{status} gave {other:?}"),
+        }
+    }
+
+    #[test]
+    fn only_no_such_key_means_that_an_object_is_absent() {
+        assert_eq!(
+            get_answered_with(404, "<Error><Code>NoSuchKey</Code></Error>"),
+            Err(BucketError::NotFound)
+        );
+        assert_eq!(
+            outage(404, "<Error><Code>NoSuchBucket</Code></Error>").cause,
+            OutageCause::Unreachable
+        );
+        assert_eq!(
+            outage(404, "<html>no such page</html>").cause,
+            OutageCause::Unreachable
+        );
+        assert_eq!(
+            outage(403, "<Error><Code>QuotaExceeded</Code></Error>").cause,
+            OutageCause::Full
+        );
+        assert_eq!(get_answered_with(416, ""), Ok(Bytes::new()));
+    }
+
+    #[test]
+    fn a_refusal_is_reported_without_the_key_that_it_quotes() {
+        let body = "<Error><Code>InvalidAccessKeyId</Code><AWSAccessKeyId>AKIAHUNTER2</AWSAccessKeyId></Error>";
+        assert_eq!(
+            outage(403, body).to_string(),
+            "refused: HTTP 403 Forbidden (InvalidAccessKeyId)"
+        );
+    }
+}
