@@ -163,7 +163,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Bank {{ $labels.bank }} keeps being refused by {{ $labels.cluster }}, for {{ $labels.reason }}."
-          runbook: docs/operations.md#a-bank-that-does-harm
+          runbook: docs/operations.md#a-misbehaving-bank
 
       - alert: MendlogBankMemoryShort
         expr: sum by (cluster, replica) (mendlog_bank_memory_bytes{bank!="operator"}) > 320 * 1024 * 1024
@@ -171,7 +171,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Banks hold so much memory on replica {{ $labels.replica }} that every bank's quota is reduced."
-          runbook: docs/operations.md#a-bank-that-does-harm
+          runbook: docs/operations.md#a-misbehaving-bank
 
       - alert: MendlogHandshakeFlood
         expr: sum by (cluster, replica) (rate(mendlog_refusals_total{bank="none"}[5m])) > 10
@@ -179,7 +179,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Callers without a valid certificate keep connecting to replica {{ $labels.replica }}."
-          runbook: docs/operations.md#a-bank-that-does-harm
+          runbook: docs/operations.md#a-misbehaving-bank
 
       - alert: MendlogPrimaryUnsteady
         expr: max by (cluster) (increase(mendlog_view_changes_total[15m])) > 10

@@ -4,6 +4,8 @@ A file for each decision: the problem, the options that were tried, their number
 how things stood when it was written; [docs/](../docs/design/architecture.md) tells how they are. Most figures are from a
 machine that was shared with other work, so compare them within a table only.
 
+Many things have since been renamed. [names.md](names.md) has the old and new names.
+
 | Replication, and testing it | |
 |---|---|
 | [one-record.md](one-record.md) | Telling a torn write from damage, with one record for the whole log |

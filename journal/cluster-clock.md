@@ -19,7 +19,7 @@ clocks that say 2099 they never end. A deadline is its stamp and its timeout, so
 ## Two bounds
 
 Stamping too early and expiring too soon are separate dangers, so `replica/src/clocks.rs` no longer picks one time. It stamps by the latest that the time can be, and expires by the earliest.
-[protocol.md](../docs/design/protocol.md#time) has the rules. These were the choices for when the bounds are far apart:
+[protocol.md](../docs/design/time.md) has the rules. These were the choices for when the bounds are far apart:
 
 | Option | |
 |---|---|
@@ -69,4 +69,4 @@ only 14 holds of 30 were answered. The simpler rule is the sound one. A clock th
 peer is in touch, and has not belied it. It lapses after 2 s in any case, since the next checker found that a peer who comes back is in touch before it gossips. The price is that with two replicas down, two *fast* clocks put the time in doubt, where memory used to settle it. Two slow ones still do not.
 
 **What is left.** A primary that wakes so may stamp a hold before it has read its peers' gossip, or found them silent. That takes 0.4 s, or at worst 2. Only a round trip after each hold's arrival would be proof against that, and it would double the wait of three payments in ten.
-The other way is the deadline that is corrected later, in the table above. Neither is built; [the promise](../docs/guarantees.md#lesser-promises) now names the case. And a hold that comes just as the readings are dropped waits 0.8 s, to be sent again.
+The other way is the deadline that is corrected later, in the table above. Neither is built; [the promise](../docs/guarantees.md#time) now names the case. And a hold that comes just as the readings are dropped waits 0.8 s, to be sent again.

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Measures six replicas on this machine. Run it when the machine is quiet. It needs curl and jq.
 #
-#   scripts/measure-tls.sh rate [BENCH FLAGS]      the highest rate without TLS and with it, in alternate runs
-#   scripts/measure-tls.sh restart [BENCH FLAGS]   the longest pause in a rolling restart under load, with TLS
+#   benchmarks/tls.sh rate [BENCH FLAGS]      the highest rate without TLS and with it, in alternate runs
+#   benchmarks/tls.sh restart [BENCH FLAGS]   the longest pause in a rolling restart under load, with TLS
 #
 # ROUNDS is how many times (5), DATA is where the data goes meanwhile (target), and MENDLOG is the binary.
 set -euo pipefail
