@@ -8,32 +8,39 @@ export CARGO_INCREMENTAL ?= 0
 export CARGO_PROFILE_DEV_DEBUG ?= false
 export CARGO_PROFILE_DEV_CODEGEN_UNITS ?= 1
 
-.PHONY: build test attacks evaluation flow-control planted-bugs patches fmt clippy proto rust python alerts console binary
+.PHONY: build test attacks evaluation flow-control planted-bugs patches docs fmt clippy proto rust python alerts console binary
 .NOTPARALLEL:
 
 build:
 	cargo build --release --locked
 
-# The quickest first.
+# The quickest checks come first.
 test: fmt patches proto alerts clippy rust python console
 
-# PAR's evaluation in full, and proof that the tests can fail. docs/design/testing.md tells of both.
+# Runs every case of the PAR paper's experiments. See docs/design/testing.md.
 evaluation:
 	cargo run --release --locked --package mendlog-sim --example evaluation
 
-# Hostile banks and strangers against six replicas. docs/security.md tells of it.
+# Attacks six replicas as hostile banks and as unauthenticated callers. See docs/security.md.
 attacks:
 	cargo test --release --locked --package mendlog --test cli attacks::benchmark -- --ignored --nocapture --test-threads 1
 
-# Rates, fairness and drain times in virtual time, for fifty drawn mixes and machines.
+# Checks rates, fairness and drain times in simulated time, for fifty random workloads and machines.
 flow-control:
 	cargo run --release --locked --package mendlog-sim --example flow_control
 
+# Shows that the tests can fail. See testing/planted-bugs/README.md.
 planted-bugs:
 	scripts/planted-bugs.sh
 
+# Checks only that every planted bug still applies.
 patches:
 	scripts/planted-bugs.sh --check
+
+# Checks that the documents' links, and the paths and tests that they cite, exist.
+docs:
+	scripts/need.sh python3
+	scripts/check-docs.py
 
 fmt:
 	cargo fmt --all --check
