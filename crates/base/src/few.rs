@@ -1,8 +1,8 @@
-//! A list that is nearly always short.
+//! An immutable list that stores a few items inline, without allocating.
 //!
-//! Most requests are one transfer, with one outcome. Each is made on one thread and dropped on
-//! another, which is the allocator's worst case, and that came to a fifth of the primary's time. So
-//! a short list is kept in place.
+//! Most requests hold one transfer and get one outcome. Each such list is created on one thread and
+//! dropped on another, which is the allocator's slowest path: it took a fifth of the primary's
+//! processor time.
 
 use std::io::{self, Read};
 use std::ops::Deref;
@@ -11,8 +11,8 @@ use std::sync::Arc;
 use arrayvec::ArrayVec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Items that never change. Up to `N` need no allocation, and clones of more share theirs. It is
-/// encoded as a `Vec` is.
+/// An immutable list. Up to `N` items are stored inline; longer lists are reference-counted, so
+/// clones are cheap. It has the same encoding as a `Vec`.
 #[derive(Clone)]
 pub struct Few<T, const N: usize>(Storage<T, N>);
 

@@ -1,4 +1,5 @@
-//! Places in the log.
+//! Types that identify a place in the log: an entry's [`Position`], a block's
+//! [`Hash`](struct@Hash), and the [`Head`] that describes where a log ends.
 
 use std::ops::{Add, Sub};
 use std::{fmt, io};
@@ -7,7 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Timestamp;
 
-/// The number of an entry. The first is 1, so `Position(0)` is "before everything".
+/// The sequence number of an entry in the log (VSR's op-number). The first entry is 1, so
+/// `Position(0)` means "before the first entry".
 #[derive(
     Clone,
     Copy,
@@ -52,14 +54,17 @@ impl fmt::Display for Position {
 pub struct Hash(pub [u8; Hash::SIZE]);
 
 impl Hash {
+    /// The length of a hash in bytes.
     pub const SIZE: usize = 16;
+    /// The all-zero hash, used as the parent of the first block in a chain.
     pub const ZERO: Self = Self([0; Self::SIZE]);
 
+    /// Hashes `bytes`.
     pub fn of(bytes: &[u8]) -> Self {
         blake3::hash(bytes).into()
     }
 
-    /// Half of the hash, for keying tables.
+    /// Returns 64 of the hash's bits, for use as a hash table key.
     pub fn short(self) -> u64 {
         u128::from_le_bytes(self.0) as u64
     }
@@ -88,7 +93,8 @@ impl fmt::Debug for Hash {
     }
 }
 
-/// The end of a log, always between two batches. Blocks are chained, so it names the whole log.
+/// Describes the end of a log. A head is always on a batch boundary. Because blocks are
+/// hash-chained, two logs with equal heads have equal contents.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize)]
 pub struct Head {
     /// How many blocks the log has, which is also the index of the next.
@@ -110,11 +116,12 @@ impl Head {
         hash: Hash::ZERO,
     };
 
-    /// Four pebibytes of log, and seven years at 150,000 entries a second.
+    /// Upper limits on a head: four pebibytes of log, and seven years of entries at 150,000 a
+    /// second.
     const MOST_BLOCKS: u64 = 1 << 40;
     const LAST_POSITION: Position = Position(1 << 45);
 
-    /// The longer of two prefixes of one log.
+    /// Returns the longer of two heads. Both must be prefixes of the same log.
     pub fn max(self, other: Self) -> Self {
         if other.blocks > self.blocks {
             other
@@ -123,7 +130,7 @@ impl Head {
         }
     }
 
-    /// The shorter of two prefixes of one log.
+    /// Returns the shorter of two heads. Both must be prefixes of the same log.
     pub fn min(self, other: Self) -> Self {
         if other.blocks < self.blocks {
             other
@@ -133,7 +140,8 @@ impl Head {
     }
 }
 
-/// A head from a disk or a peer is within these limits, so no arithmetic on one need fear overflow.
+/// Rejects a head that exceeds the limits, so that arithmetic on a head from a disk or a peer
+/// cannot overflow.
 impl BorshDeserialize for Head {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (blocks, position, time, hash) = BorshDeserialize::deserialize_reader(reader)?;

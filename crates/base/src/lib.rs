@@ -1,4 +1,7 @@
-//! The few words that all of mendlog's crates share: positions, hashes, heads, replicas and time.
+//! Basic types that all of mendlog's crates share: log positions, hashes, heads, replica numbers,
+//! views and time, plus a few small utilities.
+
+#![warn(missing_docs)]
 
 mod few;
 mod head;

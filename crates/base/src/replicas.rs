@@ -1,4 +1,4 @@
-//! Replicas and views.
+//! Replica numbers, sets of replicas, and view numbers.
 
 use std::fmt;
 
@@ -14,6 +14,7 @@ impl ReplicaId {
     /// The most replicas that a cluster can have.
     pub const LIMIT: u8 = 16;
 
+    /// Returns the number as an index into a per-replica array.
     pub fn index(self) -> usize {
         usize::from(self.0)
     }
@@ -25,47 +26,57 @@ impl fmt::Display for ReplicaId {
     }
 }
 
-/// Some of a cluster's replicas.
+/// A set of replicas, stored as a bitmap.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplicaSet(u16);
 
 impl ReplicaSet {
+    /// The empty set.
     pub const NONE: Self = Self(0);
 
+    /// Returns the set of all members of a cluster of `replicas` replicas.
     pub fn all(replicas: u8) -> Self {
         Self(((1u32 << replicas) - 1) as u16)
     }
 
+    /// Returns this set with `replica` added.
     pub fn with(self, replica: ReplicaId) -> Self {
         Self(self.0 | 1 << replica.0)
     }
 
+    /// Returns this set with `replica` removed.
     pub fn without(self, replica: ReplicaId) -> Self {
         Self(self.0 & !(1 << replica.0))
     }
 
+    /// Returns the members of this set that are not in `others`.
     pub fn minus(self, others: Self) -> Self {
         Self(self.0 & !others.0)
     }
 
+    /// Adds `replica` to the set.
     pub fn insert(&mut self, replica: ReplicaId) {
         *self = self.with(replica);
     }
 
+    /// Returns whether `replica` is in the set. A number beyond [`ReplicaId::LIMIT`] never is.
     pub fn contains(self, replica: ReplicaId) -> bool {
         replica.0 < ReplicaId::LIMIT && self.0 >> replica.0 & 1 == 1
     }
 
+    /// Returns the number of replicas in the set.
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }
 
+    /// Returns whether the set has no members.
     pub fn is_empty(self) -> bool {
         self == Self::NONE
     }
 
+    /// Iterates over the members in ascending order.
     pub fn iter(self) -> impl Iterator<Item = ReplicaId> + Clone {
-        // A set from a peer may have bits that stand for no replica.
+        // A set received from a peer may have bits set that do not correspond to any replica.
         let mut rest = self.0 & Self::all(ReplicaId::LIMIT).0;
         std::iter::from_fn(move || {
             let first = (rest != 0).then(|| ReplicaId(rest.trailing_zeros() as u8));
@@ -89,7 +100,7 @@ impl fmt::Debug for ReplicaSet {
     }
 }
 
-/// One primary's term of office. View 0 is never started.
+/// A VSR view number (a term, in Raft). Each view has at most one primary. View 0 is never started.
 #[derive(
     Clone,
     Copy,

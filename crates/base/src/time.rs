@@ -1,16 +1,17 @@
-//! Two kinds of time. Both are plain numbers that the caller supplies, so a simulator can make them
-//! up.
+//! Monotonic time and wall-clock time. The deterministic core never reads a clock: its caller
+//! passes both in as plain numbers, so the simulator can supply virtual time.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Nanoseconds on one process's monotonic clock. It times waits, and how old a peer's time is.
+/// Nanoseconds on one process's monotonic clock. It is used for timeouts, and for the age of clock
+/// samples from peers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Instant(pub u64);
 
-/// Nanoseconds since 1970.
+/// Wall-clock time, in nanoseconds since the Unix epoch.
 #[derive(
     Clone,
     Copy,
@@ -39,7 +40,7 @@ macro_rules! nanosecond_arithmetic {
             }
         }
 
-        /// Zero if `earlier` is in fact later.
+        /// The difference saturates: it is zero if `earlier` is actually later.
         impl Sub for $time {
             type Output = Duration;
 

@@ -1,11 +1,12 @@
-//! Numbers in as few bytes as they need: seven bits a byte, lowest first, the top bit set on all
-//! but the last.
+//! Variable-length integers (LEB128): seven bits in each byte, least significant first, with the
+//! top bit set on all but the last byte.
 //!
-//! Only the shortest form is read back, so that equal numbers always mean equal bytes.
+//! The decoder accepts only the shortest encoding, so each number has exactly one representation.
 
-/// The most bytes that a number takes.
+/// The longest encoding of a `u64`, in bytes.
 pub const MAX_SIZE: usize = 10;
 
+/// Appends the encoding of `number` to `out`.
 #[inline]
 pub fn put(out: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
@@ -15,7 +16,8 @@ pub fn put(out: &mut Vec<u8>, mut number: u64) {
     out.push(number as u8);
 }
 
-/// Takes a number off the front of `bytes`. `None` if it is cut short, padded, or beyond 64 bits.
+/// Decodes a number from the front of `bytes`, and advances past it. Returns `None` if the encoding
+/// is truncated, longer than necessary, or exceeds 64 bits.
 #[inline]
 pub fn take(bytes: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
@@ -31,12 +33,14 @@ pub fn take(bytes: &mut &[u8]) -> Option<u64> {
     None
 }
 
-/// Writes 0, -1, 1, -2 … as 0, 1, 2, 3 …, so that small debts are short too.
+/// Appends a signed number in zigzag encoding (0, -1, 1, -2 become 0, 1, 2, 3), so that small
+/// negative numbers are short too.
 #[inline]
 pub fn put_signed(out: &mut Vec<u8>, number: i64) {
     put(out, ((number << 1) ^ (number >> 63)) as u64);
 }
 
+/// Decodes a number that was written by [`put_signed`].
 #[inline]
 pub fn take_signed(bytes: &mut &[u8]) -> Option<i64> {
     take(bytes).map(|folded| (folded >> 1) as i64 ^ -((folded & 1) as i64))

@@ -8,6 +8,8 @@
 //! The rules are in `rules.rs` and `form.rs`. The rest is there to keep forty million accounts
 //! without a pause.
 
+#![warn(missing_docs)]
+
 mod accounts;
 mod clients;
 mod codec;

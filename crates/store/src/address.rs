@@ -1,28 +1,31 @@
-//! The names of files and blocks. They are the same on every replica.
+//! File names and block addresses. They are the same on every replica, so a replica can ask a peer
+//! for a block by its address.
 
 use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// The kinds of immutable [`Table`](crate::Table). The number is stored in each block's header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 pub enum TableKind {
-    /// The hashes of a stretch of the log's blocks, and its entries' outcomes.
+    /// The hashes of one segment's log blocks, and the outcomes of its entries.
     SegmentIndex = 1,
-    /// A sorted part of the index.
+    /// A sorted run of the ID index, like an SSTable in an LSM tree.
     Run = 2,
-    /// The accounts' figures, the holds and the clients.
+    /// The accounts' balances, the open holds and the client table at a checkpoint.
     Snapshot = 3,
     /// The list of the tables that make up a checkpoint.
     Manifest = 4,
-    /// The terms of a series of accounts, which never change.
+    /// The attributes of a range of accounts, which never change.
     AccountTable = 5,
     /// The list of an epoch's segments.
     Epoch = 6,
 }
 
 impl TableKind {
+    /// Every kind, for parsing names and headers.
     pub(crate) const ALL: [Self; 6] = [
         Self::SegmentIndex,
         Self::Run,
@@ -44,29 +47,36 @@ impl TableKind {
     }
 }
 
-/// A table is a function of the log, so its kind and the segments `first..end` that it covers name
-/// it. An account table counts account tables instead.
+/// Identifies a table. A table's contents are determined by the log, so its kind and the range of
+/// segments that it covers are enough. For an account table, the range numbers account tables
+/// instead of segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct TableName {
+    /// What the table holds.
     pub kind: TableKind,
+    /// The first segment that it covers.
     pub first: u32,
+    /// One past the last segment that it covers.
     pub end: u32,
 }
 
-/// Where a block belongs. Blocks are numbered from 0.
+/// The logical address of a block. Blocks are numbered from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Address {
+    /// The block with this index in the log.
     Log(u64),
+    /// The block with this index in a table.
     Table(TableName, u64),
 }
 
 impl Address {
+    /// Returns the block's index within its log or table.
     pub fn index(self) -> u64 {
         let (Self::Log(index) | Self::Table(_, index)) = self;
         index
     }
 
-    /// Another block of the same log or table.
+    /// Returns the address of block `index` in the same log or table.
     pub fn at(self, index: u64) -> Self {
         match self {
             Self::Log(_) => Self::Log(index),
@@ -84,22 +94,27 @@ impl fmt::Display for Address {
     }
 }
 
+/// The name of a file in a replica's data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FileName {
     /// The superblock, written after every append.
     Superblock,
-    /// The superblock again, written when anything but the head changes.
+    /// A spare copy of the superblock, written whenever anything other than the head changes.
     SpareSuperblock,
-    /// Log blocks that are being written over damaged ones: part of the first one's hash, and how
-    /// many there are.
+    /// A temporary copy of log blocks that are being written over damaged ones, so that a crash
+    /// during the repair cannot destroy them.
     Repair {
+        /// 64 bits of the first block's hash.
         first: u64,
+        /// The number of blocks in the file.
         blocks: u16,
     },
+    /// The log file with this number. Each holds a fixed range of log blocks.
     LogFile(u64),
+    /// The file of one table.
     Table(TableName),
-    /// What a recovery replaced and dropped, named by the incarnation that it began. It is never
-    /// removed.
+    /// A backup of whatever `mendlog recover` replaced or dropped, named by the incarnation that
+    /// the recovery began. It is never removed.
     Recovery(u64),
 }
 
@@ -118,6 +133,7 @@ impl fmt::Display for FileName {
     }
 }
 
+/// The error from parsing a file name that mendlog does not use.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("not the name of one of mendlog's files")]
 pub struct ForeignName;

@@ -1,5 +1,6 @@
-//! A batch: the blocks that a primary seals at one time. The log grows, is cut back and is
-//! committed only by whole batches, and a request is never split between two.
+//! Batches. A batch is the group of log blocks that a primary seals and replicates together, like
+//! one Prepare in VSR. The log is appended to, truncated and committed only in whole batches, and a
+//! request is never split between two.
 
 use std::sync::Arc;
 use std::{fmt, io};
@@ -10,16 +11,18 @@ use mendlog_base::{Hash, Head, Position, Timestamp, View};
 use crate::entry::{Frame, chain_start};
 use crate::{Address, BODY_SIZE, Block, LedgerId, LogBlock, Stamp};
 
-/// The largest request fits with room to spare.
+/// The most blocks in one batch. The largest request fits with room to spare.
 pub const MAX_BATCH_BLOCKS: usize = 512;
 
-/// At least one block, each chained to the one before, of which only the last ends a batch.
+/// A non-empty sequence of hash-chained log blocks, of which only the last is marked as the end of
+/// a batch.
 #[derive(Clone)]
 pub struct Batch(Arc<[LogBlock]>);
 
 impl Batch {
-    /// The whole batches at the start of some blocks, as far as those form a chain. The first block
-    /// must be known to start a batch, as it is when the result [`follows`](Self::follows) a head.
+    /// Groups `blocks` into whole batches, stopping where the hash chain breaks. The caller must
+    /// know that the first block starts a batch, for example by checking that the result
+    /// [`follows`](Self::follows) a head.
     pub fn split(blocks: impl IntoIterator<Item = Block>) -> Vec<Self> {
         let (mut batches, mut open) = (Vec::<Self>::new(), Vec::<LogBlock>::new());
         for block in blocks.into_iter().map_while(LogBlock::parse) {
@@ -38,24 +41,27 @@ impl Batch {
         batches
     }
 
+    /// Returns the batch's blocks, in order.
     pub fn blocks(&self) -> &[LogBlock] {
         &self.0
     }
 
-    /// The index of its first block.
+    /// Returns the log index of the batch's first block.
     pub fn start(&self) -> u64 {
         self.0[0].index()
     }
 
+    /// Returns the batch's first position, view and time.
     pub fn stamp(&self) -> Stamp {
         self.0[0].stamp()
     }
 
-    /// The log's head once this batch ends it.
+    /// Returns the head of a log that ends with this batch.
     pub fn head(&self) -> Head {
         self.last_block().head()
     }
 
+    /// Returns whether this batch can be appended to a log that ends at `head`.
     pub fn follows(&self, head: Head) -> bool {
         continues(&self.0[0], head)
     }
@@ -102,20 +108,20 @@ impl BorshDeserialize for Batch {
 pub struct BatchWriter {
     ledger: LedgerId,
     sealed: Vec<LogBlock>,
-    /// Of the open block.
+    /// The log index of the block being filled. The next five fields also describe that block.
     index: u64,
     parent: Hash,
     stamp: Stamp,
     body: Vec<u8>,
     count: u16,
     chain: u32,
-    /// Entries still to come.
+    /// How many entries have yet to be pushed.
     left: usize,
 }
 
 impl BatchWriter {
-    /// Starts a batch of exactly `entries` entries. Its time is `now`, unless the log is already
-    /// later.
+    /// Starts a batch of exactly `entries` entries after `parent`. Its time is `now`, or the
+    /// parent's time if that is later, so that time in the log never runs backward.
     pub fn new(ledger: LedgerId, parent: Head, view: View, now: Timestamp, entries: usize) -> Self {
         assert!(entries > 0);
         Self {
@@ -135,12 +141,13 @@ impl BatchWriter {
         }
     }
 
-    /// Whether an entry with a payload of this size would be the first of its block.
+    /// Returns whether an entry with a payload of this size would be the first in its block.
     pub fn would_start_block(&self, payload: usize) -> bool {
         self.body.is_empty() || self.body.len() + Frame::size(self.body.len(), payload) > BODY_SIZE
     }
 
-    /// Adds an entry whose payload, of at most 255 bytes, is these parts end to end.
+    /// Appends an entry, and returns its position. The payload is the concatenation of `parts`, and
+    /// may have at most 255 bytes.
     pub fn push(&mut self, parts: &[&[u8]]) -> Position {
         if !self.body.is_empty()
             && self.would_start_block(parts.iter().map(|part| part.len()).sum())
@@ -164,6 +171,8 @@ impl BatchWriter {
         position
     }
 
+    /// Seals the last block, and returns the batch. Panics unless all the announced entries were
+    /// pushed.
     pub fn finish(mut self) -> Batch {
         assert_eq!(self.left, 0, "fewer entries than were announced");
         self.seal_block();

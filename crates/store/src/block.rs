@@ -1,8 +1,8 @@
-//! The block: 4 KiB that name their ledger and their place, and carry their own hash and their
-//! parent's.
+//! Blocks: the 4 KiB unit of reading, writing, verification and repair. A block's header holds its
+//! ledger ID, its address, its own hash and the previous block's hash.
 //!
-//! Nothing in the header is original. It can all be worked out from the body and the block's
-//! surroundings, which is why an entry survives the loss of every copy of its block's header.
+//! Every header field can be recomputed from the body and from neighbouring blocks. That is why an
+//! entry survives even if its block's header is destroyed on every replica.
 
 use std::{fmt, io};
 
@@ -12,14 +12,19 @@ use mendlog_base::Hash;
 
 use crate::{Address, LedgerId, TableKind, TableName};
 
+/// The version of the on-disk format, stored in every block and superblock.
 pub const FORMAT_VERSION: u8 = 3;
+/// The size of a block in bytes.
 pub const BLOCK_SIZE: usize = 4096;
+/// The bytes of a block that are available for its body.
 pub const BODY_SIZE: usize = BLOCK_SIZE - HEADER_SIZE;
+/// The size of a block's header in bytes.
 pub(crate) const HEADER_SIZE: usize = 64;
 
+/// The first [`HEADER_SIZE`] bytes of a block.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Header {
-    /// Of all the block's other bytes, padding included.
+    /// The hash of all the block's other bytes, including padding.
     pub(crate) hash: Hash,
     pub(crate) parent: Hash,
     ledger: u64,
@@ -34,7 +39,7 @@ pub(crate) struct Header {
 }
 
 impl Header {
-    /// What some bytes claim, unverified.
+    /// Parses a header without verifying the block's hash.
     pub(crate) fn claimed(bytes: &[u8]) -> Option<Self> {
         Self::try_from_slice(bytes.get(..HEADER_SIZE)?).ok()
     }
@@ -57,8 +62,9 @@ impl Header {
     }
 }
 
-/// A block that agrees with its own hash. That does not make it the *right* block: a lost write
-/// leaves one just as sound. Only a [`BlockRef`] from elsewhere can say that.
+/// A block whose bytes match the hash in its own header. It may still be the wrong block: a lost
+/// write leaves an older one that is just as valid. Only comparison with a [`BlockRef`] from a
+/// trusted source shows that it is the right one.
 #[derive(Clone)]
 pub struct Block {
     name: BlockRef,
@@ -69,10 +75,11 @@ pub struct Block {
 }
 
 impl Block {
-    /// Beyond any real block, and far enough from `u64::MAX` that arithmetic on indexes cannot
+    /// An upper limit on block indexes, so that arithmetic on an index from a disk or a peer cannot
     /// overflow.
     const INDEX_LIMIT: u64 = 1 << 48;
 
+    /// Builds a block from its body, and computes its hash.
     pub fn seal(ledger: LedgerId, address: Address, parent: Hash, body: &[u8]) -> Self {
         assert!(body.len() <= BODY_SIZE);
         let (kind, first_segment, end_segment) = match address {
@@ -107,7 +114,8 @@ impl Block {
         }
     }
 
-    /// The one place where bytes from a disk or a peer become a block.
+    /// Parses and verifies a block. This is the only place where bytes from a disk or a peer become
+    /// a `Block`.
     pub fn verify(bytes: Bytes) -> Result<Self, Flaw> {
         let mut unhashed: [u8; BLOCK_SIZE] = bytes[..].try_into().map_err(|_| Flaw::Absent)?;
         let header = Header::claimed(&unhashed).ok_or(Flaw::Garbled)?;
@@ -136,36 +144,43 @@ impl Block {
         })
     }
 
+    /// Returns the block's address and hash.
     pub fn name(&self) -> BlockRef {
         self.name
     }
 
+    /// Returns the address in the block's header.
     pub fn address(&self) -> Address {
         self.name.address
     }
 
+    /// Returns the block's hash.
     pub fn hash(&self) -> Hash {
         self.name.hash
     }
 
-    /// The hash of the block before it in the log or its table, or zero for the first.
+    /// Returns the hash of the previous block in the log or table, or zero for the first block.
     pub fn parent(&self) -> Hash {
         self.parent
     }
 
+    /// Returns the ID of the ledger that the block belongs to.
     pub fn ledger(&self) -> LedgerId {
         self.ledger
     }
 
+    /// Returns the body, without the header or padding.
     pub fn body(&self) -> &[u8] {
         &self.bytes[HEADER_SIZE..][..usize::from(self.used)]
     }
 
+    /// Returns all [`BLOCK_SIZE`] bytes, as they are stored on disk.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }
 
-    /// A copy that does not keep alive the whole batch or read that this block came in.
+    /// Copies the block into its own allocation, so that keeping it does not keep alive the larger
+    /// buffer that it was read into.
     pub(crate) fn detached(&self) -> Self {
         Self {
             bytes: Bytes::copy_from_slice(&self.bytes),
@@ -180,7 +195,7 @@ impl fmt::Debug for Block {
     }
 }
 
-/// Between replicas a block goes without its trailing zeros: a small batch is mostly padding.
+/// A block is sent to peers without its trailing zeros, because a small batch is mostly padding.
 impl BorshSerialize for Block {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let words = self.bytes.as_chunks::<16>().0;
@@ -202,10 +217,12 @@ impl BorshDeserialize for Block {
     }
 }
 
-/// Exactly one block: where it belongs, and the hash that it must have.
+/// Identifies exactly one block, by its address and its expected hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct BlockRef {
+    /// Where the block is stored.
     pub address: Address,
+    /// The hash that the block must have.
     pub hash: Hash,
 }
 
@@ -215,40 +232,52 @@ impl fmt::Debug for BlockRef {
     }
 }
 
-/// What was found in a block's place instead of it.
+/// Why the bytes at an address are not the expected block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Flaw {
+    /// The file is missing or too short, or the block is all zeros.
     #[error("nothing is there")]
     Absent,
+    /// The disk returned an error.
     #[error("it cannot be read")]
     Unreadable,
+    /// The bytes do not match the hash in their own header, or cannot be parsed.
     #[error("its bytes do not match their hash")]
     Garbled,
+    /// A valid block with another address is there, as after a misdirected write.
     #[error("a block that belongs elsewhere is in its place")]
     Misplaced,
+    /// A valid block of another ledger is there.
     #[error("a block of another founding is in its place")]
     Foreign,
+    /// A valid block with the right address and another hash is there, as after a lost write.
     #[error("an older block is in its place")]
     Stale,
-    /// Only a [read-through](crate::Store::read_through) store reports this. It is an outage, and
-    /// not a loss.
+    /// The block is not on this disk, and the archive did not answer. This is an outage, not a
+    /// loss. Only a [read-through](crate::Store::read_through) store reports it.
     #[error("it is not on this disk, and the archive cannot be reached")]
     Unreachable,
 }
 
-/// A block that was needed and is not intact here. Mend it, and try again.
+/// The error from reading a block that is not intact on this disk. The caller should have the block
+/// repaired, and then try again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{} is damaged: {flaw}", block.address)]
 pub struct Damage {
+    /// The block that was needed.
     pub block: BlockRef,
+    /// What was found instead.
     pub flaw: Flaw,
 }
 
-/// Why work that both reads and writes could not go on. In either case it can be tried again.
+/// The error from an operation that both reads and writes. In either case the operation can be
+/// retried.
 #[derive(Debug, thiserror::Error)]
 pub enum Fault {
+    /// A block that it had to read is damaged.
     #[error(transparent)]
     Damage(#[from] Damage),
+    /// A write or a flush failed.
     #[error("a write failed: {0}")]
     Write(#[from] io::Error),
 }

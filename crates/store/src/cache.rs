@@ -1,5 +1,5 @@
-//! Verified blocks in memory, by hash. A hash never changes its meaning, so nothing is ever
-//! invalidated.
+//! An in-memory cache of verified blocks, keyed by hash. A hash always refers to the same bytes, so
+//! entries never need to be invalidated.
 
 use std::hash::{BuildHasherDefault, Hasher};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -30,21 +30,24 @@ impl Hasher for AlreadyHashed {
     }
 }
 
-/// When `young` fills it becomes `old`, and a hit in `old` makes a block young again.
+/// One lock's share of the cache, with two generations that approximate LRU. When `young` fills, it
+/// replaces `old`. A hit in `old` moves the block back to `young`.
 #[derive(Default)]
 struct Shard {
     young: Blocks,
     old: Blocks,
-    /// Blocks that are not on the disk yet, and so cannot be let go.
+    /// Blocks that have not reached the disk yet, and so must not be evicted.
     pinned: Blocks,
 }
 
+/// A sharded block cache that threads can share.
 pub(crate) struct Cache {
     shards: [Mutex<Shard>; SHARDS],
     generation: AtomicUsize,
 }
 
 impl Cache {
+    /// Creates a cache that holds about `blocks` blocks.
     pub(crate) fn new(blocks: usize) -> Self {
         let cache = Self {
             shards: Default::default(),
@@ -54,11 +57,12 @@ impl Cache {
         cache
     }
 
+    /// Changes the capacity. Excess blocks are evicted as new ones are inserted.
     pub(crate) fn resize(&self, blocks: usize) {
         self.generation.store(blocks / SHARDS / 2, Relaxed);
     }
 
-    /// How many blocks it holds.
+    /// Returns the number of cached blocks.
     pub(crate) fn blocks(&self) -> usize {
         let shards = self.shards.iter().map(Mutex::lock);
         shards
@@ -70,6 +74,7 @@ impl Cache {
         &self.shards[usize::from(hash.0[Hash::SIZE - 1]) % SHARDS]
     }
 
+    /// Returns the block with this hash, if it is cached.
     pub(crate) fn get(&self, hash: Hash) -> Option<Block> {
         let (mut shard, key) = (self.shard(hash).lock(), hash.short());
         let block = match shard.young.get(&key).or_else(|| shard.pinned.get(&key)) {
@@ -77,7 +82,7 @@ impl Cache {
             None => {
                 let block = shard.old.remove(&key)?;
                 drop(shard);
-                // It is about to outlive its neighbours.
+                // Copy the block, so that it does not keep its evicted neighbours' buffer alive.
                 self.insert(block.detached());
                 block
             }
@@ -85,6 +90,7 @@ impl Cache {
         (block.hash() == hash).then_some(block)
     }
 
+    /// Caches a block, evicting the old generation if the young one is now full.
     pub(crate) fn insert(&self, block: Block) {
         let generation = self.generation.load(Relaxed);
         if generation == 0 {
@@ -100,6 +106,7 @@ impl Cache {
         }
     }
 
+    /// Caches a block, and protects it from eviction until [`unpin`](Self::unpin).
     pub(crate) fn pin(&self, block: Block) {
         self.shard(block.hash())
             .lock()
@@ -107,6 +114,7 @@ impl Cache {
             .insert(block.hash().short(), block);
     }
 
+    /// Makes a block an ordinary cache entry, whether or not it was pinned.
     pub(crate) fn unpin(&self, block: &Block) {
         self.insert(block.clone());
         self.shard(block.hash())

@@ -1,9 +1,9 @@
-//! Splicing a log block whose header is gone from every copy.
+//! Splicing a log block whose header is destroyed in every copy.
 //!
-//! The header holds the hash of the block before, which cannot be worked out from this block's
-//! entries. It can from that block's, and so on back to one that is sound somewhere. So the copies
-//! of a whole row of blocks are spliced forward, on guesses, and the one hash that is known vouches
-//! for them all.
+//! The header holds the previous block's hash, which cannot be computed from this block's entries.
+//! It can be computed by splicing the previous block, and so on back to a block that is intact on
+//! some replica. So a whole range of blocks is spliced in order, trying each candidate for each
+//! parent hash. The wanted block's known hash then verifies the entire chain.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,11 +14,13 @@ use crate::block::Header;
 use crate::splice::{bodies, intact_through, splice};
 use crate::{Address, BLOCK_SIZE, Block, BlockRef, LedgerId, LogBlock};
 
-/// The most different copies of one block that are kept, and the most parents tried for one body.
+/// Bounds on the search: the most distinct copies kept for one block, and the most parent hashes
+/// tried for one body.
 const COPIES: usize = 16;
 const GUESSES: usize = 16;
 
-/// Whatever some replicas have in the place of a wanted block, and of the blocks before it.
+/// Collects the damaged copies that replicas hold of a wanted log block and of the blocks before
+/// it, and rebuilds the block from them.
 pub struct ChainSplicer {
     ledger: LedgerId,
     wanted: BlockRef,
@@ -29,11 +31,13 @@ pub struct ChainSplicer {
 #[derive(Clone, Copy)]
 struct Guess {
     hash: Hash,
-    /// Of the entries that it was made from, if it was.
+    /// The view of the entries that the hash was computed from. `None` if the hash was taken from a
+    /// header.
     view: Option<View>,
 }
 
 impl ChainSplicer {
+    /// Creates a splicer for the block `wanted`, with no copies yet.
     pub fn of(ledger: LedgerId, wanted: BlockRef) -> Self {
         Self {
             ledger,
@@ -43,11 +47,12 @@ impl ChainSplicer {
         }
     }
 
-    /// If the hash of the block before is known, nothing need be guessed.
+    /// Supplies the previous block's hash, if it is known. No earlier blocks are then needed.
     pub fn after(self, parent: Option<Hash>) -> Self {
         Self { parent, ..self }
     }
 
+    /// Adds one replica's bytes for log block `index`.
     pub fn add(&mut self, index: u64, copy: Bytes) {
         let copies = self.copies.entry(index).or_default();
         if copy.len() == BLOCK_SIZE && copies.len() < COPIES && !copies.contains(&copy) {
@@ -55,8 +60,8 @@ impl ChainSplicer {
         }
     }
 
-    /// The wanted block, and those before it that had to be spliced too, newest first. Empty if it
-    /// failed.
+    /// Returns the wanted block, followed by any earlier blocks that had to be spliced too, newest
+    /// first. The result is empty if splicing failed.
     pub fn splice(&self) -> Vec<Block> {
         let index = self.wanted.address.index();
         if let Some(parent) = self.parent {
@@ -95,7 +100,8 @@ impl ChainSplicer {
         blocks
     }
 
-    /// Having failed with the copies of `reach` earlier blocks, whether those of more could help.
+    /// After splicing has failed with copies of the `reach` previous blocks, returns whether copies
+    /// of still earlier blocks could help.
     pub fn needs_more_than(&self, reach: u64) -> bool {
         let index = self.wanted.address.index();
         let hopeless =
@@ -103,7 +109,7 @@ impl ChainSplicer {
         !hopeless && reach < index && self.anchor().is_none_or(|anchor| anchor < index - reach)
     }
 
-    /// The last of the wanted block's entries that can be reached.
+    /// Returns the position of the last entry in the wanted block that can be recovered.
     pub fn intact_through(&self) -> Option<Position> {
         let index = self.wanted.address.index();
         intact_through(self.ledger, index, self.at(index))
@@ -124,8 +130,9 @@ impl ChainSplicer {
         blocks.filter(is_in_place).map(|block| block.hash())
     }
 
-    /// The nearest earlier block about which nothing before it could tell us more: it is sound and
-    /// has no rival from another view, or none of its entries is left.
+    /// Finds the block at which splicing can start: the nearest earlier one for which blocks before
+    /// it would add no information. Either it is intact and no copy holds another view's block, or
+    /// none of its entries survives.
     fn anchor(&self) -> Option<u64> {
         let mut earlier = self.copies.range(..self.wanted.address.index()).rev();
         let settled =
@@ -138,7 +145,7 @@ impl ChainSplicer {
         settled.map(|(&index, _)| index)
     }
 
-    /// What a block's hash may be, given what its parent's may be.
+    /// Returns the candidates for block `index`'s hash, given the candidates for its parent's.
     fn guesses(&self, index: u64, parents: &[Guess]) -> Vec<Guess> {
         let (copies, address) = (self.at(index), Address::Log(index));
         let headers = copies.iter().filter_map(|copy| Header::claimed(copy));

@@ -1,4 +1,5 @@
-//! The little that mendlog asks of a disk.
+//! The interface between the store and a disk. The server implements it with real files, and the
+//! simulator with a model that injects faults.
 
 use std::io;
 
@@ -6,43 +7,46 @@ use bytes::Bytes;
 
 use crate::FileName;
 
-/// One directory of files, read and written in whole blocks. Any call may fail, and any may lie.
+/// A directory of files that are read and written in whole blocks. Any call may fail, and any may
+/// report success and yet read or write the wrong bytes.
 pub trait Disk: Send + Sync {
-    /// Reads from the medium, not from a cache. The result is short where the file ends, and empty
-    /// if there is no such file. Space that was never written reads as zeros, though a table that
-    /// was begun at its first block may go on with the blocks of one that was removed.
+    /// Reads blocks from the device, bypassing any cache. The result is short if the file ends
+    /// first, and empty if the file does not exist. Space that was never written reads as zeros,
+    /// except that a table's file may be recycled, and then still holds blocks of the removed table
+    /// beyond what has been written.
     fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes>;
 
     /// A hint that [`read_buffered`](Self::read_buffered) will soon be asked for this block. It
     /// does not wait, so several hints make the device work on several blocks at once.
     fn prefetch(&self, _file: FileName, _block: u64) {}
 
-    /// Reads one block through the operating system's cache, so the bytes say nothing about the
-    /// medium. After `None`, or bytes that are wrong, the caller must use [`read`](Self::read).
+    /// Reads one block through the operating system's page cache, so the result does not show
+    /// whether the device still has it. If this returns `None` or the wrong bytes, the caller must
+    /// fall back to [`read`](Self::read).
     fn read_buffered(&self, _file: FileName, _block: u64) -> Option<Bytes> {
         None
     }
 
-    /// Writes consecutive blocks, making or extending the file if need be. Until a flush, a crash
-    /// may keep any of their sectors and lose the rest.
+    /// Writes consecutive blocks, creating or extending the file as needed. Until the file is
+    /// flushed, a crash may keep any subset of the written sectors.
     fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()>;
 
-    /// Makes the file's contents durable, and its name in the directory too. After a failure, the
-    /// writes that it covered must be made again.
+    /// Makes the file's contents and its directory entry durable. If this fails, the caller must
+    /// repeat the writes that it covered.
     fn flush(&self, file: FileName) -> io::Result<()>;
 
-    /// Removes a file if it is there. A crash may bring it back, and a table perhaps with another's
-    /// blocks in it.
+    /// Removes a file if it exists. The removal is not durable: after a crash the file may
+    /// reappear, and a recycled table file may then hold another table's blocks.
     fn remove(&self, file: FileName) -> io::Result<()>;
 
-    /// The files whose names are mendlog's, in order.
+    /// Lists mendlog's files in sorted order, ignoring any others.
     fn list(&self) -> io::Result<Vec<FileName>>;
 
-    /// How many more bytes could be written.
+    /// Returns the free space in bytes.
     fn free_bytes(&self) -> io::Result<u64>;
 
-    /// Fails if a file is there and cannot be opened, which says nothing about its contents. A read
-    /// of no blocks shows that, as it meets no bad sector.
+    /// Fails if the file exists and cannot be opened. It reads zero blocks, so a bad sector cannot
+    /// cause the failure, and the contents may well be intact.
     fn check_access(&self, file: FileName) -> io::Result<()> {
         let opened = self.read(file, 0, 0).map(drop);
         opened.map_err(|error| io::Error::new(error.kind(), format!("cannot open {file}: {error}")))

@@ -1,8 +1,8 @@
-//! A write and its flush, described as data.
+//! A description of writes that must be made durable.
 //!
-//! The replica asks for the two writes of a commit in this form: the log's blocks, and then the
-//! superblock. Whoever runs the replica chooses how to make them, such as by
-//! [`DurableWrite::perform`] on a thread or by asynchronous I/O.
+//! The replica requests the two writes of a commit in this form: first the log blocks, and then the
+//! superblock. The runtime decides how to perform them, either with [`DurableWrite::perform`] on a
+//! thread or with asynchronous I/O.
 
 use std::io;
 
@@ -13,8 +13,11 @@ use crate::{Disk, FileName};
 /// Consecutive blocks of one file.
 #[derive(Clone, Debug)]
 pub struct Extent {
+    /// The file to write to.
     pub file: FileName,
+    /// The index of the first block within the file.
     pub first_block: u64,
+    /// The contents of each block.
     pub blocks: Vec<Bytes>,
 }
 
@@ -24,11 +27,12 @@ pub struct Extent {
 /// do. After a failure or a crash, any of their sectors may be old, new or unreadable.
 #[derive(Clone, Debug)]
 pub struct DurableWrite {
+    /// The ranges to write.
     pub extents: Vec<Extent>,
 }
 
 impl DurableWrite {
-    /// How many blocks it has in all.
+    /// Returns the total number of blocks.
     pub fn blocks(&self) -> usize {
         self.extents.iter().map(|extent| extent.blocks.len()).sum()
     }
@@ -41,6 +45,7 @@ impl DurableWrite {
         files.into_iter().try_for_each(|file| disk.flush(file))
     }
 
+    /// Writes every extent, without flushing.
     pub(crate) fn write_unflushed(&self, disk: &dyn Disk) -> io::Result<()> {
         self.extents
             .iter()

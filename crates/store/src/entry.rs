@@ -1,5 +1,6 @@
-//! Entries inside a log block. Each is tagged with its position, and has a checksum chained to the
-//! entry before, so that it can be recognized in a block that is otherwise ruined.
+//! The framing of entries inside a log block. Each entry is tagged with its position, and has a
+//! checksum that is chained to the previous entry's. An intact entry can therefore be recognized in
+//! a block that is otherwise damaged.
 
 use std::ops::Range;
 
@@ -15,25 +16,30 @@ const STAMP_SIZE: usize = 24;
 const CHECKSUM_SIZE: usize = 4;
 const ENDS_BATCH: u16 = 1 << 15;
 
-/// What all the entries of a block share. It is part of the first entry's own bytes.
+/// The metadata that all entries of a block share. It is stored inside the block's first entry, not
+/// in the header, so that it survives with that entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stamp {
+    /// The position of the block's first entry.
     pub first: Position,
     /// The view whose primary ordered them.
     pub view: View,
+    /// The time that the primary assigned to the batch.
     pub time: Timestamp,
 }
 
-/// An entry as the store knows it.
+/// One entry of a log block. The store does not interpret the payload.
 #[derive(Clone, Debug)]
 pub struct RawEntry<'a> {
+    /// The entry's position in the log.
     pub position: Position,
+    /// The bytes that the state machine decodes.
     pub payload: &'a [u8],
-    /// All its own bytes, counted from the start of the block.
+    /// The byte range of the whole entry, including its framing, within the block.
     pub span: Range<usize>,
 }
 
-/// One entry's bytes, taken apart but not checked.
+/// One entry's bytes, parsed but not verified.
 pub(crate) struct Frame<'a> {
     tag: u16,
     payload: &'a [u8],
@@ -41,10 +47,13 @@ pub(crate) struct Frame<'a> {
 }
 
 impl<'a> Frame<'a> {
+    /// Returns the framed size of an entry that starts at `offset` in the body. The first entry
+    /// also holds the stamp.
     pub(crate) const fn size(offset: usize, payload: usize) -> usize {
         PREFIX_SIZE + if offset == 0 { STAMP_SIZE } else { 0 } + payload + CHECKSUM_SIZE
     }
 
+    /// Parses the entry that starts at `offset` in `body`, if it fits.
     pub(crate) fn at(body: &'a [u8], offset: usize) -> Option<Self> {
         let &[length, low, high] = body.get(offset..)?.first_chunk()?;
         let bytes = body[offset..].get(..Self::size(offset, usize::from(length)))?;
@@ -56,7 +65,7 @@ impl<'a> Frame<'a> {
         })
     }
 
-    /// Appends an entry to a body, and gives its checksum, which the next is chained to.
+    /// Appends an entry to `body`, and returns its checksum, which seeds the next entry's.
     pub(crate) fn write(
         body: &mut Vec<u8>,
         stamp: Stamp,
@@ -82,11 +91,13 @@ impl<'a> Frame<'a> {
         checksum
     }
 
+    /// Returns whether the entry's tag matches the low 15 bits of `position`.
     pub(crate) fn is_tagged(&self, position: Position) -> bool {
         (self.tag ^ position.0 as u16) & !ENDS_BATCH == 0
     }
 
-    /// Its checksum, if it is intact and follows the entry whose checksum is `chain`.
+    /// Verifies the entry, given the previous entry's checksum `chain`. Returns its own checksum if
+    /// it is intact.
     pub(crate) fn follows(&self, chain: u32) -> Option<u32> {
         let (covered, stored) = self.bytes.split_last_chunk()?;
         Some(u32::from_le_bytes(*stored)).filter(|&stored| stored == checksum(covered, chain))
@@ -97,12 +108,13 @@ fn checksum(bytes: &[u8], chain: u32) -> u32 {
     xxh3_64_with_seed(bytes, u64::from(chain)) as u32
 }
 
-/// What a block's first entry is chained to, which ties every entry to its ledger and its block.
+/// Returns the checksum seed for a block's first entry. It ties every entry to its ledger and its
+/// block index.
 pub(crate) fn chain_start(ledger: LedgerId, index: u64) -> u32 {
     xxh3_64_with_seed(&index.to_le_bytes(), ledger.0) as u32
 }
 
-/// A block of the log, whose body has been found to be a row of entries.
+/// A log block whose body is known to be a valid sequence of entries.
 #[derive(Clone, Debug)]
 pub struct LogBlock {
     block: Block,
@@ -112,7 +124,7 @@ pub struct LogBlock {
 }
 
 impl LogBlock {
-    /// Far beyond any real position, and small enough to pack into the outcomes and the index.
+    /// An upper limit on positions, which lets them be packed into outcome records and index pairs.
     const POSITION_LIMIT: u64 = 1 << 45;
 
     /// `None` if no primary could have written it.
@@ -142,6 +154,8 @@ impl LogBlock {
         })
     }
 
+    /// Wraps a block that a [`BatchWriter`](crate::BatchWriter) has just built, without parsing it
+    /// again.
     pub(crate) fn written(block: Block, stamp: Stamp, count: u16, ends_batch: bool) -> Self {
         Self {
             block,
@@ -151,24 +165,27 @@ impl LogBlock {
         }
     }
 
+    /// Returns the underlying block.
     pub fn block(&self) -> &Block {
         &self.block
     }
 
+    /// Returns the block's index in the log.
     pub fn index(&self) -> u64 {
         self.block.address().index()
     }
 
+    /// Returns the first position, the view and the time of the block's entries.
     pub fn stamp(&self) -> Stamp {
         self.stamp
     }
 
-    /// The position of its last entry. It has at least one.
+    /// Returns the position of the block's last entry. A block has at least one.
     pub fn last(&self) -> Position {
         self.stamp.first + u64::from(self.count - 1)
     }
 
-    /// The head of a log that ends with it.
+    /// Returns the head of a log that ends with this block.
     pub fn head(&self) -> Head {
         Head {
             blocks: self.index() + 1,
@@ -178,10 +195,12 @@ impl LogBlock {
         }
     }
 
+    /// Returns whether this is the last block of its batch.
     pub fn ends_batch(&self) -> bool {
         self.ends_batch
     }
 
+    /// Iterates over the block's entries in order.
     pub fn entries(&self) -> impl Iterator<Item = RawEntry<'_>> {
         let (body, mut offset) = (self.block.body(), 0);
         (0..u64::from(self.count)).map_while(move |nth| {

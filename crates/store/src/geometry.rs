@@ -1,4 +1,5 @@
-//! The sizes that decide which bytes go in which block, and so must be the same on every replica.
+//! The sizes and identifiers that determine the bytes of every block. They must be the same on all
+//! replicas of a cluster.
 
 use std::fmt;
 
@@ -7,25 +8,25 @@ use mendlog_base::Hash;
 
 use crate::{Address, FORMAT_VERSION, FileName};
 
-/// Production clusters use the default. Trials and tests shrink it, so that a few entries reach
-/// every boundary.
+/// The sizes of a cluster's files, segments and tables, fixed when it is formatted. Production
+/// clusters use the default. Tests use smaller sizes, so that a few entries cross every boundary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Geometry {
     /// Log blocks in one file.
     pub log_file_blocks: u32,
-    /// The most log blocks in a segment, give or take a batch.
+    /// The number of log blocks after which a segment ends, at the next batch boundary.
     pub segment_blocks: u32,
     /// How many index runs of one size are merged into one of the next.
     pub merge_width: u8,
     /// How many times an index run is merged before it covers a whole epoch. See
     /// [`Self::epoch_segments`].
     pub epoch_tiers: u8,
-    /// Of an account's transfers, one in this many is indexed, so that a statement can start near
-    /// it.
+    /// One in this many of an account's transfers gets a skip key in the index, so that a statement
+    /// can start near any position.
     pub skip_key_gap: u8,
-    /// The most clients, and the most ranges of one client's request numbers, that are kept in
-    /// memory.
+    /// The most clients whose request numbers are kept in memory.
     pub clients: u32,
+    /// The most ranges of request numbers that are kept in memory for one client.
     pub client_ranges: u16,
     /// Accounts in one account table.
     pub account_table_accounts: u32,
@@ -75,7 +76,7 @@ impl Geometry {
         u32::from(self.merge_width).saturating_pow(self.epoch_tiers.into())
     }
 
-    /// Whether it can be worked with. One that was read from a disk may not be.
+    /// Returns whether the sizes are usable. A geometry that was read from a disk must be checked.
     pub fn is_sane(&self) -> bool {
         let sizes = [
             self.log_file_blocks,
@@ -86,7 +87,7 @@ impl Geometry {
         !sizes.contains(&0) && (2..=Self::MAX_EPOCH_SEGMENTS).contains(&self.epoch_segments())
     }
 
-    /// The file that a block belongs in, and its number there.
+    /// Maps an address to its file, and to the block's index within that file.
     pub fn place(&self, address: Address) -> (FileName, u64) {
         let log_file = u64::from(self.log_file_blocks);
         match address {
@@ -103,7 +104,7 @@ impl Geometry {
 pub struct LedgerId(pub u64);
 
 impl LedgerId {
-    /// For the store of a replica that belongs to no founding yet. No block carries it.
+    /// The ID used by a replica that has not joined a founding yet. No block carries it.
     pub const NONE: Self = Self(0);
 }
 
@@ -113,12 +114,13 @@ impl fmt::Display for LedgerId {
     }
 }
 
-/// Stands for all that replicas must agree on before they can talk. Every link and message is tied
-/// to it.
+/// A hash of the settings that replicas must agree on: the format version, the cluster's name and
+/// size, and the geometry. Peers with different IDs refuse each other's connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClusterId(pub u64);
 
 impl ClusterId {
+    /// Computes the ID for these settings.
     pub fn new(name: &str, replicas: u8, geometry: Geometry) -> Self {
         let terms = borsh::to_vec(&(FORMAT_VERSION, name, replicas, geometry))
             .expect("a Vec takes any write");

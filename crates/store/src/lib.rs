@@ -1,13 +1,15 @@
-//! Verified blocks over a [`Disk`] that may lie.
+//! The block store: verified blocks on top of a [`Disk`] that may fail or return wrong data.
 //!
-//! Everything that replicas share is a [`Block`] of 4 KiB, in one of two places: the log, where
-//! each block is vouched for by the next, or a [`Table`], an immutable file vouched for by a tree
-//! of hashes. A block is read by [`BlockRef`], its address *and* the hash that something else
-//! expects of it, so a read gives either the right bytes or a [`Damage`] that says exactly what to
-//! fetch. What one replica knows about itself is in its [`superblock`].
+//! All replicated data is stored in 4 KiB [`Block`]s, in one of two structures. In the log, each
+//! block holds the previous block's hash. A [`Table`] is an immutable file under a Merkle tree. A
+//! block is read by [`BlockRef`], which is its address and its expected hash, so a read returns
+//! either the right bytes or a [`Damage`] that says exactly which block to fetch from a peer. A
+//! replica's own metadata is not replicated, and is kept in its [`superblock`].
 //!
-//! All calls block. The replica makes them from jobs, or asks for a [`DurableWrite`].
-//! `docs/design/format.md` has the bytes.
+//! All calls block, so the replica makes them from jobs, or requests a [`DurableWrite`].
+//! `docs/design/format.md` describes the byte layouts.
+
+#![warn(missing_docs)]
 
 mod address;
 mod batch;

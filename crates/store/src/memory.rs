@@ -1,4 +1,5 @@
-//! An honest disk in memory, for tests that do their own damage. The simulator has one that lies.
+//! A fault-free in-memory [`Disk`], for tests that inject their own damage. The simulator has a
+//! disk that injects faults by itself.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::{BLOCK_SIZE, Disk, FileName};
 
+/// A [`Disk`] whose files are byte vectors.
 #[derive(Default)]
 pub struct MemoryDisk {
     files: Mutex<BTreeMap<FileName, Vec<u8>>>,
@@ -22,12 +24,12 @@ impl MemoryDisk {
         edit(self.files.lock().entry(file).or_default())
     }
 
-    /// While it is full, every write fails.
+    /// Sets whether the disk is full. While it is, every write fails.
     pub fn set_full(&self, full: bool) {
         self.full.store(full, Ordering::Relaxed);
     }
 
-    /// How many blocks have been asked for so far.
+    /// Returns the total number of blocks that have been requested by reads.
     pub fn blocks_read(&self) -> usize {
         self.blocks_read.load(Ordering::Relaxed)
     }

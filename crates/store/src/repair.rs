@@ -1,9 +1,9 @@
-//! Writing blocks over damaged ones without putting what is left of them at risk.
+//! Overwriting damaged blocks without risking what remains of them.
 //!
 //! A power cut can destroy a block that is being written. If every replica's copy of a log block is
-//! damaged, each may hold the last of some entry, and they all repair it at about the same time. So
-//! a repair writes only the blocks that are really bad, and first saves the new ones in a file of
-//! its own, from which the next start finishes the job.
+//! damaged, each may hold the last intact copy of some entry, and they all repair the block at
+//! about the same time. So a repair writes only the blocks that are really bad, and first saves the
+//! new blocks in a repair file. After a crash, the next start finishes the repair from that file.
 
 use std::io;
 
@@ -16,17 +16,17 @@ use crate::{Address, BLOCK_SIZE, Block, FileName, Store};
 struct RepairFile {
     /// Its intact blocks.
     saved: Vec<Block>,
-    /// Those of them whose places in the log hold no valid block.
+    /// The saved blocks whose addresses in the log hold no valid block yet.
     unfinished: Vec<Block>,
     /// Whether every read of the file succeeded.
     is_readable: bool,
 }
 
 impl Store {
-    /// Makes these blocks durable in their places, where damaged or intact copies of them may be.
+    /// Makes `blocks` durable at their addresses, skipping those that are already intact there.
     ///
-    /// `after_failure` says that an earlier write failed. What a failed flush has lost may still
-    /// read back whole, so every block is then written.
+    /// `after_failure` means that an earlier write failed. Data that a failed flush has lost may
+    /// still read back correctly from a cache, so every block is then written.
     pub fn repair(&self, blocks: &[Block], after_failure: bool) -> io::Result<()> {
         let mut to_write = Vec::new();
         let mut to_save = Vec::new();
@@ -35,7 +35,8 @@ impl Store {
                 continue;
             }
             to_write.push(block.clone());
-            // A table can be made again from the log, and a blank block has nothing to lose.
+            // Only log blocks with surviving bytes need saving first: a table can be rebuilt from
+            // the log, and a blank block has nothing to lose.
             let is_blank = found.is_some_and(|bytes| bytes.iter().all(|&byte| byte == 0));
             if matches!(block.address(), Address::Log(_)) && !is_blank {
                 to_save.push(block.clone());
@@ -45,7 +46,8 @@ impl Store {
         self.write_unflushed(&to_write)?;
         self.flush_blocks(blocks)?;
         if let Some(file) = saved {
-            // If this fails, the next start finds nothing to finish, and removes it.
+            // A failure here is harmless: the next start finds the repair finished, and removes the
+            // file.
             self.disk().remove(file).ok();
         }
         Ok(())
@@ -73,7 +75,8 @@ impl Store {
                 // starting.
                 Ok(()) if is_readable => _ = self.disk().remove(file),
                 Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
-                // What could not be read or put in place now may be needed at the next start.
+                // Keep the file: blocks that could not be read or written now may be needed at the
+                // next start.
                 _ => {}
             }
         }
@@ -93,7 +96,7 @@ impl Store {
         Ok(blocks)
     }
 
-    /// `None` if the file is of another kind.
+    /// Reads a repair file. Returns `None` if `file` is not one.
     fn read_repair_file(&self, file: FileName) -> Option<RepairFile> {
         let FileName::Repair { blocks: count, .. } = file else {
             return None;
@@ -108,7 +111,8 @@ impl Store {
         let saved: Vec<Block> = saved
             .filter(|block| block.ledger() == self.ledger())
             .collect();
-        // A sound block in its place is the same one, or one that the replica has yet to judge.
+        // Leave any valid block alone. It is either the saved block, or one that the replica has
+        // yet to compare with its log.
         let is_unsound = |block: &&Block| self.survey(block.address(), 1)[0].is_err();
         let unfinished = saved.iter().filter(is_unsound).cloned().collect();
         Some(RepairFile {
@@ -118,8 +122,8 @@ impl Store {
         })
     }
 
-    /// Flushes a copy of some blocks to a new file, and gives its name. A full disk goes without,
-    /// as its repair must not wait for room.
+    /// Durably saves `blocks` in a repair file, and returns its name. If the disk is full, the
+    /// repair goes ahead without the copy, since it must not wait for free space.
     fn save(&self, blocks: &[Block]) -> io::Result<Option<FileName>> {
         let Some(first) = blocks.first() else {
             return Ok(None);
@@ -129,8 +133,8 @@ impl Store {
             first: first.hash().short(),
             blocks: count,
         };
-        // An earlier try may have saved them and then spoiled their places, so that this file is
-        // all there is.
+        // Do not rewrite an intact repair file. An earlier attempt may have saved the blocks and
+        // then destroyed the originals, which makes this file the only copy.
         let bytes: Vec<Bytes> = blocks.iter().map(|block| block.bytes().clone()).collect();
         let is_saved = self
             .disk()
@@ -145,7 +149,8 @@ impl Store {
             Ok(()) => Ok(Some(file)),
             Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(Some(file)),
             Err(error) => {
-                // After a failed flush it could read back whole, and not be on the disk.
+                // Remove the file. After a failed flush it could read back correctly without being
+                // durable.
                 self.disk().remove(file).ok();
                 Err(error)
             }
@@ -166,7 +171,8 @@ impl Store {
                         let rest = row.slice(row.len().min(nth * BLOCK_SIZE)..);
                         Some(rest.slice(..rest.len().min(BLOCK_SIZE)))
                     }
-                    // One unreadable sector must not hide its neighbours.
+                    // Read the blocks one at a time, so that one unreadable sector does not hide
+                    // its neighbours.
                     Err(_) => self.disk().read(file, offset + nth as u64, 1).ok(),
                 }));
                 run = &run[count..];

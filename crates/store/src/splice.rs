@@ -1,8 +1,9 @@
-//! Putting a log block together from copies that are all damaged.
+//! Splicing: rebuilding a log block from several copies, all of which are damaged.
 //!
-//! Every replica lays a block out in the same way, so each entry is looked for at one offset in all
-//! the copies, and taken from any in which its checksum holds. The header is made anew. Checksums
-//! only guide the search: the result is kept if it has the expected hash, and for no other reason.
+//! Every replica lays out a block in the same way. So each entry is looked for at the same offset
+//! in all the copies, and taken from any copy in which its checksum is valid. The header is
+//! recomputed. The checksums only guide the search: the result is accepted only if it has the
+//! expected hash.
 
 use std::ops::Range;
 
@@ -13,7 +14,9 @@ use crate::block::{HEADER_SIZE, Header};
 use crate::entry::{Frame, chain_start};
 use crate::{Address, Block, BlockRef, LedgerId, LogBlock};
 
-/// `parents` are guesses at the hash of the block before, tried along with what the copies claim.
+/// Rebuilds the block `wanted` from damaged `copies`, if each entry is intact in at least one.
+/// `parents` are candidates for the previous block's hash, which are tried along with those in the
+/// copies' headers.
 pub fn splice(
     ledger: LedgerId,
     wanted: BlockRef,
@@ -37,8 +40,8 @@ pub fn splice(
         .find(|block| block.hash() == wanted.hash)
 }
 
-/// The last entry that splicing these copies can reach. If it fails, the next is the one that is
-/// lost.
+/// Returns the position of the last entry that can be recovered from these copies. If splicing
+/// fails, the entry after that one is lost.
 pub(crate) fn intact_through(ledger: LedgerId, index: u64, copies: &[Bytes]) -> Option<Position> {
     let bodies = bodies(ledger, index, copies);
     let blocks = bodies
@@ -50,7 +53,8 @@ pub(crate) fn intact_through(ledger: LedgerId, index: u64, copies: &[Bytes]) -> 
         .max()
 }
 
-/// Where an entry's own bytes are, or were, in one damaged copy of its block.
+/// Locates the entry at `position` in one damaged copy of its block. Returns the byte range that
+/// the entry occupies, or occupied before it was damaged.
 pub fn find_entry(
     ledger: LedgerId,
     index: u64,
@@ -66,8 +70,8 @@ pub fn find_entry(
             .map(|&checksum| u32::from_le_bytes(checksum));
         Frame::at(body, offset)?.follows(before.unwrap_or(chain_start(ledger, index)))
     };
-    // An entry after a ruined one has nothing to be chained to, but the next is still chained to
-    // it, or else only padding follows.
+    // An entry that follows a damaged one cannot be verified against its predecessor. Accept it if
+    // the next entry is chained to it, or if only padding follows.
     let span_of = |position: Position| {
         let tagged = |offset| Frame::at(body, offset).filter(|frame| frame.is_tagged(position));
         let mut spans =
@@ -91,8 +95,9 @@ pub fn find_entry(
     Some(HEADER_SIZE + span.start..HEADER_SIZE + span.end)
 }
 
-/// The longest row of intact entries from each intact first entry. There can be several, because
-/// one replica may hold an abandoned view's block in this place.
+/// Returns the candidate bodies: for each intact first entry, the longest chain of intact entries
+/// that follows it. There can be several, because a replica may hold a block from an abandoned view
+/// at the same index.
 pub(crate) fn bodies(ledger: LedgerId, index: u64, copies: &[Bytes]) -> Vec<Vec<u8>> {
     let copies: Vec<&[u8]> = copies
         .iter()

@@ -1,4 +1,5 @@
-//! Reading and writing blocks by name.
+//! The [`Store`]: reads blocks by address and hash, verifies and caches them, and writes them to
+//! their files.
 
 use std::io;
 use std::sync::Arc;
@@ -13,13 +14,13 @@ use crate::{
     Geometry, LedgerId, TableKind, TableName,
 };
 
-/// The most blocks in one call to the disk.
+/// The most blocks in one read or write call to the disk.
 const STRIDE: usize = 256;
-/// The most scattered blocks that one reader asks of the disk at once. More would queue ahead of
-/// the log's flushes.
+/// The most scattered blocks that one reader requests at once. More would queue on the device ahead
+/// of the log's flushes.
 const PARALLEL_READS: usize = 8;
-/// Tables' leaves get one part in so many of the cache, and their directories as much. The log gets
-/// the rest.
+/// Table leaves get `1 / CACHE_PARTS` of the cache, and so do directory blocks. The log gets the
+/// rest.
 const CACHE_PARTS: usize = 6;
 
 /// Somewhere other than the local disk that blocks can be read from, such as the archive.
@@ -29,7 +30,7 @@ pub trait BlockSource: Send + Sync {
     fn fetch(&self, names: &[BlockRef]) -> Vec<Result<Block, Flaw>>;
 }
 
-/// A handle on one replica's blocks. Clones share the disk and the cache.
+/// A handle to one replica's blocks. Clones share the disk and the caches.
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 
@@ -39,20 +40,22 @@ struct Shared {
     fallback: Option<Arc<dyn BlockSource>>,
     ledger: LedgerId,
     geometry: Geometry,
-    /// Each kind of block has its own cache. The log streams through in seconds, and leaves faster
-    /// still under a load of statements, so either would evict the few blocks that every reader
-    /// needs.
+    /// The cache for log blocks. Each kind of block has its own cache. The log streams through in
+    /// seconds, and table leaves faster still under a load of statements, so either would evict the
+    /// few directory blocks that every reader needs.
     log: Cache,
     leaves: Cache,
-    /// Blocks that lead to other blocks: the trees of tables, and the tables of segments.
+    /// The cache for blocks that point to other blocks: tables' Merkle trees, and segments' block
+    /// lists.
     directories: Cache,
-    /// The newest runs of the index, as they were written.
+    /// The cache for the newest index runs, filled as they are written.
     fresh_runs: Cache,
     written: AtomicU64,
     floor: Mutex<Floor>,
 }
 
 impl Store {
+    /// Creates a store on `disk`, with caches of `cache_blocks` blocks in total.
     pub fn new(
         disk: Arc<dyn Disk>,
         ledger: LedgerId,
@@ -103,19 +106,22 @@ impl Store {
         Self::new(self.0.disk.clone(), ledger, self.0.geometry, cache_blocks)
     }
 
-    /// Keeps up to so many bytes of the index's newest runs in memory, from now on.
+    /// Sets how many bytes of the newest index runs are kept in memory.
     pub fn keep_fresh_runs(&self, bytes: usize) {
         self.0.fresh_runs.resize(bytes / BLOCK_SIZE);
     }
 
+    /// Returns the underlying disk.
     pub fn disk(&self) -> &dyn Disk {
         &*self.0.disk
     }
 
+    /// Returns the ledger ID that every block must carry.
     pub fn ledger(&self) -> LedgerId {
         self.0.ledger
     }
 
+    /// Returns the cluster's geometry.
     pub fn geometry(&self) -> Geometry {
         self.0.geometry
     }
@@ -130,7 +136,7 @@ impl Store {
         *self.0.floor.lock() = floor;
     }
 
-    /// The bytes of the blocks that are in its caches.
+    /// Returns the total size of the cached blocks.
     pub fn cached_bytes(&self) -> u64 {
         let caches = [
             &self.0.log,
@@ -144,7 +150,7 @@ impl Store {
             .sum()
     }
 
-    /// How many bytes it has been asked to write, since it was opened.
+    /// Returns the number of bytes submitted for writing since the store was created.
     pub fn written_bytes(&self) -> u64 {
         self.0.written.load(Ordering::Relaxed)
     }
@@ -160,7 +166,7 @@ impl Store {
         Ok(block)
     }
 
-    /// [`read`](Self::read), for a block of a table that leads to other blocks.
+    /// Like [`read`](Self::read), but keeps the block in the directory cache.
     pub(crate) fn read_directory(&self, name: BlockRef) -> Result<Block, Damage> {
         if let Some(block) = self.cached(name) {
             return Ok(block);
@@ -171,8 +177,8 @@ impl Store {
         Ok(block)
     }
 
-    /// Reads blocks that are far apart, several at once. They stay only in the operating system's
-    /// cache.
+    /// Reads non-adjacent blocks, several in parallel. They are cached only by the operating
+    /// system.
     pub fn read_scattered(&self, names: &[BlockRef]) -> Result<Vec<Block>, Damage> {
         let mut blocks = Vec::with_capacity(names.len());
         for names in names.chunks(PARALLEL_READS) {
@@ -197,13 +203,14 @@ impl Store {
         self.0.disk.prefetch(file, offset);
     }
 
-    /// Only a read of the medium can show damage.
+    /// Tries the page cache first, and then the device. Only a failed read of the device is
+    /// reported as damage.
     fn read_prefetched(&self, name: BlockRef) -> Result<Block, Damage> {
         self.read_buffered(name)
             .map_or_else(|| self.check(&[name]).remove(0), Ok)
     }
 
-    /// The block, if the operating system's cache gives exactly the right one.
+    /// Reads through the page cache. Returns `None` unless the block has the expected hash.
     fn read_buffered(&self, name: BlockRef) -> Option<Block> {
         let (file, offset) = self.0.geometry.place(name.address);
         let buffered = self
@@ -212,7 +219,8 @@ impl Store {
         (buffered.hash() == name.hash).then_some(buffered)
     }
 
-    /// Reads many blocks, neighbours together, without crowding others out of the cache.
+    /// Reads many blocks, merging adjacent reads, and returns a result for each. They are not added
+    /// to the cache, so a scan does not evict other blocks.
     pub fn read_each(&self, names: &[BlockRef]) -> Vec<Result<Block, Damage>> {
         self.read_each_with(names, |missing| self.check(missing))
     }
@@ -229,13 +237,13 @@ impl Store {
         )
     }
 
-    /// [`read_each`](Self::read_each), for callers that need them all.
+    /// Like [`read_each`](Self::read_each), but fails if any block is damaged.
     pub fn read_all(&self, names: &[BlockRef]) -> Result<Vec<Block>, Damage> {
         self.read_each(names).into_iter().collect()
     }
 
-    /// [`read_scattered`](Self::read_scattered), for blocks that other readers will want soon. It
-    /// keeps them in the cache.
+    /// Like [`read_scattered`](Self::read_scattered), but also caches the blocks, because other
+    /// readers will want them soon.
     pub fn read_scattered_and_cache(&self, names: &[BlockRef]) -> Result<Vec<Block>, Damage> {
         let blocks = self.read_scattered(names)?;
         for block in blocks
@@ -247,8 +255,8 @@ impl Store {
         Ok(blocks)
     }
 
-    /// The whole batches at the start of a row of log blocks, and the damage that cut them short,
-    /// if any did.
+    /// Reads consecutive log blocks. Returns the whole batches before the first damaged block, and
+    /// that damage if there is any.
     pub fn read_batches(&self, names: &[BlockRef]) -> (Vec<Batch>, Option<Damage>) {
         let found = self.read_each(names);
         let damage = found.iter().find_map(|block| block.as_ref().err().copied());
@@ -258,7 +266,7 @@ impl Store {
         )
     }
 
-    /// Reads from the disk itself, whatever the cache holds.
+    /// Reads and verifies blocks from the device, bypassing the caches.
     pub fn check(&self, names: &[BlockRef]) -> Vec<Result<Block, Damage>> {
         let mut results = Vec::with_capacity(names.len());
         for run in names.chunk_by(|a, b| is_next(a.address, b.address)) {
@@ -290,7 +298,8 @@ impl Store {
         }
     }
 
-    /// [`check`](Self::check), for blocks that a killed process may have written and never flushed.
+    /// Like [`check`](Self::check), but also flushes the blocks' files, because a killed process
+    /// may have written them without flushing.
     pub fn check_durable(&self, names: &[BlockRef]) -> Vec<Result<Block, Damage>> {
         let (mut results, mut flushed) = (self.check(names), None);
         for (result, &block) in results
@@ -313,15 +322,16 @@ impl Store {
         results
     }
 
-    /// Reads whatever is at some consecutive addresses. The blocks are sound and in their own
-    /// places, but nothing has vouched for them.
+    /// Reads `count` blocks from `first` on, without expected hashes. Each returned block is valid
+    /// and has the right address, but may be stale.
     pub fn survey(&self, first: Address, count: usize) -> Vec<Result<Block, Flaw>> {
         let mut found = Vec::with_capacity(count);
         while found.len() < count {
             let address = first.at(first.index().saturating_add(found.len() as u64));
             let stride = (count - found.len()).min(self.stride_from(address));
             let mut row = self.survey_row(address, stride);
-            // A read that went astray may have found zeros, or the end of a file.
+            // Read absent blocks a second time: a misdirected read may have returned zeros, or hit
+            // the end of a file.
             if row.iter().any(|block| matches!(block, Err(Flaw::Absent))) {
                 let again = self.survey_row(address, stride);
                 for (first, second) in row.iter_mut().zip(again) {
@@ -353,8 +363,8 @@ impl Store {
                 });
             match block {
                 Ok(_) | Err(Flaw::Absent) => block,
-                // The read may have been at fault, or only a neighbour, so ask again for this one
-                // alone.
+                // Read this block again by itself. The failure may have been transient, or caused
+                // by a neighbouring block.
                 Err(_) => {
                     let bytes = self.0.disk.read(file, offset + nth as u64, 1);
                     self.verify(address, bytes.map_err(|_| Flaw::Unreadable)?)
@@ -364,14 +374,14 @@ impl Store {
         (0..count).map(nth_block).collect()
     }
 
-    /// The bytes in a block's place, whatever they are, for splicing.
+    /// Returns the raw, unverified bytes at an address, for splicing.
     pub fn damaged_copies(&self, address: Address) -> Option<Bytes> {
         let (file, offset) = self.0.geometry.place(address);
         Some(padded(&self.0.disk.read(file, offset, 1).ok()?))
     }
 
-    /// The [`damaged_copies`](Self::damaged_copies) of a log block and of the `reach` blocks before
-    /// it, by index. If those are more than `most`, only the earliest.
+    /// Returns the raw bytes of log block `index` and of the `reach` blocks before it, with their
+    /// indexes. At most `most` blocks are returned, starting from the earliest.
     pub fn damaged_copy_before(
         &self,
         index: u64,
@@ -387,7 +397,8 @@ impl Store {
             found.extend((0..stride).filter_map(|nth| {
                 let copy = match &row {
                     Some(row) => padded(row.get(nth as usize * BLOCK_SIZE..).unwrap_or_default()),
-                    // One unreadable sector must not hide its neighbours.
+                    // Read the blocks one at a time, so that one unreadable sector does not hide
+                    // its neighbours.
                     None => self.damaged_copies(Address::Log(next + nth))?,
                 };
                 Some((next + nth, copy))
@@ -397,12 +408,13 @@ impl Store {
         found.into_iter()
     }
 
-    /// Writes blocks in their places and flushes them.
+    /// Writes blocks at their addresses, and flushes them.
     pub fn write(&self, blocks: &[Block]) -> io::Result<()> {
         self.write_unflushed(blocks)?;
         self.flush_blocks(blocks)
     }
 
+    /// Flushes the files that hold `blocks`, and caches any that belong to a new index run.
     pub(crate) fn flush_blocks(&self, blocks: &[Block]) -> io::Result<()> {
         let mut files: Vec<_> = blocks
             .iter()
@@ -433,12 +445,13 @@ impl Store {
             .try_for_each(|log_file| self.0.disk.flush(log_file))
     }
 
+    /// Writes blocks at their addresses, without flushing.
     pub(crate) fn write_unflushed(&self, blocks: &[Block]) -> io::Result<()> {
         self.plan_write(blocks).write_unflushed(self.disk())
     }
 
-    /// Says where some blocks go, for the caller to write them. They count as
-    /// [written](Self::written_bytes).
+    /// Maps `blocks` to file extents, for the caller to write. They are counted in
+    /// [`written_bytes`](Self::written_bytes).
     pub fn plan_write(&self, blocks: &[Block]) -> DurableWrite {
         self.0
             .written
@@ -460,6 +473,7 @@ impl Store {
         DurableWrite { extents }
     }
 
+    /// Returns the block if it is in any of the caches. It never reads the disk.
     pub fn cached(&self, name: BlockRef) -> Option<Block> {
         let fresh = || {
             self.is_in_short_run(name.address)
@@ -477,7 +491,7 @@ impl Store {
         found.filter(|block| block.name() == name)
     }
 
-    /// Where a block is kept, unless it is known to be a directory.
+    /// Returns the cache for an ordinary block, as opposed to a directory block.
     fn cache_for(&self, address: Address) -> &Cache {
         match address {
             Address::Log(_) => &self.0.log,
@@ -485,7 +499,8 @@ impl Store {
         }
     }
 
-    /// Longer runs are made of IDs that are no longer new.
+    /// Returns whether the block is in an index run that has been merged at most once. Such runs
+    /// hold the recent IDs, which are the likeliest to be looked up.
     fn is_in_short_run(&self, address: Address) -> bool {
         let Address::Table(
             TableName {
@@ -501,12 +516,13 @@ impl Store {
         end.saturating_sub(first) <= self.0.geometry.merge_width.into()
     }
 
-    /// Lets a block be read before it has reached the disk, until it is unpinned.
+    /// Makes a block readable from the cache before it has reached the disk. It is not evicted
+    /// until [`unpin`](Self::unpin).
     pub fn pin(&self, block: &Block) {
         self.cache_for(block.address()).pin(block.clone());
     }
 
-    /// Leaves it in the cache like any other block, whether or not it was pinned.
+    /// Makes a block an ordinary cache entry, whether or not it was pinned.
     pub fn unpin(&self, block: &Block) {
         self.cache_for(block.address()).unpin(block);
     }
@@ -522,7 +538,8 @@ impl Store {
         }
     }
 
-    /// How many blocks one call may cover without leaving the file.
+    /// Returns how many blocks from `address` on can be covered by one disk call without crossing
+    /// into the next file.
     pub(crate) fn stride_from(&self, address: Address) -> usize {
         let log_file = u64::from(self.0.geometry.log_file_blocks);
         match address {
@@ -551,13 +568,14 @@ fn fill_gaps(
         .collect()
 }
 
-/// The first block of these bytes, with zeros for whatever is missing.
+/// Returns the first block of `bytes`, padded with zeros if it is short.
 fn padded(bytes: &[u8]) -> Bytes {
     let mut block = bytes[..bytes.len().min(BLOCK_SIZE)].to_vec();
     block.resize(BLOCK_SIZE, 0);
     block.into()
 }
 
+/// Returns whether `second` directly follows `first` in the same log or table.
 pub(crate) fn is_next(first: Address, second: Address) -> bool {
     first
         .index()

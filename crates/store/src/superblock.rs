@@ -1,15 +1,20 @@
-//! The superblock: the few hundred bytes in which a replica says what it has promised and how far
-//! its log goes. It is written after the blocks that it speaks of, and apart from them.
+//! Storage for the superblock: a few hundred bytes of local metadata, such as the replica's view
+//! and the head of its log. This is the "metainfo" of the PAR paper. It is written after the log
+//! blocks that it describes, and in a separate file. This module stores opaque contents; the
+//! replica crate defines them.
 //!
-//! No peer can mend it, so it is kept many times over. Each 512-byte sector of a block is a whole
-//! copy, which makes torn writes and flipped bits harmless. Each block has a twin a megabyte away.
-//! Odd and even records take turns, so a write never endangers the last. And a superblock that
-//! changes more than the head also goes to a second file, before anything is done on the strength
-//! of it.
+//! A peer cannot repair the superblock, so it is stored redundantly:
 //!
-//! A power cut may destroy the blocks that are being written. So a [`Writer`] has one pair of twins
-//! in flight at a time, and starts with any pair that is already bad. Power cuts alone then never
-//! cost more than one pair.
+//! - Each 512-byte sector of a block is a complete copy, so torn writes and flipped bits are
+//!   harmless.
+//! - Each version is written to a *pair* of blocks, a megabyte apart.
+//! - Odd and even versions use different pairs, so a write never endangers the previous version.
+//! - A version that changes more than the head is also written to a third pair, in a spare file,
+//!   before the replica acts on it.
+//!
+//! A power cut may destroy the blocks that are being written. So a [`Writer`] writes one pair at a
+//! time, and starts with any pair that is already bad. Power cuts alone can then never destroy more
+//! than one pair.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -30,7 +35,8 @@ const TRAILER_SIZE: usize = 8;
 /// Shorter contents are padded with zeros.
 pub const CONTENTS_SIZE: usize = SECTOR_SIZE - PREAMBLE_SIZE - TRAILER_SIZE;
 
-/// Twins of even records, twins of odd records, and the spare twins.
+/// The file and block of each slot: the pair for even versions, the pair for odd versions, and the
+/// spare pair.
 const SLOTS: [(FileName, u64); 6] = [
     (FileName::Superblock, 0),
     (FileName::Superblock, 256),
@@ -46,43 +52,45 @@ const SPARES: usize = 2;
 /// A block that no slot uses, for [`probe`].
 const PROBE: (FileName, u64) = (FileName::Superblock, 128);
 
-/// How far the numbering skips when later superblocks may be hidden in slots that cannot be read.
-/// If those become readable again, they must not outrank what has been written since. It is even,
-/// so the turns are kept.
+/// How far the sequence number jumps when newer versions may be hidden in unreadable slots. If
+/// those slots become readable again, they must not outrank what has been written since. The jump
+/// is even, so the pairs keep alternating.
 const SEQUENCE_SKIP: u64 = 1 << 32;
 
-/// The pair whose turn it is to hold this record.
+/// Returns the pair that holds the version with this sequence number.
 fn turn(sequence: u64) -> usize {
     (sequence % 2) as usize
 }
 
-/// Drawn at random when a directory gets its first record, and kept in every copy. A sector that
-/// has strayed here from another replica, or from an earlier use of the same disk, has another ID
+/// A random ID that a data directory gets with its first superblock, and that is stored in every
+/// copy. A sector from another replica, or from an earlier use of the same disk, has a different ID
 /// and so counts as damage.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DirectoryId(pub u64);
 
-/// How a superblock differs from the one before.
+/// How a version of the superblock differs from the previous one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// The log grew, which the log itself can show if this record is lost.
+    /// Only the log grew. If this version is lost, the head can be found by reading the log.
     Growth,
-    /// The log could not show it, so the superblock goes to the spare file too.
+    /// Something changed that cannot be recovered from the log, so this version is also written to
+    /// the spare file.
     Other,
 }
 
-/// Numbers one directory's superblocks, and writes them in an order that no power cut can make
-/// harmful.
+/// Assigns sequence numbers to one directory's superblock versions, and writes them in an order
+/// that is safe against power cuts.
 #[derive(Clone, Copy, Debug)]
 pub struct Writer {
     directory: DirectoryId,
     next: u64,
-    /// The pairs that may hold no intact copy: they were found so, or a write to them failed.
+    /// For each pair, whether it may hold no intact copy, because it was found damaged or a write
+    /// to it failed.
     bad: [bool; PAIRS],
 }
 
 impl Writer {
-    /// For a directory with no superblock.
+    /// Creates a writer for a directory that has no superblock yet.
     pub fn new(directory: DirectoryId) -> Self {
         Self {
             directory,
@@ -91,7 +99,8 @@ impl Writer {
         }
     }
 
-    /// Goes on from what was read. `fresh` is used if that was nothing.
+    /// Creates a writer that continues after the newest version in `reading`. If there is none, the
+    /// directory gets the ID `fresh`.
     pub fn resume(reading: &Reading, fresh: DirectoryId) -> Self {
         let Some(newest) = &reading.newest else {
             return Self::new(fresh);
@@ -108,15 +117,17 @@ impl Writer {
         }
     }
 
-    /// The number of the last superblock that it wrote.
+    /// Returns the sequence number of the last version written.
     pub fn sequence(&self) -> u64 {
         self.next.wrapping_sub(1)
     }
 
-    /// Writes the next record durably. After a failure, the same record must be written again.
+    /// Durably writes the next version. After a failure, the caller must write the same contents
+    /// again.
     ///
-    /// The spares come before the twins. A superblock that is destroyed in flight then leaves no
-    /// [`Doubt`]: either the twins still show that it was never finished, or the spares have it.
+    /// The spare pair is written before the version's own pair. A crash during the write then
+    /// leaves no [`Doubt`]: either the own pair still holds an older version, which shows that the
+    /// write never finished, or the spare pair holds the new one.
     pub fn write(&mut self, disk: &dyn Disk, contents: &[u8], change: Change) -> io::Result<()> {
         let (own, other) = (turn(self.next), turn(self.next.wrapping_add(1)));
         let mut pairs = match change {
@@ -133,9 +144,9 @@ impl Writer {
         Ok(())
     }
 
-    /// Begins a superblock of [`Change::Growth`], which takes a single write. The caller makes that
-    /// write, and calls [`end_growth`](Self::end_growth) if it succeeds. Otherwise the same record
-    /// must be written again.
+    /// Begins a version that is only [`Change::Growth`], and returns its single write. The caller
+    /// performs the write, and calls [`end_growth`](Self::end_growth) if it succeeds. Otherwise the
+    /// same contents must be written again.
     pub fn begin_growth(&mut self, contents: &[u8]) -> DurableWrite {
         self.begin_pair(turn(self.next), contents)
     }
@@ -146,7 +157,8 @@ impl Writer {
         self.next = self.next.wrapping_add(1);
     }
 
-    /// The write of both twins of a pair, which counts as bad until that has succeeded.
+    /// Returns the write for both blocks of a pair, and marks the pair as bad until the write has
+    /// succeeded.
     fn begin_pair(&mut self, pair: usize, contents: &[u8]) -> DurableWrite {
         self.bad[pair] = true;
         let extent = |slot: usize| {
@@ -162,8 +174,8 @@ impl Writer {
         }
     }
 
-    /// Reads the slots back, and notes which pairs have gone bad. Only its own directory's copies
-    /// count as intact.
+    /// Reads all slots back, and notes which pairs are damaged. Copies with another directory's ID
+    /// count as damage.
     pub fn check(&mut self, disk: &dyn Disk) -> Reading {
         let reading = Reading::of(read_slots(disk), Some((FORMAT_VERSION, self.directory)));
         self.bad = reading.illegible;
@@ -189,8 +201,8 @@ impl Writer {
     }
 }
 
-/// Writes one superblock with a given number, under the ID that the directory has. It is for tools
-/// and tests that edit a stopped replica's superblock. A replica keeps a [`Writer`].
+/// Writes one version with the given sequence number, keeping the directory's ID. This is for tools
+/// and tests that edit a stopped replica's superblock. A running replica uses a [`Writer`].
 pub fn write(disk: &dyn Disk, sequence: u64, contents: &[u8], change: Change) -> io::Result<()> {
     let writer = Writer::resume(&read(disk), DirectoryId::default());
     Writer {
@@ -206,19 +218,23 @@ pub fn flush(disk: &dyn Disk) -> io::Result<()> {
     disk.flush(FileName::SpareSuperblock)
 }
 
-/// Writes zeros to an unused block. It tells bad sectors, which a write can mend, from a disk that
-/// is out of order.
+/// Tests whether the disk accepts writes, by writing zeros to an unused block. This distinguishes
+/// bad sectors, which rewriting can fix, from a disk that is out of service.
 pub fn probe(disk: &dyn Disk) -> io::Result<()> {
     disk.write(PROBE.0, PROBE.1, &[vec![0; BLOCK_SIZE].into()])?;
     disk.flush(PROBE.0)
 }
 
-/// One intact copy.
+/// One intact copy of the superblock, decoded from a sector.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Copy {
+    /// The format version that it was written in.
     pub version: u8,
+    /// The directory that it was written in.
     pub directory: DirectoryId,
+    /// Its sequence number. A higher number is newer.
     pub sequence: u64,
+    /// The replica's metadata, padded with zeros.
     pub contents: Vec<u8>,
 }
 
@@ -258,43 +274,47 @@ fn decode(slot: usize, sector: &[u8]) -> Option<Copy> {
     })
 }
 
-/// What a later superblock, written and then destroyed, could have said.
+/// What may have been lost, if a version newer than the newest readable one was written and then
+/// destroyed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Doubt {
-    /// There was none: its place holds an earlier one.
+    /// Nothing: the pair that a newer version would use still holds an older one.
     None,
-    /// Only that the log grew, or the spare file would have it.
+    /// Only growth of the log, because any other change would be in the spare file.
     Growth,
+    /// Any change, because the spare file is unreadable too.
     Anything,
 }
 
-/// What the six slots hold.
+/// The result of reading all six slots.
 #[derive(Clone, Debug)]
 pub struct Reading {
-    /// The newest copy of the directory that has the most intact sectors here.
+    /// The newest copy that belongs to the owner. The owner is the directory ID with the most
+    /// intact sectors.
     pub newest: Option<Copy>,
+    /// What a newer version, now destroyed, could have changed.
     pub doubt: Doubt,
     /// The blocks in which any copy is bad, by file and number.
     pub damaged: Vec<(FileName, u64)>,
-    /// Those of them whose reads failed, with the error. They are not known to be blank, and may be
-    /// intact.
+    /// The damaged blocks whose reads failed, with the error. They must not be taken for blank,
+    /// because they may be intact.
     pub unreadable: Vec<(FileName, String)>,
-    /// How many slots hold a copy of that directory's.
+    /// How many slots hold at least one of the owner's copies.
     pub owned_slots: usize,
-    /// Whether some sectors are another directory's.
+    /// Whether some sectors carry another directory's ID.
     pub has_strays: bool,
-    /// Whether another directory could have the most sectors, if the unreadable ones were its own.
+    /// Whether another directory ID would be the owner if the unreadable sectors carried it.
     pub could_be_outvoted: bool,
-    /// Whether some twins hold different records. A crash does that harmlessly, and so does a lost
-    /// write.
+    /// Whether the two blocks of some pair hold different versions. This can follow a crash or a
+    /// lost write, and is harmless.
     pub uneven: bool,
     /// The number of the newest superblock in the spare file.
     pub spare: Option<u64>,
-    /// The pairs with no intact copy.
+    /// For each pair, whether it has no intact copy.
     illegible: [bool; PAIRS],
 }
 
-/// That of a blank disk.
+/// The reading of a blank disk.
 impl Default for Reading {
     fn default() -> Self {
         Self::of(SLOTS.iter().map(|_| Ok(Vec::new())).collect(), None)
@@ -302,15 +322,17 @@ impl Default for Reading {
 }
 
 impl Reading {
+    /// The number of blocks that hold copies of the superblock.
     pub const BLOCKS: u64 = SLOTS.len() as u64;
 
-    /// Whether both pairs of twins are gone. Any number of records may then be lost, and no power
-    /// cut is to blame.
+    /// Returns whether both main pairs are destroyed. Any number of versions may then be lost. A
+    /// power cut alone cannot cause this.
     pub fn has_only_spares(&self) -> bool {
         self.illegible == [true, true, false]
     }
 
-    /// The slots as the given owner's, or else as those of whoever has the most sectors in them.
+    /// Interprets the slots for the given owner or, if none is given, for the one with the most
+    /// intact sectors.
     fn of(slots: Vec<io::Result<Vec<Copy>>>, owner: Option<Origin>) -> Self {
         let errors = SLOTS
             .iter()
@@ -377,13 +399,14 @@ impl Reading {
     }
 }
 
-/// Reads every slot. The caller must look at [`Reading::unreadable`] before it takes anything for
-/// lost.
+/// Reads every slot. The caller must check [`Reading::unreadable`] before it concludes that
+/// anything is lost.
 pub fn read(disk: &dyn Disk) -> Reading {
     Reading::of(read_slots(disk), None)
 }
 
-/// [`read`], with the sectors of one directory taken for damage however many they are.
+/// Like [`read`], but treats all sectors with the ID `stray` as damage, even if they are the
+/// majority.
 pub fn read_without(disk: &dyn Disk, stray: DirectoryId) -> Reading {
     let mut slots = read_slots(disk);
     slots
@@ -397,7 +420,8 @@ fn read_slots(disk: &dyn Disk) -> Vec<io::Result<Vec<Copy>>> {
     (0..SLOTS.len()).map(|slot| read_slot(disk, slot)).collect()
 }
 
-/// A slot that gives no copy is read again. It counts as holding none only if both reads succeed.
+/// Reads one slot, and tries again if that yields no copy. The slot counts as empty only if both
+/// reads succeed.
 fn read_slot(disk: &dyn Disk, slot: usize) -> io::Result<Vec<Copy>> {
     let attempt = || -> io::Result<Vec<Copy>> {
         let block = disk.read(SLOTS[slot].0, SLOTS[slot].1, 1)?;

@@ -1,8 +1,9 @@
-//! A table: an immutable file of blocks, all vouched for by one hash.
+//! Tables: immutable files of blocks under a Merkle tree, so that one root hash verifies the whole
+//! file.
 //!
-//! The leaves come first, and hold whatever the writer gave. After them comes a tree, level by
-//! level, whose blocks hold the hashes of the level below; the last block is its root. So any block
-//! can be verified, or fetched from a peer, after a few reads that the cache usually answers.
+//! The leaves come first, and hold the writer's data. The tree follows, level by level: each of its
+//! blocks holds hashes of the level below, and the last block is the root. So the expected hash of
+//! any block can be found with a few reads, which usually hit the cache.
 
 use std::io;
 use std::ops::Range;
@@ -14,16 +15,19 @@ use crate::{Address, BODY_SIZE, Block, BlockRef, Damage, Flaw, Store, TableName}
 
 const FAN_OUT: u64 = (BODY_SIZE / Hash::SIZE) as u64;
 
+/// A reference to a table: enough to read and verify any of its blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Table {
+    /// The table's name, which determines its file.
     pub name: TableName,
-    /// At least 1.
+    /// The number of leaf blocks. At least 1.
     pub leaves: u32,
+    /// The hash of the root block.
     pub root: Hash,
 }
 
 impl Table {
-    /// Leaves and tree together.
+    /// Returns the total number of blocks, counting both the leaves and the tree.
     pub fn blocks(&self) -> u64 {
         self.levels().last().map_or(0, |root| root.end)
     }
@@ -36,8 +40,8 @@ impl Table {
         })
     }
 
-    /// Names some of its blocks, which may be leaves or part of the tree. Indexes past the end are
-    /// left out.
+    /// Returns the address and expected hash of each block in `indexes`, which may be leaves or
+    /// part of the tree. Indexes past the end are left out.
     pub fn names(&self, store: &Store, indexes: Range<u64>) -> Result<Vec<BlockRef>, Damage> {
         let mut names = Vec::new();
         for level in self.levels() {
@@ -76,7 +80,7 @@ impl Table {
         Ok(names)
     }
 
-    /// Names one block.
+    /// Returns the address and expected hash of one block.
     pub fn block_name(&self, store: &Store, index: u64) -> Result<BlockRef, Damage> {
         let name = self.names(store, index..index.saturating_add(1))?.pop();
         name.ok_or_else(|| Damage {
@@ -90,14 +94,14 @@ impl Table {
         store.read(self.block_name(store, index)?)
     }
 
-    /// [`block`](Self::block), for one that leads to other blocks. Those are cached apart, and so
-    /// for longer.
+    /// Like [`block`](Self::block), for a block that points to other blocks. Those have their own
+    /// cache, and so stay cached for longer.
     pub fn directory_block(&self, store: &Store, index: u64) -> Result<Block, Damage> {
         store.read_directory(self.block_name(store, index)?)
     }
 
-    /// Whether the tree above a leaf is in the cache, which shows that this part of the table was
-    /// read lately.
+    /// Returns whether the tree blocks above a leaf are cached, which means that this part of the
+    /// table was read recently.
     pub fn is_name_cached(&self, store: &Store, leaf: u64) -> bool {
         self.cached_name(store, leaf).is_some()
     }
@@ -166,7 +170,8 @@ impl Table {
         })
     }
 
-    /// Reads a row of leaves, past the cache. Indexes past the last leaf are left out.
+    /// Reads a range of leaves, without adding them to the cache. Indexes past the last leaf are
+    /// left out.
     pub fn read_leaves(&self, store: &Store, indexes: Range<u64>) -> Result<Vec<Block>, Damage> {
         store.read_all(&self.names(
             store,
@@ -175,8 +180,8 @@ impl Table {
     }
 }
 
-/// Writes a table a piece at a time. The same leaves always give the same bytes, so writing over an
-/// earlier copy, whole or not, harms nothing.
+/// Writes a table incrementally. The same leaves always produce the same bytes, so it is safe to
+/// write over a complete or partial earlier copy.
 pub struct TableWriter {
     store: Store,
     name: TableName,
@@ -187,6 +192,7 @@ pub struct TableWriter {
 }
 
 impl TableWriter {
+    /// Starts writing the table `name`.
     pub fn new(store: &Store, name: TableName) -> Self {
         Self {
             store: store.clone(),
@@ -220,19 +226,21 @@ impl TableWriter {
             .map_or(self.hashes.len() as u32, |table| table.leaves)
     }
 
-    /// How many of them are still only in memory.
+    /// Returns the number of blocks that have not been written yet.
     pub fn buffered(&self) -> usize {
         self.unwritten.len()
     }
 
-    /// Writes and flushes what is in memory. It is kept until then, so a failure can be retried.
+    /// Writes and flushes the buffered blocks. They stay buffered after a failure, so the call can
+    /// be retried.
     pub fn drain(&mut self) -> io::Result<()> {
         self.store.write(&self.unwritten)?;
         self.unwritten.clear();
         Ok(())
     }
 
-    /// Adds the tree, and makes it all durable. A failure can be retried.
+    /// Appends the Merkle tree, and makes the whole table durable. The call can be retried after a
+    /// failure.
     pub fn finish(&mut self) -> io::Result<Table> {
         let table = self.table.unwrap_or_else(|| self.add_tree());
         self.table = Some(table);

@@ -1,10 +1,11 @@
-//! Asking the processor for memory ahead of time, so that its misses overlap.
+//! Software prefetching. Look-ups in the large in-memory tables nearly always miss the processor's
+//! cache, and prefetching lets several misses overlap.
 
-/// Cache lines that will soon be needed.
+/// Collects addresses, and then prefetches them all together.
 ///
-/// A prefetch that misses the TLB holds the processor up until the page tables have been walked,
-/// and walks overlap only if their instructions are close together. So addresses are worked out
-/// first, and fetched in one burst.
+/// A prefetch that misses the TLB stalls the processor until the page tables have been walked, and
+/// such walks overlap only if the instructions are close together. So the addresses are computed
+/// first, and prefetched in a tight loop.
 pub struct Burst {
     addresses: [*const i8; Self::SIZE],
     len: usize,
@@ -13,7 +14,7 @@ pub struct Burst {
 impl Burst {
     const SIZE: usize = 64;
 
-    /// Starts fetching all that `gather` adds.
+    /// Calls `gather` to collect addresses, and prefetches them.
     #[inline(always)]
     pub fn of(gather: impl FnOnce(&mut Self)) {
         let mut burst = Self {
@@ -24,6 +25,7 @@ impl Burst {
         burst.fetch();
     }
 
+    /// Adds the address of `value` to the burst.
     #[inline(always)]
     pub fn add<T>(&mut self, value: &T) {
         if self.len == Self::SIZE {

@@ -1,4 +1,4 @@
-//! Hints about memory, which change nothing but speed.
+//! Memory hints for the processor and the kernel. They affect only speed, never results.
 
 mod cache;
 mod pages;

@@ -1,13 +1,15 @@
-//! Asking the kernel for large pages, and for having them ready before they are written.
+//! Huge pages for large in-memory tables, and prefaulting them on a background thread.
 
 use std::collections::VecDeque;
 use std::mem::MaybeUninit;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, PoisonError};
 
+/// The size of a transparent huge page, in bytes.
 pub const HUGE_PAGE: usize = 2 << 20;
 
-/// Asks for huge pages. With small ones, nearly every look-up in a large table also misses the TLB.
+/// Asks the kernel to back `memory` with huge pages. With 4 KiB pages, nearly every look-up in a
+/// large table also misses the TLB.
 pub fn prefer_huge_pages<T>(memory: &mut [MaybeUninit<T>]) {
     let start = memory.as_mut_ptr().cast::<u8>();
     let skipped = start.align_offset(HUGE_PAGE);
@@ -25,13 +27,13 @@ pub fn prefer_huge_pages<T>(memory: &mut [MaybeUninit<T>]) {
     }
 }
 
-/// The addresses of huge pages that are about to be written for the first time.
+/// The addresses of huge pages that are waiting to be prefaulted.
 static COLD: Mutex<VecDeque<usize>> = Mutex::new(VecDeque::new());
 static MORE_COLD: Condvar = Condvar::new();
 static WARMING: AtomicBool = AtomicBool::new(false);
 
-/// Says that the huge pages which begin in `memory` will soon be written. Does nothing unless some
-/// thread is in [`warm_forever`].
+/// Queues the huge pages that begin in `memory` for prefaulting, because they will soon be written.
+/// Does nothing unless a thread is running [`warm_forever`].
 pub fn will_write<T>(memory: &[MaybeUninit<T>]) {
     if WARMING.load(Ordering::Relaxed) {
         let range = memory.as_ptr_range();
@@ -44,11 +46,11 @@ pub fn will_write<T>(memory: &[MaybeUninit<T>]) {
     }
 }
 
-/// Lends this thread to having the system supply memory just before it is needed.
+/// Runs the prefault loop on the calling thread, and never returns.
 ///
 /// On a virtual machine, the first write to a huge page can take five milliseconds while the host
-/// finds memory for it. A growing table would stop payments for that long, and a large ledger take
-/// three times as long to load.
+/// finds memory for it. Without prefaulting, a growing table would pause payments for that long,
+/// and a large ledger would take three times as long to load.
 pub fn warm_forever() -> ! {
     WARMING.store(true, Ordering::Relaxed);
     loop {
