@@ -1,4 +1,5 @@
-//! All accounts, a cache line each, in the order in which they were opened.
+//! The in-memory table of accounts. Each account takes one cache line, and accounts are stored in
+//! the order in which they were opened, which is the same on every replica.
 
 use mendlog_base::Position;
 
@@ -7,6 +8,7 @@ use crate::{
     Account, AccountHead, AccountId, AccountState, BankId, Link, PackedLink, Side, StatementLink,
 };
 
+/// One account: its fixed attributes and its current balances.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
 pub(crate) struct Record {
@@ -17,12 +19,14 @@ pub(crate) struct Record {
 const _: () = assert!(size_of::<Record>() == 64);
 
 impl Record {
-    /// How much more may be debited or held. Never negative, and at most 2^64 - 2.
+    /// Returns how much more may be debited or held. The result is never negative, and at most
+    /// 2^64 - 2.
     pub fn available(&self) -> i128 {
         let Balances { balance, held, .. } = self.balances;
         i128::from(balance) - i128::from(held) + i128::from(self.account.overdraft_limit)
     }
 
+    /// Returns the account's public state, and the newest link of its statement.
     pub fn account_head(&self) -> AccountHead {
         let Balances {
             balance,
@@ -42,7 +46,8 @@ impl Record {
     }
 }
 
-/// The part of an account that transfers change.
+/// The part of an account that transfers change: its balance, its held amount, how many transfers
+/// have named it, and a link to the newest of them.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Balances {
     pub balance: i64,
@@ -52,7 +57,8 @@ pub(crate) struct Balances {
 }
 
 impl Balances {
-    /// Adds a transfer to the account's statement.
+    /// Appends the transfer at `position` to the account's statement, and returns its link to the
+    /// previous one.
     pub fn extend(&mut self, position: Position, side: Side, bank: BankId) -> StatementLink {
         let previous = self.newest.unpack();
         self.newest = PackedLink::of(Some(Link { position, side }));
@@ -65,6 +71,7 @@ impl Balances {
     }
 }
 
+/// All accounts, with a hash index by ID.
 pub(crate) struct Accounts {
     pub records: Slab<Record>,
     index: Index,
@@ -72,6 +79,7 @@ pub(crate) struct Accounts {
 }
 
 impl Accounts {
+    /// Creates an empty table. `seed` keys its hash function.
     pub fn new(seed: u64) -> Self {
         Self {
             records: Slab::new(Pages::Huge),
@@ -80,11 +88,12 @@ impl Accounts {
         }
     }
 
-    /// The memory of the records and their index.
+    /// Returns the bytes of memory used by the records and their index.
     pub fn bytes(&self) -> usize {
         self.records.bytes() + self.index.bytes()
     }
 
+    /// Returns the slot of the account with this ID.
     #[inline(always)]
     pub fn find(&self, id: AccountId) -> Option<Slot> {
         self.index.find(self.hasher.tag([id.0]), |slot| {
@@ -92,7 +101,7 @@ impl Accounts {
         })
     }
 
-    /// False, and nothing is added, if the ID is taken.
+    /// Adds an account. Returns false, and changes nothing, if its ID is already in use.
     #[inline(always)]
     pub fn add(&mut self, record: Record) -> bool {
         let id = record.account.id;
@@ -104,13 +113,14 @@ impl Accounts {
         new
     }
 
-    /// The first of a look-up's two cache misses.
+    /// Prefetches the index bucket for `id`. This is the first of a look-up's two cache misses.
     #[inline(always)]
     pub fn prefetch_index(&self, id: AccountId, burst: &mut Burst) {
         self.index.prefetch(self.hasher.tag([id.0]), burst);
     }
 
-    /// The second, which cannot start until the first is over.
+    /// Prefetches the record for `id`. This reads the index bucket, so call
+    /// [`Self::prefetch_index`] well before it.
     #[inline(always)]
     pub fn prefetch_record(&self, id: AccountId, burst: &mut Burst) {
         if let Some(slot) = self.index.find(self.hasher.tag([id.0]), |_| true) {

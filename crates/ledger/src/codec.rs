@@ -1,9 +1,9 @@
-//! The bytes that an operation is logged as.
+//! The encoding of operations in the log.
 //!
-//! Bytes per transfer set the cluster's ceiling, on disk and on the wire, so nothing is written
-//! that the kind does not need, and the reference simply runs to the end. Each operation has
-//! exactly one encoding: a retry is told from a different request under the same name by comparing
-//! bytes.
+//! The bytes for each transfer limit the cluster's throughput, both on disk and on the network. So
+//! each kind of operation has only the fields that it needs, and the reference has no length
+//! prefix: it runs to the end. Each operation has exactly one encoding, because a retry is told
+//! from a different request with the same ID by comparing bytes.
 
 use mendlog_base::{Hash, varint};
 
@@ -18,19 +18,20 @@ const POST: u8 = 2;
 const VOID: u8 = 3;
 const EXPIRE: u8 = 4;
 const ACCOUNT: u8 = 5;
-/// Followed by the code of a kind of control.
+/// The first byte of a control. The second byte gives the kind of control.
 const CONTROL: u8 = 6;
 const LINKED: u8 = 8;
 
-/// The kinds of control.
+/// The second byte of each kind of control.
 const SET_LIMIT: u8 = 0;
 const RESTORED: u8 = 8;
 const OPEN: u8 = 9;
 
 impl Operation {
-    /// The size of the longest: a post of the largest amount, with the longest reference.
+    /// The longest encoding: a post of the largest amount, with the longest reference.
     pub const MAX_SIZE: usize = 1 + 16 + 8 + 8 + 9 + 16 + Reference::MAX_LENGTH;
 
+    /// Appends the operation's encoding to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Account(account) => {
@@ -55,7 +56,8 @@ impl Operation {
         }
     }
 
-    /// `None` unless the bytes are exactly the encoding of a well-formed operation.
+    /// Decodes an operation. Returns `None` unless the bytes are exactly the encoding of a
+    /// well-formed operation.
     pub fn decode(mut bytes: &[u8]) -> Option<Self> {
         let operation = match *bytes.split_off_first()? {
             ACCOUNT => Self::Account(Account::take(&mut bytes).filter(|_| bytes.is_empty())?),
@@ -96,7 +98,8 @@ impl Control {
 }
 
 impl SetLimit {
-    /// The limit, and then the bank and the value, each after a byte that says whether it is there.
+    /// Encodes the kind of limit, and then the bank and the value, each preceded by a byte that
+    /// says whether it is present.
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         out.push(self.limit as u8);
         for number in [self.bank.map(|bank| bank.0.into()), self.value] {
@@ -107,6 +110,7 @@ impl SetLimit {
         }
     }
 
+    /// Decodes a change from the front of `bytes`.
     pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
         Some(Self {
             limit: Limit::from_number(*bytes.split_off_first()?)?,
@@ -125,6 +129,7 @@ impl SetLimit {
 }
 
 impl Account {
+    /// Appends the account's attributes to `out`.
     #[inline]
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.id.0.to_le_bytes());
@@ -133,6 +138,7 @@ impl Account {
         varint::put(out, self.overdraft_limit);
     }
 
+    /// Decodes an account's attributes from the front of `bytes`.
     #[inline]
     pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
         Some(Self {
@@ -205,6 +211,7 @@ impl Transfer {
     }
 }
 
+/// Takes `N` bytes from the front of `bytes`.
 #[inline]
 pub(crate) fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     let (array, rest) = bytes.split_first_chunk()?;
@@ -212,17 +219,20 @@ pub(crate) fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     Some(*array)
 }
 
+/// Takes a varint that must fit in 32 bits.
 #[inline]
 pub(crate) fn take_u32(bytes: &mut &[u8]) -> Option<u32> {
     varint::take(bytes)?.try_into().ok()
 }
 
+/// Takes a byte that must be 0 or 1.
 pub(crate) fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
     take_array(bytes)
         .filter(|&[flag]| flag <= 1)
         .map(|[flag]| flag == 1)
 }
 
+/// Takes a big-endian transfer ID.
 pub(crate) fn take_transfer_id(bytes: &mut &[u8]) -> Option<TransferId> {
     take_array(bytes).map(u128::from_be_bytes).map(TransferId)
 }

@@ -1,9 +1,9 @@
-//! Controls: entries by which the operator changes how the ledger treats banks.
+//! Controls: log entries by which the operator changes how the ledger treats banks.
 //!
-//! A control is logged, numbered and retried like any other write, so it takes effect at one
-//! position on every replica. To add a kind, add a variant here, give it a new code in `codec.rs`,
-//! its rules of form in `form.rs` and its effect in `Ledger::run_control`. A replica that does not
-//! know the code stops instead of skipping the entry.
+//! A control is logged, numbered and retried like any other write, so it takes effect at the same
+//! position on every replica. To add a kind, add a variant here, a code in `codec.rs`, its checks
+//! in `validation.rs` and its effect in `Ledger::run_control`. A replica that does not know the
+//! code stops instead of skipping the entry.
 
 use mendlog_base::Hash;
 
@@ -18,7 +18,10 @@ pub enum Control {
     /// it.
     Restored(Restored),
     /// Opens a restored ledger to writes and expiries, if this is its incarnation.
-    Open { incarnation: u64 },
+    Open {
+        /// The incarnation that the operator means to open.
+        incarnation: u64,
+    },
 }
 
 /// A change to one limit of one bank, or to its default.

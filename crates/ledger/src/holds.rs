@@ -1,8 +1,8 @@
-//! The open holds, found by sender and ID to close them and kept in order of deadline to expire
-//! them.
+//! The table of open holds. They are indexed by sender and ID, for posting and voiding, and queued
+//! by deadline, for expiry.
 //!
-//! Which slot a hold has depends on what was freed before it, which a restored ledger does not
-//! know. So nothing outside sees slots: expiries and snapshots both go by [`ExpiryKey`].
+//! A hold's slot depends on which slots were freed earlier, which a snapshot does not preserve. So
+//! no result may depend on slots: both expiries and snapshots use the order of [`ExpiryKey`].
 
 use mendlog_base::Timestamp;
 
@@ -10,9 +10,11 @@ use crate::expiry::{ExpiryKey, ExpiryQueues};
 use crate::hash_table::{Burst, Hasher, Index, Pages, Slab, Slot, Tag};
 use crate::{Caller, TransferId};
 
+/// An open hold: funds reserved on the debit account until the hold is posted, voided or expired.
 #[derive(Clone, Copy)]
 pub(crate) struct Hold {
-    /// Who placed it, and so whose ID it has: the operator, or the debit account's bank.
+    /// Who placed the hold: the operator, or the debit account's bank. `id` is in this sender's
+    /// namespace.
     pub sender: Caller,
     pub id: TransferId,
     pub debit: Slot,
@@ -21,9 +23,11 @@ pub(crate) struct Hold {
     pub turn: ExpiryKey,
 }
 
+/// All open holds.
 pub(crate) struct Holds {
     records: Slab<Hold>,
-    /// The first vacant slot. Each names the next in its `debit`, and the last names itself.
+    /// The head of the list of free slots. Each free slot stores the next in its `debit` field, and
+    /// the last stores itself.
     vacant: Option<Slot>,
     index: Index,
     hasher: Hasher<3>,
@@ -31,6 +35,7 @@ pub(crate) struct Holds {
 }
 
 impl Holds {
+    /// Creates an empty table. `seed` keys its hash function.
     pub fn new(seed: u64) -> Self {
         let hasher = Hasher::new(seed);
         Self {
@@ -42,19 +47,22 @@ impl Holds {
         }
     }
 
-    /// The memory of the records and their index.
+    /// Returns the bytes of memory used by the records and their index.
     pub fn bytes(&self) -> usize {
         self.records.bytes() + self.index.bytes()
     }
 
+    /// Returns the number of open holds.
     pub fn len(&self) -> usize {
         self.queues.len()
     }
 
+    /// Returns the open hold that `sender` placed with this ID.
     pub fn get(&self, sender: Caller, id: TransferId) -> Option<&Hold> {
         self.find(sender, id).map(|slot| &self.records[slot])
     }
 
+    /// Adds a hold. Its sender must have no open hold with the same ID.
     pub fn open(&mut self, hold: Hold) {
         let slot = match self.vacant {
             Some(slot) => {
@@ -68,6 +76,7 @@ impl Holds {
         self.queues.insert(hold.turn, slot);
     }
 
+    /// Removes an open hold.
     pub fn close(&mut self, hold: &Hold) {
         let slot = self
             .find(hold.sender, hold.id)
@@ -77,11 +86,12 @@ impl Holds {
         self.records[slot].debit = self.vacant.replace(slot).unwrap_or(slot);
     }
 
+    /// Returns the expiry queues.
     pub fn queues(&self) -> &ExpiryQueues {
         &self.queues
     }
 
-    /// The holds that come after `turn`, in order.
+    /// Iterates over the holds whose keys are above the given one, in order.
     pub fn after(&self, turn: ExpiryKey) -> impl Iterator<Item = &Hold> {
         self.queues.after(turn).map(|slot| &self.records[slot])
     }
@@ -94,10 +104,12 @@ impl Holds {
             .map(|slot| &self.records[slot])
     }
 
+    /// Prefetches the index bucket for a hold.
     pub fn prefetch_index(&self, sender: Caller, id: TransferId, burst: &mut Burst) {
         self.index.prefetch(self.tag(sender, id), burst);
     }
 
+    /// Prefetches a hold's record. Call [`Self::prefetch_index`] well before it.
     pub fn prefetch_record(&self, sender: Caller, id: TransferId, burst: &mut Burst) {
         if let Some(slot) = self.index.find(self.tag(sender, id), |_| true) {
             burst.add(&self.records[slot].id);
@@ -105,8 +117,8 @@ impl Holds {
         }
     }
 
-    /// False if no open hold is from this kind of sender. Nearly all of a ledger's holds are from
-    /// one kind, banks or the operator, so this saves every second look-up.
+    /// Returns false if no open hold is from this kind of sender, either banks or the operator.
+    /// Nearly all of a ledger's holds are from one kind, so this test avoids half of all look-ups.
     #[inline]
     pub fn may_have_any_from(&self, sender: Caller) -> bool {
         match sender {

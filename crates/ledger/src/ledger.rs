@@ -1,4 +1,4 @@
-//! The ledger as others see it: entries go in, postings come out.
+//! The [`Ledger`]: applies committed operations in log order, and returns a [`Posting`] for each.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ use crate::{
 /// stay in cache.
 const WINDOW: usize = 32;
 
-/// The accounts, the open holds and the banks' limits.
+/// The in-memory state that transfers act on: the accounts, the open holds and the banks' limits.
 pub struct Ledger {
     pub(crate) accounts: Accounts,
     pub(crate) holds: Holds,
@@ -27,12 +27,13 @@ pub struct Ledger {
     /// Copied on write, like the limits.
     pub(crate) restores: Arc<Restores>,
     pub(crate) scans: Scans,
-    /// No entry after this position has changed anything.
+    /// The position of the last entry that may have changed anything.
     pub(crate) applied: Position,
 }
 
 impl Ledger {
-    /// The seed keys the hash tables, and should be kept from clients. No result depends on it.
+    /// Creates an empty ledger. `seed` keys the hash tables, and must be kept secret from clients.
+    /// No result depends on it.
     pub fn new(seed: u64) -> Self {
         Self {
             accounts: Accounts::new(seed),
@@ -44,7 +45,7 @@ impl Ledger {
         }
     }
 
-    /// No entry after this one has changed anything.
+    /// Returns the position of the last entry that may have changed anything.
     pub fn applied(&self) -> Position {
         self.applied
     }
@@ -70,8 +71,8 @@ impl Ledger {
             self.applied
         );
         assert_eq!(operations.len(), taken.len());
-        // One operation has no other to overlap with, and its caller may have prefetched it among
-        // its neighbours.
+        // Skip prefetching for a single operation: there is nothing to overlap it with, and the
+        // caller may already have prefetched it along with other requests.
         let mut prefetched = usize::from(operations.len() == 1);
         let mut done = 0;
         for chain in operations.chunk_by(are_linked) {
@@ -104,8 +105,9 @@ impl Ledger {
         self.applied = Position(first.0 - 1) + done as u64;
     }
 
-    /// Brings what these operations will need into the cache. `apply` does so within a request;
-    /// call this on the operations of a few dozen small requests before applying them.
+    /// Prefetches the records that these operations will need. `apply` does this within one
+    /// request. For small requests, call this on the operations of a few dozen before applying
+    /// them.
     pub fn prefetch<'a>(&self, operations: impl IntoIterator<Item = &'a Operation>) {
         let mut operations = operations.into_iter().peekable();
         while let Some(&filler) = operations.peek() {
@@ -149,8 +151,8 @@ impl Ledger {
         self.accounts.prefetch_record(transfer.credit, burst);
     }
 
-    /// A hold may be the operator's or the debit account's bank's, so this must wait for the
-    /// accounts.
+    /// Prefetches the holds that these transfers name. A hold's sender may be the debit account's
+    /// bank, so the accounts must have been prefetched first.
     #[inline]
     fn prefetch_holds<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) {
         let mut transfers = transfers.peekable();
@@ -182,18 +184,21 @@ impl Ledger {
         });
     }
 
+    /// Returns an account's current state, if it exists.
     pub fn account(&self, id: AccountId) -> Option<AccountHead> {
         self.accounts
             .find(id)
             .map(|slot| self.accounts.records[slot].account_head())
     }
 
+    /// Returns the bank that owns an account, if it exists.
     pub fn bank_of(&self, id: AccountId) -> Option<BankId> {
         self.accounts
             .find(id)
             .map(|slot| self.accounts.records[slot].account.bank)
     }
 
+    /// Returns the number of accounts.
     pub fn account_count(&self) -> usize {
         self.accounts.records.len() as usize
     }
@@ -252,7 +257,7 @@ impl Ledger {
         expiries.collect()
     }
 
-    /// When `due` will next have something to give.
+    /// Returns the earliest time at which [`Self::due`] will return an expiry.
     pub fn next_deadline(&self) -> Option<Timestamp> {
         self.holds.queues().next_deadline()
     }

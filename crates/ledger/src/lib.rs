@@ -1,12 +1,12 @@
-//! Accounts, holds and transfers: the rules of money, and nothing else.
+//! The ledger's business rules: accounts, holds and transfers.
 //!
-//! A [`Request`] is a client's write, checked for form and encoded. A [`Ledger`] applies its
-//! operations and says what came of each, and [`Clients`] remembers which requests have run. Both
-//! live in memory, know nothing of disks or peers, and give the same answers and the same snapshot
-//! bytes on every replica.
+//! A [`Request`] is a client's write, validated and encoded. The [`Ledger`] applies its operations
+//! and gives each an outcome, and [`Clients`] remembers which requests have run. Both are in
+//! memory, know nothing of disks or peers, and produce the same results and the same snapshot bytes
+//! on every replica.
 //!
-//! The rules are in `rules.rs` and `form.rs`. The rest is there to keep forty million accounts
-//! without a pause.
+//! The rules themselves are in `validation.rs` and `rules.rs`. The other modules are data
+//! structures that hold forty million accounts without ever pausing to grow or to write a snapshot.
 
 #![warn(missing_docs)]
 

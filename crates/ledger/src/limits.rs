@@ -90,7 +90,7 @@ impl Limits {
         })
     }
 
-    /// Makes one change.
+    /// Applies one change.
     pub fn set(&mut self, SetLimit { bank, limit, value }: SetLimit) {
         match value {
             Some(value) => self.0.insert((bank, limit), value),

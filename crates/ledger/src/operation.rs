@@ -1,15 +1,17 @@
-//! What an entry asks of the ledger, and what comes of it.
+//! The operations that a log entry can hold, their outcomes, and the types of their fields.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Control;
 
+/// An account's number, chosen by whoever opens it. Never 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct AccountId(pub u64);
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
+/// A bank's number, as on its certificate. Never 0.
 pub struct BankId(pub u32);
 
 /// A UUID, read as a big-endian number. Each [`Caller`] has its own transfer IDs.
@@ -17,25 +19,28 @@ pub struct BankId(pub u32);
 pub struct TransferId(pub u128);
 
 impl TransferId {
-    /// What an expiry has for an ID.
+    /// The nil ID. Only expiries have it, since no client sent them.
     pub const NIL: Self = Self(0);
 }
 
+/// A currency code of three capital letters, such as `GBP`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Currency(pub [u8; 3]);
 
-/// Who sent a request.
+/// The authenticated sender of a request.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub enum Caller {
     /// May do and see anything. With authorization off, everyone is the operator.
     Operator,
+    /// A bank, which may spend from and see only its own accounts.
     Bank(BankId),
 }
 
 impl Caller {
-    /// How the log and snapshots name it.
+    /// Returns the caller's encoding in the log and in snapshots: 0 for the operator, or the bank's
+    /// number plus 1.
     #[inline]
     pub fn number(self) -> u64 {
         match self {
@@ -44,6 +49,7 @@ impl Caller {
         }
     }
 
+    /// The inverse of [`Self::number`]. Returns `None` if the bank's number is out of range.
     #[inline]
     pub fn from_number(number: u64) -> Option<Self> {
         number.checked_sub(1).map_or(Some(Self::Operator), |bank| {
@@ -52,28 +58,55 @@ impl Caller {
     }
 }
 
+/// An account's attributes, which are fixed when it is opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Account {
+    /// The account's number.
     pub id: AccountId,
+    /// The bank that owns it.
     pub bank: BankId,
+    /// Its currency. A transfer needs two accounts of the same currency.
     pub currency: Currency,
+    /// How far below zero its balance, less its held amount, may go.
     pub overdraft_limit: u64,
 }
 
+/// An account's attributes and current balances. Amounts are in the currency's smallest unit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AccountState {
+    /// The fixed attributes.
     pub account: Account,
+    /// Credits less debits, counting only immediate and posted transfers.
     pub balance: i64,
+    /// The total of the open holds that debit this account.
     pub held: u64,
 }
 
+/// Whether a transfer moves money at once, or is one step of a two-phase payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransferKind {
+    /// Moves the amount at once.
     Immediate,
-    Hold { timeout_seconds: u32 },
-    Post { hold: TransferId },
-    Void { hold: TransferId },
-    Expire { hold: TransferId },
+    /// Reserves the amount on the debit account, without moving it.
+    Hold {
+        /// How long after the entry's time the hold expires.
+        timeout_seconds: u32,
+    },
+    /// Closes a hold, moves up to its amount, and releases the rest.
+    Post {
+        /// The ID of the hold.
+        hold: TransferId,
+    },
+    /// Closes a hold, and releases all of it.
+    Void {
+        /// The ID of the hold.
+        hold: TransferId,
+    },
+    /// Like `Void`, but logged by the primary when the hold's deadline has passed.
+    Expire {
+        /// The ID of the hold.
+        hold: TransferId,
+    },
 }
 
 impl TransferKind {
@@ -86,7 +119,7 @@ impl TransferKind {
     }
 }
 
-/// The sender's own text.
+/// A transfer's free text, such as an invoice number, stored inline.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Reference {
     length: u8,
@@ -94,13 +127,15 @@ pub struct Reference {
 }
 
 impl Reference {
+    /// The longest reference, in bytes of UTF-8.
     pub const MAX_LENGTH: usize = 35;
+    /// The empty reference.
     pub const EMPTY: Self = Self {
         length: 0,
         bytes: [0; Self::MAX_LENGTH],
     };
 
-    /// `None` if the text is too long.
+    /// Creates a reference. Returns `None` if the text is too long.
     pub fn new(text: &str) -> Option<Self> {
         let mut bytes = [0; Self::MAX_LENGTH];
         bytes
@@ -112,6 +147,7 @@ impl Reference {
         })
     }
 
+    /// Returns the text.
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.bytes[..usize::from(self.length)]).expect("it was made from a str")
     }
@@ -123,25 +159,39 @@ impl std::fmt::Debug for Reference {
     }
 }
 
+/// An instruction to move, reserve or release money between two accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Transfer {
+    /// The sender's ID for it. A second transfer with the same ID is refused.
     pub id: TransferId,
+    /// What it does.
     pub kind: TransferKind,
+    /// The account that pays.
     pub debit: AccountId,
+    /// The account that is paid.
     pub credit: AccountId,
+    /// The amount, in the currency's smallest unit.
     pub amount: u64,
+    /// Whether it forms a chain with the next transfer in its request. A chain succeeds or fails as
+    /// a whole.
     pub linked: bool,
+    /// The sender's free text.
     pub reference: Reference,
 }
 
+/// What one log entry asks the ledger to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation {
+    /// Open an account.
     Account(Account),
+    /// Make a transfer.
     Transfer(Transfer),
+    /// Carry out an instruction from the operator.
     Control(Control),
 }
 
 impl Operation {
+    /// Returns the transfer, if this operation is one.
     pub fn as_transfer(&self) -> Option<&Transfer> {
         match self {
             Self::Account(_) | Self::Control(_) => None,
@@ -150,26 +200,40 @@ impl Operation {
     }
 }
 
-/// Numbered as in the API. Where several refusals apply, the lowest is given.
+/// The result of applying an operation, numbered as in the API. If several refusals apply, the one
+/// with the lowest number is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub enum Outcome {
+    /// The operation took effect.
     Accepted = 1,
+    /// An earlier account, or an earlier transfer from this sender, has the same ID.
     DuplicateId = 2,
+    /// The debit or the credit account does not exist.
     AccountNotFound = 3,
+    /// The caller is not allowed to do this.
     NotPermitted = 4,
+    /// The two accounts have different currencies.
     CurrencyMismatch = 5,
+    /// The named hold does not exist, or is already closed.
     HoldNotOpen = 6,
+    /// The accounts or the amount do not match the named hold.
     HoldMismatch = 7,
+    /// The debit account would exceed its overdraft limit.
     InsufficientFunds = 8,
+    /// An amount or a balance would be out of range.
     Overflow = 9,
+    /// Another transfer in the same chain was refused.
     ChainFailed = 10,
+    /// The bank has reached a limit on open holds.
     TooManyHolds = 11,
+    /// The other possible sender has an open hold with this ID between the same accounts.
     HoldIdInUse = 15,
 }
 
 impl Outcome {
+    /// Returns the outcome with this number, if there is one.
     pub fn from_number(number: u8) -> Option<Self> {
         Some(match number {
             1 => Self::Accepted,

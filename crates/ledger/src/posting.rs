@@ -1,9 +1,9 @@
-//! What applying an entry leaves behind: its outcome, and its place in its two accounts'
-//! statements.
+//! Postings: the result of applying an entry, which is its outcome and its links in the statements
+//! of its two accounts.
 //!
-//! Each accepted transfer points back to the one before it on each of its accounts. Whoever stores
-//! those links can produce a statement by walking them, at a cost that follows the page's size and
-//! not the log's.
+//! Each accepted transfer points back to the previous transfer on each of its accounts. A statement
+//! is produced by following those links, so its cost depends on the size of the page and not on the
+//! size of the log.
 
 use mendlog_base::Position;
 
@@ -12,15 +12,19 @@ use crate::{AccountState, BankId, Outcome};
 /// Which of a transfer's two accounts is meant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
+    /// The account that pays.
     Debit,
+    /// The account that is paid.
     Credit,
 }
 
-/// An accepted transfer on one account's statement. The side says which of its own two links leads
-/// on.
+/// A pointer to an accepted transfer on one account's statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Link {
+    /// The transfer's position in the log.
     pub position: Position,
+    /// Which side of the transfer the account is on, and so which of the transfer's two links to
+    /// follow next.
     pub side: Side,
 }
 
@@ -29,6 +33,7 @@ pub struct Link {
 pub struct PackedLink(pub u64);
 
 impl PackedLink {
+    /// Packs a link.
     #[inline]
     pub fn of(link: Option<Link>) -> Self {
         Self(link.map_or(0, |Link { position, side }| {
@@ -36,11 +41,13 @@ impl PackedLink {
         }))
     }
 
+    /// Returns the link's position, or 0 if there is no link.
     #[inline]
     pub fn position(self) -> Position {
         Position(self.0 >> 1)
     }
 
+    /// Unpacks the link.
     #[inline]
     pub fn unpack(self) -> Option<Link> {
         let side = if self.0 & 1 == 0 {
@@ -58,7 +65,7 @@ impl PackedLink {
 /// A transfer's place in one account's statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StatementLink {
-    /// `None` for the account's first.
+    /// The account's previous transfer, or `None` if this is its first.
     pub previous: Option<Link>,
     /// How many accepted transfers have named the account, this one included.
     pub ordinal: u64,
@@ -66,11 +73,15 @@ pub struct StatementLink {
     pub bank: BankId,
 }
 
-/// What came of one entry. An accepted transfer has both trails, and anything else has neither.
+/// The result of applying one entry. An accepted transfer has both statement links, and anything
+/// else has neither.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Posting {
+    /// Whether the entry was accepted, or why not.
     pub outcome: Outcome,
+    /// The transfer's place in the debit account's statement.
     pub debit: Option<StatementLink>,
+    /// The transfer's place in the credit account's statement.
     pub credit: Option<StatementLink>,
 }
 
@@ -84,10 +95,12 @@ impl From<Outcome> for Posting {
     }
 }
 
-/// An account as it stands, and where its statement starts.
+/// An account's current state, and the head of its statement's linked list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AccountHead {
+    /// The attributes and balances.
     pub state: AccountState,
+    /// The newest transfer that named the account, if any has.
     pub newest: Option<Link>,
     /// How many accepted transfers have named it, which is the ordinal of the newest.
     pub count: u64,

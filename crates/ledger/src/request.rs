@@ -1,5 +1,5 @@
-//! A client's write, checked once as it arrives and from then on carried as the bytes that will be
-//! logged.
+//! A client's write request. It is validated once on arrival, and from then on carried as the
+//! encoded bytes that will be logged.
 
 use std::io;
 
@@ -11,19 +11,22 @@ use crate::{Caller, Operation, Transfer, TransferKind};
 /// The most items in one request or look-up.
 pub const MAX_ITEMS: usize = 10_000;
 
-/// A UUID, read as a big-endian number.
+/// A client's ID: a UUID, read as a big-endian number.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct ClientId(pub u128);
 
-/// The name under which a request runs at most once. Each caller has its own client IDs.
+/// Identifies a request. A request with a given ID runs at most once.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct RequestId {
+    /// Who sent it. Each caller has its own namespace of client IDs.
     pub caller: Caller,
+    /// The client that sent it.
     pub client: ClientId,
+    /// Its number among that client's requests, from 1.
     pub number: u64,
 }
 
@@ -42,7 +45,7 @@ pub struct Request {
 }
 
 impl Request {
-    /// Checks every rule of form in the API, and encodes the operations.
+    /// Validates a request by the API's rules, and encodes its operations.
     pub fn new(id: RequestId, operations: &[Operation]) -> Result<Self, Invalid> {
         check_heading(id, operations.len())?;
         let mut items = Vec::with_capacity(operations.len() * USUAL_ITEM_SIZE);
@@ -60,11 +63,12 @@ impl Request {
         })
     }
 
+    /// Returns the request's ID.
     pub fn id(&self) -> RequestId {
         self.id
     }
 
-    /// How many entries it becomes.
+    /// Returns the number of operations, each of which becomes one log entry.
     pub fn count(&self) -> usize {
         usize::from(self.count)
     }
@@ -80,6 +84,7 @@ impl Request {
         std::iter::from_fn(move || take_item(&mut rest))
     }
 
+    /// Decodes the operations, in order.
     pub fn operations(&self) -> impl Iterator<Item = Operation> + Clone {
         self.items()
             .map(|item| Operation::decode(item).expect("a request is checked when it is made"))
@@ -107,7 +112,7 @@ impl Request {
     }
 }
 
-/// A peer's word is no better than a client's: what it forwards is checked again.
+/// Validates the request again, because a peer that forwards it is trusted no more than a client.
 impl BorshDeserialize for Request {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (id, count, items) = BorshDeserialize::deserialize_reader(reader)?;
@@ -119,7 +124,7 @@ impl BorshDeserialize for Request {
     }
 }
 
-/// Room for all but the longest of single transfers.
+/// The inline capacity, which is enough for all but the longest of single transfers.
 const ONE_ITEM: usize = 88;
 
 /// Room for a transfer with a short reference, so that most requests allocate once.

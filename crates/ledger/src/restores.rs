@@ -86,6 +86,7 @@ impl Restores {
         Position(0)
     }
 
+    /// Applies the [`Restored`] entry at `position`, which closes the ledger.
     pub(crate) fn restore(&mut self, position: Position, restored: Restored) {
         self.forks.push(Fork {
             position,
@@ -121,6 +122,7 @@ impl Restores {
 }
 
 impl Fork {
+    /// Decodes one restore from the front of a snapshot's bytes.
     pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
         Some(Self {
             position: Position(varint::take(bytes)?),

@@ -1,8 +1,8 @@
-//! The rules of money, as `ledger.proto` states them.
+//! The rules for applying accounts, transfers and controls, as `ledger.proto` states them.
 //!
-//! A transfer is first judged, which changes nothing and tries the refusals in the order of their
-//! numbers. If it passes, it has become a [`Change`], which can be made without further checks and
-//! undone exactly.
+//! A transfer is applied in two steps. `judge` changes nothing, and tests for each refusal in the
+//! order of their numbers. If none applies, it returns a [`Change`], which `make` carries out
+//! without further checks and `undo` can reverse exactly.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use crate::{
     Side, Transfer, TransferId, TransferKind,
 };
 
-/// Who asked for an entry, and where and when it was logged.
+/// Who sent an entry, and the time and position at which it was logged.
 #[derive(Clone, Copy)]
 pub(crate) struct EntryContext {
     pub caller: Caller,
@@ -26,9 +26,10 @@ pub(crate) struct EntryContext {
     pub position: Position,
 }
 
-/// What an accepted transfer does, and what it found.
+/// The effect of an accepted transfer, with enough of the previous state to undo it.
 pub(crate) struct Change {
-    /// Each account, with its figures before the change.
+    /// The debit account's slot, and its balances before the change. `credit` is the same for the
+    /// other account.
     pub debit: (Slot, Balances),
     pub credit: (Slot, Balances),
     moved: u64,
@@ -37,6 +38,7 @@ pub(crate) struct Change {
 }
 
 impl Ledger {
+    /// Opens an account. Only the operator may.
     pub(crate) fn open_account(&mut self, caller: Caller, account: Account) -> Outcome {
         match caller {
             Caller::Bank(_) if self.accounts.find(account.id).is_some() => Outcome::DuplicateId,
@@ -55,6 +57,7 @@ impl Ledger {
         }
     }
 
+    /// Applies a control. Only the operator may send one.
     pub(crate) fn run_control(
         &mut self,
         caller: Caller,
@@ -76,7 +79,7 @@ impl Ledger {
         Outcome::Accepted
     }
 
-    /// Runs a transfer that is no part of a chain.
+    /// Runs a transfer that is not part of a chain.
     #[inline]
     pub(crate) fn run_alone(
         &mut self,
@@ -93,7 +96,7 @@ impl Ledger {
         }
     }
 
-    /// Runs linked transfers in order until one is refused, and then undoes those before it.
+    /// Runs a chain of linked transfers in order. If one is refused, those before it are undone.
     pub(crate) fn run_chain(
         &mut self,
         first: EntryContext,
@@ -140,7 +143,8 @@ impl Ledger {
         made.iter().for_each(|change| self.scans.preserve(change));
     }
 
-    /// `chain_total` is what the transfers before this one in its chain have moved or held.
+    /// Decides whether a transfer is accepted, without changing anything. `chain_total` is the
+    /// amount that earlier transfers in its chain have moved or held.
     #[inline(always)]
     fn judge(
         &self,
@@ -254,7 +258,7 @@ impl Ledger {
         holds.find(|hold| (hold.debit, hold.credit) == (debit, credit))
     }
 
-    /// The hold that a post, void or expiry names.
+    /// Finds the hold that a post, void or expiry names, or the outcome to refuse it with.
     fn hold_to_close(
         &self,
         context: EntryContext,
@@ -265,8 +269,8 @@ impl Ledger {
     ) -> Result<&Hold, Outcome> {
         let is_expiry = matches!(kind, TransferKind::Expire { .. });
         match self.hold_between(id, debit, credit) {
-            // The hold that was due has been closed, and the other sender has placed one under its
-            // ID since.
+            // This is not the hold that was due. That one has been closed, and the other possible
+            // sender has since placed a hold with the same ID.
             Some(hold) if is_expiry && hold.turn.deadline > context.time => {
                 Err(Outcome::HoldNotOpen)
             }
@@ -280,8 +284,8 @@ impl Ledger {
         }
     }
 
-    /// Whether a bank may open another hold. The limit on the total bounds what many banks can take
-    /// together, and each bank's reserve keeps them from shutting the others out altogether.
+    /// Returns whether a bank may open another hold. The limit on the total bounds what many banks
+    /// can take together, and each bank's reserve keeps them from excluding the others altogether.
     fn has_room_for_hold(&self, bank: BankId) -> bool {
         let limit = |limit| self.limits.get(Some(bank), limit);
         let open = self.holds_opened_by(bank) as u64;
@@ -290,8 +294,8 @@ impl Ledger {
             && (open < limit(Limit::ReservedHolds) || total < limit(Limit::TotalOpenHolds))
     }
 
-    /// No sum here can overflow: `balance - held` stays at or above `-overdraft_limit`, and both
-    /// fit in 63 bits.
+    /// Carries out a change. No sum here can overflow: `balance - held` stays at or above
+    /// `-overdraft_limit`, and both fit in 63 bits.
     #[inline(always)]
     fn make(&mut self, change: &Change, position: Position) -> Posting {
         let Record {
@@ -335,8 +339,8 @@ impl Ledger {
     }
 }
 
-/// Whether a bank's transfer passes [`MAX_BANK_AMOUNT`]. This must not depend on the payee's
-/// balance.
+/// Returns whether a bank's transfer exceeds [`MAX_BANK_AMOUNT`]. The result must not depend on the
+/// payee's balance, or it would reveal that balance.
 #[inline]
 fn exceeds_bank_range(transfer: &Transfer, payer: &Record, chain_total: u64) -> bool {
     let too_large = chain_total.saturating_add(moved_or_held(transfer)) > MAX_BANK_AMOUNT;

@@ -1,7 +1,7 @@
-//! The rules of form: what makes an operation well-formed, whatever the ledger holds.
+//! Validation: the checks on an operation that do not depend on the ledger's state.
 //!
-//! A new request and the decoder both ask here, so whatever was let in can be read back, and the
-//! rules of money never meet an amount of 0 or a transfer from an account to itself.
+//! Both new requests and the log's decoder use these checks. So anything that was accepted can be
+//! read back, and `rules.rs` never sees an amount of 0 or a transfer from an account to itself.
 
 use crate::{
     Account, BankId, Control, Limit, Operation, Reference, SetLimit, Transfer, TransferId,
@@ -22,10 +22,11 @@ pub const MAX_BANK_AMOUNT: u64 = 1 << 56;
 /// The longest that a hold may stay open: 30 days.
 pub const MAX_TIMEOUT_SECONDS: u32 = 30 * 24 * 60 * 60;
 
-/// What is wrong, in words that begin with the API's name for the field.
+/// A description of what is invalid, which begins with the API's name for the field.
 pub(crate) type Flaw = &'static str;
 
 impl Operation {
+    /// Returns what is invalid about the operation, if anything.
     pub(crate) fn flaw(&self) -> Option<Flaw> {
         match self {
             Self::Account(account) => account.flaw(),
@@ -40,6 +41,7 @@ impl Operation {
 }
 
 impl Account {
+    /// Returns what is invalid about the account, if anything.
     pub(crate) fn flaw(&self) -> Option<Flaw> {
         Some(if self.id.0 == 0 {
             "id must not be 0"
@@ -56,6 +58,7 @@ impl Account {
 }
 
 impl SetLimit {
+    /// Returns what is invalid about the change, if anything.
     pub(crate) fn flaw(&self) -> Option<Flaw> {
         Some(match self.bank {
             Some(BankId(0)) => "set_limit.bank must not be 0",

@@ -10,8 +10,6 @@
 //! segment* of a [`SegmentIndex`]. [`MaintenanceTask`]s write finished open segments and full
 //! account tables out, merge the index's runs, and make [`Checkpoint`]s.
 
-#![warn(missing_docs)]
-
 mod account_table;
 mod apply;
 mod balances;

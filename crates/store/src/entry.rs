@@ -127,7 +127,7 @@ impl LogBlock {
     /// An upper limit on positions, which lets them be packed into outcome records and index pairs.
     const POSITION_LIMIT: u64 = 1 << 45;
 
-    /// `None` if no primary could have written it.
+    /// Parses a block's entries. Returns `None` if no primary could have written the block.
     pub fn parse(block: Block) -> Option<Self> {
         let (Address::Log(_), body) = (block.address(), block.body()) else {
             return None;

@@ -1,12 +1,13 @@
-//! Which requests have run, so that a new one can be told from a retry without reading the disk.
+//! The client table: which request numbers each client has used, so that a new request can be told
+//! from a retry without reading the disk.
 //!
-//! A client numbers its requests upward, so all that it has ever sent is usually one range of
-//! numbers. Nothing is forgotten, and there are no sessions to evict. Memory is bounded all the
-//! same: a request that would take the table past a limit is *spilled*. The caller then keeps its
-//! name on disk, and is told when to look there.
+//! A client numbers its requests upward, so everything that it has sent is usually one range of
+//! numbers. Unlike VSR's client table, this one has no sessions to evict. Its memory is still
+//! bounded: a request that would take the table past a limit is *spilled*. The caller then stores
+//! the request's ID in the index on disk, and [`Seen::AskIndex`] tells it when to look there.
 //!
-//! Clients are kept in small shared groups that are copied on write, so a snapshot only has to
-//! share them.
+//! Clients are stored in small reference-counted groups that are copied on write, so a snapshot
+//! only has to clone the references.
 
 mod numbers;
 mod snapshot;
@@ -23,12 +24,15 @@ const GROUP: usize = 128;
 /// How many look-ups overlap their cache misses in [`Clients::check_all`].
 const WINDOW: usize = 32;
 
-/// What spills is part of the state, so every replica of a cluster must have the same limits.
+/// Bounds on the client table's memory. They decide which requests spill, which is part of the
+/// replicated state, so all replicas of a cluster must use the same limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClientLimits {
+    /// The most clients in the table.
     pub clients: usize,
+    /// The most ranges of request numbers for one client.
     pub ranges_per_client: usize,
-    /// For all clients together, not counting the first range of each.
+    /// The most ranges for all clients together, not counting the first range of each.
     pub ranges: usize,
 }
 
@@ -42,20 +46,23 @@ impl Default for ClientLimits {
     }
 }
 
-/// Whether a request has run.
+/// What the client table knows about whether a request has run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Seen {
+    /// It has run.
     Used,
+    /// It has not run.
     New,
-    /// It has run if, and only if, it is among the spilled ones.
+    /// It may have been spilled. It has run if and only if the index on disk has its ID.
     AskIndex,
 }
 
-/// Who must remember that a request has run.
+/// Where the fact that a request has run is recorded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrackedBy {
+    /// In the client table.
     Kept,
-    /// There was no room, so the caller must.
+    /// The table had no room, so the caller must record it in the index on disk.
     Spilled,
 }
 
@@ -72,21 +79,23 @@ impl Client {
     }
 }
 
+/// The client table. See the module's documentation.
 pub struct Clients {
     limits: ClientLimits,
-    /// In the order of their first requests.
+    /// The clients, in the order of their first requests, in groups of [`GROUP`].
     groups: Vec<Arc<Vec<Client>>>,
     count: usize,
-    /// Ranges beyond each client's first.
+    /// The total number of ranges, not counting the first of each client.
     extra_ranges: usize,
-    /// Whether a client has been turned away. From then on, any stranger may have been here before.
+    /// Whether any client has been left out for lack of room. From then on, a client that is not in
+    /// the table may have sent requests before.
     overflowed: bool,
     index: Index,
     hasher: Hasher<3>,
 }
 
 impl Clients {
-    /// The seed is as for [`Ledger::new`](crate::Ledger::new).
+    /// Creates an empty table. `seed` is as for [`Ledger::new`](crate::Ledger::new).
     pub fn new(seed: u64, limits: ClientLimits) -> Self {
         let (index, hasher) = (Index::new(Pages::Small), Hasher::new(seed));
         Self {
@@ -100,13 +109,14 @@ impl Clients {
         }
     }
 
+    /// Returns whether the request has run.
     pub fn check(&self, id: RequestId) -> Seen {
         self.check_at(self.find(id.caller, id.client), id.number)
     }
 
-    /// [`check`](Self::check) for each of many. A look-up is three dependent cache misses, in the
-    /// index, the client and its ranges. Here each of those steps is taken for a window of requests
-    /// at once.
+    /// Calls [`check`](Self::check) for many requests. A look-up takes three dependent cache
+    /// misses: the index, the client and its ranges. Here each step is prefetched for a whole
+    /// window of requests at once.
     pub fn check_all(&self, ids: &[RequestId]) -> Vec<Seen> {
         let mut seen = Vec::with_capacity(ids.len());
         for ids in ids.chunks(WINDOW) {
@@ -117,7 +127,7 @@ impl Clients {
                     self.index.prefetch(*tag, burst);
                 }
             });
-            // The first client with each tag, which is nearly always the right one.
+            // Prefetch the first client with each tag, which is nearly always the right one.
             let mut places = [None; WINDOW];
             Burst::of(|burst| {
                 for (&tag, place) in tags[..ids.len()].iter().zip(&mut places) {
@@ -146,12 +156,13 @@ impl Clients {
         }
     }
 
-    /// Whether this client is in the table. One that was turned away for lack of room is not.
+    /// Returns whether this client is in the table. A client that was left out for lack of room is
+    /// not.
     pub fn contains(&self, caller: Caller, client: ClientId) -> bool {
         self.find(caller, client).is_some()
     }
 
-    /// Notes that a request has run.
+    /// Records that a request has run, if there is room.
     pub fn insert(&mut self, id: RequestId) -> TrackedBy {
         if let Some(place) = self.find(id.caller, id.client) {
             let numbers =

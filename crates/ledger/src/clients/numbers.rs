@@ -1,8 +1,8 @@
-//! The request numbers that one client has used.
+//! The set of request numbers that one client has used, stored as ranges.
 
 use super::{Seen, TrackedBy};
 
-/// From `first` to `last`, both included.
+/// An inclusive range of request numbers.
 #[derive(Clone, Copy)]
 pub(super) struct Span {
     pub first: u64,
@@ -22,16 +22,18 @@ impl Span {
     }
 }
 
+/// One client's used request numbers.
 #[derive(Clone)]
 pub(super) struct Numbers {
-    /// At least one, in order, with a gap between each and the next.
+    /// The used numbers, as one or more sorted ranges that neither overlap nor touch.
     pub ranges: Vec<Span>,
-    /// From the lowest number that was spilled to the highest. A client that counts upward is
-    /// always above it, so even one that spills all the time is not looked for on disk.
+    /// The range from the lowest spilled number to the highest. A client that counts upward is
+    /// always above it, so its new requests need no disk read even if every one of them spills.
     pub spilled: Option<Span>,
 }
 
 impl Numbers {
+    /// Creates the set for a client whose first request has this number.
     pub fn of(number: u64) -> Self {
         Self {
             ranges: vec![Span::of(number)],
@@ -39,6 +41,7 @@ impl Numbers {
         }
     }
 
+    /// Returns whether the number has been used.
     pub fn check(&self, number: u64) -> Seen {
         if self
             .ranges
@@ -53,7 +56,7 @@ impl Numbers {
         }
     }
 
-    /// `room` says whether there may be one more range.
+    /// Adds a number. `room` says whether a new range may be created for it.
     pub fn insert(&mut self, number: u64, room: bool) -> TrackedBy {
         let at = self.ranges_below(number);
         let (below, above) = self.ranges.split_at_mut(at);
@@ -65,8 +68,8 @@ impl Numbers {
             (Some(below), Some(above)) => {
                 below.last = above.last;
                 self.ranges.remove(at);
-                // Otherwise clients could take turns to swell, and together keep far more than the
-                // limit.
+                // Release unused capacity. Otherwise clients could grow their vectors one after
+                // another, and together hold far more memory than the limit allows.
                 if self.ranges.capacity() > 4 * self.ranges.len().max(2) {
                     self.ranges.shrink_to(2 * self.ranges.len());
                 }

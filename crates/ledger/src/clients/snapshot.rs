@@ -1,7 +1,7 @@
-//! The table of clients as a stream of bytes that is the same on every replica.
+//! Writes and loads the client table's part of a snapshot. The bytes are the same on every replica.
 //!
-//! After a count and a flag come the clients in the order of their first requests, each followed by
-//! its ranges.
+//! A count and a flag come first. The clients follow in the order of their first requests, each
+//! with its ranges.
 
 use std::sync::Arc;
 
@@ -17,7 +17,7 @@ const USUAL_CLIENT_SIZE: u64 = 24;
 const USUAL_RANGE_SIZE: u64 = 3;
 
 impl Clients {
-    /// Freezes a view of the table as it is now.
+    /// Takes a consistent view of the table as it is now, to be written out incrementally.
     pub fn begin_scan(&self) -> ClientsScan {
         let heading = Some((self.count, self.overflowed));
         ClientsScan {
@@ -27,22 +27,23 @@ impl Clients {
         }
     }
 
-    /// Roughly how long a snapshot would be. The same on every replica.
+    /// Estimates the size of a snapshot in bytes. The estimate is the same on every replica.
     pub fn scan_size_hint(&self) -> u64 {
         self.count as u64 * USUAL_CLIENT_SIZE + self.extra_ranges as u64 * USUAL_RANGE_SIZE
     }
 }
 
+/// A view of the client table that is being written out.
 pub struct ClientsScan {
     heading: Option<(usize, bool)>,
-    /// Last first, so that each can be let go as soon as it is written.
+    /// The groups in reverse order, so that each can be popped and freed as soon as it is written.
     groups: Vec<Arc<Vec<Client>>>,
     next: usize,
 }
 
 impl ClientsScan {
-    /// Appends the next `budget` bytes of the snapshot, rounded up to a whole client. True at its
-    /// end.
+    /// Appends about `budget` more bytes of the snapshot, rounded up to a whole client. Returns
+    /// true when it is complete.
     pub fn scan(&mut self, out: &mut Vec<u8>, budget: usize) -> bool {
         let end = out.len().saturating_add(budget.max(1));
         if let Some((count, overflowed)) = self.heading.take() {
@@ -61,13 +62,15 @@ impl ClientsScan {
     }
 }
 
-/// Takes the bytes of [`ClientsScan::scan`], cut anywhere and with nothing after them.
+/// Loads a client table from the bytes that [`ClientsScan::scan`] wrote. They may arrive in chunks
+/// of any size.
 pub struct ClientsRestore {
     feed: ChunkBuffer,
     reader: Reader,
 }
 
 impl ClientsRestore {
+    /// Starts loading a table. The arguments are as for [`Clients::new`].
     pub fn new(seed: u64, limits: ClientLimits) -> Self {
         let reader = Reader {
             clients: Clients::new(seed, limits),
@@ -80,11 +83,13 @@ impl ClientsRestore {
         }
     }
 
-    /// A flaw may be reported only by a later call, and is then reported by all that follow.
+    /// Consumes the next chunk. An error in it may be reported only by a later call, and is then
+    /// reported by every call after that.
     pub fn feed(&mut self, bytes: &[u8]) -> Result<(), BadSnapshot> {
         self.feed.push(bytes, |bytes| self.reader.read(bytes))
     }
 
+    /// Returns the table, or an error if the bytes were malformed or incomplete.
     pub fn finish(mut self) -> Result<Clients, BadSnapshot> {
         self.feed.finish(|bytes| self.reader.read(bytes))?;
         if self.reader.left == Some(0) {
@@ -97,7 +102,7 @@ impl ClientsRestore {
 
 struct Reader {
     clients: Clients,
-    /// `None` until the count has been read.
+    /// How many clients are still to be read. `None` until the count has been read.
     left: Option<u32>,
     /// A client whose ranges are being read, and how many it has in all.
     unfinished: Option<(Client, usize)>,
@@ -163,7 +168,7 @@ fn put_client(
     }
 }
 
-/// A client without its ranges, and how many of them follow.
+/// Decodes a client without its ranges, and the number of ranges that follow.
 fn take_client(bytes: &mut &[u8]) -> Option<(Client, usize)> {
     let caller = Caller::from_number(varint::take(bytes)?)?;
     let id = ClientId(u128::from_be_bytes(take_array(bytes)?));
@@ -186,8 +191,8 @@ fn take_client(bytes: &mut &[u8]) -> Option<(Client, usize)> {
     ))
 }
 
-/// A span is counted from the lowest number at which it could start, so no bytes can put ranges out
-/// of order.
+/// Encodes a range relative to `floor`, the lowest number at which it could start. No input can
+/// then decode to ranges that are out of order.
 fn put_span(out: &mut Vec<u8>, span: Span, floor: u64) {
     varint::put(out, span.first - floor);
     varint::put(out, span.last - span.first);

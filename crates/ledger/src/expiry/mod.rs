@@ -17,13 +17,14 @@ use crate::{BankId, Caller};
 use queue::{Key, Queue};
 use tournament::Tournament;
 
-/// Names a queue. Holds that the operator opens on a bank's accounts are kept apart from the bank's
-/// own, so that they neither count toward its limit nor delay its expiries.
+/// Identifies an expiry queue. Holds that the operator opens on a bank's accounts have a separate
+/// queue from the bank's own, so that they neither count toward its limit nor delay its expiries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct QueueId(u64);
 
 impl QueueId {
-    /// Above the bank's number. One word is quicker to compare than two fields.
+    /// The bit, above the bank's number, that marks the operator's queue. One word is quicker to
+    /// compare than two fields.
     const OPERATORS: u64 = 1 << 32;
 
     /// The queue for a hold that `sender` opens on an account of `bank`.
@@ -47,13 +48,13 @@ impl QueueId {
     }
 }
 
-/// A hold's queue, and its place there. Snapshots list holds in this order, and the default is
-/// before them all.
+/// The sort key of an open hold: by queue, then deadline, then position. Snapshots list holds in
+/// this order. The default value sorts before every hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ExpiryKey {
     pub queue: QueueId,
     pub deadline: Timestamp,
-    /// Of the entry that opened the hold.
+    /// The position of the entry that opened the hold.
     pub position: Position,
 }
 
@@ -63,15 +64,15 @@ impl ExpiryKey {
     }
 }
 
-/// All the queues. They are numbered in order of first use, which a restored ledger does not know,
-/// so no result may depend on the numbers. An empty queue is kept: there are at most two for each
-/// bank.
+/// All the expiry queues. They are numbered in order of first use, which a snapshot does not
+/// preserve, so no result may depend on the numbers. Empty queues are kept, since there are at most
+/// two for each bank.
 pub(crate) struct ExpiryQueues {
     queues: Vec<(QueueId, Queue)>,
-    /// Finds a queue's number, for every hold that opens or closes.
+    /// A hash index from queue ID to queue number, used whenever a hold opens or closes.
     index: Index,
     hasher: Hasher<1>,
-    /// The same numbers, for what goes through the queues in order.
+    /// The same mapping in sorted order, for iterating over the queues.
     ordered: BTreeMap<QueueId, usize>,
     earliest: Tournament,
     len: usize,
@@ -79,6 +80,7 @@ pub(crate) struct ExpiryQueues {
 }
 
 impl ExpiryQueues {
+    /// Creates an empty set of queues. `seed` keys the hash index.
     pub fn new(seed: u64) -> Self {
         Self {
             queues: Vec::new(),
@@ -91,6 +93,7 @@ impl ExpiryQueues {
         }
     }
 
+    /// Returns the number of open holds.
     pub fn len(&self) -> usize {
         self.len
     }
@@ -100,6 +103,7 @@ impl ExpiryQueues {
         self.opened_by_banks
     }
 
+    /// Returns how many open holds `bank` has opened.
     #[inline]
     pub fn opened_by(&self, bank: BankId) -> usize {
         self.find(QueueId::of(Caller::Bank(bank), bank))
@@ -115,6 +119,7 @@ impl ExpiryQueues {
             .filter(|&(_, count)| count > 0)
     }
 
+    /// Adds the hold in `slot` to its queue.
     pub fn insert(&mut self, turn: ExpiryKey, slot: Slot) {
         let number = self
             .find(turn.queue)
@@ -131,6 +136,7 @@ impl ExpiryQueues {
         self.opened_by_banks += usize::from(!turn.queue.is_operators());
     }
 
+    /// Removes a hold from its queue. It must be there.
     pub fn remove(&mut self, turn: ExpiryKey) {
         let number = self.find(turn.queue).expect("an open hold has a queue");
         self.queues[number].1.remove(turn.key());
@@ -144,6 +150,7 @@ impl ExpiryQueues {
         self.opened_by_banks -= usize::from(!turn.queue.is_operators());
     }
 
+    /// Returns the earliest deadline of any open hold.
     pub fn next_deadline(&self) -> Option<Timestamp> {
         self.earliest.earliest()
     }
@@ -172,7 +179,7 @@ impl ExpiryQueues {
         chosen.into_iter().map(|(_, slot)| slot).collect()
     }
 
-    /// The holds that come after `turn`, in order.
+    /// Iterates over the holds whose keys are above the given one, in order.
     pub fn after(&self, turn: ExpiryKey) -> impl Iterator<Item = Slot> {
         let holds = self
             .ordered

@@ -36,10 +36,12 @@ pub(super) struct Queue {
 }
 
 impl Queue {
+    /// Returns the number of holds in the queue.
     pub fn len(&self) -> usize {
         self.len
     }
 
+    /// Returns the lowest key.
     pub fn first(&self) -> Option<Key> {
         let chunk = self
             .earlier
@@ -60,6 +62,7 @@ impl Queue {
             .skip_while(move |(other, _)| *other <= key)
     }
 
+    /// Adds a hold. Its key must not be in the queue.
     #[inline]
     pub fn insert(&mut self, key: Key, slot: Slot) {
         self.len += 1;
@@ -94,7 +97,7 @@ impl Queue {
         }
     }
 
-    /// The key must be in the queue.
+    /// Removes a hold. Its key must be in the queue.
     #[inline]
     pub fn remove(&mut self, key: Key) {
         self.len -= 1;
@@ -116,13 +119,14 @@ impl Queue {
     }
 }
 
-/// Also shrinks a chunk that is mostly empty, down to room for `spare` holds. Otherwise a bank
-/// could keep a whole chunk's memory for each hold that its limit allows.
+/// Removes `key` from a chunk, and shrinks the chunk if it is mostly empty, keeping room for
+/// `spare` holds. Otherwise a bank could pin a whole chunk's memory for each hold that its limit
+/// allows.
 #[inline]
 fn remove_from(chunk: &mut Chunk, key: Key, spare: usize) {
     if chunk.pop_front_if(|(first, _)| *first == key).is_none() {
-        // An old chunk is not in the cache. A binary search would wait for its misses one after
-        // another.
+        // Search linearly. An old chunk is not in the cache, and a binary search would take its
+        // cache misses one after another.
         let index = chunk
             .iter()
             .rposition(|&(other, _)| other == key)

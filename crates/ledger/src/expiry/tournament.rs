@@ -5,13 +5,13 @@
 
 use mendlog_base::Timestamp;
 
-/// Stands for an empty queue. No deadline is this late.
+/// The deadline that represents an empty queue. No real deadline is this late.
 const NEVER: Timestamp = Timestamp(u64::MAX);
 
 /// A deadline, or none, for each queue number from 0.
 pub(super) struct Tournament {
-    /// The second half has the queues' own. Before that, node `n` is the earlier of nodes `2n` and
-    /// `2n + 1`.
+    /// The tree. The second half holds the queues' deadlines. In the first half, node `n` is the
+    /// earlier of nodes `2n` and `2n + 1`.
     nodes: Vec<Timestamp>,
 }
 
@@ -29,6 +29,7 @@ impl Tournament {
         Some(self.nodes[1]).filter(|&deadline| deadline != NEVER)
     }
 
+    /// Returns a queue's earliest deadline.
     #[inline]
     pub fn get(&self, queue: usize) -> Option<Timestamp> {
         self.nodes
@@ -37,6 +38,7 @@ impl Tournament {
             .filter(|&deadline| deadline != NEVER)
     }
 
+    /// Sets a queue's earliest deadline, or `None` if it is now empty.
     #[inline]
     pub fn set(&mut self, queue: usize, deadline: Option<Timestamp>) {
         while queue >= self.leaves() {

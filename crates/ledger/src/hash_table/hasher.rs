@@ -1,11 +1,11 @@
-//! A keyed hash for IDs that a hostile bank may have chosen.
+//! A keyed hash function for IDs that a hostile bank may have chosen.
 //!
-//! This is Dietzfelbinger's multiply-add-shift, which is strongly universal: for whoever does not
-//! know the seed, any two keys collide only by chance. The fast general-purpose hashes make no such
-//! promise, and SipHash costs several times as much on a path that hashes six times for each
-//! transfer.
+//! This is Dietzfelbinger's multiply-add-shift, which is strongly universal: without the seed, an
+//! attacker cannot find keys that collide more often than chance. The fast general-purpose hashes
+//! do not guarantee that, and SipHash costs several times as much on a path that hashes six times
+//! for each transfer.
 
-/// What the index knows of a key.
+/// A key's 32-bit hash, which is all that the index stores about the key.
 pub(crate) type Tag = u32;
 
 /// Hashes keys of `N` words.
@@ -15,6 +15,7 @@ pub(crate) struct Hasher<const N: usize> {
 }
 
 impl<const N: usize> Hasher<N> {
+    /// Derives the hash function's parameters from `seed`.
     pub fn new(seed: u64) -> Self {
         let mut stream = blake3::Hasher::new()
             .update(&seed.to_le_bytes())
@@ -30,6 +31,7 @@ impl<const N: usize> Hasher<N> {
         }
     }
 
+    /// Hashes a key.
     #[inline]
     pub fn tag(&self, key: [u64; N]) -> Tag {
         let products = self
@@ -38,8 +40,8 @@ impl<const N: usize> Hasher<N> {
             .zip(key)
             .map(|(factor, word)| factor.wrapping_mul(word.into()));
         let hash = (products.fold(self.offset, u128::wrapping_add) >> 64) as u64;
-        // So far, evenly spaced keys have evenly spaced hashes, which under an unlucky seed would
-        // pile up.
+        // Mix the bits. Evenly spaced keys have evenly spaced hashes up to here, and with an
+        // unlucky seed those would crowd into a few buckets.
         ((hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as Tag
     }
 }

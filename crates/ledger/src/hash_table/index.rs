@@ -1,9 +1,9 @@
-//! From a key's hash to the slots that may hold it, by extendible hashing.
+//! A hash index from a key's tag to the slots that may hold the key, using extendible hashing.
 //!
-//! A tag's low bits choose a page through a directory, and its high bits a bucket in that page. A
-//! bucket is one cache line and is searched without a branch; when it is full, the next one is
-//! used. A page that fills splits in two, which takes microseconds however large the table is.
-//! Buckets hold whole tags, so a split never has to look at a record.
+//! The tag's low bits select a page through a directory, and its high bits select a bucket in that
+//! page. A bucket is one cache line, and is searched without branching. A full bucket overflows
+//! into the next. A full page splits in two, which takes microseconds however large the table is.
+//! Buckets store whole tags, so a split never has to read the records.
 
 use super::{Burst, Pages, Slab, Slot, Tag};
 
@@ -11,8 +11,9 @@ const BUCKET_BITS: u32 = 9;
 const BUCKETS: usize = 1 << BUCKET_BITS;
 const BUCKET_SIZE: usize = 7;
 
+/// A multimap from [`Tag`] to [`Slot`]. The caller compares the actual keys.
 pub(crate) struct Index {
-    /// Page numbers, by as many low bits of the tag as the deepest page needs.
+    /// Page numbers, indexed by as many low bits of the tag as the deepest page needs.
     directory: Vec<u32>,
     pages: Slab<Page>,
     loads: Vec<Load>,
@@ -26,6 +27,7 @@ struct Load {
 }
 
 impl Index {
+    /// Creates an empty index, backed by the given kind of memory pages.
     pub fn new(memory: Pages) -> Self {
         let mut pages = Slab::new(memory);
         let directory = vec![pages.push(Page::EMPTY)];
@@ -36,12 +38,13 @@ impl Index {
         }
     }
 
-    /// The memory of its pages, which is nearly all that it holds.
+    /// Returns the bytes of memory used by its pages, which are nearly all of it.
     pub fn bytes(&self) -> usize {
         self.pages.bytes()
     }
 
-    /// The slot inserted with this tag that is `wanted`. Nearly always, the first one offered is.
+    /// Returns the slot with this tag for which `wanted` is true. The first candidate is nearly
+    /// always the right one.
     #[inline(always)]
     pub fn find(&self, tag: Tag, wanted: impl Fn(Slot) -> bool) -> Option<Slot> {
         let page = &self.pages[self.page_of(tag)];
@@ -49,11 +52,13 @@ impl Index {
             .map(|(bucket, lane)| page.0[bucket].slots[lane])
     }
 
+    /// Prefetches the first bucket that `tag` may be in.
     #[inline(always)]
     pub fn prefetch(&self, tag: Tag, burst: &mut Burst) {
         burst.add(&self.pages[self.page_of(tag)].0[home(tag)]);
     }
 
+    /// Adds a slot under `tag`, splitting its page if that is full.
     #[inline]
     pub fn insert(&mut self, tag: Tag, slot: Slot) {
         loop {
@@ -66,6 +71,7 @@ impl Index {
         }
     }
 
+    /// Removes a slot, which must have been inserted under `tag`.
     pub fn remove(&mut self, tag: Tag, slot: Slot) {
         let page = self.page_of(tag);
         self.loads[page as usize].tags -= 1;
@@ -77,7 +83,7 @@ impl Index {
         self.directory[tag as usize & (self.directory.len() - 1)]
     }
 
-    /// Divides the page that `tag` belongs to, by the next bit of its tags.
+    /// Splits page `old`, which `tag` belongs to, on the next bit of its tags.
     #[inline(never)]
     fn split(&mut self, old: u32, tag: Tag) {
         let depth = self.loads[old as usize].depth;
@@ -113,8 +119,8 @@ impl Index {
     }
 }
 
-/// From 60% to 85% full. Pages fill in step, and with one limit for all they would split in step
-/// too.
+/// Returns how many tags a page may hold before it splits: from 60% to 85% of its room. Pages fill
+/// at the same rate, so with one limit for all they would all split at once.
 fn capacity(page: u32) -> u16 {
     const ROOM: usize = BUCKETS * BUCKET_SIZE;
     (ROOM * 60 / 100 + page as usize * 555 % (ROOM / 4)) as u16
@@ -126,11 +132,12 @@ struct Page([Bucket; BUCKETS]);
 #[derive(Clone, Copy)]
 #[repr(align(64))]
 struct Bucket {
-    /// One more than is used, so that they can be compared as vectors.
+    /// The tags. There is one unused element, so that the array can be compared with SIMD
+    /// instructions.
     tags: [Tag; BUCKET_SIZE + 1],
     slots: [Slot; BUCKET_SIZE],
     len: u16,
-    /// How many tags found this bucket full and are in a later one. Unless some did, a search ends
+    /// How many tags overflowed from this bucket into a later one. If none did, a search can stop
     /// here.
     passed: u16,
 }
@@ -147,7 +154,7 @@ impl Page {
         }; _],
     );
 
-    /// The bucket, and the lane in it.
+    /// Returns the bucket that holds the wanted slot, and its index in that bucket.
     #[inline(always)]
     fn find(&self, tag: Tag, wanted: impl Fn(Slot) -> bool) -> Option<(usize, usize)> {
         for at in probe(tag) {

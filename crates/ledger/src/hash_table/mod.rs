@@ -1,9 +1,9 @@
-//! The two halves of a table that grows without a pause: a [`Slab`] of records and an [`Index`] to
-//! find them by.
+//! A hash table that grows without pausing, in two parts: a [`Slab`] of records, and an [`Index`]
+//! that finds them by key.
 //!
-//! An ordinary hash map keeps records in the order of their hashes, and moves them all when it
-//! grows. Here records stay where they were put, in an order that is the same on every replica, and
-//! only the index depends on the seed.
+//! An ordinary hash map stores records in hash order, and moves them all when it grows. Here
+//! records stay in insertion order, which is the same on every replica, and only the index depends
+//! on the hash seed.
 
 mod hasher;
 mod index;
@@ -14,5 +14,5 @@ pub(crate) use index::Index;
 pub(crate) use mendlog_base::memory::Burst;
 pub(crate) use slab::{Pages, Slab};
 
-/// A record's place in its table.
+/// The index of a record in its [`Slab`].
 pub(crate) type Slot = u32;

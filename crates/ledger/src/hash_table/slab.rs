@@ -1,8 +1,8 @@
-//! A vector that never moves what it holds.
+//! A growable array whose elements never move.
 //!
-//! It grows by adding a chunk as large as all the others together. The system backs a chunk with
-//! memory only as it fills, so growing copies nothing, a small slab is small, and a large one
-//! wastes only address space.
+//! It grows by adding a chunk as large as all the others together. The kernel backs a chunk with
+//! memory only as it fills. So growing copies nothing, a small slab uses little memory, and a large
+//! one wastes only address space.
 
 use std::ops;
 
@@ -10,28 +10,30 @@ use mendlog_base::memory::{HUGE_PAGE, prefer_huge_pages, will_write};
 
 use super::Slot;
 
-/// How far a large slab asks for memory ahead of its end, in bytes.
+/// How far beyond its last element a large slab prefaults memory, in bytes.
 const LEAD: usize = 8 * HUGE_PAGE;
 
-/// What memory a large table asks for.
+/// Which kind of memory pages a table uses.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Pages {
-    /// Faster to look things up in, but the first write to each can take milliseconds.
+    /// Huge pages. Look-ups are faster, but the first write to each page can take milliseconds.
     Huge,
-    /// For a table that grows with the traffic, and so must not pause to do so.
+    /// Ordinary pages, for a table that grows with the traffic and must not pause to do so.
     Small,
 }
 
+/// An append-only array, indexed by [`Slot`].
 pub(crate) struct Slab<T> {
     pages: Pages,
-    /// Chunk `k` has room for 2^k.
+    /// The storage. Chunk `k` has room for 2^k elements.
     chunks: Vec<Vec<T>>,
     len: Slot,
-    /// The slots below this have a chunk, and the system has been told to expect them.
+    /// Slots below this number have been allocated and, with huge pages, queued for prefaulting.
     ready: usize,
 }
 
 impl<T> Slab<T> {
+    /// Creates an empty slab.
     pub fn new(pages: Pages) -> Self {
         Self {
             pages,
@@ -41,15 +43,17 @@ impl<T> Slab<T> {
         }
     }
 
+    /// Returns the number of elements.
     pub fn len(&self) -> Slot {
         self.len
     }
 
-    /// The memory of the slots that are in use.
+    /// Returns the bytes of memory used by the elements.
     pub fn bytes(&self) -> usize {
         self.len as usize * size_of::<T>()
     }
 
+    /// Appends an element, and returns its slot.
     #[inline]
     pub fn push(&mut self, value: T) -> Slot {
         let slot = self.len;

@@ -1,4 +1,5 @@
-//! Writing out accounts' terms. They never change, so unlike a scan this has nothing to freeze.
+//! Encodes accounts' attributes for an account table. Attributes never change, so unlike a snapshot
+//! this needs no consistent view.
 
 use std::ops::Range;
 
@@ -6,9 +7,9 @@ use super::records::MAX_ATTRIBUTES_SIZE;
 use crate::Ledger;
 
 impl Ledger {
-    /// Takes accounts off the front of `places`, for as long as another is sure to fit in `room`
-    /// bytes, and gives their terms. Places count from 0 in the order of opening, and these must
-    /// all have been filled.
+    /// Encodes the attributes of accounts from the front of `places`, and advances the range, until
+    /// another might not fit in `room` bytes. Accounts are numbered from 0 in the order of opening,
+    /// and all in the range must exist.
     pub fn account_table_page(&self, places: &mut Range<u32>, room: usize) -> Vec<u8> {
         let mut page = Vec::with_capacity(room);
         while page.len() + MAX_ATTRIBUTES_SIZE <= room

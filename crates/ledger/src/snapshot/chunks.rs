@@ -1,16 +1,20 @@
-//! Turns chunks that are cut anywhere into whole records.
+//! Reassembles a snapshot's records from chunks that may be split at any byte.
 
-/// Why bytes are not a snapshot.
+/// The error from loading bytes that are not a valid snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the snapshot is malformed: {0}")]
 pub struct BadSnapshot(pub(crate) &'static str);
 
 impl BadSnapshot {
+    /// A record cannot be decoded.
     pub(crate) const UNREADABLE: Self = Self("a record is garbled or cut short");
+    /// Bytes follow the last record.
     pub(crate) const TOO_LONG: Self = Self("it goes on after its last record");
+    /// Some records are missing.
     pub(crate) const TOO_SHORT: Self = Self("it ends before its last record");
 }
 
+/// Fails with the message `otherwise` unless `condition` holds.
 pub(crate) fn require(condition: bool, otherwise: &'static str) -> Result<(), BadSnapshot> {
     if condition {
         Ok(())
@@ -19,10 +23,10 @@ pub(crate) fn require(condition: bool, otherwise: &'static str) -> Result<(), Ba
     }
 }
 
-/// No record of any snapshot is longer.
+/// The size of the longest record in any snapshot.
 const MAX_RECORD_SIZE: usize = 128;
 
-/// Holds back the end of what it is given until more comes, so that a reader never meets half a
+/// Buffers the end of each chunk until more arrives, so that the reader never sees a partial
 /// record.
 #[derive(Default)]
 pub(crate) struct ChunkBuffer {
@@ -31,8 +35,8 @@ pub(crate) struct ChunkBuffer {
 }
 
 impl ChunkBuffer {
-    /// Calls `read`, which takes one record off the front of the bytes, for as long as one is sure
-    /// to be whole.
+    /// Appends a chunk, and calls `read` for as long as a whole record is certain to be buffered.
+    /// Each call must consume one record.
     pub fn push(
         &mut self,
         chunk: &[u8],
@@ -44,6 +48,7 @@ impl ChunkBuffer {
         self.drain(MAX_RECORD_SIZE, read)
     }
 
+    /// Calls `read` for the remaining records, after the last chunk.
     pub fn finish(
         mut self,
         read: impl FnMut(&mut &[u8]) -> Result<(), BadSnapshot>,

@@ -1,11 +1,11 @@
-//! The ledger as a stream of bytes, written a slice at a time while payments go on.
+//! Snapshots of the ledger: a byte stream that is written incrementally while payments continue.
 //!
-//! The stream is a function of the state alone: some counts, the accounts in the order in which
-//! they were opened, the holds by queue and deadline, and the limits that the operator has set. Its
-//! layout is in `records.rs`.
+//! The stream depends only on the ledger's state. It holds some counts, the accounts in the order
+//! in which they were opened, the holds by queue and deadline, and the limits that the operator has
+//! set. `records.rs` has the layout.
 //!
-//! Most of an account's bytes are its *terms*, which never change. So those of the older accounts
-//! can be written once, as a *account table*, and left out of every snapshot.
+//! Most of an account's bytes are its attributes, which never change. So the attributes of all but
+//! the newest accounts are written once, to *account tables*, and are left out of every snapshot.
 
 mod account_table;
 mod chunks;

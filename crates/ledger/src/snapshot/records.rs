@@ -1,4 +1,4 @@
-//! The layout of a snapshot's records, with each one's writer beside its reader.
+//! The encoding of each kind of record in a snapshot, with its encoder and decoder side by side.
 
 use mendlog_base::{Position, Timestamp, varint};
 
@@ -9,33 +9,38 @@ use crate::hash_table::Slot;
 use crate::holds::Hold;
 use crate::{Account, BankId, Caller, Limits, PackedLink};
 
-/// What an account counts for, in bytes, however few it takes: walking past it is most of the work.
+/// The nominal cost of writing one account, in bytes. It is fixed however short the encoding is,
+/// because visiting the account is most of the work.
 pub(super) const ACCOUNT_WEIGHT: u64 = 26;
-/// What a hold comes to, roughly.
+/// The typical size of a hold's record, in bytes.
 pub(super) const USUAL_HOLD_SIZE: u64 = 34;
-/// An ID, a currency, and the longest bank and limit.
+/// The longest encoding of an account's attributes: its ID, currency, bank and overdraft limit.
 pub(super) const MAX_ATTRIBUTES_SIZE: usize = 8 + 3 + 5 + 9;
 
-/// The low bits of an account's first number, which say that a figure is not 0 and so follows.
+/// Flags in the low bits of an account's first varint. Each says that a field is not zero, and so
+/// is present.
 const HAS_BALANCE: u64 = 1;
 const HAS_HELD: u64 = 2;
 
-/// How many of each kind of record follow.
+/// The header of a snapshot: how many records of each kind follow.
 #[derive(Clone, Copy)]
 pub(super) struct Counts {
     pub accounts: u32,
-    /// So many of the accounts, from the first, have their terms in account tables and not here.
+    /// How many accounts, starting from the first, have their attributes in account tables instead
+    /// of in the snapshot.
     pub rostered: u32,
     pub holds: u32,
 }
 
 impl Counts {
+    /// Appends the counts to `out`.
     pub fn put(self, out: &mut Vec<u8>) {
         [self.accounts, self.rostered, self.holds]
             .into_iter()
             .for_each(|count| varint::put(out, count.into()));
     }
 
+    /// Decodes the counts from the front of `bytes`.
     pub fn take(bytes: &mut &[u8]) -> Option<Self> {
         Some(Self {
             accounts: take_u32(bytes)?,
@@ -45,9 +50,9 @@ impl Counts {
     }
 }
 
-/// Figures of 0 are left out, so an account that no transfer has named is one byte. The newest
-/// transfer is told by how far it is from the `previous` that was written, so that it does not
-/// lengthen with the log.
+/// Encodes an account's balances. Fields that are zero are omitted, so an unused account takes one
+/// byte. The link to the newest transfer is a delta from the `previous` link written, so it does
+/// not get longer as the log grows.
 #[inline]
 pub(super) fn put_balances(out: &mut Vec<u8>, balances: &Balances, previous: &mut PackedLink) {
     let &Balances {
@@ -72,6 +77,7 @@ pub(super) fn put_balances(out: &mut Vec<u8>, balances: &Balances, previous: &mu
     }
 }
 
+/// Decodes what [`put_balances`] wrote.
 #[inline]
 pub(super) fn take_balances(bytes: &mut &[u8], previous: &mut PackedLink) -> Option<Balances> {
     let first = varint::take(bytes)?;
@@ -92,13 +98,14 @@ pub(super) fn take_balances(bytes: &mut &[u8], previous: &mut PackedLink) -> Opt
     Some(balances)
 }
 
-/// Stands for the terms that a snapshot leaves out, as they are in memory. An account table is
-/// written only once, so without this a replica in whose memory a limit had since gone wrong would
-/// go on agreeing with the others.
+/// A checksum of the in-memory attributes that a snapshot leaves out. An account table is written
+/// only once. Without this checksum, a replica whose memory had since corrupted an overdraft limit
+/// would still produce the same state hash as the others.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Digest(u64);
 
 impl Digest {
+    /// Adds an account's attributes to the checksum.
     #[inline]
     pub fn add(&mut self, account: &Account) {
         let ([a, b, c], bank) = (account.currency.0, u64::from(account.bank.0));
@@ -113,19 +120,20 @@ impl Digest {
         }
     }
 
+    /// Appends the checksum to `out`.
     pub fn put(self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.0.to_le_bytes());
     }
 
-    /// It is there to be compared with other replicas'. If it differs from the account tables, it
-    /// is they that are right.
+    /// Skips the checksum when loading. It exists only to be compared between replicas. If it
+    /// disagrees with the account tables, the tables are right.
     pub fn skip(bytes: &mut &[u8]) -> Option<()> {
         take_array::<8>(bytes).map(drop)
     }
 }
 
-/// Accounts are named by their place in the snapshot, and the deadline by how much later it is than
-/// the last in the same queue.
+/// Encodes a hold. Its accounts are given by slot, and its deadline as a delta from the `previous`
+/// hold's if that was in the same queue.
 pub(super) fn put_hold(out: &mut Vec<u8>, hold: &Hold, previous: ExpiryKey) {
     out.extend_from_slice(&hold.id.0.to_be_bytes());
     varint::put(out, hold.debit.into());
@@ -139,7 +147,7 @@ pub(super) fn put_hold(out: &mut Vec<u8>, hold: &Hold, previous: ExpiryKey) {
     varint::put(out, hold.turn.position.0);
 }
 
-/// `bank_of` gives the owner of the account in a slot.
+/// Decodes what [`put_hold`] wrote. `bank_of` returns the owner of the account in a slot.
 pub(super) fn take_hold(
     bytes: &mut &[u8],
     previous: ExpiryKey,
@@ -179,7 +187,7 @@ fn deadline_before(queue: QueueId, previous: ExpiryKey) -> Timestamp {
     }
 }
 
-/// A count, and then each setting as it would be logged.
+/// Encodes the number of settings, and then each setting in the same form as in the log.
 pub(super) fn put_limits(out: &mut Vec<u8>, limits: &Limits) {
     varint::put(out, limits.settings().len() as u64);
     limits.settings().for_each(|setting| setting.encode(out));

@@ -1,8 +1,8 @@
-//! Building a ledger from account tables and a snapshot.
+//! Loads a ledger from account tables and a snapshot.
 //!
-//! Whatever the rules of money take for granted is checked here: that no account is beyond its
-//! limit, and that what an account says it holds is the sum of its holds. A ledger that comes out
-//! is safe to apply entries to.
+//! Every invariant that `rules.rs` relies on is checked here, such as that no account is beyond its
+//! overdraft limit, and that each account's held amount is the sum of its holds. So it is safe to
+//! apply entries to any ledger that loads.
 
 use std::sync::Arc;
 
@@ -15,17 +15,18 @@ use crate::hash_table::{Burst, Slot};
 use crate::restores::Fork;
 use crate::{Account, BankId, Caller, Ledger, Limit, MAX_AMOUNT, PackedLink, SetLimit, TransferId};
 
-/// How many accounts wait to be added, while their places in the index are fetched.
+/// How many accounts are added to the index together, so that their buckets can be prefetched.
 const WINDOW: usize = 64;
 
-/// Takes the pages of [`Ledger::account_table_page`], and then the bytes of [`Ledger::scan`], cut
-/// anywhere and with nothing after them.
+/// Loads a ledger. Give it the pages from [`Ledger::account_table_page`] first, and then the bytes
+/// from [`Ledger::scan`], in chunks of any size.
 pub struct Restore {
     feed: ChunkBuffer,
     reader: Reader,
 }
 
 impl Restore {
+    /// Starts loading. `seed` is as for [`Ledger::new`].
     pub fn new(seed: u64) -> Self {
         let reader = Reader {
             ledger: Ledger::new(seed),
@@ -46,7 +47,7 @@ impl Restore {
         }
     }
 
-    /// Opens the accounts on the next page of an account table.
+    /// Adds the accounts from the next page of an account table.
     pub fn enroll(&mut self, mut page: &[u8]) -> Result<(), BadSnapshot> {
         assert!(
             self.reader.left.is_none(),
@@ -65,11 +66,13 @@ impl Restore {
         Ok(())
     }
 
-    /// A flaw may be reported only by a later call, and is then reported by all that follow.
+    /// Consumes the next chunk of the snapshot. An error in it may be reported only by a later
+    /// call, and is then reported by every call after that.
     pub fn feed(&mut self, bytes: &[u8]) -> Result<(), BadSnapshot> {
         self.feed.push(bytes, |bytes| self.reader.read(bytes))
     }
 
+    /// Returns the ledger, or an error if the snapshot was malformed or incomplete.
     pub fn finish(mut self) -> Result<Ledger, BadSnapshot> {
         self.feed.finish(|bytes| self.reader.read(bytes))?;
         self.reader.finish()
@@ -78,12 +81,13 @@ impl Restore {
 
 struct Reader {
     ledger: Ledger,
-    /// `None` until the counts have been read.
+    /// How many records of each kind are still to be read. `None` until the header has been read.
     left: Option<Counts>,
     next_account: Slot,
     last_newest: PackedLink,
     waiting: Vec<Record>,
-    /// What accounts say they hold. Their own figures start at 0, and are added up from the holds.
+    /// The held amounts that the accounts' records state. The ledger's own amounts start at 0 and
+    /// are summed from the holds, and the two are compared at the end.
     held: Vec<(Slot, u64)>,
     held_in_all: u128,
     last_hold: ExpiryKey,
@@ -218,7 +222,8 @@ impl Reader {
         Ok(balances)
     }
 
-    /// The account may wait for others, unless it is the `last` for now.
+    /// Queues an account for insertion. The queue is flushed when it is full, or if this account is
+    /// the `last` for now.
     #[inline]
     fn add(&mut self, record: Record, last: bool) -> Result<(), BadSnapshot> {
         self.waiting.push(record);

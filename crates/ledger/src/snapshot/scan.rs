@@ -1,9 +1,10 @@
-//! Writing out the ledger as it was at one position, while it moves on.
+//! Writes a snapshot of the ledger as it was at one position, while later entries are being
+//! applied.
 //!
-//! A scan walks the live tables. What a transfer is about to change ahead of the walk is put aside
-//! first, so a scan costs memory only for those records, and frees it as it passes them. No record
-//! needs a mark to say that it has changed: every account and hold already carries the position of
-//! the last entry that touched it.
+//! A scan walks the live tables. Before a transfer changes a record that the scan has not reached,
+//! the old value is saved (copy on write). So a scan needs memory only for those records, and frees
+//! it as it passes them. No dirty flag is needed: every account and hold already stores the
+//! position of the last entry that changed it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -21,12 +22,14 @@ use crate::holds::{Hold, Holds};
 use crate::rules::Change;
 use crate::{Ledger, Limits, PackedLink, Restores};
 
-/// Old figures are put aside unsorted, in a pile for each run of this many accounts.
+/// Saved balances are kept unsorted, in one list for each range of this many accounts.
 const PILE: Slot = 2048;
 
+/// Identifies an open scan. See [`Ledger::begin_scan`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ScanId(u64);
 
+/// The scans that are open.
 #[derive(Default)]
 pub(crate) struct Scans {
     open: Vec<Scan>,
@@ -34,7 +37,7 @@ pub(crate) struct Scans {
 }
 
 impl Scans {
-    /// Lets each open scan keep what it still needs of the state before this change.
+    /// Saves, for each open scan, whatever it still needs of the state before this change.
     #[inline]
     pub fn preserve(&mut self, change: &Change) {
         for scan in &mut self.open {
@@ -44,10 +47,11 @@ impl Scans {
 }
 
 impl Ledger {
-    /// Freezes a view of the ledger as it is now. Any number may be open; end each with
-    /// [`Self::end_scan`].
+    /// Takes a consistent view of the ledger as it is now. Any number of scans may be open; end
+    /// each with [`Self::end_scan`].
     ///
-    /// It leaves out the terms of the first `rostered` accounts.
+    /// The snapshot leaves out the attributes of the first `rostered` accounts, which are in
+    /// account tables.
     pub fn begin_scan(&mut self, rostered: u32) -> ScanId {
         assert!(rostered <= self.accounts.records.len());
         self.scans.begun += 1;
@@ -77,11 +81,11 @@ impl Ledger {
         id
     }
 
-    /// Appends more of the view's snapshot, and says whether that was the end.
+    /// Appends more of the scan's snapshot to `out`. Returns true when it is complete.
     ///
-    /// The `budget` is in bytes, and is rounded up to a whole record. It bounds the time taken: an
-    /// account is charged a fixed weight, and holds that are passed over are charged too, so it may
-    /// append far less, or nothing.
+    /// `budget` is in bytes, and is rounded up to a whole record. Its purpose is to bound the time
+    /// taken. Each account is charged a fixed weight, and skipped holds are charged too, so a call
+    /// may append far fewer bytes, or none.
     pub fn scan(&mut self, id: ScanId, out: &mut Vec<u8>, budget: usize) -> bool {
         let scan = self
             .scans
@@ -104,8 +108,9 @@ impl Ledger {
         let end = out
             .len()
             .saturating_add(budget.saturating_sub(walk * ACCOUNT_WEIGHT) as usize);
-        // Passing over newer holds takes time too, so it has a bound: one that outruns their
-        // arrival.
+        // Skipping holds that were opened after the view takes time, so it is bounded too. The
+        // bound exceeds the number that can have arrived since the last call, so the scan always
+        // makes progress.
         let arrived = self.applied - std::mem::replace(&mut scan.last_slice, self.applied);
         scan.write_holds(
             &self.holds,
@@ -134,23 +139,24 @@ impl Ledger {
 
 struct Scan {
     id: ScanId,
-    /// The view is of the ledger after this position.
+    /// The scan sees the ledger as it was after this position.
     frozen: Position,
-    /// How far the ledger had come when the last slice was written.
+    /// The ledger's applied position at the previous call to `scan`.
     last_slice: Position,
     counts: Counts,
     started: bool,
     next_account: Slot,
     old_balances: Vec<Vec<(Slot, Balances)>>,
-    /// The last link that was written, and the rostered terms that have been passed.
+    /// The last statement link written, which the next is encoded relative to.
     last_newest: PackedLink,
     digest: Digest,
-    /// The last hold that the walk has passed, and the last that it wrote.
+    /// The key of the last hold that was visited. `last_written` is that of the last one that was
+    /// not skipped.
     last_hold: ExpiryKey,
     last_written: ExpiryKey,
     holds_left: u32,
     closed_holds: BTreeMap<ExpiryKey, Hold>,
-    /// As they were when the scan began. `None` once they have been written.
+    /// The limits as they were when the scan began. `None` once they have been written.
     limits: Option<Arc<Limits>>,
     restores: Arc<Restores>,
 }
@@ -172,7 +178,8 @@ impl Scan {
         }
     }
 
-    /// Writes accounts up to `until`, or to the end of the current pile's run.
+    /// Writes accounts up to slot `until`, or to the end of the current [`PILE`] range if that
+    /// comes first.
     fn write_accounts(&mut self, accounts: &Accounts, out: &mut Vec<u8>, until: Slot) {
         let run = self.next_account / PILE;
         let run_end = until.min((run + 1) * PILE);
@@ -204,8 +211,8 @@ impl Scan {
         }
     }
 
-    /// Merges the holds that are still open with those that have closed since, passing over up to
-    /// `skips` newer ones.
+    /// Writes the holds that were open at the view's position, by merging those that are still open
+    /// with those that have closed since. It skips at most `skips` newer holds.
     fn write_holds(&mut self, holds: &Holds, out: &mut Vec<u8>, end: usize, mut skips: u64) {
         let mut open = holds.after(self.last_hold).peekable();
         while self.holds_left > 0 && out.len() < end && skips > 0 {
