@@ -20,6 +20,16 @@ pub enum Control {
         /// `None` returns a bank to the default, or the default to its built-in value.
         value: Option<u64>,
     },
+    /// Says that history has been archived. It appears in the log, and cannot be sent.
+    Archived {
+        /// How many epochs, from the first.
+        epochs: u32,
+    },
+    /// Lets writes go on although some archived entries are lost.
+    AcceptArchiveLoss {
+        /// How many epochs, from the first, the losses may be in.
+        epochs: u32,
+    },
     /// The first entry after those that a restore kept. It appears in the log, and cannot be sent.
     Restored {
         /// Names the log from here on.
@@ -85,6 +95,10 @@ impl Control {
             !matches!(self, Self::Restored { .. }),
             "only `mendlog restore` can log a restore",
         )?;
+        require(
+            !matches!(self, Self::Archived { .. }),
+            "only the cluster can log that history is archived",
+        )?;
         let Self::SetLimit { bank, limit, .. } = *self else {
             return Ok(());
         };
@@ -115,6 +129,16 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::Archived { epochs } => api::Archived {
+                epochs,
+                ..Default::default()
+            }
+            .into(),
+            Self::AcceptArchiveLoss { epochs } => api::AcceptArchiveLoss {
+                epochs,
+                ..Default::default()
+            }
+            .into(),
             Self::Open { incarnation } => api::Open {
                 incarnation,
                 ..Default::default()
@@ -142,6 +166,12 @@ impl Control {
                 incarnation: restored.incarnation,
                 parent_incarnation: restored.parent_incarnation,
                 parent_hash: restored.parent_hash.to_owned(),
+            },
+            api::control::KindView::Archived(archived) => Self::Archived {
+                epochs: archived.epochs,
+            },
+            api::control::KindView::AcceptArchiveLoss(loss) => Self::AcceptArchiveLoss {
+                epochs: loss.epochs,
             },
             api::control::KindView::Open(open) => Self::Open {
                 incarnation: open.incarnation,

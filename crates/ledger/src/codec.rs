@@ -24,6 +24,8 @@ const LINKED: u8 = 8;
 
 /// The second byte of each kind of control.
 const SET_LIMIT: u8 = 0;
+const ARCHIVED: u8 = 6;
+const ACCEPT_ARCHIVE_LOSS: u8 = 7;
 const RESTORED: u8 = 8;
 const OPEN: u8 = 9;
 
@@ -42,6 +44,14 @@ impl Operation {
             Self::Control(Control::SetLimit(change)) => {
                 out.extend_from_slice(&[CONTROL, SET_LIMIT]);
                 change.encode(out);
+            }
+            Self::Control(Control::Archived { epochs }) => {
+                out.extend_from_slice(&[CONTROL, ARCHIVED]);
+                varint::put(out, (*epochs).into());
+            }
+            Self::Control(Control::AcceptArchiveLoss { epochs }) => {
+                out.extend_from_slice(&[CONTROL, ACCEPT_ARCHIVE_LOSS]);
+                varint::put(out, (*epochs).into());
             }
             Self::Control(Control::Restored(restored)) => {
                 out.extend_from_slice(&[CONTROL, RESTORED]);
@@ -73,7 +83,11 @@ impl Operation {
     pub fn is_of_unknown_kind(bytes: &[u8]) -> bool {
         match *bytes {
             [] | [ACCOUNT, ..] | [CONTROL] | [CONTROL, SET_LIMIT] => false,
-            [CONTROL, RESTORED | OPEN, ..] => false,
+            [
+                CONTROL,
+                ARCHIVED | ACCEPT_ARCHIVE_LOSS | RESTORED | OPEN,
+                ..,
+            ] => false,
             [CONTROL, SET_LIMIT, limit, ..] => Limit::from_number(limit).is_none(),
             [flags, ..] => flags & !LINKED > EXPIRE,
         }
@@ -84,6 +98,12 @@ impl Control {
     fn take(bytes: &mut &[u8]) -> Option<Self> {
         match *bytes.split_off_first()? {
             SET_LIMIT => SetLimit::take(bytes).map(Self::SetLimit),
+            ARCHIVED => Some(Self::Archived {
+                epochs: take_u32(bytes)?,
+            }),
+            ACCEPT_ARCHIVE_LOSS => Some(Self::AcceptArchiveLoss {
+                epochs: take_u32(bytes)?,
+            }),
             RESTORED => Some(Self::Restored(Restored {
                 incarnation: varint::take(bytes)?,
                 parent: varint::take(bytes)?,

@@ -22,6 +22,26 @@ pub enum Control {
         /// The incarnation that the operator means to open.
         incarnation: u64,
     },
+    /// Says that the base checkpoint after so many epochs, and all the history before it, has been
+    /// uploaded to every bucket of the archive and read back. Only the primary logs it.
+    Archived {
+        /// How many epochs, from the first.
+        epochs: u32,
+    },
+    /// Lets writes go on although some entries of the first so many epochs are lost from the
+    /// archive.
+    AcceptArchiveLoss {
+        /// How many epochs, from the first.
+        epochs: u32,
+    },
+}
+
+impl Control {
+    /// Whether the cluster logs it by itself, outside any request. No request may contain such a
+    /// control.
+    pub fn is_cluster_written(&self) -> bool {
+        matches!(self, Self::Archived { .. })
+    }
 }
 
 /// A change to one limit of one bank, or to its default.

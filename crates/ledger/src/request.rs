@@ -181,6 +181,9 @@ fn check_item(
         (_, Operation::Transfer(Transfer { linked: true, .. })) if index + 1 == count => {
             Some("linked must not be set on the last transfer, which has no next one to chain to")
         }
+        (_, Operation::Control(control)) if control.is_cluster_written() => {
+            Some("kind must not be one that only the cluster logs")
+        }
         _ => operation.flaw(),
     };
     let list = match operation {

@@ -72,6 +72,8 @@ impl Ledger {
             Control::Restored(restored) => {
                 Arc::make_mut(&mut self.restores).restore(position, restored)
             }
+            // These concern epochs, which the state machine around the ledger keeps track of.
+            Control::Archived { .. } | Control::AcceptArchiveLoss { .. } => {}
             Control::Open { incarnation } => {
                 return Arc::make_mut(&mut self.restores).open(incarnation);
             }

@@ -35,7 +35,9 @@ impl Operation {
             Self::Control(Control::Restored(restored)) => {
                 (restored.incarnation == 0).then_some("restored.incarnation must not be 0")
             }
-            Self::Control(Control::Open { .. }) => None,
+            Self::Control(
+                Control::Open { .. } | Control::Archived { .. } | Control::AcceptArchiveLoss { .. },
+            ) => None,
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Few, Head, Position};
-use mendlog_ledger::{Caller, Clients, Ledger, Operation, Outcome, Posting, TrackedBy};
+use mendlog_ledger::{Caller, Clients, Operation, Outcome, Posting, TrackedBy};
 use mendlog_store::Damage;
 use parking_lot::RwLockWriteGuard;
 
@@ -120,14 +120,14 @@ impl StateMachine {
         // then.
         let (state, clients) = locks.unzip();
         let mut state = state.unwrap_or_else(|| self.0.state.write());
-        let mut results = self.run(&mut state.ledger, decoded, &findings);
+        let mut results = self.run(&mut state, decoded, &findings);
         let clients = clients.unwrap_or_else(|| self.0.clients.write());
         Self::note_requests(clients, decoded, &findings, &mut results.keys);
         open.claim(&results.keys, |_| {});
         open.append(&decoded.batch, &results.records, &results.recipients);
         self.0.watches.tell(&decoded.operations);
         state.position = head.position;
-        let stats = Stats::at(&state.ledger);
+        let stats = Stats::at(&state.ledger, state.archive);
         self.0
             .published
             .lock()
@@ -200,7 +200,10 @@ impl StateMachine {
         Ok(findings)
     }
 
-    fn run(&self, ledger: &mut Ledger, decoded: &Decoded, findings: &Findings) -> Results {
+    fn run(&self, state: &mut State, decoded: &Decoded, findings: &Findings) -> Results {
+        let State {
+            ledger, archive, ..
+        } = state;
         let gap = u64::from(self.0.store.geometry().skip_key_gap);
         let mut results = Results {
             verdicts: Vec::with_capacity(decoded.groups.len()),
@@ -230,6 +233,11 @@ impl StateMachine {
             let taken = &findings.taken[offset..][..operations.len()];
             postings.clear();
             ledger.apply(caller, time, group.first, operations, taken, &mut postings);
+            if caller == Caller::Operator && matches!(operations[0], Operation::Control(_)) {
+                operations
+                    .iter()
+                    .for_each(|operation| archive.apply(operation));
+            }
             results.add(group, offset, operations, &postings, gap);
             for (nth, (operation, posting)) in operations.iter().zip(&postings).enumerate() {
                 results.recipients[offset + nth] = Recipients::of(ledger, operation, posting);
@@ -275,6 +283,7 @@ impl StateMachine {
         if due {
             state.last_due = now;
         }
+        let archive = state.archive;
         drop(state);
 
         let scan = (due
@@ -285,7 +294,7 @@ impl StateMachine {
                 .admit_checkpoint(head.position, ends_epoch))
         .then(|| Scan::begin(&self.0, account_tables));
         let next = OpenSegment::new(segments, head, self.0.seed);
-        self.0.maintenance.lock().begin_segment(next, scan);
+        self.0.maintenance.lock().begin_segment(next, scan, archive);
     }
 }
 

@@ -12,6 +12,7 @@
 
 mod account_table;
 mod apply;
+mod archive_marks;
 mod balances;
 mod catalog;
 mod epoch;
@@ -35,11 +36,12 @@ mod statement;
 mod work;
 
 pub use apply::{Receipt, RequestResult};
+pub use archive_marks::ArchiveMarks;
 pub use epoch::Epoch;
 pub use limits::{BankLimits, HoldCounts, LimitValue};
 pub use maintenance::{MaintenanceKind, MaintenanceTask};
 pub use manifest::{Checkpoint, Manifest};
-pub use payload::{MAX_BATCH_WEIGHT, MAX_EXPIRIES, seal, weight};
+pub use payload::{MAX_BATCH_WEIGHT, MAX_EXPIRIES, seal, seal_control, weight};
 pub use query::{Answer, Found, Query};
 pub use reader::Entry;
 pub use resolve::Resolved;

@@ -20,7 +20,7 @@ use crate::manifest::{EpochRow, Listing};
 use crate::open_segment::OpenSegment;
 use crate::snapshot::Scan;
 use crate::work::{self, BoxedWork};
-use crate::{Epoch, Manifest, SegmentIndex, StateMachine, account_table};
+use crate::{ArchiveMarks, Epoch, Manifest, SegmentIndex, StateMachine, account_table};
 
 /// Each has a sorted copy of its keys meanwhile.
 const SEGMENTS_AT_ONCE: usize = 2;
@@ -82,6 +82,7 @@ struct Halves {
 struct Making {
     segments: u32,
     account_tables: u32,
+    archive: ArchiveMarks,
     /// Until the maintenance task that writes the snapshot has been handed out.
     scan: Option<Scan>,
     /// Once that is on disk. The manifest then waits for the segments, runs and account tables that
@@ -316,6 +317,7 @@ impl StateMachine {
             runs,
             account_tables,
             snapshot,
+            archive: making.archive,
         };
         Some(self.manifest_task(segments, listing))
     }
@@ -463,11 +465,12 @@ impl Maintenance {
     }
 
     /// Finishes the open segment. The scan is for a checkpoint at its end.
-    pub fn begin_segment(&mut self, next: OpenSegment, scan: Option<Scan>) {
+    pub fn begin_segment(&mut self, next: OpenSegment, scan: Option<Scan>, archive: ArchiveMarks) {
         if scan.is_some() {
             self.checkpoints.push_back(Making {
                 segments: next.number,
                 account_tables: self.account_tables_full,
+                archive,
                 scan,
                 snapshot: None,
 

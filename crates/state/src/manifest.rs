@@ -10,7 +10,7 @@ use mendlog_store::{Address, BODY_SIZE, Damage, Geometry, Store, Table, TableKin
 
 use crate::epoch::{SegmentRow, advances};
 use crate::work::{self, BoxedWork, STEP_BLOCKS, nonsense};
-use crate::{Epoch, SegmentIndex, account_table};
+use crate::{ArchiveMarks, Epoch, SegmentIndex, account_table};
 
 /// The state machine as they stood at the end of a segment. Identical on every replica that makes
 /// it.
@@ -35,6 +35,8 @@ pub struct Manifest {
     /// All that the accounts fill, from the first.
     pub account_tables: Vec<Table>,
     pub snapshot: Table,
+    /// What the log said about the archive at this point.
+    pub archive: ArchiveMarks,
 }
 
 /// A manifest's bytes.
@@ -46,6 +48,8 @@ pub(crate) struct Listing {
     pub runs: Vec<Table>,
     pub account_tables: Vec<Table>,
     pub snapshot: Table,
+    /// What the log said about the archive at this point.
+    pub archive: ArchiveMarks,
 }
 
 /// How a manifest lists an [`Epoch`].
@@ -222,6 +226,7 @@ impl Listing {
             runs: self.runs,
             account_tables: self.account_tables,
             snapshot: self.snapshot,
+            archive: self.archive,
         })
     }
 }

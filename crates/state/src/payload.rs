@@ -5,7 +5,7 @@
 //! can be read alone.
 
 use mendlog_base::{Head, Position, Timestamp, View, varint};
-use mendlog_ledger::{Caller, ClientId, Operation, Request, RequestId, Transfer};
+use mendlog_ledger::{Caller, ClientId, Control, Operation, Request, RequestId, Transfer};
 use mendlog_store::{Batch, BatchWriter, LedgerId, LogBlock};
 
 /// The next item of the same request as the entry before.
@@ -61,6 +61,22 @@ pub fn seal(
         Operation::Transfer(expiry).encode(&mut bytes);
         writer.push(&[&[OWN], &bytes]);
     }
+    writer.finish()
+}
+
+/// Makes a batch of one [cluster-written](Control::is_cluster_written) control.
+pub fn seal_control(
+    ledger: LedgerId,
+    parent: Head,
+    view: View,
+    now: Timestamp,
+    control: Control,
+) -> Batch {
+    assert!(control.is_cluster_written());
+    let mut bytes = Vec::new();
+    Operation::Control(control).encode(&mut bytes);
+    let mut writer = BatchWriter::new(ledger, parent, view, now, 1);
+    writer.push(&[&[OWN], &bytes]);
     writer.finish()
 }
 

@@ -229,7 +229,9 @@ impl Decoded {
             }
             expected = label.and_then(Label::next);
             match (&mut group, Operation::decode(payload.operation)) {
-                (Some(group), Some(operation)) if is_expiry(&operation) == label.is_none() => {
+                (Some(group), Some(operation))
+                    if is_cluster_written(&operation) == label.is_none() =>
+                {
                     operations.push(operation);
                     group.operations.end += 1;
                 }
@@ -275,12 +277,12 @@ impl Decoded {
     }
 }
 
-fn is_expiry(operation: &Operation) -> bool {
-    matches!(
-        operation,
-        Operation::Transfer(Transfer {
-            id: TransferId::NIL,
-            ..
-        })
-    )
+/// Whether an operation is logged outside any request: an expiry, or one of the cluster's own
+/// controls.
+fn is_cluster_written(operation: &Operation) -> bool {
+    match operation {
+        Operation::Transfer(Transfer { id, .. }) => *id == TransferId::NIL,
+        Operation::Control(control) => control.is_cluster_written(),
+        Operation::Account(_) => false,
+    }
 }

@@ -22,7 +22,7 @@ use crate::open_segment::OpenSegment;
 use crate::reader::LogReader;
 use crate::snapshot::{self, Mark, Scan};
 use crate::work::{self, BoxedWork};
-use crate::{MAX_EXPIRIES, Manifest};
+use crate::{ArchiveMarks, MAX_EXPIRIES, Manifest};
 
 /// A handle on the state machine. Clones share them.
 #[derive(Clone)]
@@ -56,10 +56,12 @@ pub struct Stats {
     pub restored_at: Option<Position>,
     /// Whether the operator has yet to open the ledger after that.
     pub closed: bool,
+    /// What the log says about the archive.
+    pub archive: ArchiveMarks,
 }
 
 impl Stats {
-    pub(crate) fn at(ledger: &Ledger) -> Self {
+    pub(crate) fn at(ledger: &Ledger, archive: ArchiveMarks) -> Self {
         let (accounts, open_holds) = (ledger.account_count() as u64, ledger.hold_count() as u64);
         Self {
             accounts,
@@ -70,6 +72,7 @@ impl Stats {
             incarnation: ledger.restores().incarnation(),
             restored_at: ledger.restores().restored_at(),
             closed: ledger.restores().is_closed(),
+            archive,
         }
     }
 }
@@ -79,6 +82,7 @@ pub(crate) struct State {
     pub position: Position,
     /// Where a checkpoint last fell due, whether or not this replica made it.
     pub last_due: Mark,
+    pub archive: ArchiveMarks,
 }
 
 impl StateMachine {
@@ -126,6 +130,10 @@ impl StateMachine {
         let checkpoint = manifest.as_ref().map(|manifest| manifest.checkpoint);
         let head = checkpoint.map_or(Head::GENESIS, |checkpoint| checkpoint.head);
         let written = checkpoint.map_or(0, |checkpoint| checkpoint.manifest.name.end);
+        let archive = manifest
+            .as_ref()
+            .map(|manifest| manifest.archive)
+            .unwrap_or_default();
         let (epochs, segments, account_tables) = manifest
             .map(|it| (it.epochs.into(), it.segments.into(), it.account_tables))
             .unwrap_or_default();
@@ -142,7 +150,7 @@ impl StateMachine {
                 },
                 account_tables,
             )),
-            stats: Mutex::new(Stats::at(&ledger)),
+            stats: Mutex::new(Stats::at(&ledger, archive)),
             published: Mutex::new(Published {
                 limits: ledger.limits().clone(),
                 ..Published::default()
@@ -151,6 +159,7 @@ impl StateMachine {
                 ledger,
                 position: head.position,
                 last_due,
+                archive,
             })),
             clients: RwLock::new(clients),
             watches: ChangeTrackers::default(),

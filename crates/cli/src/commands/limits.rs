@@ -175,6 +175,10 @@ pub fn describe(control: &Control) -> String {
                 "the ledger closed: restored from incarnation {parent_incarnation} as {incarnation}"
             )
         }
+        Control::Archived { epochs } => format!("the first {epochs} epochs as archived"),
+        Control::AcceptArchiveLoss { epochs } => {
+            format!("losses in the first {epochs} archived epochs as accepted")
+        }
         Control::Open { incarnation } => format!("the ledger open, in incarnation {incarnation}"),
     }
 }

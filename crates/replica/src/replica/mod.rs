@@ -619,6 +619,7 @@ impl Replica {
                     applied,
                     time,
                     disk: DiskActivity::of(&self.log, &self.superblock_writer),
+                    control: None,
                 },
             )
         {

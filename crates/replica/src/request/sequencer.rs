@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
-use mendlog_ledger::{Operation, Request, Transfer, TransferKind};
-use mendlog_state::{RequestResult, StateMachine, seal};
+use mendlog_ledger::{Control, Operation, Request, Transfer, TransferKind};
+use mendlog_state::{RequestResult, StateMachine, seal, seal_control};
 use mendlog_store::Batch;
 use mendlog_vsr::BootId;
 
@@ -48,6 +48,8 @@ pub(crate) struct Sequencer {
     /// Expiries are sought only in state machine that have applied this many blocks. Others, such
     /// as state machine that are being recomputed, may not know that a hold has closed.
     seek_from: u64,
+    /// The end of the last batch with one of the cluster's own controls.
+    control_end: u64,
     /// Never goes back, so that no expiry is stamped earlier than it was found due.
     time: Timestamp,
     /// With when it was last felt. One that comes and goes is still the same doubt.
@@ -63,6 +65,9 @@ pub(crate) struct PrimaryState<'a> {
     pub applied: Head,
     pub time: Time,
     pub disk: DiskActivity,
+    /// A control that the cluster should log by itself, judging by the state as it has been
+    /// applied.
+    pub control: Option<Control>,
 }
 
 type Taken = (Vec<Origin>, Vec<Request>);
@@ -105,6 +110,7 @@ impl Sequencer {
             timer: BatchTimer::default(),
             expiries: Expiries::NotBefore(Instant(0)),
             seek_from: 0,
+            control_end: 0,
             time: Timestamp(0),
             doubt: None,
             worst_latency: Duration::ZERO,
@@ -235,6 +241,9 @@ impl Sequencer {
             self.seek_expiries(cx, lead);
         }
         self.forget_skipped(cx, lead.applied);
+        if let Some(batch) = self.seal_control(cx, lead) {
+            return Some(batch);
+        }
         if !self.is_batch_due(cx, lead) {
             return None;
         }
@@ -275,6 +284,25 @@ impl Sequencer {
             origins,
             requests,
         });
+        cx.counters.batches += 1;
+        Some(batch)
+    }
+
+    /// Gives the cluster's own control a batch to itself. None is logged until the last one and the
+    /// view's starting log have been applied, since the state that calls for it may not show their
+    /// effect yet.
+    fn seal_control(&mut self, cx: &mut Context, lead: &PrimaryState) -> Option<Batch> {
+        let is_current = lead.applied.blocks >= self.control_end.max(lead.start.blocks);
+        let control = lead.control.filter(|_| is_current)?;
+        let batch = seal_control(cx.store.ledger(), lead.head, self.view, self.time, control);
+        self.control_end = batch.head().blocks;
+        let inflight_batch = InflightBatch {
+            head: batch.head(),
+            sealed_at: cx.now,
+            origins: Vec::new(),
+            requests: Vec::new(),
+        };
+        self.inflight.push_back(inflight_batch);
         cx.counters.batches += 1;
         Some(batch)
     }

@@ -21,6 +21,12 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
                 value: change.value,
             })
         }
+        api::control::KindView::Archived(_) => {
+            return Err(".archived must not be sent, as only the cluster logs it");
+        }
+        api::control::KindView::AcceptArchiveLoss(loss) => Control::AcceptArchiveLoss {
+            epochs: loss.epochs,
+        },
         api::control::KindView::Restored(_) => {
             return Err(".restored must not be sent, as only `mendlog restore` logs it");
         }
@@ -37,6 +43,16 @@ pub fn encode(control: Control) -> api::Control {
             bank: bank.map(|bank| bank.0),
             limit: i32::from(limit as u8).into(),
             value,
+            ..Default::default()
+        }
+        .into(),
+        Control::Archived { epochs } => api::Archived {
+            epochs,
+            ..Default::default()
+        }
+        .into(),
+        Control::AcceptArchiveLoss { epochs } => api::AcceptArchiveLoss {
+            epochs,
             ..Default::default()
         }
         .into(),

@@ -307,6 +307,11 @@ impl Replay<'_> {
             let entry = &self.log[self.done];
             let count = match (entry.request, entry.result) {
                 (Some(id), Some(_)) => self.run_request(id, coverage),
+                (None, Some((operation @ Operation::Control(control), _)))
+                    if control.is_cluster_written() =>
+                {
+                    self.run(Caller::Operator, &[operation], coverage).len()
+                }
                 (None, Some(_)) => self.run_expiry(coverage),
                 (id, None) => {
                     coverage.reach(Mark::RetryReachedLog);

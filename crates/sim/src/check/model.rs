@@ -222,6 +222,7 @@ impl Money {
                 self.closed = true;
             }
             Control::Open { incarnation } if incarnation == self.incarnation => self.closed = false,
+            Control::Archived { .. } | Control::AcceptArchiveLoss { .. } => {}
             Control::Open { .. } => return Outcome::NotPermitted,
         }
         Outcome::Accepted
