@@ -1,9 +1,9 @@
-//! Account tables: the accounts' terms, written once.
+//! Account tables: immutable tables of the accounts' attributes.
 //!
-//! An account's ID, currency, bank and limit never change, and would be most of every snapshot. So
-//! each time that the geometry's number of accounts have been opened, their terms go in an account
-//! table, which every later checkpoint lists. A snapshot has terms only for the accounts that have
-//! not yet filled one.
+//! An account's ID, currency, bank and overdraft limit never change, and would otherwise make up
+//! most of every snapshot. So whenever enough accounts have been opened to fill one, their
+//! attributes are written to an account table, which every later checkpoint lists. A snapshot
+//! includes attributes only for the accounts that are not in an account table yet.
 
 use mendlog_ledger::Ledger;
 use mendlog_store::{BODY_SIZE, Geometry, Table, TableKind, TableName};
@@ -11,9 +11,10 @@ use mendlog_store::{BODY_SIZE, Geometry, Table, TableKind, TableName};
 use crate::state_machine::Shared;
 use crate::work::{self, BoxedWork, STEP_BLOCKS};
 
-/// How many leaves are filled at one hold of the ledger's lock: some 2,000 accounts.
+/// How many leaves are filled each time the ledger's lock is taken: about 2,000 accounts.
 const SLICE_LEAVES: usize = 8;
 
+/// Returns the name of account table `number`.
 pub(crate) fn name(number: u32) -> TableName {
     TableName {
         kind: TableKind::AccountTable,
@@ -27,7 +28,7 @@ pub(crate) fn count(ledger: &Ledger, geometry: Geometry) -> u32 {
     ledger.account_count() as u32 / geometry.account_table_accounts
 }
 
-/// Writes one that they do.
+/// Writes account table `number`, which the ledger's accounts must fill.
 pub(crate) fn write(state_machine: &Shared, number: u32) -> BoxedWork<Table> {
     let (state, size) = (
         state_machine.state.clone(),

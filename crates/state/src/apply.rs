@@ -1,7 +1,8 @@
-//! Running a committed batch. This is the one stage that cannot be spread over cores.
+//! Applies a committed batch to the state machine. This is the only stage that cannot be spread
+//! over several cores.
 //!
-//! It first finishes the search that [`resolve`](StateMachine::resolve) began, which may meet
-//! damage but changes nothing. From there on it works in memory and cannot fail.
+//! It first finishes the index search that [`resolve`](StateMachine::resolve) began, which may find
+//! damage but changes nothing. The rest is done in memory, and cannot fail.
 
 use std::sync::Arc;
 
@@ -21,45 +22,51 @@ use crate::snapshot::{Mark, Scan};
 use crate::state_machine::{State, Stats};
 use crate::{Resolved, StateMachine, account_table};
 
-/// The first segment's blocks. Each is twice the last up to the geometry's limit, so that a small
-/// ledger has segments, runs and checkpoints too, and a fault in them does not lie hidden until it
-/// is large.
+/// The size of the first segment, in blocks. Each segment is twice as large as the previous one, up
+/// to the geometry's limit. So even a small ledger has segments, runs and checkpoints, and a bug in
+/// them does not stay hidden until the ledger is large.
 const FIRST_SEGMENT_BLOCKS: u64 = 64;
-/// For each account, the memory that goes to the newest part of the index. A retry, a duplicate or
-/// a look-up is most often of something recent, and a duplicate costs a read on every replica. It
-/// comes out of the 128 bytes that an account is allowed, of which it uses 83.
+/// The bytes of memory, for each account, that cache the newest index runs. Retries, duplicates and
+/// look-ups are usually of recent IDs, and a duplicate that misses the cache costs a read on every
+/// replica. This comes out of the budget of 128 bytes for an account, of which the account itself
+/// uses 83.
 const FRESH_RUN_BYTES: usize = 16;
-/// Requests smaller than this are prefetched together. The ledger sees to larger ones itself.
+/// Requests with fewer operations than this are prefetched together. The ledger prefetches within
+/// larger ones.
 const PREFETCH_WINDOW: usize = 32;
 
-/// Where a request's entries are, and what came of them.
+/// The answer to a write request: where its entries are in the log, and their outcomes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
+    /// The position of the request's first entry. The others follow it.
     pub first: Position,
+    /// The outcome of each entry, in order.
     pub outcomes: Few<Outcome, 8>,
 }
 
-/// What came of one request in a batch.
+/// The result of applying one request in a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RequestResult {
+    /// The request ran for the first time.
     Ran(Receipt),
-    /// Its number had been used, so its entries only hold their places. See
-    /// [`StateMachine::look_up_retry`].
+    /// The request's ID had already been used, so its entries are placeholders with no effect.
+    /// [`StateMachine::look_up_retry`] finds the original answer.
     Repeated,
 }
 
-/// What running a batch leaves behind.
+/// The output of running a batch.
 struct Results {
     verdicts: Vec<RequestResult>,
     records: Vec<OutcomeRecord>,
     recipients: Vec<Recipients>,
-    /// Milestones, and the names of requests that could not otherwise be found.
+    /// Index keys other than transfer IDs: statements' skip keys, and the IDs of requests that
+    /// cannot be found by their first transfer.
     keys: Vec<(Key, Position)>,
 }
 
 impl StateMachine {
-    /// Runs the next committed batch, and gives a verdict for each of its requests. One call at a
-    /// time.
+    /// Applies the next committed batch, and returns a result for each of its requests. Calls must
+    /// not overlap.
     ///
     /// The batch must have no [unknown entry](Resolved::unknown_entry).
     pub fn apply(&self, batch: &Resolved) -> Result<Vec<RequestResult>, Damage> {
@@ -73,10 +80,9 @@ impl StateMachine {
         Ok(self.execute(catalog.open(), &batch.decoded, findings, None))
     }
 
-    /// [`apply`](Self::apply), if that takes a short time which depends only on the size of the
-    /// batch. Otherwise it changes nothing: if it would have to read the disk, wait for a query or
-    /// a snapshot, end a segment, or grow the table of accounts, whose huge pages can take
-    /// milliseconds to fault in.
+    /// Like [`apply`](Self::apply), but only if that takes a short, bounded time. It returns `None`
+    /// and changes nothing if it would have to read the disk, wait for a query or a snapshot, end a
+    /// segment, or open accounts, whose huge pages can take milliseconds to fault in.
     pub fn try_apply(&self, batch: &Resolved) -> Option<Vec<RequestResult>> {
         let catalog = self.catalog();
         let is_quick = batch.unknown_entry().is_none()
@@ -90,14 +96,15 @@ impl StateMachine {
         if !is_quick {
             return None;
         }
-        // Only `apply` writes to the table of clients, so this does not wait for it.
+        // `refresh` takes a read lock on the client table. That cannot block, since only `apply`
+        // takes the write lock.
         let findings = self.refresh(&catalog, batch).ok()?;
         let locks = (self.0.state.try_write()?, self.0.clients.try_write()?);
         Some(self.execute(catalog.open(), &batch.decoded, findings, Some(locks)))
     }
 
-    /// The part that cannot fail. Without `locks`, it waits for each one and holds it as briefly as
-    /// it can.
+    /// The part of applying that cannot fail. If `locks` is `None`, it takes each lock itself and
+    /// holds it as briefly as possible.
     fn execute(
         &self,
         open: &OpenSegment,
@@ -116,8 +123,8 @@ impl StateMachine {
             findings.taken[decoded.offset(lost)] = true
         });
 
-        // Readers learn the position under this lock, so all that they may look for is in place by
-        // then.
+        // Readers get the position under this lock. So everything that they may look up for that
+        // position must be in place before it is released.
         let (state, clients) = locks.unzip();
         let mut state = state.unwrap_or_else(|| self.0.state.write());
         let mut results = self.run(&mut state, decoded, &findings);
@@ -150,14 +157,15 @@ impl StateMachine {
         head.blocks - open.start.blocks >= limit.min(FIRST_SEGMENT_BLOCKS << open.number.min(32))
     }
 
-    /// Whether these findings cover every segment that is on disk, so that the rest of the search
-    /// is in memory.
+    /// Returns whether `findings` cover every segment that is on disk, so that the rest of the
+    /// search needs no I/O.
     fn is_current(&self, catalog: &Catalog, findings: &Findings) -> bool {
         findings.state_machine.as_ptr() == Arc::as_ptr(&self.0)
             && findings.segments >= catalog.written()
     }
 
-    /// Brings a batch's findings up to date, but for the transfer IDs in the open segment.
+    /// Updates a batch's findings for whatever has been applied since it was resolved, except for
+    /// the transfer IDs in the open segment, which `execute` checks.
     fn refresh(
         &self,
         catalog: &Catalog,
@@ -246,7 +254,8 @@ impl StateMachine {
         results
     }
 
-    /// Sees to it that each request that ran will be known to have, and can be found again.
+    /// Records each request that ran in the client table. If it could not be found later by its
+    /// first transfer's ID, its own ID is added to `keys`.
     fn note_requests(
         mut clients: RwLockWriteGuard<Clients>,
         decoded: &Decoded,
@@ -270,8 +279,8 @@ impl StateMachine {
         }
     }
 
-    /// Opens the next segment, and begins a checkpoint if one is due. One always is at the end of
-    /// an epoch.
+    /// Opens the next segment, and begins a checkpoint if one is due. A checkpoint is always due at
+    /// the end of an epoch.
     fn end_segment(&self, segments: u32, head: Head, account_tables: u32) {
         let mut state = self.0.state.write();
         let now = Mark::new(head, &state.ledger, &self.0.clients.read());

@@ -1,7 +1,8 @@
-//! Reading thousands of accounts at one position, without keeping `apply` waiting for all of them.
+//! Reads thousands of accounts at one consistent position, without blocking `apply` for the whole
+//! time.
 //!
-//! They are read in short turns, between which batches go on being applied. Meanwhile a *watch* is
-//! told which accounts those batches name, and a last turn reads just those again.
+//! The accounts are read in short turns, and batches are applied in between. Meanwhile a change
+//! tracker collects the accounts that those batches name, and a final turn reads just those again.
 
 use std::sync::{Arc, Weak};
 
@@ -11,14 +12,15 @@ use parking_lot::Mutex;
 
 use crate::StateMachine;
 
-/// How many accounts or entries a query looks at before `apply` is given a chance at the lock.
+/// How many accounts or entries a query reads before it releases the lock for `apply`.
 pub(crate) const ITEMS_PER_TURN: usize = 256;
-/// With this many accounts named, it is no slower to read everything again, and a watch stops
-/// listing them.
+/// A tracker stops collecting at this many accounts, since reading everything again is then just as
+/// fast.
 const TOO_MANY: usize = 2 * MAX_ITEMS;
 
 type ChangedAccounts = Mutex<Vec<AccountId>>;
 
+/// The change trackers of all large reads that are in progress.
 #[derive(Default)]
 pub(crate) struct ChangeTrackers(Mutex<Vec<Weak<ChangedAccounts>>>);
 
@@ -30,7 +32,8 @@ impl ChangeTrackers {
         watch
     }
 
-    /// Must be called before the ledger that ran these is unlocked.
+    /// Adds the accounts that `operations` name to every tracker. It must be called before the
+    /// ledger's write lock is released.
     pub fn tell(&self, operations: &[Operation]) {
         for watch in self.0.lock().iter().filter_map(Weak::upgrade) {
             let mut named = watch.lock();
@@ -48,7 +51,8 @@ impl ChangeTrackers {
 }
 
 impl StateMachine {
-    /// Those of the accounts that exist, in the order asked.
+    /// Returns the state of each requested account that exists, in the order requested, and the
+    /// position at which they were read.
     pub(crate) fn accounts(&self, asked: &[AccountId]) -> (Position, Vec<AccountState>) {
         let state = |ledger: &Ledger, id| ledger.account(id).map(|account_head| account_head.state);
         if asked.len() <= ITEMS_PER_TURN {

@@ -1,7 +1,7 @@
-//! Where each segment and each key can be found at one moment.
+//! The catalog: the current set of segments and index runs, like a "version" in LevelDB.
 //!
-//! A catalog is never changed, only replaced. Whoever holds one can go on reading from it, with no
-//! lock held across I/O, while segments are written and runs are merged.
+//! A catalog is immutable, and is replaced as a whole. A reader that holds one can keep using it
+//! while segments are written and runs are compacted, with no lock held across I/O.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,16 +13,16 @@ use crate::index::{self, Key, Run};
 use crate::open_segment::OpenSegment;
 use crate::{Epoch, SegmentIndex};
 
+/// The segments, epochs and runs that make up history at one moment.
 #[derive(Clone)]
 pub(crate) struct Catalog {
     /// The epochs whose base checkpoints have been made, from the first.
     pub epochs: Arc<[Epoch]>,
-    /// The newest of those that have been written, without a gap. Earlier ones are found through
-    /// `epochs`.
+    /// The newest written segments, without gaps. Earlier ones are found through `epochs`.
     pub segments: Arc<[SegmentIndex]>,
-    /// Between them they index all the segments that have been written, oldest first.
+    /// The runs, oldest first. Together they index every written segment.
     pub runs: Vec<Run>,
-    /// The rest. The last is open.
+    /// The segments that are still in memory. The last one is being appended to.
     pub open_segments: Vec<Arc<OpenSegment>>,
 }
 
@@ -32,7 +32,7 @@ impl Catalog {
         self.open_segments[0].number
     }
 
-    /// Those of [`segments`](Self::segments) that have these numbers.
+    /// Returns the part of [`segments`](Self::segments) with these numbers.
     pub fn segments_in(&self, numbers: Range<u32>) -> &[SegmentIndex] {
         let place = |number| {
             self.segments
@@ -57,13 +57,14 @@ impl Catalog {
         }
     }
 
+    /// Returns the segment that is being appended to.
     pub fn open(&self) -> &OpenSegment {
         self.open_segments
             .last()
             .expect("one chapter is always open")
     }
 
-    /// The open segments that are waiting to be written.
+    /// Returns the finished segments that are waiting to be written.
     pub fn finished(&self) -> &[Arc<OpenSegment>] {
         &self.open_segments[..self.open_segments.len() - 1]
     }
@@ -81,7 +82,8 @@ impl Catalog {
         Ok(found)
     }
 
-    /// [`look_up_finished`](Self::look_up_finished), unless it would have to read the disk.
+    /// Like [`look_up_finished`](Self::look_up_finished), but returns `None` instead of reading the
+    /// disk.
     pub fn look_up_finished_cached(
         &self,
         store: &Store,

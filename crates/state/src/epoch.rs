@@ -22,6 +22,7 @@ pub struct Epoch {
     pub number: u32,
     /// The end of the epoch before.
     pub start: Head,
+    /// The head of the log at its end.
     pub end: Head,
     /// The list of its segments.
     pub table: Table,
@@ -104,6 +105,7 @@ impl SegmentRow {
     /// A head is three numbers and a hash. A table is a kind, three shorter numbers and a hash.
     const SIZE: usize = (3 * 8 + Hash::SIZE) + (1 + 3 * 4 + Hash::SIZE);
 
+    /// Returns the row for a segment.
     pub fn of(segment: &SegmentIndex) -> Self {
         Self {
             end: segment.end,

@@ -1,14 +1,18 @@
-//! Everything that is computed from the log: balances, outcomes, the index and checkpoints.
+//! The replicated state machine: everything that is computed from the log, namely balances,
+//! outcomes, the ID index and checkpoints.
 //!
-//! All of it is a function of the log, cut at positions and never by time, so replicas hold
-//! identical blocks and can mend one another. Calls block, and are made from jobs on many threads
-//! at once. A call that meets damage changes nothing and names the block; the replica mends it and
-//! calls again.
+//! All of it is a deterministic function of the log. Files are cut at log positions and never by
+//! time, so replicas hold identical blocks and can repair each other's. Calls block, and are made
+//! from jobs on many threads at once. A call that finds damage changes nothing and returns the
+//! block's name; the replica repairs the block and calls again.
 //!
-//! A request is [`seal`]ed into a batch, which is [resolved](StateMachine::resolve) against what is
-//! on disk and then [applied](StateMachine::apply) in memory. What comes of it goes in the *open
-//! segment* of a [`SegmentIndex`]. [`MaintenanceTask`]s write finished open segments and full
-//! account tables out, merge the index's runs, and make [`Checkpoint`]s.
+//! Requests are [`seal`]ed into a batch. The batch is [resolved](StateMachine::resolve), which
+//! looks its IDs up on disk, and then [applied](StateMachine::apply) in memory. The outcomes go
+//! into the open segment, which becomes a [`SegmentIndex`] when it is full. Background
+//! [`MaintenanceTask`]s flush finished segments and account tables, compact the index's runs, and
+//! write [`Checkpoint`]s.
+
+#![warn(missing_docs)]
 
 mod account_table;
 mod apply;

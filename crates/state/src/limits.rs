@@ -37,22 +37,23 @@ pub struct LimitValue {
 /// Each bank that has holds open, in order, and how many it has.
 pub type HoldCounts = Arc<[(BankId, u64)]>;
 
-/// Copies of parts of the ledger, for those who cannot wait for its lock.
+/// Copies of parts of the ledger, for callers that cannot wait for its lock.
 #[derive(Default)]
 pub(crate) struct Published {
-    /// As of the last batch that was applied.
+    /// The limits as of the last batch applied.
     pub limits: Arc<Limits>,
-    /// As of the last time that they were asked for while the ledger was free.
+    /// The hold counts, and their position, as of the last request that found the ledger unlocked.
     pub hold_counts: (Position, HoldCounts),
 }
 
 impl StateMachine {
-    /// The limits as of the last batch applied. Quick.
+    /// Returns the limits as of the last batch applied. It does not block.
     pub fn limits(&self) -> Arc<Limits> {
         self.0.published.lock().limits.clone()
     }
 
-    /// Quick. While a batch is being applied, it repeats its last answer.
+    /// Returns how many holds each bank has open. It does not block: while a batch is being
+    /// applied, it repeats its previous answer.
     pub fn hold_counts(&self) -> HoldCounts {
         let (position, last) = self.0.published.lock().hold_counts.clone();
         let Some(state) = self
@@ -72,8 +73,8 @@ impl StateMachine {
         counts
     }
 
-    /// Whether a request from this client has run. Quick. True is certain; false may be out of date
-    /// or unsure.
+    /// Returns true if a request from this client has certainly run. It does not block, so false
+    /// may only mean that the table was locked or out of date.
     pub fn knows_client(&self, id: RequestId) -> bool {
         self.0
             .clients
@@ -81,8 +82,8 @@ impl StateMachine {
             .is_some_and(|clients| clients.contains(id.caller, id.client))
     }
 
-    /// Whether no request of this name has been applied. Quick. If false, only
-    /// [`StateMachine::look_up_retry`] can tell.
+    /// Returns true if no request with this ID has been applied. It does not block. After false,
+    /// only [`StateMachine::look_up_retry`] can give a definite answer.
     pub fn has_never_run(&self, id: RequestId) -> bool {
         self.0
             .clients

@@ -26,18 +26,17 @@ impl StateMachine {
     ) -> Result<Vec<Entry>, Damage> {
         let candidates = self.read(position, |reader| candidates(reader, caller, sender, ids))?;
         let mut visible = Vec::new();
-        // There can be one for each ID and each bank, so those that the caller may not see are
-        // dropped on the way.
+        // Filter in chunks, to bound memory: there can be a candidate for every ID at every bank.
         for candidates in candidates.chunks(MAX_ITEMS) {
             let entries = self.read(position, |reader| entries_at(reader, candidates))?;
-            // A sender must see even an entry that names none of its accounts, to learn what its ID
-            // came to.
+            // A sender must see its own entry even if that names none of its accounts, to learn the
+            // outcome for its ID.
             let (own, mut others): (Vec<_>, Vec<_>) = entries
                 .into_iter()
                 .partition(|entry| entry.sender() == Some(caller));
             if sender.is_none() && caller != Caller::Operator {
-                // Any bank can have a transfer refused that names any account, and it costs
-                // nothing.
+                // Hide other senders' refused transfers. Any bank could otherwise plant entries
+                // that name any account, at no cost.
                 others.retain(|entry| matches!(entry.result, Some((_, Outcome::Accepted))));
             }
             visible.extend(own);
@@ -47,7 +46,7 @@ impl StateMachine {
     }
 }
 
-/// The positions of the entries that may answer a look-up, rising.
+/// Returns the positions of the entries that may answer a look-up, in ascending order.
 fn candidates(
     reader: &LogReader,
     caller: Caller,
@@ -86,8 +85,8 @@ fn entries_at(reader: &LogReader, positions: &[Position]) -> Result<Vec<Entry>, 
     reader.entries(&wanted.collect::<Result<Vec<_>, Damage>>()?)
 }
 
-/// An ID with several entries is answered only where it is first asked, so that repeating it cannot
-/// multiply them.
+/// Orders the entries by the requested IDs. An ID with several entries is answered only at its
+/// first occurrence, so that repeating it cannot multiply the answer's size.
 fn in_order_asked(mut entries: Vec<Entry>, ids: &[TransferId]) -> Vec<Entry> {
     entries.sort_by_cached_key(|entry| (id_of(entry), entry.position));
     let mut answered = BTreeSet::new();

@@ -1,10 +1,11 @@
-//! The background work that keeps memory bounded and restarts short, and the agenda that keeps
-//! track of it.
+//! Background maintenance, which keeps memory bounded and restarts short: flushing segments,
+//! compaction of the index, account tables and checkpoints. This module decides which task comes
+//! next, and installs each result.
 //!
-//! *What* is written depends on the log alone, and *when* is up to the replica: maintenance tasks
-//! may run at any pace and end in any order. None waits for another. One that needs another's
-//! result is not handed out until that is there, which is why a checkpoint is two: its snapshot at
-//! once, and its manifest last of all.
+//! *What* is written depends only on the log, and *when* is up to the replica: tasks may run at any
+//! pace, and finish in any order. No task waits for another. One that needs another's result is not
+//! handed out until that exists. That is why a checkpoint is two tasks: the snapshot, which starts
+//! at once, and the manifest, which comes last.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -22,53 +23,64 @@ use crate::snapshot::Scan;
 use crate::work::{self, BoxedWork};
 use crate::{ArchiveMarks, Epoch, Manifest, SegmentIndex, StateMachine, account_table};
 
-/// Each has a sorted copy of its keys meanwhile.
+/// How many segments may be flushed at the same time. Each needs memory for a sorted copy of its
+/// keys.
 const SEGMENTS_AT_ONCE: usize = 2;
-/// The filter that a merge of so many segments builds takes more memory than a segment does.
+/// A compaction of at least this many segments builds a filter that takes more memory than a
+/// segment does.
 const LARGE_MERGE: usize = 64;
 /// With this many snapshots unwritten, applying waits. Each holds the old balances of the accounts
 /// that have changed since it began, and base checkpoints cannot be skipped.
 const MAX_OPEN_SNAPSHOTS: usize = 4;
 
+/// The kinds of [`MaintenanceTask`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MaintenanceKind {
-    /// Writing a finished segment's table, or its run.
+    /// Flushing a finished segment: either its table or its index run.
     SegmentIndex,
+    /// Compacting index runs.
     Merge,
+    /// Writing an account table.
     AccountTable,
+    /// Writing a checkpoint's snapshot or manifest.
     Checkpoint,
 }
 
-/// Background work that the state machine need done. It installs its own result; the last
-/// maintenance task of a checkpoint also gives its manifest, once every table in that is durable.
+/// A piece of background work for the replica to run. It installs its own result in the state
+/// machine.
 pub struct MaintenanceTask {
+    /// What the task does.
     pub kind: MaintenanceKind,
+    /// The work itself. The last task of a checkpoint returns its manifest, once every table that
+    /// it lists is durable.
     pub work: BoxedWork<Option<Manifest>>,
 }
 
+/// The scheduler's state: what has been written, and what is in progress.
 pub(crate) struct Maintenance {
     pub catalog: Arc<Catalog>,
     geometry: Geometry,
-    /// Runs that have been merged, but that a checkpoint yet to be made may list.
+    /// Runs that have been compacted away, but that a checkpoint still to be written may list.
     retired: Vec<Table>,
-    /// Two for each segment, from the first.
+    /// How many flush tasks have been handed out. Each segment has two: one for its run and one for
+    /// its table.
     halves_begun: u32,
-    /// What has been written of the segments that are still open segments.
+    /// The finished flush results of segments that are not in the catalog yet.
     halves: BTreeMap<u32, Halves>,
     /// The outputs of the merges that are under way.
     merging: Vec<Span>,
-    /// The most segments for which no merge is overdue.
+    /// The highest segment count for which every scheduled merge has been done.
     merged_through: u32,
-    /// The account tables that are on disk, how many the accounts fill, and whether the next is
-    /// being written.
+    /// The account tables that are on disk. The next two fields say how many the accounts fill, and
+    /// whether the next one is being written.
     account_tables: Vec<Table>,
     pub account_tables_full: u32,
     enrolling: bool,
-    /// How many segments the newest whole checkpoint has.
+    /// The segment count of the newest complete checkpoint.
     checkpointed: u32,
-    /// Those that are being made, oldest first. All but the first are base checkpoints.
+    /// The checkpoints in progress, oldest first. All but the first are base checkpoints.
     checkpoints: VecDeque<Making>,
-    /// The next checkpoint is skipped if it falls due before this.
+    /// The next checkpoint is skipped if it falls due before this position.
     hurry_to: Position,
 }
 
@@ -78,25 +90,25 @@ struct Halves {
     run: Option<Run>,
 }
 
-/// A checkpoint that has been begun.
+/// A checkpoint in progress.
 struct Making {
     segments: u32,
     account_tables: u32,
     archive: ArchiveMarks,
-    /// Until the maintenance task that writes the snapshot has been handed out.
+    /// The view to snapshot. `None` once the task that writes it has been handed out.
     scan: Option<Scan>,
-    /// Once that is on disk. The manifest then waits for the segments, runs and account tables that
-    /// it lists.
+    /// The snapshot, once it is on disk. The manifest then waits for the segments, runs and account
+    /// tables that it lists.
     snapshot: Option<Table>,
-    /// Whether the maintenance task that writes the manifest has been handed out.
+    /// Whether the task that writes the manifest has been handed out.
     is_listing: bool,
-    /// Another has fallen due since this one.
+    /// Whether another checkpoint has fallen due since this one began.
     late: bool,
 }
 
 impl StateMachine {
-    /// Quick. Each maintenance task is handed out once; call until `None` after each batch and each
-    /// finished maintenance task.
+    /// Returns the next task that is ready, without blocking. Each task is handed out once. Call
+    /// this until it returns `None`, after each batch and after each finished task.
     pub fn next_maintenance_task(&self) -> Option<MaintenanceTask> {
         let maintenance = &mut *self.0.maintenance.lock();
         self.segment_task(maintenance)
@@ -105,20 +117,20 @@ impl StateMachine {
             .or_else(|| self.merge_task(maintenance))
     }
 
-    /// Skips the next checkpoint, if it falls due before this position. An open scan halves the
-    /// speed of a replay. It is never more than one, so that crash after crash cannot make replays
-    /// ever longer.
+    /// Skips the next checkpoint if it falls due before `position`, because an open snapshot scan
+    /// halves the speed of a replay. Only one is ever skipped, so repeated crashes cannot make
+    /// replays ever longer.
     pub fn hurry_to(&self, position: Position) {
         self.0.maintenance.lock().hurry_to = position;
     }
 
-    /// Quick. How far behind the maintenance tasks are, in segments: 0 while they keep up. From 1
-    /// the replica hurries them, and from 2 it stops applying, which bounds memory. So maintenance
-    /// tasks never wait for `apply`.
+    /// Returns how far behind maintenance is, in segments, without blocking. It is 0 while the
+    /// tasks keep up. From 1 the replica speeds them up, and from 2 it stops applying, which bounds
+    /// memory (a write stall, in LSM terms). So maintenance must never wait for `apply`.
     pub fn backlog(&self) -> usize {
         let maintenance = self.0.maintenance.lock();
-        // Late merges, account tables and checkpoints are worth hurrying, but hold too little
-        // memory to stop payments for.
+        // Late compactions, account tables and checkpoints count as 1: they are worth speeding up,
+        // but hold too little memory to stop payments for.
         let late = maintenance.merged_through < maintenance.catalog.written()
             || maintenance.account_tables.len() + 1 < maintenance.account_tables_full as usize
             || maintenance
@@ -140,8 +152,8 @@ impl StateMachine {
             .max(usize::from(late) + usize::from(open_snapshots >= MAX_OPEN_SNAPSHOTS))
     }
 
-    /// Quick. The segments, and the runs and account tables, that are whole on disk and in use, for
-    /// the scrubber.
+    /// Returns the segments, and the runs and account tables, that are complete on disk and in use.
+    /// This is for the scrubber, and does not block.
     pub fn tables(&self) -> (Vec<SegmentIndex>, Vec<Table>) {
         let maintenance = self.0.maintenance.lock();
         let segments = maintenance.catalog.segments.clone();
@@ -153,8 +165,9 @@ impl StateMachine {
         (segments.to_vec(), others)
     }
 
-    /// Quick. Whether a file is in use, or being written, or yet to be. The replica removes those
-    /// that are not and are in none of its checkpoints. Once false for a name, it stays false.
+    /// Returns whether a table is in use, being written, or still to be written, without blocking.
+    /// The replica removes tables that are not needed and are in none of its checkpoints. Once this
+    /// is false for a name, it stays false.
     pub fn needs(&self, name: TableName) -> bool {
         let maintenance = self.0.maintenance.lock();
         match name.kind {
@@ -164,8 +177,8 @@ impl StateMachine {
         }
     }
 
-    /// Quick. A maintenance task that writes an account table once more, from the accounts in
-    /// memory, if it is one that they have.
+    /// Returns a task that rewrites a lost account table from the accounts in memory, or `None` if
+    /// no such table has been written.
     pub fn write_again(&self, account_table: TableName) -> Option<MaintenanceTask> {
         let is_written = self
             .0
@@ -183,9 +196,9 @@ impl StateMachine {
         })
     }
 
-    /// A maintenance task waits for the disk at every step, so one at a time could not keep up with
-    /// full batches. A segment's two halves are written side by side, and the next segment does not
-    /// wait for them.
+    /// Returns the next flush task. A task waits for the disk at every step, so one at a time could
+    /// not keep up with full batches. A segment's table and run are therefore written in parallel,
+    /// and the next segment does not wait for them.
     fn segment_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
         let (number, is_run) = (
             maintenance.halves_begun / 2,
@@ -219,7 +232,8 @@ impl StateMachine {
         })
     }
 
-    /// Segments reach the catalog whole and in order, however their halves were finished.
+    /// Records one finished half of a segment's flush. Segments enter the catalog complete and in
+    /// order, whatever order the halves finish in.
     fn enter_half(&self, number: u32, put: impl FnOnce(&mut Halves)) -> Option<Manifest> {
         put(self.0.maintenance.lock().halves.entry(number).or_default());
         loop {
@@ -285,8 +299,8 @@ impl StateMachine {
         ))
     }
 
-    /// Every snapshot is begun at once. Manifests are written in order, since each names the base
-    /// checkpoints before it.
+    /// Returns the next checkpoint task. Snapshots start at once. Manifests are written in order,
+    /// since each names the base checkpoints before it.
     fn checkpoint_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
         if let Some((segments, scan)) = maintenance
             .checkpoints
@@ -421,7 +435,8 @@ impl StateMachine {
         }
     }
 
-    /// Work that is set up by its first step, and not by the thread that asks for it.
+    /// Defers `set_up` to the work's first step, so that it runs on a job's thread and not on the
+    /// caller's.
     pub(crate) fn lazily<T: 'static>(
         &self,
         set_up: impl FnOnce(&Self) -> BoxedWork<T> + Send + 'static,
@@ -435,7 +450,8 @@ impl StateMachine {
 }
 
 impl Maintenance {
-    /// For state machine that stand at a checkpoint, or at the start of the log.
+    /// Creates the scheduler for a state machine that is at a checkpoint, or at the start of the
+    /// log.
     pub fn new(geometry: Geometry, catalog: Catalog, account_tables: Vec<Table>) -> Self {
         Self {
             checkpointed: catalog.written(),
@@ -454,8 +470,8 @@ impl Maintenance {
         }
     }
 
-    /// Whether a checkpoint that has fallen due can be begun. If the last is unfinished, this one
-    /// is skipped, unless it is the base checkpoint of an epoch.
+    /// Decides whether to begin a checkpoint that has fallen due. It is skipped if the previous one
+    /// is unfinished, unless it is the base checkpoint of an epoch.
     pub fn admit_checkpoint(&mut self, position: Position, is_base: bool) -> bool {
         let in_a_hurry = position < std::mem::take(&mut self.hurry_to);
         self.checkpoints
@@ -464,7 +480,7 @@ impl Maintenance {
         is_base || self.checkpoints.is_empty() && !in_a_hurry
     }
 
-    /// Finishes the open segment. The scan is for a checkpoint at its end.
+    /// Finishes the open segment, and opens `next`. `scan` is given if a checkpoint begins here.
     pub fn begin_segment(&mut self, next: OpenSegment, scan: Option<Scan>, archive: ArchiveMarks) {
         if scan.is_some() {
             self.checkpoints.push_back(Making {
@@ -481,8 +497,8 @@ impl Maintenance {
         self.revise_catalog(|catalog| catalog.open_segments.push(Arc::new(next)));
     }
 
-    /// The oldest open segment's halves, if both are written. No other can be taken until it is in
-    /// the catalog.
+    /// Takes the oldest in-memory segment's table and run, if both are written. No other can be
+    /// taken until this one is in the catalog.
     fn take_next_segment(&mut self) -> Option<(SegmentIndex, Run)> {
         let number = self.catalog.written();
         let halves = self.halves.get(&number)?;
@@ -491,8 +507,8 @@ impl Maintenance {
         Some(whole)
     }
 
-    /// Gives the old catalog back, to be dropped once the agenda is unlocked: freeing an open
-    /// segment takes a while.
+    /// Replaces the catalog with a changed copy. Returns the old one, for the caller to drop after
+    /// unlocking, because freeing a segment's memory takes a while.
     fn revise_catalog(&mut self, change: impl FnOnce(&mut Catalog)) -> Arc<Catalog> {
         let mut catalog = Catalog::clone(&self.catalog);
         change(&mut catalog);
@@ -504,10 +520,11 @@ impl Maintenance {
         old
     }
 
-    /// One of each size at a time, so that a long merge does not hold up the short ones.
+    /// Chooses the next compaction. One of each size may run at a time, so that a long merge does
+    /// not delay the short ones.
     fn next_merge(&self) -> Option<(Span, Vec<Run>)> {
-        // Merges that are overdue are no longer on the schedule for today, so look back as far as
-        // they can be.
+        // An overdue merge is not on the schedule for the current segment count, so search from the
+        // oldest count that has one outstanding.
         let live = |span: &Span| {
             self.catalog
                 .runs

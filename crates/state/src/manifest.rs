@@ -1,8 +1,8 @@
-//! A checkpoint, and the list of the tables that make it up.
+//! Checkpoints and manifests. A manifest lists the tables that make up a checkpoint.
 //!
-//! The list holds each table's hash, each epoch's table holds those of its segments, and each
-//! segment's table holds those of its log blocks. So the one hash in a [`Checkpoint`] vouches for
-//! everything before it, and replicas that agree on it agree on all.
+//! The manifest holds each table's hash, each epoch's table holds its segments' hashes, and each
+//! segment's table holds its log blocks' hashes. So the one hash in a [`Checkpoint`] verifies all
+//! the history before it, and replicas that agree on that hash agree on everything.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::Head;
@@ -12,38 +12,41 @@ use crate::epoch::{SegmentRow, advances};
 use crate::work::{self, BoxedWork, STEP_BLOCKS, nonsense};
 use crate::{ArchiveMarks, Epoch, SegmentIndex, account_table};
 
-/// The state machine as they stood at the end of a segment. Identical on every replica that makes
-/// it.
+/// A reference to the state machine's state at the end of a segment. It is identical on every
+/// replica that writes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
+    /// The head of the log that the checkpoint covers.
     pub head: Head,
-    /// Its name's `end` is the number of segments.
+    /// The table that holds the manifest. The `end` of its name is the number of segments.
     pub manifest: Table,
 }
 
-/// What a checkpoint consists of.
+/// The decoded list of everything that a checkpoint consists of.
 #[derive(Clone, Debug)]
 pub struct Manifest {
+    /// The checkpoint that it describes.
     pub checkpoint: Checkpoint,
     /// All the epochs that have ended, from the first.
     pub epochs: Vec<Epoch>,
     /// The newest segments, without a gap: all since the last epoch, and those of the epochs that
     /// were above the store's floor when this was read.
     pub segments: Vec<SegmentIndex>,
-    /// Oldest first.
+    /// The ID index's runs, oldest first.
     pub runs: Vec<Table>,
-    /// All that the accounts fill, from the first.
+    /// Every account table, from the first.
     pub account_tables: Vec<Table>,
+    /// The snapshot of balances, holds and clients.
     pub snapshot: Table,
     /// What the log said about the archive at this point.
     pub archive: ArchiveMarks,
 }
 
-/// A manifest's bytes.
+/// A manifest in its serialized form.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Listing {
     pub epochs: Vec<EpochRow>,
-    /// Those since the last epoch.
+    /// The segments since the last epoch.
     pub segments: Vec<SegmentRow>,
     pub runs: Vec<Table>,
     pub account_tables: Vec<Table>,
@@ -92,8 +95,8 @@ impl Manifest {
             .ok_or_else(|| nonsense(table))
     }
 
-    /// The checkpoint that a manifest's file describes, if the file is whole. It is for a disk
-    /// whose record is lost, so nothing vouches for the file but its own hashes.
+    /// Reconstructs a checkpoint from its manifest's file, if that is intact. This is for a disk
+    /// whose superblock is lost, so only the file's own hashes verify it.
     pub fn find(store: &Store, name: TableName) -> Option<Checkpoint> {
         let blocks =
             (0..).map_while(|index| store.survey(Address::Table(name, index), 1).remove(0).ok());
@@ -154,7 +157,7 @@ impl Manifest {
 }
 
 impl Listing {
-    /// Writes the manifest of the checkpoint that follows so many segments.
+    /// Writes the manifest of the checkpoint after `segments` segments.
     pub fn write(self, store: &Store, segments: u32) -> BoxedWork<Manifest> {
         let name = TableName {
             kind: TableKind::Manifest,

@@ -1,8 +1,8 @@
-//! A segment that is still in memory: the open one, or a finished one that is waiting to be
-//! written.
+//! A segment that is still in memory: either the open one, or a finished one that is waiting to be
+//! flushed.
 //!
-//! An open segment only grows, so a reader that asks about positions that it knows to have been
-//! applied gets the same answer whenever it asks, and needs the locks here only for moments.
+//! It is append-only. A reader that asks about positions that it knows have been applied gets the
+//! same answer at any time, so it needs the locks only briefly.
 
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -19,31 +19,34 @@ use crate::outcome::OutcomeRecord;
 use crate::segment_index::{RECORDS_PER_LEAF, ROWS_PER_LEAF, Row, SegmentIndex};
 use crate::work::{self, BoxedWork, STEP_BLOCKS};
 
-/// How many keys are looked up before `apply` is given a chance at the lock.
+/// How many keys a reader looks up before it releases the lock for `apply`.
 const KEYS_PER_TURN: usize = 1024;
-/// Likewise, how many entries are searched for one bank's.
+/// How many entries a reader searches for one bank's before it releases the lock.
 const ENTRIES_PER_TURN: usize = 8192;
-/// How many keys have their memory asked for at once.
+/// How many keys are prefetched at once.
 const PREFETCH_KEYS: usize = 48;
 
+/// The in-memory form of a [`SegmentIndex`], together with the memtable of its keys.
 pub(crate) struct OpenSegment {
     pub number: u32,
     pub start: Head,
     contents: RwLock<Contents>,
-    /// The `Arc` is shared only once the segment is finished, with the work that writes its run.
+    /// The segment's memtable. The `Arc` is shared only after the segment is finished, with the
+    /// task that writes its run.
     keys: RwLock<Arc<Memtable>>,
 }
 
 struct Contents {
     end: Head,
     rows: Vec<Row>,
-    /// A leaf's worth in each, so that growing never copies much.
+    /// The outcome records, in chunks of one leaf each, so that growing never copies much.
     records: Vec<Vec<OutcomeRecord>>,
-    /// One for each record, in pieces of the same size.
+    /// The recipients of each entry, in chunks of the same size as `records`.
     recipients: Vec<Vec<Recipients>>,
 }
 
 impl OpenSegment {
+    /// Creates an empty segment that begins after `start`. `seed` keys its memtable.
     pub fn new(number: u32, start: Head, seed: u64) -> Self {
         let contents = RwLock::new(Contents {
             end: start,
@@ -59,6 +62,7 @@ impl OpenSegment {
         }
     }
 
+    /// Appends an applied batch, with the outcome record and the recipients of each entry.
     pub fn append(&self, batch: &Batch, records: &[OutcomeRecord], recipients: &[Recipients]) {
         let contents = &mut *self.contents.write();
         contents.end = batch.head();
@@ -71,7 +75,8 @@ impl OpenSegment {
         append_in_leaves(&mut contents.recipients, recipients);
     }
 
-    /// Gives each key its position, unless it has one already, and tells `lost` of those that had.
+    /// Inserts each key with its position. If a key is already present, `lost` is called with the
+    /// position that failed to claim it.
     pub fn claim(&self, claims: &[(Key, Position)], mut lost: impl FnMut(Position)) {
         let mut keys = self.keys.write();
         let keys = Arc::get_mut(&mut keys).expect("only the open chapter takes keys");
@@ -104,7 +109,7 @@ impl OpenSegment {
         }
     }
 
-    /// Adds to `found` the positions of this segment's keys that any of `wanted` stands for.
+    /// Appends to `found` the positions of this segment's keys that match any of `wanted`.
     pub fn look_up_any_bank(&self, wanted: &[AnyBankKey], found: &mut Vec<Position>) {
         for wanted in wanted.chunks(KEYS_PER_TURN) {
             let keys = self.keys.read();
@@ -114,6 +119,7 @@ impl OpenSegment {
         }
     }
 
+    /// Returns the head of the log at the segment's last batch.
     pub fn end(&self) -> Head {
         self.contents.read().end
     }
@@ -162,8 +168,8 @@ impl OpenSegment {
         ControlFlow::Continue(())
     }
 
-    /// A key for each recipient of each of these entries, in log order, with offsets from the first
-    /// of them.
+    /// Returns a key for each recipient of each entry in `positions`, in log order, with offsets
+    /// relative to the first.
     pub fn bank_keys(&self, positions: Range<Position>) -> Vec<BankKey> {
         let skipped = (positions.start - (self.start.position + 1)) as usize;
         let count = (positions.end - positions.start) as usize;
@@ -177,7 +183,7 @@ impl OpenSegment {
         keys
     }
 
-    /// For a finished segment.
+    /// Writes the segment's table. The segment must be finished.
     pub fn write_table(self: Arc<Self>, store: &Store) -> BoxedWork<SegmentIndex> {
         let (start, end, name) = (
             self.start,
@@ -194,7 +200,7 @@ impl OpenSegment {
         work::map(table, move |table| SegmentIndex { start, end, table })
     }
 
-    /// For a finished segment.
+    /// Writes the segment's index run. The segment must be finished.
     pub fn write_run(&self, store: &Store) -> BoxedWork<Run> {
         Run::write(store, self.number, self.keys.read().clone())
     }

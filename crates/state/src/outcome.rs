@@ -1,23 +1,26 @@
-//! What came of one entry, in twelve bytes.
+//! The stored result of one entry: its outcome and its statement links, in twelve bytes.
 //!
-//! The size is fixed so that a position leads straight to its record. An accepted transfer's record
-//! links to the transfer before it on each of its accounts, so a statement is found without reading
-//! the log.
+//! Records have a fixed size, so a position gives a record's place directly. An accepted transfer's
+//! record links to the previous transfer on each of its accounts, so a statement's positions are
+//! found without reading the log.
 
 use mendlog_ledger::{Link, Outcome, PackedLink, Posting, Side, StatementLink};
 
 const OUTCOME_BITS: u32 = 4;
-/// A side, and the 45 bits that the store allows a position.
+/// The bits in a link: one for the side, and 45 for the position.
 const LINK_BITS: u32 = 46;
 
+/// An entry's outcome and its two statement links, bit-packed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct OutcomeRecord(pub [u8; Self::SIZE]);
 
 impl OutcomeRecord {
+    /// The size of a record in bytes.
     pub const SIZE: usize = 12;
-    /// For an entry that only holds a place.
+    /// The record of a placeholder entry, which has no effect and no outcome.
     pub const PLACEHOLDER: Self = Self([0; Self::SIZE]);
 
+    /// Packs the result of applying an entry.
     pub fn of(posting: &Posting) -> Self {
         let link = |trail: Option<StatementLink>| {
             u128::from(PackedLink::of(trail.and_then(|it| it.previous)).0)
@@ -27,11 +30,12 @@ impl OutcomeRecord {
         Self(*bits.to_le_bytes().first_chunk().expect("twelve of sixteen"))
     }
 
+    /// Returns the entry's outcome, or `None` for a placeholder.
     pub fn outcome(self) -> Option<Outcome> {
         Outcome::from_number(self.0[0] & ((1 << OUTCOME_BITS) - 1))
     }
 
-    /// The transfer before this one on the statement of its account on that side.
+    /// Returns the previous transfer on the statement of the account on `side`.
     pub fn previous(self, side: Side) -> Option<Link> {
         let mut bytes = [0; 16];
         bytes[..Self::SIZE].copy_from_slice(&self.0);

@@ -1,32 +1,34 @@
-//! What is inside an entry: a mark, sometimes the name of its request, and an operation.
+//! The payload of a log entry: a tag byte, sometimes the ID of its request, and an operation.
 //!
-//! A request's name is half the size of a transfer, so it is written only where it cannot be
-//! inferred: on the request's first entry, and on the first entry of each block, so that any block
-//! can be read alone.
+//! A request ID is half the size of a transfer, so it is written only where it cannot be inferred:
+//! on the request's first entry, and on the first entry of each block, so that any block can be
+//! decoded by itself.
 
 use mendlog_base::{Head, Position, Timestamp, View, varint};
 use mendlog_ledger::{Caller, ClientId, Control, Operation, Request, RequestId, Transfer};
 use mendlog_store::{Batch, BatchWriter, LedgerId, LogBlock};
 
-/// The next item of the same request as the entry before.
+/// The tag of an entry that is the next item of the same request as the previous entry.
 const FOLLOWING: u8 = 0;
-/// An item whose [`Label`] is spelled out.
+/// The tag of an entry that begins with its [`Label`].
 const NAMED: u8 = 1;
-/// Written by the cluster itself.
+/// The tag of an entry that the cluster wrote itself, such as an expiry.
 const OWN: u8 = 2;
 
-/// No more than this is sure to fit in `MAX_BATCH_BLOCKS`, even with `MAX_EXPIRIES` besides. Any
-/// one request does.
+/// The highest total [`weight`] that is certain to fit in `MAX_BATCH_BLOCKS`, along with
+/// `MAX_EXPIRIES` expiries. Any single request weighs less.
 pub const MAX_BATCH_WEIGHT: usize = 1_500_000;
+/// The most expiries in one batch.
 pub const MAX_EXPIRIES: usize = 2_000;
 
-/// An upper bound on the bytes of log that a request takes, apart from what each block costs.
+/// Returns an upper bound on the bytes of log that a request takes, not counting each block's own
+/// overhead.
 pub fn weight(request: &Request) -> usize {
     request.size() + 8 * request.count() + 40
 }
 
-/// Lays requests out as entries, in order, followed by one entry for each expiry. There must be at
-/// least one entry, and the sum of their `weight` at most `MAX_BATCH_WEIGHT`.
+/// Builds a batch from `requests`, in order, followed by one entry for each expiry. There must be
+/// at least one entry, and the requests' total [`weight`] must be at most [`MAX_BATCH_WEIGHT`].
 pub fn seal(
     ledger: LedgerId,
     parent: Head,
@@ -80,7 +82,7 @@ pub fn seal_control(
     writer.finish()
 }
 
-/// Which item of which request an entry is.
+/// Identifies an entry as item `index` of a request that has `count` items.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Label {
     pub request: RequestId,
@@ -116,7 +118,7 @@ impl Label {
         })
     }
 
-    /// That of the request's next item, if it has one.
+    /// Returns the label of the request's next item, if it has one.
     pub fn next(self) -> Option<Self> {
         (self.index + 1 < self.count).then_some(Self {
             index: self.index + 1,
@@ -125,13 +127,13 @@ impl Label {
     }
 }
 
-/// An entry, taken apart as far as its operation's bytes.
+/// A parsed entry, with its operation still encoded.
 pub(crate) struct Payload<'a> {
     pub position: Position,
     pub time: Timestamp,
-    /// `None` for what the cluster wrote itself.
+    /// The entry's place in its request. `None` if the cluster wrote it itself.
     pub label: Option<Label>,
-    /// Empty if the payload makes no sense, and no operation is empty.
+    /// The encoded operation. It is empty only if the payload is malformed.
     pub operation: &'a [u8],
     has_unknown_mark: bool,
 }
@@ -143,6 +145,7 @@ impl Payload<'_> {
     }
 }
 
+/// Parses the entries of a block, in order.
 pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
     let (time, mut before) = (block.stamp().time, None::<Label>);
     block.entries().map(move |entry| {

@@ -1,8 +1,8 @@
-//! The questions that clients ask, and who may see the answers.
+//! Clients' read queries, and the rules for who may see their results.
 //!
-//! A query notes the position, and whatever it needs of the accounts, in one short visit to the
-//! ledger. The rest comes from history up to that position, which never changes, so it takes its
-//! time unlocked.
+//! A query locks the ledger once, briefly, to get the position and any account state that it needs.
+//! Everything else is read from history up to that position. History never changes, so that part
+//! needs no lock.
 
 use std::sync::Arc;
 
@@ -17,24 +17,31 @@ use crate::{BankLimits, Entry, StateMachine, limits, statement};
 /// The most entries in a page of the log.
 const MAX_PAGE: usize = 10_000;
 
-/// Sizes have been checked against the API's limits.
+/// A read request. Its sizes must already have been checked against the API's limits.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Query {
+    /// The current state of these accounts.
     Accounts(Vec<AccountId>),
     /// For each ID, the caller's own entry or, if there is none, those of other senders that it may
     /// see.
     Transfers(Vec<TransferId>),
     /// The entries that own these IDs of one sender.
     TransfersFrom(Caller, Vec<TransferId>),
+    /// One page of an account's accepted transfers, newest first.
     Statement {
+        /// The account.
         account: AccountId,
+        /// Only transfers below this position are returned.
         before: Option<Position>,
+        /// The most transfers to return.
         limit: usize,
     },
     /// One page of the caller's feed, with at most `limit` entries. It may have fewer, even before
     /// the log's end.
     Log {
+        /// The page starts after this position.
         after: Position,
+        /// The most entries to return.
         limit: usize,
     },
     /// One bank's limits and usage. With `None` a bank gets its own, and the operator gets the
@@ -45,7 +52,8 @@ pub enum Query {
 }
 
 impl Query {
-    /// The most that its answer can hold, unless several senders have used an ID that is looked up.
+    /// Returns the most items that the answer can hold, unless several senders have used an ID that
+    /// is looked up.
     pub fn items(&self) -> usize {
         match self {
             Self::Accounts(ids) => ids.len(),
@@ -56,24 +64,32 @@ impl Query {
     }
 }
 
+/// The result of a [`Query`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer {
-    /// The ledger stood here, between two requests.
+    /// The position at which the ledger was read. It is always on a request boundary.
     pub position: Position,
+    /// What was found there.
     pub found: Found,
 }
 
+/// The data that a [`Query`] returns.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Found {
+    /// The requested accounts that exist and that the caller may see.
     Accounts(Vec<AccountState>),
+    /// The entries that own the requested transfer IDs.
     Transfers(Vec<Entry>),
+    /// The account's state, and one page of its transfers.
     Statement(AccountState, Vec<Entry>),
     /// For a statement of an account that does not exist, or that the caller may not see.
     NoAccount,
-    /// The next page is the one after `through`. A bank is shown only what touches its accounts, so
-    /// there may be fewer entries than positions.
+    /// One page of a feed. A bank sees only entries that name its accounts, so there may be fewer
+    /// entries than positions.
     Log {
+        /// The entries, in log order.
         entries: Vec<Entry>,
+        /// How far the log was read. The next page starts after this position.
         through: Position,
     },
     /// Empty if a bank asked about another.
@@ -83,6 +99,7 @@ pub enum Found {
 }
 
 impl StateMachine {
+    /// Runs a query for `caller`, at the applied position.
     pub fn query(&self, caller: Caller, query: &Query) -> Result<Answer, Damage> {
         let (position, found) = match *query {
             Query::Accounts(ref ids) => {
@@ -143,7 +160,7 @@ impl StateMachine {
         Ok(Answer { position, found })
     }
 
-    /// Those of the entries that name an account of the caller's, as it may see them.
+    /// Keeps the entries that name one of the caller's accounts, redacted for the caller.
     pub(crate) fn visible_entries(&self, caller: Caller, mut entries: Vec<Entry>) -> Vec<Entry> {
         let Caller::Bank(bank) = caller else {
             return entries;

@@ -1,4 +1,5 @@
-//! Reading the log as it stood at one position, without minding which segments are on disk.
+//! Reads entries and outcomes from the log as it was at one position, whether their segments are on
+//! disk or still in memory.
 
 use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
@@ -16,17 +17,21 @@ use crate::payload::{Payload, payloads};
 use crate::segment_index::LastLeaf;
 use crate::work::STEP_BLOCKS;
 
+/// A committed entry and its outcome, as returned to a client.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
+    /// Its position in the log.
     pub position: Position,
+    /// The time of its batch.
     pub time: Timestamp,
-    /// `None` for what the cluster wrote itself.
+    /// The request that it belongs to. `None` if the cluster wrote it itself.
     pub request: Option<RequestId>,
-    /// `None` where it only holds a place.
+    /// Its operation and outcome. `None` for a placeholder, such as an entry of a repeated request.
     pub result: Option<(Operation, Outcome)>,
 }
 
 impl Entry {
+    /// Decodes an entry's payload, and pairs it with its outcome.
     pub(crate) fn new(payload: &Payload, outcome: Option<Outcome>) -> Self {
         Self {
             position: payload.position,
@@ -37,14 +42,14 @@ impl Entry {
         }
     }
 
-    /// Who sent it. `None` for what the cluster wrote itself.
+    /// Returns who sent the entry, or `None` if the cluster wrote it itself.
     pub fn sender(&self) -> Option<Caller> {
         self.request.map(|request| request.caller)
     }
 
-    /// Clears what `viewer` may not know of an entry that it may see. Every entry must pass through
-    /// this on its way to a caller. A bank is not shown another sender's client ID and request
-    /// number, which count that sender's traffic.
+    /// Clears the fields that `viewer` may not see. Every entry must pass through this on its way
+    /// to a caller. A bank is not shown another sender's client ID and request number, which would
+    /// reveal that sender's volume of traffic.
     pub fn redact_for(&mut self, viewer: Caller) {
         if let Some(request) = &mut self.request
             && viewer != Caller::Operator
@@ -59,7 +64,7 @@ impl Entry {
     }
 }
 
-/// Every position that it is asked about must be from 1 to its own.
+/// Reads history up to `position`. Every position passed to it must be between 1 and that.
 pub(crate) struct LogReader<'a> {
     pub store: &'a Store,
     pub catalog: &'a Catalog,
@@ -70,13 +75,13 @@ pub(crate) struct LogReader<'a> {
     last_epoch: RefCell<Vec<SegmentIndex>>,
 }
 
-/// A stretch of more blocks than this is read in one piece, past every cache.
+/// A range of more blocks than this is read sequentially, bypassing every cache.
 const SHORT_STRETCH_BLOCKS: usize = 8;
 
-/// Where log blocks that are read from the disk are kept.
+/// How to cache log blocks that are read from the disk.
 #[derive(Clone, Copy)]
 pub(crate) enum Caching {
-    /// Other readers are likely to want them soon.
+    /// In the store's cache, because other readers are likely to want them soon.
     Keep,
     /// Only in the operating system's cache.
     PageCache,
@@ -101,7 +106,7 @@ impl<'a> LogReader<'a> {
         }
     }
 
-    /// Where each key leads, leaving out those that came later.
+    /// Looks keys up in the index, ignoring any that were added after the reader's position.
     pub fn look_up(&self, keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
         let mut found = self.catalog.look_up_finished(self.store, keys)?;
         self.catalog.open().look_up(keys, &mut found);
@@ -112,8 +117,8 @@ impl<'a> LogReader<'a> {
             .collect())
     }
 
-    /// Where the keys that any of `wanted` stands for lead, in no order, leaving out those that
-    /// came later.
+    /// Returns the positions of all keys that match any of `wanted`, in no particular order,
+    /// ignoring any after the reader's position.
     pub fn look_up_any_bank(&self, wanted: &[AnyBankKey]) -> Result<Vec<Position>, Damage> {
         let mut found = index::look_up_any_bank(self.store, &self.catalog.runs, wanted)?;
         self.catalog
@@ -124,7 +129,8 @@ impl<'a> LogReader<'a> {
         Ok(found)
     }
 
-    /// What came of one entry, which the caller is likely to read next.
+    /// Returns the outcome record of one entry, and prefetches what is needed to read the entry
+    /// itself.
     pub fn record(&self, position: Position) -> Result<OutcomeRecord, Damage> {
         match self.source(position)? {
             Source::Disk(segment) => segment.record(self.store, position, &self.last_records),
@@ -132,7 +138,7 @@ impl<'a> LogReader<'a> {
         }
     }
 
-    /// What came of some entries, which are all in one segment.
+    /// Returns the outcome records of a range of entries, which must all be in one segment.
     pub fn records(&self, positions: Range<Position>) -> Result<Vec<OutcomeRecord>, Damage> {
         match self.source(positions.start)? {
             Source::Disk(segment) => segment.records(self.store, positions),
@@ -140,7 +146,8 @@ impl<'a> LogReader<'a> {
         }
     }
 
-    /// Up to `count` positions from `first` on, stopping at the end of its segment.
+    /// Returns the range of up to `count` positions from `first` on, ending no later than its
+    /// segment does.
     pub fn stretch(&self, first: Position, count: u64) -> Result<Range<Position>, Damage> {
         let end = match self.source(first)? {
             Source::Disk(segment) => segment.end,
@@ -149,7 +156,7 @@ impl<'a> LogReader<'a> {
         Ok(first..(first + count).min(end.position.min(self.position) + 1))
     }
 
-    /// Shows `visit` each entry of a [`stretch`](Self::stretch) that is not empty.
+    /// Calls `visit` for each entry in a non-empty range that [`stretch`](Self::stretch) returned.
     pub fn visit_stretch(
         &self,
         stretch: Range<Position>,
@@ -177,8 +184,8 @@ impl<'a> LogReader<'a> {
         )
     }
 
-    /// Shows `visit` the position of each entry of a [`stretch`](Self::stretch) that is in a bank's
-    /// feed, and whether it was accepted, until `visit` breaks off.
+    /// Calls `visit` with the position of each entry in `stretch` that is in a bank's feed, and
+    /// with whether it was accepted, until it returns `Break`.
     pub fn scan_bank<B>(
         &self,
         bank: BankId,
@@ -200,8 +207,8 @@ impl<'a> LogReader<'a> {
             .map(|open_segment| &**open_segment)
     }
 
-    /// The entries at some scattered positions, which must be rising, with the outcomes given for
-    /// them.
+    /// Reads the entries at the given positions, which must be in ascending order, and pairs each
+    /// with the outcome given for it.
     pub fn entries(&self, wanted: &[(Position, Option<Outcome>)]) -> Result<Vec<Entry>, Damage> {
         self.entries_with(wanted, Caching::PageCache)
     }

@@ -1,9 +1,10 @@
-//! All that can be done for a batch before its turn comes: decoding it, and searching history.
+//! Resolving: the work that can be done for a batch before it is applied, namely decoding it and
+//! searching the index for its IDs.
 //!
-//! A sender's transfer ID belongs to its first entry whatever the outcome, and a finished segment
-//! never changes. So the search of finished segments depends on no balance, and many batches can
-//! make it at once. What is left for [`apply`](StateMachine::apply), which takes one batch at a
-//! time, is the segment that was open.
+//! A transfer ID belongs to the first entry that uses it, whatever that entry's outcome, and a
+//! finished segment never changes. So the search of finished segments does not depend on any
+//! balance, and can run for many batches in parallel. [`apply`](StateMachine::apply), which takes
+//! one batch at a time, then has only the in-memory segments left to search.
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -19,13 +20,14 @@ use crate::index::Key;
 use crate::payload::{Label, payloads};
 use crate::state_machine::Shared;
 
-/// A batch, decoded, with all that must be looked up on disk already looked up.
+/// A decoded batch whose IDs have already been looked up on disk.
 pub struct Resolved {
     pub(crate) decoded: Decoded,
     pub(crate) findings: Findings,
 }
 
 impl Resolved {
+    /// Returns the batch.
     pub fn batch(&self) -> &Batch {
         &self.decoded.batch
     }
@@ -38,9 +40,11 @@ impl Resolved {
     }
 }
 
+/// A batch, decoded into requests and operations.
 pub(crate) struct Decoded {
     pub batch: Batch,
-    /// Entries that make no sense are in no group, and only hold their places.
+    /// The batch's requests and expiries, in order. A malformed entry is in no group, and becomes a
+    /// placeholder.
     pub groups: Vec<Group>,
     pub operations: Vec<Operation>,
     pub unknown_entry: Option<Position>,
@@ -54,16 +58,17 @@ pub(crate) struct Group {
     pub operations: Range<usize>,
 }
 
-/// What history says about a batch, so far.
+/// What the search of history has found so far for a batch.
 #[derive(Clone)]
 pub(crate) struct Findings {
-    /// Other state machine may stand elsewhere in the log, so these findings mean nothing to them.
+    /// The state machine that was searched. After a state transfer another one may be at a
+    /// different position, so it must not use these findings.
     pub state_machine: Weak<Shared>,
     /// How many segments have been searched.
     pub segments: u32,
-    /// For each group, whether its name is known to have been used.
+    /// For each group, whether its request ID is known to have been used.
     pub repeated: Vec<bool>,
-    /// The transfer IDs that were not found, in order, with the entries that want them.
+    /// The transfer IDs that were not found, each with the position of the entry that would own it.
     pub claims: Vec<(Key, Position)>,
     /// For each entry, whether its transfer ID was found.
     pub taken: Vec<bool>,
@@ -107,11 +112,13 @@ impl StateMachine {
         look_up: impl Fn(&[Key]) -> Result<Vec<Option<Position>>, E>,
     ) -> Result<Findings, E> {
         let (groups, mut repeated) = (&decoded.groups, vec![false; decoded.groups.len()]);
-        // `apply` asks again. Asking now is only for what is on disk, and for what follows.
+        // `apply` checks for repeats again. Checking here does the disk reads early, and lets the
+        // code below skip repeated requests.
         Self::mark_repeats(clients, groups, &mut repeated, &look_up)?;
         decoded.mark_inner_repeats(&mut repeated);
 
-        // Each transfer of a late retry would cost a read, were it not left out here.
+        // Leave out repeated requests. Otherwise each transfer of a late retry would cost a disk
+        // read.
         let mut claims = Vec::with_capacity(decoded.operations.len());
         for (group, _) in groups
             .iter()
@@ -139,8 +146,8 @@ impl StateMachine {
         Ok(findings)
     }
 
-    /// Marks the groups whose names are used. `look_up` is asked about those that memory is unsure
-    /// of.
+    /// Marks the groups whose request IDs have been used. `look_up` searches the index for those
+    /// that the client table is unsure of.
     pub(crate) fn mark_repeats<E>(
         clients: RwLockReadGuard<Clients>,
         groups: &[Group],
@@ -180,7 +187,7 @@ impl StateMachine {
 }
 
 impl Findings {
-    /// Drops the claims to IDs for which `look_up` finds an owner.
+    /// Removes the claims to IDs that `look_up` finds, and marks their entries as `taken`.
     pub fn strike_owned<E>(
         &mut self,
         decoded: &Decoded,
@@ -211,8 +218,8 @@ impl Decoded {
     fn new(batch: Batch) -> Self {
         let entries = (batch.head().position - batch.stamp().first + 1) as usize;
         let (mut groups, mut operations) = (Vec::<Group>::new(), Vec::with_capacity(entries));
-        // The request that is under way, if its entries have all made sense so far, and what must
-        // come next.
+        // `group` is the request being decoded, if all its entries so far are valid. `expected` is
+        // the label that the next entry must have.
         let (mut group, mut expected) = (None::<Group>, None::<Label>);
         let mut unknown_entry = None;
         for payload in batch.blocks().iter().flat_map(payloads) {
@@ -253,7 +260,7 @@ impl Decoded {
         }
     }
 
-    /// Marks each group whose name an earlier one in this batch has.
+    /// Marks each group that has the same request ID as an earlier one in this batch.
     fn mark_inner_repeats(&self, repeated: &mut [bool]) {
         let named = self
             .groups
@@ -267,6 +274,7 @@ impl Decoded {
             .for_each(|[(before, _), (id, nth)]| repeated[*nth] |= id == before);
     }
 
+    /// Returns the number of entries in the batch.
     pub fn entries(&self) -> usize {
         self.offset(self.batch.head().position) + 1
     }

@@ -1,9 +1,9 @@
-//! Answering a retry, however late, from the log itself.
+//! Answers a retried request by finding the original in the log.
 //!
-//! No answers are kept. Nearly every request is the owner of its first transfer's ID, so the index
-//! of IDs already leads to it; only the others are indexed under their own names. A retry with the
-//! same contents is therefore always found, and a used name that is not found must have had other
-//! contents.
+//! No replies are cached. Nearly every request owns its first transfer's ID, so the ID index
+//! already leads to it. Only the other requests are indexed under their own request IDs. A retry
+//! with the same contents is therefore always found, and if a used request ID is not found, the
+//! original must have had other contents.
 
 use mendlog_base::Position;
 use mendlog_ledger::{Request, Seen};
@@ -15,17 +15,22 @@ use crate::reader::LogReader;
 use crate::resolve::claim_of;
 use crate::{Receipt, StateMachine};
 
-/// What became of the request that first had some name.
+/// The result of looking for an earlier request with the same ID.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RetryLookup {
+    /// It ran with the same contents, and this was its answer.
     Same(Receipt),
+    /// The ID was used for a request with other contents.
     OtherContents,
+    /// No request with this ID has been applied.
     NeverRan,
 }
 
 impl StateMachine {
+    /// Looks for an earlier request with the same ID as `request`.
     pub fn look_up_retry(&self, request: &Request) -> Result<RetryLookup, Damage> {
-        // In this order, so that a request that is seen to have run is within the reader's reach.
+        // Check the client table before reading the position, so that any request that it marks as
+        // used is at or below that position.
         let seen = self.0.clients.read().check(request.id());
         if seen == Seen::New {
             return Ok(RetryLookup::NeverRan);
@@ -54,7 +59,8 @@ fn find(reader: &LogReader, request: &Request) -> Result<Option<RetryLookup>, Da
     Ok(None)
 }
 
-/// `None` if the entry at `first` belongs to a request of another name.
+/// Compares `request` with the entries from `first` on. Returns `None` if those belong to a request
+/// with another ID.
 fn compare(
     reader: &LogReader,
     first: Position,

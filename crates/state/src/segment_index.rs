@@ -1,8 +1,8 @@
-//! A segment: a stretch of the log, and the table that describes it.
+//! A segment is a range of the log. Its segment index is the table that describes that range.
 //!
-//! The table's first leaves are a table, with a row for each log block: its hash, and its first
-//! position. That lets an old block be found and verified without following the chain back to it.
-//! The next leaves hold an [`OutcomeRecord`] for each entry, and the last are the [bank
+//! The table has three parts. First comes a [`Row`] for each log block, with its hash and its first
+//! position, so that an old block can be found and verified without following the hash chain back
+//! to it. Next comes an [`OutcomeRecord`] for each entry. Last is the [bank
 //! index](crate::feed::index).
 
 use std::cell::Cell;
@@ -18,10 +18,12 @@ use crate::feed::index::{self, BankKey};
 use crate::outcome::OutcomeRecord;
 use crate::work::nonsense;
 
+/// How many [`Row`]s fit in a leaf.
 pub(crate) const ROWS_PER_LEAF: usize = BODY_SIZE / Row::SIZE;
+/// How many [`OutcomeRecord`]s fit in a leaf.
 pub(crate) const RECORDS_PER_LEAF: usize = BODY_SIZE / OutcomeRecord::SIZE;
 
-/// One log block in a segment's table.
+/// The hash and the first position of one log block.
 #[derive(Clone, Copy)]
 pub(crate) struct Row {
     pub hash: Hash,
@@ -31,6 +33,7 @@ pub(crate) struct Row {
 impl Row {
     const SIZE: usize = Hash::SIZE + 8;
 
+    /// Returns the row's bytes.
     pub fn encode(&self) -> impl Iterator<Item = u8> + use<> {
         self.hash.0.into_iter().chain(self.first.0.to_le_bytes())
     }
@@ -46,6 +49,7 @@ impl Row {
         }
     }
 
+    /// Returns the name of the block, which has this `index` in the log.
     pub fn name(&self, index: u64) -> BlockRef {
         BlockRef {
             address: Address::Log(index),
@@ -76,15 +80,20 @@ impl LastLeaf {
     }
 }
 
-/// A stretch of the log, and the table that holds its blocks' hashes and its entries' outcomes.
+/// A written segment: a range of the log, and the table that holds its blocks' hashes and its
+/// entries' outcomes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SegmentIndex {
+    /// The head of the log before the segment's first block.
     pub start: Head,
+    /// The head of the log at its last block.
     pub end: Head,
+    /// The table that describes it.
     pub table: Table,
 }
 
 impl SegmentIndex {
+    /// Returns the name of segment `number`'s table.
     pub(crate) fn table_name(number: u32) -> TableName {
         TableName {
             kind: TableKind::SegmentIndex,
@@ -98,7 +107,7 @@ impl SegmentIndex {
         self.table.name.first
     }
 
-    /// Names those of these log blocks that are in this segment.
+    /// Returns the address and hash of each log block in `indexes` that is in this segment.
     pub fn log_blocks(&self, store: &Store, indexes: Range<u64>) -> Result<Vec<BlockRef>, Damage> {
         let (first, end) = (
             indexes.start.max(self.start.blocks),
@@ -128,8 +137,9 @@ impl SegmentIndex {
         position: Position,
         last: &LastLeaf,
     ) -> Result<BlockRef, Damage> {
-        // Blocks hold much the same number of entries, so a guess by proportion usually finds the
-        // right leaf at once. After two misses, the traffic was uneven and halving is safer.
+        // Interpolation search. Blocks hold similar numbers of entries, so the first guess usually
+        // finds the right leaf. After two misses the traffic must have been uneven, so fall back to
+        // binary search.
         let (mut leaves, mut positions) = (
             0..self.table_leaves(),
             self.start.position + 1..self.end.position + 1,
@@ -167,9 +177,9 @@ impl SegmentIndex {
         best.ok_or_else(|| nonsense(self.table))
     }
 
-    /// What came of one of this segment's entries. The reader is likely to want the entry too, so
-    /// in a part of the segment that has not been read lately, its row of the table is fetched at
-    /// the same time.
+    /// Returns the outcome record of one entry. The caller is likely to read the entry too, so if
+    /// this part of the segment is not cached, the leaf with the entry's row is prefetched at the
+    /// same time.
     pub(crate) fn record(
         &self,
         store: &Store,
@@ -197,7 +207,7 @@ impl SegmentIndex {
             .ok_or_else(|| nonsense(self.table))
     }
 
-    /// What came of some of this segment's entries.
+    /// Returns the outcome records of a range of this segment's entries.
     pub(crate) fn records(
         &self,
         store: &Store,

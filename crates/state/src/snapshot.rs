@@ -1,12 +1,13 @@
-//! The accounts, holds and clients as they stood at one position: written out, hashed, or loaded.
+//! Snapshots of the accounts, holds and clients at one position: when one is due, and how it is
+//! written, hashed and loaded.
 //!
-//! A scan visits the ledger in short slices while batches go on being applied; the ledger keeps the
-//! old figures of whatever changes ahead of it. Where the slices end depends on timing, so the
-//! bytes are cut into leaves by their count alone.
+//! A scan reads the ledger in short slices while batches continue to be applied, and the ledger
+//! saves the old values of whatever changes ahead of it. Slice boundaries depend on timing, so the
+//! bytes are divided into leaves by size alone, which is the same on every replica.
 //!
-//! A step is so many slices, and a slice so many accounts, however few bytes they come to. So the
-//! replica's pace spreads a snapshot over the same stretch of the log whether the accounts are busy
-//! or untouched.
+//! A step is a fixed number of slices, and a slice is a fixed number of accounts, however few bytes
+//! they encode to. So the replica's pacing spreads a snapshot over the same length of log whether
+//! the accounts are busy or unused.
 
 use std::sync::Arc;
 
@@ -21,24 +22,25 @@ use crate::state_machine::{Shared, State};
 use crate::work::{self, BoxedWork, STEP_BLOCKS, nonsense};
 use crate::{Manifest, account_table};
 
-/// The first byte of a leaf says which of the two streams it carries on.
+/// The first byte of each leaf, which says whether it continues the ledger's stream or the client
+/// table's.
 const LEDGER: u8 = 0;
 const CLIENTS: u8 = 1;
 
-/// About a tenth of a millisecond of the ledger's time.
+/// The budget for one slice, which holds the ledger's lock for about 0.1 ms.
 const SLICE_BYTES: usize = 48 << 10;
 const SLICES_PER_STEP: usize = STEP_BLOCKS * BLOCK_SIZE / SLICE_BYTES;
 
-/// How many times a snapshot's weight the log grows by before the next.
+/// The next snapshot is due when the log has grown by this many times the snapshot's size.
 const LOG_PER_SNAPSHOT: u64 = 8;
-/// One smaller than this is worth making as soon as the log has grown by as much.
+/// A snapshot smaller than this many bytes is due as soon as the log has grown by its size.
 const CHEAP_SNAPSHOT: u64 = 4 << 20;
-/// About as many entries as are replayed in five seconds.
+/// The number of entries that take about five seconds to replay.
 const LONG_REPLAY: u64 = 10_000_000;
 
-/// A segment's end, and about how much work a snapshot would be there, in bytes. Books that start
-/// from a checkpoint can work its mark out again, so they agree with all others on when the next is
-/// due.
+/// The end of a segment, and the estimated size in bytes of a snapshot taken there. A replica that
+/// starts from a checkpoint can recompute its mark, so all replicas agree on when the next
+/// checkpoint is due.
 #[derive(Clone, Copy)]
 pub(crate) struct Mark {
     head: Head,
@@ -46,6 +48,7 @@ pub(crate) struct Mark {
 }
 
 impl Mark {
+    /// Returns the mark for the current state, whose log ends at `head`.
     pub fn new(head: Head, ledger: &Ledger, clients: &Clients) -> Self {
         Self {
             head,
@@ -53,11 +56,12 @@ impl Mark {
         }
     }
 
-    /// Snapshots should be a small part of what is written. But with very many accounts the log
-    /// between them would then take too long to replay, and they come sooner.
+    /// Returns whether a checkpoint is due here, given where the `last` one was due. Snapshots
+    /// should be a small part of all that is written. With very many accounts, though, the log
+    /// between them would take too long to replay, so they come sooner.
     pub fn is_due_after(self, last: Self) -> bool {
-        // While accounts are being opened the snapshot can outgrow the log, which would then never
-        // catch up.
+        // Use the smaller size. While accounts are being opened the snapshot can grow faster than
+        // the log, and a checkpoint would then never be due.
         let size = self.size.min(last.size);
         let log = (self.head.blocks - last.head.blocks) * BLOCK_SIZE as u64;
         if self.head.position - last.head.position >= LONG_REPLAY {
@@ -71,6 +75,7 @@ impl Mark {
     }
 }
 
+/// Returns the client table's limits for this cluster's geometry.
 pub(crate) fn client_limits(store: &Store) -> ClientLimits {
     let (clients, ranges) = (
         store.geometry().clients as usize,
@@ -83,18 +88,20 @@ pub(crate) fn client_limits(store: &Store) -> ClientLimits {
     }
 }
 
+/// A snapshot of the ledger and the client table that is being produced.
 pub(crate) struct Scan {
     state: Arc<RwLock<State>>,
     position: Position,
-    /// `None` once the ledger is done, and the clients' turn has come.
+    /// The ledger's scan. `None` once it is finished, and the client table is being scanned.
     ledger: Option<ScanId>,
     clients: ClientsScan,
-    /// Scanned, but too few yet to fill a leaf.
+    /// Bytes that have been scanned, but do not fill a leaf yet.
     bytes: Vec<u8>,
 }
 
 impl Scan {
-    /// It leaves out the terms that are in so many account tables.
+    /// Begins a snapshot at the applied position. It leaves out the attributes that are in the
+    /// first `account_tables` account tables.
     pub fn begin(state_machine: &Shared, account_tables: u32) -> Self {
         let rostered = account_tables * state_machine.store.geometry().account_table_accounts;
         let mut state = state_machine.state.write();
@@ -111,7 +118,7 @@ impl Scan {
         }
     }
 
-    /// Writes the snapshot that follows this many segments.
+    /// Writes the snapshot as the table for the checkpoint after `segments` segments.
     pub fn write(mut self, store: &Store, segments: u32) -> BoxedWork<Table> {
         let name = TableName {
             kind: TableKind::Snapshot,
@@ -123,6 +130,7 @@ impl Scan {
         })
     }
 
+    /// Hashes the snapshot instead of writing it, and returns its position and hash.
     pub fn hash(mut self) -> BoxedWork<(Position, Hash)> {
         let mut hasher = blake3::Hasher::new();
         work::steps(move || {
@@ -152,7 +160,7 @@ impl Scan {
         false
     }
 
-    /// Scans a little more of one stream, and says which, and whether that has ended.
+    /// Scans one more slice. Returns which stream it was from, and whether that stream has ended.
     fn slice(&mut self) -> (u8, bool) {
         let Some(id) = self.ledger else {
             return (CLIENTS, self.clients.scan(&mut self.bytes, SLICE_BYTES));
@@ -163,7 +171,7 @@ impl Scan {
             state.ledger.end_scan(id);
             self.ledger = None;
         }
-        // Or else this thread could take the lock again before a waiting `apply` had woken.
+        // Unlock fairly, or this thread could retake the lock before a waiting `apply` wakes up.
         RwLockWriteGuard::unlock_fair(state);
         (LEDGER, ended)
     }
@@ -181,7 +189,8 @@ impl Drop for Scan {
 pub(crate) fn load(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<(Ledger, Clients)> {
     let (account_tables, snapshot) = (manifest.account_tables.clone(), manifest.snapshot);
     let (position, geometry) = (manifest.checkpoint.head.position, store.geometry());
-    // Gone for good if the bytes make no sense, since reading them again would not help.
+    // The loader is dropped for good if the bytes are malformed, since reading them again would not
+    // help.
     let mut loader = Some((
         Restore::new(seed),
         ClientsRestore::new(seed, client_limits(store)),

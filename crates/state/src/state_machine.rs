@@ -1,10 +1,14 @@
-//! The state machine themselves: what they hold, and how threads share it.
+//! The [`StateMachine`] type: what it holds, and how threads share it.
 //!
-//! One thread applies, many read, and the replica's loop must wait for none of them. So there are
-//! three main locks, taken in this order and never held across I/O: the *state*, which `apply`
-//! holds for a batch; the *clients*, which the loop only ever tries; and the *agenda*, which nobody
-//! holds for more than a moment. The loop itself resolves and applies small batches, but only if it
-//! gets the first two without waiting.
+//! One thread applies batches, many threads read, and the replica's event loop must not wait for
+//! any of them. There are three main locks, taken in this order and never held across I/O:
+//!
+//! - `state`, which `apply` holds for a whole batch.
+//! - `clients`, which the event loop only ever tries to take.
+//! - `maintenance`, which is held only for moments.
+//!
+//! The event loop resolves and applies small batches itself, but only if it gets the first two
+//! locks without waiting.
 
 use std::sync::Arc;
 
@@ -24,10 +28,11 @@ use crate::snapshot::{self, Mark, Scan};
 use crate::work::{self, BoxedWork};
 use crate::{ArchiveMarks, MAX_EXPIRIES, Manifest};
 
-/// A handle on the state machine. Clones share them.
+/// A handle to the state machine. Clones share the same state.
 #[derive(Clone)]
 pub struct StateMachine(pub(crate) Arc<Shared>);
 
+/// The data behind every clone of a [`StateMachine`].
 pub(crate) struct Shared {
     pub store: Store,
     pub seed: u64,
@@ -40,15 +45,19 @@ pub(crate) struct Shared {
     pub published: Mutex<Published>,
 }
 
-/// What can be learned of the ledger without waiting for its lock, as of the last batch applied.
+/// Figures about the ledger as of the last batch applied, which can be read without waiting for its
+/// lock.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stats {
+    /// The number of accounts.
     pub accounts: u64,
+    /// The number of open holds.
     pub open_holds: u64,
-    /// The memory of the two tables.
+    /// The bytes of memory used by the accounts.
     pub account_bytes: u64,
+    /// The bytes of memory used by the open holds.
     pub hold_bytes: u64,
-    /// The earliest of any open hold.
+    /// The earliest deadline of any open hold.
     pub next_deadline: Option<Timestamp>,
     /// The incarnation that the last restore began, or 0.
     pub incarnation: u64,
@@ -61,6 +70,7 @@ pub struct Stats {
 }
 
 impl Stats {
+    /// Reads the figures from the ledger.
     pub(crate) fn at(ledger: &Ledger, archive: ArchiveMarks) -> Self {
         let (accounts, open_holds) = (ledger.account_count() as u64, ledger.hold_count() as u64);
         Self {
@@ -77,6 +87,7 @@ impl Stats {
     }
 }
 
+/// The ledger and its applied position, which change together under one lock.
 pub(crate) struct State {
     pub ledger: Ledger,
     pub position: Position,
@@ -86,11 +97,11 @@ pub(crate) struct State {
 }
 
 impl StateMachine {
-    /// Loads a checkpoint, or with `None` starts from an empty log. `seed` keys the tables in
-    /// memory against hostile IDs, and has no effect on any result.
+    /// Loads a checkpoint, or with `None` starts from an empty log. `seed` keys the in-memory hash
+    /// tables against hostile IDs, and has no effect on any result.
     ///
-    /// It reads only the account tables, the snapshot and the runs' filters. The manifest's other
-    /// blocks need not be here yet.
+    /// It reads only the account tables, the snapshot and the runs' filters. The checkpoint's other
+    /// blocks need not be on this disk yet.
     pub fn open(store: &Store, manifest: Option<Manifest>, seed: u64) -> BoxedWork<Self> {
         let store = store.clone();
         let Some(manifest) = manifest else {
@@ -168,8 +179,8 @@ impl StateMachine {
         }))
     }
 
-    /// Quick, and never waits for a batch to be applied. True is certain; false may be out of date
-    /// or unsure.
+    /// Returns true if this request has certainly run. It does not block, so false may only mean
+    /// that the table was locked or out of date.
     pub fn has_run(&self, id: RequestId) -> bool {
         self.0
             .clients
@@ -177,12 +188,12 @@ impl StateMachine {
             .is_some_and(|clients| clients.check(id) == Seen::Used)
     }
 
-    /// Quick.
+    /// Returns the current figures, without blocking.
     pub fn stats(&self) -> Stats {
         *self.0.stats.lock()
     }
 
-    /// The memory that the runs of the ID index hold. Quick.
+    /// Returns the bytes of memory used by the ID index's runs, without blocking.
     pub fn index_bytes(&self) -> u64 {
         self.catalog()
             .runs
@@ -197,17 +208,19 @@ impl StateMachine {
         self.with_ledger(|ledger| ledger.due(now, MAX_EXPIRIES)).1
     }
 
-    /// Hashes the accounts with all their terms, the holds, limits and clients as they stand at its
-    /// first step.
+    /// Computes the state hash: a hash of the accounts, holds, limits and clients as they are when
+    /// the work takes its first step.
     pub fn state_hash(&self) -> BoxedWork<(Position, Hash)> {
         self.lazily(|state_machine| Scan::begin(&state_machine.0, 0).hash())
     }
 
+    /// Returns the applied position.
     pub(crate) fn position(&self) -> Position {
         self.0.state.read().position
     }
 
-    /// Looks at the ledger, and says where it stood. `apply` waits meanwhile.
+    /// Calls `look` with the ledger locked, and returns its result with the applied position.
+    /// `apply` is blocked meanwhile.
     pub(crate) fn with_ledger<T>(&self, look: impl FnOnce(&Ledger) -> T) -> (Position, T) {
         let state = self.0.state.read();
         (state.position, look(&state.ledger))
@@ -222,8 +235,9 @@ impl StateMachine {
         self.with_catalog(|catalog| read(&LogReader::new(&self.0.store, catalog, position)))
     }
 
-    /// Reads from the current catalog. A run may be merged away and removed under a slow reader,
-    /// and that is not damage, so it then starts again.
+    /// Calls `read` with the current catalog. Compaction may remove a run while a slow reader is
+    /// using it. That is not damage, so after an error the read is retried if the catalog has
+    /// changed.
     pub(crate) fn with_catalog<T>(
         &self,
         read: impl Fn(&Arc<Catalog>) -> Result<T, Damage>,
@@ -237,6 +251,7 @@ impl StateMachine {
         }
     }
 
+    /// Returns the current catalog.
     pub(crate) fn catalog(&self) -> Arc<Catalog> {
         self.0.maintenance.lock().catalog.clone()
     }

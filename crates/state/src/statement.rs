@@ -1,9 +1,9 @@
-//! Statements: a walk back along the links in the outcomes.
+//! Account statements, read by following the links in the outcome records backward.
 //!
-//! An account knows its newest transfer, and each transfer knows the one before. So that a page can
-//! start anywhere without walking all the way there, every so many of an account's transfers is a
-//! *skip key*, which the index finds by account and ordinal. Milestones rise with their ordinals,
-//! so they can be halved.
+//! Each account points to its newest transfer, and each transfer to the previous one. So that a
+//! page can start anywhere without following the whole list, every Nth transfer of an account gets
+//! a *skip key*, which the index finds by account and ordinal. Positions rise with ordinals, so
+//! skip keys can be binary searched.
 
 use mendlog_base::Position;
 use mendlog_ledger::{AccountHead, Link, Operation, Outcome, Side};
@@ -44,7 +44,7 @@ pub(crate) fn page(
     Ok(entries)
 }
 
-/// The account's oldest skip key that is not below `bound`.
+/// Returns the account's oldest transfer that has a skip key and is not below `bound`.
 fn first_skip_key_from(
     reader: &LogReader,
     account_head: AccountHead,

@@ -1,19 +1,20 @@
-//! Long work in short steps, and the few ways in which the state machine put such work together.
+//! Long-running work that is done in short steps, and combinators for it.
 
 use mendlog_store::{Address, BlockRef, Damage, Fault, Flaw, Store, Table, TableName, TableWriter};
 
 /// How many blocks one step reads or writes: a megabyte.
 pub(crate) const STEP_BLOCKS: usize = 256;
 
-/// Long work, done a bounded step (a megabyte or so) at a time so that the replica can pace it. A
-/// step that fails can be made again. Dropping it abandons it.
+/// A long operation that is done one bounded step (about a megabyte of I/O) at a time, so that the
+/// replica can pace it. A failed step can be retried. Dropping the value abandons the work.
 pub trait Work: Send {
+    /// The result of the finished work.
     type Output;
 
-    /// `Ok(None)` means that there is more to do.
+    /// Does one step. `Ok(None)` means that there is more to do.
     fn step(&mut self) -> Result<Option<Self::Output>, Fault>;
 
-    /// Makes all the remaining steps, for callers that have nothing to pace.
+    /// Runs all the remaining steps, for callers that need no pacing.
     fn finish(&mut self) -> Result<Self::Output, Fault> {
         loop {
             if let Some(output) = self.step()? {
@@ -23,9 +24,10 @@ pub trait Work: Send {
     }
 }
 
+/// A [`Work`] of any concrete type.
 pub type BoxedWork<T> = Box<dyn Work<Output = T>>;
 
-/// Work whose every step is a call of `step`.
+/// Creates work that calls `step` for each step.
 pub(crate) fn steps<T>(
     step: impl FnMut() -> Result<Option<T>, Fault> + Send + 'static,
 ) -> BoxedWork<T> {
@@ -42,7 +44,7 @@ pub(crate) fn steps<T>(
     Box::new(Steps(step))
 }
 
-/// Some work, and then a last touch that cannot fail.
+/// Runs `work`, and passes its result through `last`.
 pub(crate) fn map<A: 'static, B>(
     mut work: BoxedWork<A>,
     last: impl FnOnce(A) -> B + Send + 'static,
@@ -55,7 +57,7 @@ pub(crate) fn map<A: 'static, B>(
     })
 }
 
-/// One piece of work after another.
+/// Runs `first` and then `second`, and returns both results.
 pub(crate) fn both<A: Send + 'static, B: 'static>(
     mut first: BoxedWork<A>,
     mut second: BoxedWork<B>,
@@ -72,7 +74,7 @@ pub(crate) fn both<A: Send + 'static, B: 'static>(
     })
 }
 
-/// Some work, and then more work that is made from its result.
+/// Runs `first`, and then the work that `next` creates from its result.
 pub(crate) fn then<A: 'static, B: 'static>(
     mut first: BoxedWork<A>,
     next: impl FnOnce(A) -> BoxedWork<B> + Send + 'static,
@@ -90,7 +92,7 @@ pub(crate) fn then<A: 'static, B: 'static>(
     })
 }
 
-/// Many pieces of work, in order.
+/// Runs all of `works` in order, and returns their results.
 pub(crate) fn each<T: Send + 'static>(mut works: Vec<BoxedWork<T>>) -> BoxedWork<Vec<T>> {
     let mut outputs = Vec::new();
     steps(move || {
@@ -110,8 +112,8 @@ pub(crate) fn write_table(
 ) -> BoxedWork<Table> {
     let (mut writer, mut filled) = (TableWriter::new(store, name), false);
     steps(move || {
-        // Leaves are left over only by a write that failed, and a full disk must not fill the
-        // memory too.
+        // Buffered leaves remain only after a failed write. Add no more until they are written, or
+        // a full disk would fill the memory too.
         if !filled && writer.buffered() == 0 {
             filled = fill(&mut writer);
         }
@@ -139,8 +141,8 @@ pub(crate) fn write_leaves(
     })
 }
 
-/// The complaint about a table that has the right hash and yet makes no sense. No replica writes
-/// one.
+/// Returns the error for a table that has the expected hash but malformed contents. No correct
+/// replica writes such a table.
 pub(crate) fn nonsense(table: Table) -> Damage {
     let address = Address::Table(table.name, table.blocks() - 1);
     Damage {

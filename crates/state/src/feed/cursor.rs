@@ -1,8 +1,8 @@
-//! One consumer's position in a feed.
+//! A consumer's position in a feed, and the choice of where its next page comes from.
 //!
-//! Every page, from the tail or from history, is "all of this feed's entries after my position,
-//! through some position". So a cursor can change between the two at any page, with no gap and no
-//! repeat.
+//! Every page, whether from the in-memory tail or from history, holds all of the feed's entries
+//! after the cursor's position and up to some later position. So a cursor can switch between the
+//! two sources at any page, without skipping or repeating an entry.
 
 use std::time::Duration;
 
@@ -16,14 +16,14 @@ use crate::{Answer, Found, Query};
 /// gRPC's 4 MiB.
 const MAX_PAGE: usize = 4096;
 
-/// The fewest entries that are asked for, but for a bank's first page and on a slow disk. A query
+/// The smallest page that is requested, except for a bank's first page and on a slow disk. A query
 /// is charged for a full page of memory while it waits, and hundreds of followers may connect at
 /// once, so pages start at this size and grow only if they are filled.
 const MIN_PAGE: usize = 256;
 
-/// The size of a bank's first page. Its entries may each cost several reads, so on a slow disk a
-/// larger page can outlast its call's deadline. The consumer then opens the feed again, and must
-/// get further each time that it does.
+/// The size of a bank's first page. Each of its entries may cost several reads, so on a slow disk a
+/// larger page could miss its call's deadline. The consumer would then reopen the feed again and
+/// again without making progress.
 const FIRST_BANK_PAGE: usize = 32;
 
 /// Where a consumer is in a feed, and how far it wants to go.
@@ -35,21 +35,21 @@ const FIRST_BANK_PAGE: usize = 32;
 pub struct Cursor {
     feed: Caller,
     after: Position,
-    /// How many more entries may be given out.
+    /// How many more entries the consumer wants.
     remaining: usize,
     follow: bool,
     /// Where the log ended when the first page was read.
     opened_at: Option<Position>,
-    /// How far the log went beyond the last page. `None` before the first.
+    /// How many positions the log had beyond the last page. `None` before the first page.
     behind: Option<u64>,
     page_size: usize,
-    /// How many entries the last page was allowed.
+    /// The size limit that applied to the last page.
     last_page_size: usize,
 }
 
 impl Cursor {
-    /// A cursor on what `feed` may see of the log after `after`. With `follow`, it does not stop at
-    /// the log's end.
+    /// Creates a cursor over the entries that `feed` may see, starting after position `after`. With
+    /// `follow`, it does not stop at the end of the log.
     pub fn new(feed: Caller, after: Position, limit: Option<usize>, follow: bool) -> Self {
         let remaining = limit.unwrap_or(usize::MAX);
         let page_size = if feed == Caller::Operator {
@@ -74,7 +74,7 @@ impl Cursor {
         self.feed
     }
 
-    /// Whether it has given out all that was asked for.
+    /// Returns whether the cursor has returned every entry that was requested.
     pub fn is_finished(&self) -> bool {
         self.remaining == 0 || (!self.follow && self.opened_at.is_some_and(|end| self.after >= end))
     }
@@ -125,9 +125,9 @@ impl Cursor {
         Some(self.advance(Page { entries, through }, answer.position))
     }
 
-    /// Says how long the last query took, so that the next asks for no more than can be read in
-    /// half of its `deadline`. Otherwise pages would grow until one failed, and a slow disk would
-    /// spend most of its time on those.
+    /// Records how long the last query took, and limits the next page to what can be read in half
+    /// of its `deadline`. Otherwise pages would grow until one timed out, and a slow disk would
+    /// spend most of its time on pages that fail.
     pub fn fit_to_deadline(&mut self, took: Duration, deadline: Duration) {
         let fits = self.last_page_size as u128 * (deadline / 2).as_nanos() / took.as_nanos().max(1);
         self.page_size = fits.clamp(1, self.page_size as u128) as usize;

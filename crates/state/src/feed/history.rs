@@ -27,7 +27,7 @@ pub const WINDOW_POSITIONS: u64 = 1 << 16;
 /// round trips.
 const MIN_ENTRIES: usize = 32;
 
-/// Up to `limit` entries of the whole log, all from one segment.
+/// Reads up to `limit` entries of the whole log, all from one segment.
 pub(crate) fn whole_page(
     reader: &LogReader,
     after: Position,
@@ -55,7 +55,7 @@ pub(crate) fn whole_page(
     })
 }
 
-/// Up to `limit` entries of one bank's feed.
+/// Reads up to `limit` entries of one bank's feed.
 pub(crate) fn bank_page(
     reader: &LogReader,
     bank: BankId,

@@ -1,9 +1,9 @@
 //! The bank index: for each bank, the entries of one segment that are in its feed.
 //!
-//! It is the last part of the segment's table, so it is verified, scrubbed and repaired with the
-//! rest. It is one sorted list of [`BankKey`]s, stored as differences, which takes about two bytes
-//! for each. A directory of each leaf's first key comes before it, so a look-up reads one directory
-//! leaf and then only the bank's own leaves.
+//! It is stored as the last part of the segment's table, so it is verified, scrubbed and repaired
+//! with the rest. It is one sorted, delta-encoded list of [`BankKey`]s, at about two bytes each. A
+//! directory of each leaf's first key precedes the list, so a look-up reads one directory leaf and
+//! then only the bank's own leaves.
 
 use std::ops::{ControlFlow, Range};
 
@@ -24,33 +24,37 @@ impl BankKey {
     /// The highest offset that fits. A segment has under a million entries.
     pub const MAX_OFFSET: u64 = (1 << 31) - 1;
 
-    /// `offset` counts entries from the start of the segment or chunk. Marking the entries that
-    /// were `accepted`, as nearly all are, saves reading their outcomes from another block.
+    /// Creates a key. `offset` counts entries from the start of the segment or chunk. The key also
+    /// says whether the entry was `accepted`, as nearly all are, which saves reading its outcome
+    /// from another block.
     pub fn new(bank: BankId, offset: u64, accepted: bool) -> Self {
         assert!(offset <= Self::MAX_OFFSET);
         Self(u64::from(bank.0) << 32 | offset << 1 | u64::from(accepted))
     }
 
-    /// A key that is below the bank's keys from `offset` on, and above all earlier ones.
+    /// Returns the lowest possible key for `bank` at `offset`, for use as the bound of a search.
     pub fn lower_bound(bank: BankId, offset: u64) -> Self {
         Self::new(bank, offset, false)
     }
 
+    /// Returns the bank whose feed has the entry.
     pub fn bank(self) -> BankId {
         BankId((self.0 >> 32) as u32)
     }
 
+    /// Returns the entry's offset in its segment or chunk.
     pub fn offset(self) -> u64 {
         u64::from(self.0 as u32 >> 1)
     }
 
+    /// Returns whether the entry was accepted.
     pub fn is_accepted(self) -> bool {
         self.0 & 1 == 1
     }
 }
 
-/// The bodies of the index's leaves: the directory, and then the keys. There are none if there are
-/// no keys.
+/// Encodes the index as leaf bodies: the directory first, and then the keys. The result is empty if
+/// there are no keys.
 pub(crate) fn encode(mut keys: Vec<BankKey>) -> Vec<Vec<u8>> {
     keys.sort_unstable();
     let mut directory = Vec::new();
@@ -78,8 +82,8 @@ pub(crate) fn encode(mut keys: Vec<BankKey>) -> Vec<Vec<u8>> {
         .collect()
 }
 
-/// Shows `visit` the keys in a range, in order, until it breaks off. The index is in `table` from
-/// `first_leaf` on.
+/// Calls `visit` for each key in `wanted`, in order, until it returns `Break`. The index occupies
+/// `table` from `first_leaf` on.
 pub(crate) fn scan<B>(
     store: &Store,
     table: Table,
@@ -93,7 +97,8 @@ pub(crate) fn scan<B>(
         .div_ceil(DIRECTORY_WIDTH as u64 + 1);
     let first_key_leaf = first_leaf + directory_leaves;
 
-    // The range begins in the last leaf that starts at or below it, or else in the first.
+    // The range begins in the last leaf whose first key is at or below its start, or else in the
+    // first leaf.
     let mut leaves_at_or_below = 0;
     for leaf in first_leaf..first_key_leaf {
         let block = table.block(store, leaf)?;

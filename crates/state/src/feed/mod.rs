@@ -27,7 +27,7 @@ pub use tail::{Tail, TailChunk};
 
 use crate::Entry;
 
-/// A piece of one feed.
+/// One page of a feed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {
     /// All of the feed's entries after the previous page, up to and including `through`. There may
@@ -46,10 +46,10 @@ pub struct Page {
 pub(crate) struct Recipients([Option<NonZeroU32>; 2]);
 
 impl Recipients {
-    /// For an entry that only holds a place.
+    /// No recipients, for a placeholder entry.
     pub const NONE: Self = Self([None; 2]);
 
-    /// For an operation that `ledger` has just applied, with this result.
+    /// Computes the recipients of an operation that `ledger` has just applied with this result.
     #[inline]
     pub fn of(ledger: &Ledger, operation: &Operation, posting: &Posting) -> Self {
         let (first, second) = match (operation, posting.debit.zip(posting.credit)) {
@@ -72,6 +72,7 @@ impl Recipients {
         self.0.into_iter().flatten().map(|bank| BankId(bank.get()))
     }
 
+    /// Returns whether the entry is in `bank`'s feed.
     pub fn contains(self, bank: BankId) -> bool {
         self.banks().any(|recipient| recipient == bank)
     }

@@ -1,8 +1,8 @@
 //! The newest entries of the log, decoded once and shared by all of a replica's followers.
 //!
-//! A job reads each new stretch of the log as a [`TailChunk`], and a [`Tail`] keeps the latest
-//! chunks. The tail is only a cache: it says when it cannot answer, and the follower then reads
-//! history instead.
+//! A job reads each newly applied range of the log as a [`TailChunk`], and a [`Tail`] keeps the
+//! latest chunks. The tail is only a cache. When a follower's position is older than the tail, the
+//! follower reads history instead.
 
 use std::collections::VecDeque;
 
@@ -17,12 +17,12 @@ use crate::{Entry, StateMachine};
 /// The most entries in a chunk, which bounds one job to a few milliseconds.
 const CHUNK_ENTRIES: usize = 16_384;
 
-/// Consecutive applied entries, with a list of them by bank.
+/// A range of consecutive applied entries, with an index by bank.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TailChunk {
     after: Position,
     entries: Vec<Entry>,
-    /// Sorted. Their offsets are into `entries`.
+    /// The index by bank, sorted. The keys' offsets are into `entries`.
     keys: Vec<BankKey>,
     reaches_end: bool,
 }
@@ -33,7 +33,7 @@ impl TailChunk {
         self.after + self.entries.len() as u64
     }
 
-    /// Whether nothing more had been applied when it was read.
+    /// Returns whether the chunk ended at the applied position when it was read.
     pub fn reaches_end(&self) -> bool {
         self.reaches_end
     }
@@ -102,7 +102,7 @@ impl StateMachine {
     }
 }
 
-/// The latest chunks, without a gap between them.
+/// The latest chunks, covering a contiguous range of the log.
 pub struct Tail {
     capacity: usize,
     chunks: VecDeque<TailChunk>,
@@ -119,7 +119,7 @@ impl Tail {
     /// second.
     pub const CAPACITY: usize = 1 << 17;
 
-    /// An empty tail that will keep at most so many entries, or else one chunk.
+    /// Creates an empty tail that keeps at most `capacity` entries, but always at least one chunk.
     pub fn with_capacity(capacity: usize) -> Self {
         Self {
             capacity,
@@ -132,9 +132,9 @@ impl Tail {
         self.chunks.back().map(TailChunk::through)
     }
 
-    /// Adds a chunk, and drops the oldest to make room. If the chunk does not follow the last one,
-    /// the tail starts again from it and this returns false. Every waiting follower must then look
-    /// again.
+    /// Appends a chunk, and drops the oldest ones to make room. If the chunk does not follow the
+    /// previous one, the tail restarts from it and this returns false. The caller must then wake
+    /// every waiting follower.
     pub fn push(&mut self, chunk: TailChunk) -> bool {
         let follows = self.through() == Some(chunk.after);
         if !follows {

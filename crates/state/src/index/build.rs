@@ -1,8 +1,8 @@
-//! Making a run, from a memtable or from other runs.
+//! Builds a run, either by flushing a memtable or by compacting other runs.
 //!
-//! Both are merges: a memtable is first sorted in pieces. A step does whatever can fail first,
-//! writing what the last step made and reading ahead, and only then moves on. So a failed step has
-//! lost nothing.
+//! Both are k-way merges, since a memtable is first sorted in pieces. Each step does its I/O first
+//! (writing the previous step's output, and reading ahead), and only then advances. So a step that
+//! fails loses nothing, and can be retried.
 
 use std::sync::Arc;
 
@@ -15,13 +15,14 @@ use super::run::STEP_LEAVES;
 use super::{Memtable, Run};
 use crate::{BoxedWork, Work};
 
-/// About a megabyte.
+/// How many pairs one step merges: about a megabyte.
 const STEP_PAIRS: usize = 49_152;
-/// An input is read for up to this many steps at a time, since a step waits for each read in turn.
+/// Each input is read ahead by up to this many steps' worth, because a step waits for its reads one
+/// after another.
 const READ_STEPS: usize = 4;
 
 impl Run {
-    /// Writes the run of one segment.
+    /// Flushes one segment's memtable as a run.
     pub fn write(store: &Store, segment: u32, memtable: Arc<Memtable>) -> BoxedWork<Self> {
         let name = TableName {
             kind: TableKind::Run,
@@ -39,8 +40,8 @@ impl Run {
         )
     }
 
-    /// Merges runs that follow one another, oldest first. A key in several keeps its earliest
-    /// position.
+    /// Compacts consecutive runs, given oldest first, into one. A key that is in several keeps its
+    /// earliest position.
     pub fn merge(store: &Store, runs: Vec<Self>) -> BoxedWork<Self> {
         assert!(
             runs.is_sorted_by(|a, b| a.segments().end == b.segments().start),
@@ -140,9 +141,9 @@ impl Work for Build {
 
 struct Merge {
     sources: Vec<Source>,
-    /// Its `keys` are those written so far.
+    /// The shape of the output. Its key count is the number written so far.
     shape: Shape,
-    /// In order, and too few to fill a leaf.
+    /// Merged pairs that do not fill a leaf yet, in order.
     pending: Vec<Pair>,
     fences: Vec<u64>,
     filter: FilterBuilder,
@@ -165,7 +166,8 @@ impl Merge {
         }
     }
 
-    /// Moves a step's worth of pairs to the writer, and gives the summary once they have all gone.
+    /// Merges one step's worth of pairs into `writer`. Returns the run's summary once all pairs
+    /// have been merged.
     fn advance(
         &mut self,
         store: &Store,
@@ -178,8 +180,8 @@ impl Merge {
             .enumerate()
             .filter(|(_, it)| it.ready().len() <= share)
         {
-            // Inputs are used up at one rate, so they start out of step, or one step would read
-            // them all.
+            // Stagger the first reads. All inputs are consumed at the same rate, so otherwise a
+            // single step would have to read from all of them.
             let steps = if self.fences.is_empty() {
                 1 + nth % READ_STEPS
             } else {
@@ -188,7 +190,8 @@ impl Merge {
             source.read_ahead(store, share * steps + 1)?;
         }
 
-        // Every key before this one is in memory, and no source has more than its share of them.
+        // Choose the key to merge up to: all lower keys are in memory, and no source has more than
+        // its share of them.
         let limit = self
             .sources
             .iter()
@@ -223,12 +226,12 @@ impl Merge {
     }
 }
 
-/// Pairs in order, with no key twice.
+/// One input of a merge: sorted pairs with distinct keys.
 struct Source {
     shape: Shape,
     pairs: Vec<Pair>,
     taken: usize,
-    /// Where more are to come from, and the next leaf of it.
+    /// The run that further pairs are read from, and its next leaf. `None` for an input in memory.
     run: Option<(Run, usize)>,
 }
 
@@ -268,7 +271,7 @@ impl Source {
         &self.pairs[start..self.taken]
     }
 
-    /// Reads until so many pairs are ready, or there are no more.
+    /// Reads until `wanted` pairs are in memory, or the run ends.
     fn read_ahead(&mut self, store: &Store, wanted: usize) -> Result<(), Damage> {
         let Some((run, next)) = &mut self.run else {
             return Ok(());
@@ -285,8 +288,8 @@ impl Source {
             for nth in 0..pairs.len {
                 decoded.push(pairs.get(nth)?);
             }
-            // The pair at the limit is never taken, so there is always one to compare the next leaf
-            // with.
+            // Check the order across leaves too. The pair at the merge limit is never consumed, so
+            // there is always a previous pair to compare with.
             if !self
                 .pairs
                 .last()

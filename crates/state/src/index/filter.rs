@@ -1,9 +1,10 @@
-//! A run's filter, which says of a key "certainly not here" or "perhaps".
+//! A run's filter, which plays the part of a Bloom filter: it says that a key is certainly absent,
+//! or possibly present.
 //!
-//! The run's keys are cut, in order, into shards of equal count, each with a small [`ribbon`] of
-//! its own. So it is built as the keys stream past, and keys that crowd together crowd no ribbon. A
-//! shard's hash is seeded by the keys in it, which is the same on every replica and yet cannot be
-//! known beforehand.
+//! The run's sorted keys are divided into shards of equal size, each with its own small [`ribbon`]
+//! filter. So the filter can be built while the keys stream past, and clustered keys cannot
+//! overload any one ribbon. Each shard's hash seed is derived from its keys, so it is the same on
+//! every replica and yet an attacker cannot know it in advance.
 
 use mendlog_base::memory::{prefer_huge_pages, prefetch};
 
@@ -14,33 +15,35 @@ const SHARD_KEYS: usize = 32_768;
 /// How many keys are prefetched before the first of them is tested.
 const PROBES_IN_FLIGHT: usize = 256;
 
+/// The first key and the hash seed of one shard.
 #[derive(Clone, Copy)]
 pub(super) struct Shard {
     pub(super) first: Key,
     pub(super) seed: u64,
 }
 
+/// The filter of a whole run.
 pub(super) struct Filter {
     keys: usize,
     planes: usize,
     pub(super) shards: Vec<Shard>,
-    /// Shard by shard, and within a shard plane by plane.
+    /// The filter's bits, ordered by shard, and within a shard by plane.
     pub(super) tiles: Vec<Tile>,
 }
 
 /// Where in a filter one key is to be tested.
 #[derive(Clone, Copy)]
 struct Probe {
-    /// Which key.
+    /// The key's index in the caller's slice.
     nth: usize,
     row: Row,
-    /// The first tile to read, and how far it is to the same one of the next plane.
+    /// The first tile to read. `stride` is the distance to the same tile of the next plane.
     tile: usize,
     stride: usize,
 }
 
 impl Filter {
-    /// An empty one, that is to have so many keys.
+    /// Creates an empty filter that will hold `keys` keys.
     pub(super) fn new(keys: usize, planes: usize) -> Self {
         Self {
             keys,
@@ -50,7 +53,7 @@ impl Filter {
         }
     }
 
-    /// How many shards and tiles it has when it is whole.
+    /// Returns how many shards and tiles the complete filter has.
     pub(super) fn size(&self) -> (usize, usize) {
         let (full, rest) = (self.keys / SHARD_KEYS, self.keys % SHARD_KEYS);
         let last = if rest == 0 {
@@ -64,8 +67,8 @@ impl Filter {
         )
     }
 
-    /// Takes all its memory at once, since growing would copy it. The size comes from a disk, so
-    /// asking may fail.
+    /// Allocates all the filter's memory at once, to avoid copying it as it grows. The size was
+    /// read from a disk and may be absurd, so a failure to allocate is ignored.
     pub(super) fn reserve(&mut self) {
         let (shards, tiles) = self.size();
         if self
@@ -132,7 +135,8 @@ impl Filter {
         self.tiles[tile..tile + 2].iter().for_each(prefetch);
     }
 
-    /// `retain`, without the branch that the processor could not predict.
+    /// Keeps the probes that pass the current plane. This is `Vec::retain` without its
+    /// unpredictable branch.
     #[inline]
     fn keep_even(&self, probes: &mut Vec<Probe>) {
         let mut kept = 0;
@@ -148,7 +152,8 @@ impl Filter {
         probes.truncate(kept);
     }
 
-    /// Keys are usually spread so evenly that a guess is right.
+    /// Finds the shard that would hold `key`. Keys are usually spread so evenly that interpolation
+    /// finds it without a search.
     #[inline]
     fn shard_for(&self, key: Key) -> usize {
         let guess = scale(key.high, self.keys as u64) as usize / SHARD_KEYS;
@@ -168,13 +173,14 @@ impl Filter {
     }
 }
 
-/// Takes keys in order.
+/// Builds a filter from keys in ascending order.
 pub(super) struct FilterBuilder {
     filter: Filter,
     shard: Vec<Key>,
 }
 
 impl FilterBuilder {
+    /// Starts a filter for at most `most_keys` keys.
     pub(super) fn new(most_keys: usize, planes: usize) -> Self {
         let mut filter = Filter::new(most_keys, planes);
         filter.reserve();
@@ -185,6 +191,7 @@ impl FilterBuilder {
         }
     }
 
+    /// Adds the next key.
     #[inline]
     pub(super) fn push(&mut self, key: Key) {
         self.shard.push(key);
@@ -193,6 +200,7 @@ impl FilterBuilder {
         }
     }
 
+    /// Returns the finished filter.
     pub(super) fn finish(mut self) -> Filter {
         self.close_shard();
         self.filter

@@ -1,31 +1,34 @@
-//! Keys: 128 bits and a kind, so that no ID that a bank can choose is also a key of another kind.
+//! The keys of the ID index. A key has 128 bits and a kind, so no ID that a bank can choose
+//! collides with a key of another kind.
 //!
-//! The bits are scrambled by a fixed bijection. That loses nothing, and spreads ordered IDs evenly,
-//! which makes searches quick. Anyone can invert it, so nothing may *depend* on an even spread.
+//! The bits are scrambled by a fixed bijection. That loses no information, and spreads sequential
+//! IDs evenly, which makes searches fast. Anyone can invert it, so correctness must not depend on
+//! an even spread.
 //!
-//! A bank's transfer ID does not fit beside the bank's number, so it is hashed, and the number
-//! changes only the last 32 bits. The keys of all the banks that have used one ID are therefore
-//! neighbours, and they share a [`hash`](Key::hash). One probe of a filter and one leaf then serve
-//! both to check one bank's ID and to find every bank's.
+//! A bank's transfer ID and the bank's number do not fit in 128 bits together. So the ID is hashed,
+//! and the number is mixed into the last 32 bits only. The keys of all the banks that have used one
+//! ID are therefore adjacent, and have the same [`hash`](Key::hash). One filter probe and one leaf
+//! then suffice either to check one bank's ID or to find every bank's.
 
 use mendlog_base::{Hash, Position};
 use mendlog_ledger::{AccountId, BankId, Caller, RequestId, TransferId};
 
 /// The kind of a bank's transfer ID.
 const BANK_TRANSFER: u8 = 3;
-/// The bits of such a key's `low` that depend on the bank.
+/// The bits of a bank transfer key's `low` word that depend on the bank.
 const BANK_BITS: u64 = u32::MAX as u64;
 
+/// A key of the ID index: a transfer ID, a request ID or a statement's skip key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     pub(super) high: u64,
     pub(super) low: u64,
-    /// Two bits.
+    /// The kind of key, from 0 to 3.
     pub(super) kind: u8,
 }
 
 impl Key {
-    /// A transfer ID, in the space of its sender.
+    /// Returns the key of a transfer ID, in its sender's namespace.
     pub fn transfer(sender: Caller, id: TransferId) -> Self {
         match sender {
             Caller::Operator => Self::scrambled(0, (id.0 >> 64) as u64, id.0 as u64),
@@ -33,8 +36,8 @@ impl Key {
         }
     }
 
-    /// The hash must be one-way. Otherwise a bank could work out an ID of its own that has another
-    /// bank's key.
+    /// Returns the key of a bank's transfer ID. The hash must be one-way, or a bank could compute
+    /// an ID of its own that has the same key as another bank's.
     fn bank_transfer(bank: BankId, id: TransferId) -> Self {
         let bits = u128::from_be_bytes(Hash::from(blake3::hash(&id.0.to_be_bytes())).0);
         Self {
@@ -44,7 +47,7 @@ impl Key {
         }
     }
 
-    /// A request's name is longer than a key, so it is hashed, as strongly as a block is.
+    /// Returns the key of a request ID. The ID is longer than a key, so it is hashed with BLAKE3.
     pub fn request(id: RequestId) -> Self {
         let mut hasher = blake3::Hasher::new();
         borsh::to_writer(&mut hasher, &id).expect("a hasher takes any write");
@@ -52,11 +55,14 @@ impl Key {
         Self::scrambled(1, (bits >> 64) as u64, bits as u64)
     }
 
+    /// Returns the key under which an account's `ordinal`th transfer is indexed, so that a
+    /// statement can start there.
     pub fn skip_key(account: AccountId, ordinal: u64) -> Self {
         Self::scrambled(2, account.0, ordinal)
     }
 
-    /// Three Feistel rounds, which can be undone whatever the round function is.
+    /// Scrambles the bits with three Feistel rounds, which are invertible whatever the round
+    /// function is.
     fn scrambled(kind: u8, high: u64, low: u64) -> Self {
         let high = high ^ stir(low);
         let low = low ^ stir(high);
@@ -67,7 +73,8 @@ impl Key {
         }
     }
 
-    /// The same for every bank's key of one transfer ID, and no lower than any of them.
+    /// Returns a key that is the same for every bank's use of one transfer ID, and no lower than
+    /// any of their keys.
     #[inline]
     fn without_bank(self) -> Self {
         let low = if self.kind == BANK_TRANSFER {
@@ -78,7 +85,7 @@ impl Key {
         Self { low, ..self }
     }
 
-    /// A word that someone who does not know the seed cannot steer.
+    /// Hashes the key. Without the seed, an attacker cannot choose keys that collide.
     #[inline]
     pub(super) fn hash(self, seed: u64) -> u64 {
         let low = self.without_bank().low.wrapping_add(u64::from(self.kind));
@@ -86,22 +93,24 @@ impl Key {
     }
 }
 
-/// Stands for the keys that one transfer ID has at all the banks.
+/// A search key that matches one transfer ID in the namespace of any bank.
 #[derive(Clone, Copy, Debug)]
 pub struct AnyBankKey {
-    /// The highest that they can be. If a run has any of them, the filter's shard for this key has
-    /// one.
+    /// The highest key that can match. If a run has any matching key, the filter shard that covers
+    /// this key has one.
     pub(super) last: Key,
 }
 
 impl AnyBankKey {
+    /// Creates the search key for `id`.
     pub fn new(id: TransferId) -> Self {
         Self {
             last: Key::bank_transfer(BankId(0), id).without_bank(),
         }
     }
 
-    /// This compares only 96 bits of the ID's hash, so check the ID of the entry that it leads to.
+    /// Returns whether `key` matches. Only 96 bits of the ID's hash are compared, so the caller
+    /// must check the ID in the entry that the key leads to.
     pub(super) fn matches(self, key: Key) -> bool {
         key.without_bank() == self.last
     }
@@ -125,13 +134,14 @@ fn fold(a: u64, b: u64) -> u64 {
     (product >> 64) as u64 ^ product as u64
 }
 
-/// Takes `word` as a fraction of `range`.
+/// Maps a uniformly distributed `word` to `0..range`, preserving order.
 #[inline]
 pub(super) fn scale(word: u64, range: u64) -> u64 {
     ((u128::from(word) * u128::from(range)) >> 64) as u64
 }
 
-/// A key and its position, in three words. Pairs sort by key, and then by position.
+/// A key and the log position that it maps to, packed in three words. Pairs sort by key, and then
+/// by position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Pair {
     high: u64,
@@ -140,9 +150,10 @@ pub(super) struct Pair {
 }
 
 impl Pair {
-    /// Seventy thousand years at two million a second.
+    /// The highest position that fits: 70,000 years of entries at two million a second.
     pub(super) const LAST_POSITION: u64 = u64::MAX >> 2;
 
+    /// Packs a key and a position.
     #[inline]
     pub(super) fn new(key: Key, position: Position) -> Self {
         let kind_and_position = u64::from(key.kind) << 62 | position.0.min(Self::LAST_POSITION);
@@ -153,6 +164,7 @@ impl Pair {
         }
     }
 
+    /// Returns the key.
     #[inline]
     pub(super) fn key(&self) -> Key {
         Key {
@@ -162,14 +174,15 @@ impl Pair {
         }
     }
 
+    /// Returns the position.
     #[inline]
     pub(super) fn position(&self) -> Position {
         Position(self.kind_and_position & Self::LAST_POSITION)
     }
 }
 
-/// Sorts in linear time if the keys are spread evenly over some range, and as usual if they are
-/// not.
+/// Sorts pairs by bucket sort, in linear time, if their keys are spread evenly over some range.
+/// Otherwise it falls back to a comparison sort.
 pub(super) fn sort(pairs: &mut Vec<Pair>) {
     const CROWDED: u32 = 32;
     let (least, most) = pairs.iter().fold((u64::MAX, 0), |(a, b), pair| {

@@ -1,8 +1,8 @@
-//! The bytes of a run: leaves of pairs in order, and then leaves of its summary.
+//! The on-disk layout of a run: leaves of sorted pairs, followed by leaves that hold its summary.
 //!
-//! The summary is what stays in memory: the fences and the filter. Each of its leaves begins with
-//! the run's [`Shape`], from which the place of everything else follows, so a reader starts at the
-//! last leaf.
+//! The summary is the part that stays in memory: the filter, and the fence pointers (the first key
+//! of each leaf). Every summary leaf begins with the run's [`Shape`], which determines where
+//! everything else is. So a reader starts with the last leaf.
 
 use std::ops::Range;
 
@@ -20,8 +20,8 @@ type Record = [u64; 4];
 const RECORD_BYTES: usize = size_of::<Record>();
 const LEAF_RECORDS: usize = (BODY_SIZE - SHAPE_BYTES) / RECORD_BYTES;
 
-/// Short runs hold a small share of the keys but are a large share of the runs, so they get a plane
-/// more.
+/// Returns how many planes a run's filter has. Each plane divides the false positive rate by 16.
+/// Short runs get one more, because they hold few of the keys but account for many of the probes.
 pub(super) fn planes(name: TableName) -> usize {
     if name.end.saturating_sub(name.first) <= 16 {
         MAX_PLANES
@@ -30,8 +30,8 @@ pub(super) fn planes(name: TableName) -> usize {
     }
 }
 
-/// For a block that has the hash expected of it, and yet is not what any replica would have
-/// written.
+/// Returns the error for a block that has the expected hash, but contents that no replica would
+/// have written.
 pub(super) fn garbled(block: &Block) -> Damage {
     Damage {
         block: block.name(),
@@ -39,7 +39,7 @@ pub(super) fn garbled(block: &Block) -> Damage {
     }
 }
 
-/// How many keys a run has, and bounds on their positions.
+/// A run's key count, and the range of its positions. These determine its layout.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Shape {
     pub(super) keys: usize,
@@ -48,6 +48,7 @@ pub(super) struct Shape {
 }
 
 impl Shape {
+    /// Returns the shape of a run with only this pair.
     pub(super) fn of(pair: &Pair) -> Self {
         Self {
             keys: 1,
@@ -56,6 +57,7 @@ impl Shape {
         }
     }
 
+    /// Returns the shape of two runs combined.
     pub(super) fn join(self, other: Self) -> Self {
         match (self.keys, other.keys) {
             (0, _) => other,
@@ -68,7 +70,7 @@ impl Shape {
         }
     }
 
-    /// Reads it from a leaf of the summary.
+    /// Reads the shape from any leaf of the summary.
     pub(super) fn read(leaf: &Block) -> Result<Self, Damage> {
         let [keys, earliest, latest] = words(leaf.body().get(..SHAPE_BYTES).ok_or(garbled(leaf))?);
         let sane = keys < 1 << 40 && earliest <= latest && latest <= Pair::LAST_POSITION;
@@ -80,12 +82,13 @@ impl Shape {
         .ok_or(garbled(leaf))
     }
 
-    /// A pair is its key's bits, and as few bytes as will hold its kind and its distance from
-    /// `earliest`.
+    /// Returns the encoded size of a pair: the key's 128 bits, and the fewest bytes that hold its
+    /// kind and its position relative to `earliest`.
     fn pair_bytes(self) -> usize {
         KEY_BYTES + (((self.latest - self.earliest) << 2 | 3).ilog2() / 8 + 1) as usize
     }
 
+    /// Returns how many pairs fit in a leaf.
     pub(super) fn leaf_pairs(self) -> usize {
         BODY_SIZE / self.pair_bytes()
     }
@@ -95,9 +98,11 @@ impl Shape {
         self.keys.div_ceil(self.leaf_pairs())
     }
 
+    /// Encodes one leaf of pairs.
     pub(super) fn encode(self, pairs: &[Pair]) -> Vec<u8> {
         let size = self.pair_bytes();
-        // Each pair is written as three whole words, and the next overwrites what was not needed.
+        // Write each pair as three whole words. The next pair overwrites the bytes that were not
+        // needed.
         let mut body = vec![0; pairs.len() * size + size_of::<Pair>()];
         for (nth, pair) in pairs.iter().enumerate() {
             let key = pair.key();
@@ -109,7 +114,7 @@ impl Shape {
         body
     }
 
-    /// The pairs in a leaf, if it is as long as one in its place should be.
+    /// Returns the pairs in a leaf, after checking that it has the expected length.
     pub(super) fn pairs(self, leaf: &Block) -> Result<Pairs<'_>, Damage> {
         let before = leaf.address().index() as usize * self.leaf_pairs();
         let (len, size) = (
@@ -128,7 +133,7 @@ impl Shape {
     }
 }
 
-/// A leaf of at least one pair.
+/// A view of the pairs in one leaf. There is at least one.
 pub(super) struct Pairs<'a> {
     leaf: &'a Block,
     shape: Shape,
@@ -137,6 +142,7 @@ pub(super) struct Pairs<'a> {
 }
 
 impl Pairs<'_> {
+    /// Decodes the `nth` pair.
     #[inline]
     pub(super) fn get(&self, nth: usize) -> Result<Pair, Damage> {
         let bytes = &self.leaf.body()[nth * self.size..][..self.size];
@@ -158,16 +164,16 @@ impl Pairs<'_> {
     }
 }
 
-/// All of a run that is kept in memory.
+/// The part of a run that is kept in memory.
 pub(super) struct Summary {
     pub(super) shape: Shape,
-    /// The high word of the first key of each leaf of pairs.
+    /// The fence pointers: the high word of the first key in each leaf of pairs.
     pub(super) fences: Vec<u64>,
     pub(super) filter: Filter,
 }
 
 impl Summary {
-    /// An empty one, for `absorb` to fill.
+    /// Creates an empty summary, to be filled by [`Self::absorb`].
     pub(super) fn new(shape: Shape, name: TableName) -> Self {
         Self {
             shape,
@@ -176,13 +182,13 @@ impl Summary {
         }
     }
 
-    /// Where the records of fences, of shards and of tiles end.
+    /// Returns the record indexes at which the fences, the shards and the tiles end.
     fn ends(&self) -> [usize; 3] {
         let (fences, (shards, tiles)) = (self.shape.pair_leaves().div_ceil(4), self.filter.size());
         [fences, fences + shards, fences + shards + tiles]
     }
 
-    /// The leaves of the table that hold it.
+    /// Returns the range of the table's leaves that hold the summary.
     pub(super) fn leaves(&self) -> Range<usize> {
         let first = self.shape.pair_leaves();
         first..first + self.ends()[2].div_ceil(LEAF_RECORDS).max(1)
@@ -193,6 +199,7 @@ impl Summary {
         first..self.ends()[2].min(first + LEAF_RECORDS)
     }
 
+    /// Encodes one leaf of the summary.
     pub(super) fn encode(&self, leaf: usize) -> Vec<u8> {
         let [fences, shards, _] = self.ends();
         let record = |nth: usize| -> Record {
@@ -218,7 +225,7 @@ impl Summary {
         body
     }
 
-    /// Takes in the next of its leaves, or changes nothing.
+    /// Loads the summary's next leaf. On an error, nothing changes.
     pub(super) fn absorb(&mut self, leaf: &Block) -> Result<(), Damage> {
         let records = self.records_in(leaf.address().index() as usize);
         if Shape::read(leaf)? != self.shape
@@ -250,7 +257,7 @@ impl Summary {
     }
 }
 
-/// The first `N` words of bytes that are known to have that many.
+/// Decodes the first `N` little-endian words. `bytes` must be long enough.
 #[inline]
 fn words<const N: usize>(bytes: &[u8]) -> [u64; N] {
     let chunks = &bytes.as_chunks().0[..N];

@@ -1,9 +1,9 @@
-//! The keys of one segment, in memory.
+//! The memtable: the index keys of one segment, in memory.
 //!
-//! The thread that applies the log makes every claim, so no claim may take long, and a table that
-//! doubles all at once will not do. Pairs are appended to chunks that never move. They are found by
-//! extendible hashing: the top bits of a key's hash choose a page, and a full page splits alone, in
-//! microseconds.
+//! The apply thread inserts every key, so no insert may take long, which rules out a hash table
+//! that rehashes everything when it grows. Pairs are appended to chunks that never move, and are
+//! found by extendible hashing: the top bits of a key's hash select a page, and a full page splits
+//! by itself, in microseconds.
 
 use mendlog_base::Position;
 use mendlog_base::memory::Burst;
@@ -13,12 +13,14 @@ use super::key::{AnyBankKey, Key, Pair, stir};
 const CHUNK_PAIRS: usize = 4096;
 const PAGE_BUCKETS: usize = 512;
 const BUCKET_SLOTS: usize = 7;
-/// A page this deep grows instead of splitting, so that no run of luck can blow the directory up.
+/// A page at this depth grows instead of splitting, so that unlucky hashes cannot make the
+/// directory huge.
 const MAX_DEPTH: u32 = 16;
 
+/// An insert-only map from [`Key`] to the first position that claimed it.
 pub struct Memtable {
     seed: u64,
-    /// In the order of their claims.
+    /// The pairs, in insertion order.
     chunks: Vec<Vec<Pair>>,
     len: usize,
     /// The page for each value of a hash's top `depth` bits.
@@ -28,7 +30,8 @@ pub struct Memtable {
 }
 
 impl Memtable {
-    /// The seed keeps hostile IDs from colliding, and has no effect on any result.
+    /// Creates an empty memtable. The seed keeps hostile IDs from colliding, and has no effect on
+    /// any result.
     pub fn new(seed: u64) -> Self {
         let pages = vec![Page::new(2, 0, 0)];
         Self {
@@ -41,15 +44,17 @@ impl Memtable {
         }
     }
 
+    /// Returns the number of keys.
     pub fn len(&self) -> usize {
         self.len
     }
 
+    /// Returns whether there are no keys.
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }
 
-    /// Makes a `claim` or `get` of these keys quicker, if it follows soon.
+    /// Prefetches the buckets of these keys, to speed up a `claim` or `get` that follows soon.
     #[inline]
     pub fn prefetch(&self, keys: impl Iterator<Item = Key>) {
         Burst::of(|burst| {
@@ -60,12 +65,13 @@ impl Memtable {
         });
     }
 
+    /// Returns the position that claimed `key`.
     #[inline]
     pub fn get(&self, key: Key) -> Option<Position> {
         self.find(key, self.hash(key))
     }
 
-    /// Adds to `found` the position of each bank's key.
+    /// Appends to `found` the position of every key that matches `wanted`.
     pub fn get_any_bank(&self, wanted: AnyBankKey, found: &mut Vec<Position>) {
         self.find_by(self.hash(wanted.last), |pair| {
             if wanted.matches(pair.key()) {
@@ -75,7 +81,8 @@ impl Memtable {
         });
     }
 
-    /// Gives the key to this position, unless another has it already.
+    /// Maps `key` to `position`, unless it is already in the table. Returns whether it was
+    /// inserted.
     #[inline]
     pub fn claim(&mut self, key: Key, position: Position) -> bool {
         let hash = self.hash(key);
@@ -99,6 +106,7 @@ impl Memtable {
         true
     }
 
+    /// Returns all the pairs, in insertion order.
     pub(super) fn chunks(&self) -> &[Vec<Pair>] {
         &self.chunks
     }
@@ -123,14 +131,16 @@ impl Memtable {
         self.find_by(hash, |pair| pair.key() == key)
     }
 
-    /// Shows `is_wanted` the pairs that have this hash, until it accepts one.
+    /// Calls `is_wanted` for each pair with this hash, and returns the position of the first that
+    /// it accepts.
     #[inline]
     fn find_by(&self, hash: u32, mut is_wanted: impl FnMut(&Pair) -> bool) -> Option<Position> {
         let page = &self.pages[self.page_for(hash)];
         let mut at = page.home(hash);
         loop {
             let bucket = &page.buckets[at];
-            // Nearly always false, and found so without a branch for each slot.
+            // Test the whole bucket without branching on each slot. There is nearly always no
+            // match.
             if bucket
                 .hashes
                 .iter()
@@ -202,10 +212,10 @@ impl Bucket {
     }
 }
 
-/// A table for the keys whose hashes share their top `depth` bits. A full bucket spills into the
-/// next.
+/// A hash table for the keys whose hashes share their top `depth` bits. A full bucket overflows
+/// into the next.
 struct Page {
-    /// A power of two of them.
+    /// The buckets. Their number is a power of two.
     buckets: Box<[Bucket]>,
     /// How many more keys it takes before it is full.
     room: u32,
@@ -213,8 +223,8 @@ struct Page {
 }
 
 impl Page {
-    /// Pages fill at one rate, so they are given different limits, lest they all split in the same
-    /// batch.
+    /// Creates an empty page. `rng` varies its capacity: pages fill at the same rate, and with
+    /// equal capacities they would all split in the same batch.
     fn new(buckets: usize, depth: u32, rng: u32) -> Self {
         let slots = (buckets * BUCKET_SLOTS) as u32;
         let room = slots / 2 + 1 + rng % (slots * 3 / 10);

@@ -1,12 +1,14 @@
-//! The index: from a [`Key`] to the position that first used it, exactly, at any age.
+//! The ID index: an LSM tree that maps each [`Key`] to the log position that first used it.
 //!
-//! IDs are random, so nearly every search is for something absent, and must end without touching
-//! the disk. The keys of each segment of the log gather in a [`Memtable`], and are then written out
-//! in order as a [`Run`]. A run keeps under two bytes a key in memory: a filter that turns away
-//! nearly every key that it lacks, and fences that name the one leaf where any other would be. Runs
-//! are merged on a [`schedule`] that depends only on the number of segments, so that there are few
-//! to ask and every replica has the same ones. `docs/design/format.md` has the bytes, and
-//! `journal/id-index.md` the reasons.
+//! IDs are random, so nearly every search is for an absent key, and must end without reading the
+//! disk. The keys of each log segment collect in a [`Memtable`], which is then flushed as a sorted
+//! [`Run`]. A run keeps less than two bytes a key in memory: a filter that rejects nearly every
+//! absent key, and fence pointers that give the one leaf where a key would be.
+//!
+//! Compaction merges runs on a [`schedule`] that depends only on the number of segments. So there
+//! are few runs to search, and every replica has byte-identical ones, which lets replicas repair
+//! each other's. `docs/design/format.md` has the layout, and `journal/id-index.md` the reasons for
+//! this design.
 
 mod build;
 mod filter;

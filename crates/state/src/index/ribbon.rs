@@ -1,39 +1,43 @@
 //! A homogeneous ribbon filter (Dillinger and Walzer, 2021), for one shard of a run.
 //!
-//! A key's hash picks 64 consecutive slots, and some of those. The filter is several columns, each
-//! a bit for every slot, so chosen that for each key the picked bits of each column have even
-//! parity. For any other key a column is even half of the time. All zeros would do, so there is
-//! always a solution, and building cannot fail: we take a random one.
+//! A key's hash selects a window of 64 consecutive slots, and a subset of the slots in it. The
+//! filter consists of several columns, each with one bit for every slot. The bits are chosen so
+//! that, for each key in the set, the selected bits of every column have even parity. For any other
+//! key, each column is even only half of the time. All zeros is always a solution, so building
+//! cannot fail; a random solution is used.
 //!
-//! Columns are kept in planes of four, and a plane in tiles of 64 slots. The first plane turns away
-//! 15 strangers in 16, on reading two tiles that lie side by side.
+//! Columns are grouped in *planes* of four, and a plane is stored in *tiles* of 64 slots. Testing
+//! the first plane reads two adjacent tiles, and rejects 15 of every 16 absent keys.
 
 use super::key::{scale, stir};
 
+/// The most planes in a filter.
 pub(super) const MAX_PLANES: usize = 4;
 const COLUMNS: usize = 4;
 const TILE_SLOTS: usize = 64;
 
+/// 64 slots of one plane: one word for each of its four columns.
 #[derive(Clone, Copy, Default)]
 #[repr(align(32))]
 pub(super) struct Tile(pub(super) [u64; COLUMNS]);
 
-/// The tiles in each plane. With fewer spare slots, crowded stretches let too many strangers
-/// through.
+/// Returns how many tiles each plane needs for `keys` keys. With fewer spare slots, overloaded
+/// regions would raise the false positive rate.
 pub(super) const fn tiles_for(keys: usize, planes: usize) -> usize {
     let slots_in_hundredths = keys * (102 + 3 * planes);
     slots_in_hundredths.div_ceil(100 * TILE_SLOTS) + 1
 }
 
-/// The slots that a hash picks.
+/// The slots that a key's hash selects: one row of the linear system.
 #[derive(Clone, Copy)]
 pub(super) struct Row {
     first: usize,
-    /// Bit `n` stands for slot `first + n`. Bit 0 is set.
+    /// Bit `n` selects slot `first + n`. Bit 0 is always set.
     picks: u64,
 }
 
 impl Row {
+    /// Derives the row for a hash, in a plane of `tiles` tiles.
     #[inline]
     pub(super) fn new(hash: u64, tiles: usize) -> Self {
         Self {
@@ -42,12 +46,13 @@ impl Row {
         }
     }
 
-    /// The first of the two tiles that it covers.
+    /// Returns the first of the two tiles that the row covers.
     #[inline]
     pub(super) fn tile(self) -> usize {
         self.first / TILE_SLOTS
     }
 
+    /// Returns whether the selected bits have even parity in all four columns of a plane.
     #[inline]
     pub(super) fn is_even(self, first: &Tile, second: &Tile) -> bool {
         let shift = self.first % TILE_SLOTS;
@@ -58,8 +63,8 @@ impl Row {
     }
 }
 
-/// The parities of four words, in bits 0, 16, 32 and 48. They are folded side by side, as a build
-/// for any x86-64 processor may not count bits in one instruction.
+/// Returns the parities of four words, in bits 0, 16, 32 and 48. It folds them in parallel, because
+/// baseline x86-64 has no population count instruction.
 #[inline]
 fn parities([a, b, c, d]: [u64; COLUMNS]) -> u64 {
     let fold = |low: u64, high: u64, by: u32, mask: u64| {
@@ -73,12 +78,13 @@ fn parities([a, b, c, d]: [u64; COLUMNS]) -> u64 {
     [8, 4, 2, 1].iter().fold(all, |all, by| all ^ all >> by) & 0x0001_0001_0001_0001
 }
 
-/// Fills `out`, one plane after another, so that every hash's row is even in all of them.
+/// Solves the system by back substitution: fills `out`, plane after plane, so that every hash's row
+/// has even parity in all of them.
 pub(super) fn solve(hashes: impl Iterator<Item = u64>, planes: usize, out: &mut [Tile]) {
     let tiles = out.len() / planes;
     let pivots = eliminate(hashes, tiles);
 
-    // Bit `n` of a column's window is its solution for the slot `n` after the one in hand.
+    // Bit `n` of a column's window is the solution for the slot `n` places after the current one.
     let mut windows = [[0u64; COLUMNS]; MAX_PLANES];
     for (tile, pivots) in pivots.chunks(TILE_SLOTS).enumerate().rev() {
         for (slot, &picks) in pivots.iter().enumerate().rev() {
@@ -99,8 +105,7 @@ pub(super) fn solve(hashes: impl Iterator<Item = u64>, planes: usize, out: &mut 
     }
 }
 
-/// Gaussian elimination: gives, for each slot, the picks of the one row that now starts there, or
-/// zero.
+/// Gaussian elimination. Returns, for each slot, the one reduced row that starts there, or zero.
 fn eliminate(hashes: impl Iterator<Item = u64>, tiles: usize) -> Vec<u64> {
     let mut pivots = vec![0; tiles * TILE_SLOTS];
     for hash in hashes {

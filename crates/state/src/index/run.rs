@@ -1,4 +1,5 @@
-//! A run: the keys of some consecutive segments, in order, in a table.
+//! A run: the sorted keys of some consecutive segments, stored in a table. It corresponds to an
+//! SSTable in other LSM trees.
 
 use std::fmt;
 use std::ops::Range;
@@ -9,10 +10,10 @@ use mendlog_store::{Damage, Fault, Store, Table};
 use super::layout::{Shape, Summary, garbled};
 use crate::{BoxedWork, Work};
 
-/// A megabyte.
+/// How many leaves one step reads or writes: a megabyte.
 pub(super) const STEP_LEAVES: usize = 256;
 
-/// Clones share the memory.
+/// An open run, with its filter and fence pointers in memory. Clones share that memory.
 #[derive(Clone)]
 pub struct Run {
     pub(super) table: Table,
@@ -30,14 +31,17 @@ impl Run {
         })
     }
 
+    /// Returns the table that stores the run.
     pub fn table(&self) -> Table {
         self.table
     }
 
+    /// Returns the numbers of the segments whose keys it holds.
     pub fn segments(&self) -> Range<u32> {
         self.table.name.first..self.table.name.end
     }
 
+    /// Returns the number of keys.
     pub fn keys(&self) -> usize {
         self.summary.shape.keys
     }
@@ -78,7 +82,7 @@ impl Opening {
             return Err(garbled(&last));
         }
         summary.filter.reserve();
-        // If that much cannot be had at once, they grow as they come.
+        // A failure to reserve is harmless: the vector then grows as the fences are read.
         let _ = summary
             .fences
             .try_reserve_exact(summary.shape.pair_leaves());

@@ -1,26 +1,31 @@
-//! Which runs there are, as a function of the number of segments and the geometry alone.
+//! The compaction schedule: which runs exist, as a function of only the number of segments and the
+//! geometry.
 //!
-//! Runs come in tiers. Each segment makes one of the lowest, and each aligned group of `width` runs
-//! of one tier is merged into one of the next, so a key is written once for each tier. A merge may
-//! *start* once its segments are complete, but its run is not *due*, listed in checkpoints in place
-//! of its inputs, until half as many segments again have gone by. So checkpoints agree however fast
-//! each replica merges, and seldom have to wait.
+//! Compaction is size-tiered. Each segment produces a run of the lowest tier, and each aligned
+//! group of `merge_width` runs of one tier is merged into one run of the next, so a key is written
+//! once for each tier. A merge may *start* once its segments are complete. Its output is not *due*
+//! (listed in checkpoints in place of its inputs) until half as many segments again have been
+//! written. So checkpoints are identical however fast each replica compacts, and seldom have to
+//! wait for a merge.
 
 use std::ops::Range;
 
 use mendlog_store::Geometry;
 
-/// Segments `first..end`, which name a run.
+/// The range of segment numbers that a run covers, which identifies the run.
 pub type Span = Range<u32>;
 
-/// A merge holds its inputs' filters and its own. For a run longer than this that is too much
-/// memory to overlook, so it waits until the run is a small part of the whole.
+/// A merge holds both its inputs' filters and its output's in memory. For a run longer than this,
+/// that extra memory matters, so the merge is delayed until the run is a small part of the whole
+/// index.
 const MODEST_SEGMENTS: u64 = 128;
 
+/// One compaction: several consecutive runs that become one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Merge {
+    /// The run that it produces.
     pub output: Span,
-    /// Oldest first.
+    /// The runs that it replaces, oldest first.
     pub inputs: Vec<Span>,
 }
 
@@ -79,7 +84,8 @@ pub fn is_needed(span: &Span, segments: u32, geometry: Geometry) -> bool {
     })
 }
 
-/// Whether it is one of [`runs`], without listing them, since the number may be a peer's.
+/// Returns whether `span` is one of [`runs`]. It does not build that list, because `segments` may
+/// come from a peer and be huge.
 pub fn is_listed(span: &Span, segments: u32, geometry: Geometry) -> bool {
     let group = Group {
         first: span.start.into(),
@@ -108,8 +114,8 @@ impl Group {
 
     fn start(self) -> u64 {
         let end = self.first + self.size;
-        // Those that were held back then go one at a time, at twice the pace, until they have
-        // caught up.
+        // Delayed merges then start one at a time, at twice the usual rate, until they have caught
+        // up.
         if self.size > MODEST_SEGMENTS {
             end.max(4 * self.size + self.first / 2)
         } else {

@@ -1,4 +1,4 @@
-//! Looking keys up in runs: the filter, then the fences, then one leaf.
+//! Searching runs for keys: first the filter, then the fence pointers, and then one leaf.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -11,7 +11,7 @@ use super::{AnyBankKey, Key, Run};
 /// How many leaves are held in memory at once.
 const LEAVES_PER_STEP: usize = 64;
 
-/// The position of each key in the first of the runs that has it, so list them oldest first.
+/// Returns each key's position in the first run that has it. `runs` must be ordered oldest first.
 pub fn look_up(store: &Store, runs: &[Run], keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
     let mut found = vec![None; keys.len()];
     let mut candidates = Vec::new();
@@ -20,8 +20,7 @@ pub fn look_up(store: &Store, runs: &[Run], keys: &[Key]) -> Result<Vec<Option<P
             .filter
             .sift(keys, |nth| candidates.push((run, nth)));
     }
-    // All the filters are asked first, so that the disk can be given several leaves to read at
-    // once.
+    // Probe all the filters before reading any leaf, so that the leaves can be read in parallel.
     for candidates in candidates.chunks(LEAVES_PER_STEP) {
         let mut probes = Vec::with_capacity(candidates.len());
         let mut names = Vec::with_capacity(candidates.len());
@@ -47,7 +46,7 @@ pub fn look_up(store: &Store, runs: &[Run], keys: &[Key]) -> Result<Vec<Option<P
     Ok(found)
 }
 
-/// [`look_up`], unless it would have to read the disk or would meet damage.
+/// Like [`look_up`], but returns `None` instead of reading the disk or reporting damage.
 pub fn look_up_cached(store: &Store, runs: &[Run], keys: &[Key]) -> Option<Vec<Option<Position>>> {
     let mut found = vec![None; keys.len()];
     let mut candidates = Vec::new();
@@ -65,7 +64,7 @@ pub fn look_up_cached(store: &Store, runs: &[Run], keys: &[Key]) -> Option<Vec<O
     Some(found)
 }
 
-/// The positions of all the keys that any of `wanted` stands for, in no order.
+/// Returns the positions of all keys that match any of `wanted`, in no particular order.
 pub fn look_up_any_bank(
     store: &Store,
     runs: &[Run],
@@ -84,7 +83,8 @@ pub fn look_up_any_bank(
 }
 
 impl Run {
-    /// A fence is half a key, so keys that share that half can leave several leaves to choose from.
+    /// Returns the leaves that could hold `key`. A fence has only the high half of a key, so there
+    /// can be several.
     fn leaves_for(&self, key: Key) -> Range<usize> {
         let fences = &self.summary.fences;
         let end = fences.partition_point(|&fence| fence <= key.high);
@@ -113,7 +113,8 @@ impl Run {
         Ok(())
     }
 
-    /// `middle` is the middle one of the key's leaves, and nearly always the only one.
+    /// Searches the run for `key`. `middle` is the middle one of its candidate leaves, already
+    /// read, and nearly always the only one.
     fn find(&self, store: &Store, key: Key, middle: Block) -> Result<Option<Position>, Damage> {
         let mut middle = Some(middle);
         bisect(self.leaves_for(key), |leaf| {
