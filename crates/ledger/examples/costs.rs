@@ -106,7 +106,8 @@ impl Bench {
         }
     }
 
-    /// A slice for each 100 uniform transfers: at 150,000 a second, a snapshot written at 50 MB/s.
+    /// Measures a snapshot scan while transfers are applied. One slice is written for every 100
+    /// transfers, which is 50 MB/s at 150,000 transfers a second.
     fn scan_under_load(&mut self) {
         let [mut begin, mut slices, mut transfers] = <[Timer; 3]>::default();
         let rostered = self.rostered();
@@ -135,7 +136,8 @@ impl Bench {
         self.accounts as u32 / ACCOUNT_TABLE * ACCOUNT_TABLE
     }
 
-    /// Four more uniform transfers for each account, which leave one in thousands unnamed.
+    /// Applies four uniformly random transfers for each account, so that nearly every account has
+    /// been used.
     fn use_every_account(&mut self) {
         for _ in 0..self.accounts as usize * 4 / BATCH {
             let batch = self.batch(TransferKind::Immediate, false);
@@ -231,7 +233,7 @@ impl Bench {
             .for_each(|batch| posting.time(batch.len(), || self.apply(batch)));
         posting.report("post half, in any order");
 
-        // A position stands for a microsecond, so this passes every deadline.
+        // In this benchmark each position is one microsecond, so this jump passes every deadline.
         self.next = self.next + 60_000_000;
         while self.ledger.hold_count() > 0 {
             expiring.time(BATCH, || {
@@ -318,7 +320,7 @@ fn clients() {
     }
 }
 
-/// Looks random, and is never 0 or the same twice.
+/// Returns a random-looking account ID that is never 0, and is distinct for each `number`.
 fn account_id(number: u64) -> AccountId {
     let mixed = (number + 1).wrapping_mul(0xff51_afd7_ed55_8ccd);
     AccountId((mixed ^ mixed >> 33).wrapping_mul(0xc4ce_b9fe_1a85_ec53))

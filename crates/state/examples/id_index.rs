@@ -1,10 +1,10 @@
-//! Takes the ID index, alone and on one thread, through many random IDs, and prints what each tenth
-//! cost.
+//! Benchmarks the ID index by itself, on one thread, with many random IDs. It prints the cost of
+//! each tenth of them.
 //!
-//!     cargo run --release -p mendlog-state machine --example id_index -- [MILLIONS [KEYS_IN_A_CHAPTER]]
+//! `cargo run --release -p mendlog-state --example id_index -- [MILLIONS [KEYS_IN_A_SEGMENT]]`
 //!
-//! The disk is in memory, so allow 25 bytes an ID, and reads are counted rather than waited for.
-//! Merges are made only when they fall due, which leaves the most runs to search.
+//! The disk is in memory, so allow 25 bytes for each ID; reads are counted instead of timed.
+//! Compactions are done only when they fall due, which leaves the most runs to search.
 
 use std::error::Error;
 use std::sync::Arc;
@@ -57,7 +57,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// Stands for a random ID: the index scrambles every ID, so any that differ will do.
+/// Returns the key of a distinct ID. The index scrambles every ID, so these behave like random
+/// ones.
 fn key(nth: u64) -> Key {
     Key::transfer(
         Caller::Operator,

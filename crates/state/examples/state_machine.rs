@@ -1,7 +1,8 @@
-//! Times each stage of the state machine on a disk in memory, with maintenance tasks running beside
-//! them.
+//! Times each stage of the state machine on an in-memory disk, with maintenance tasks running at
+//! the same time.
 //!
-//!     cargo run --release -p mendlog-state machine --example state machine -- ACCOUNTS TRANSFERS REQUESTS_A_BATCH ITEMS_A_REQUEST
+//! `cargo run --release -p mendlog-state --example state_machine -- ACCOUNTS TRANSFERS
+//! REQUESTS_A_BATCH ITEMS_A_REQUEST`
 #![expect(
     clippy::disallowed_methods,
     reason = "a benchmark needs a clock and threads"
@@ -28,7 +29,7 @@ struct Bench {
     head: Head,
     requests: u64,
     checkpoint: Arc<Mutex<Option<Manifest>>>,
-    /// Of each batch's sealing, resolving and applying.
+    /// How long each batch took to seal, to resolve and to apply.
     times: [Vec<Duration>; 3],
 }
 
@@ -141,7 +142,7 @@ impl Bench {
         }
     }
 
-    /// Gives the backlog.
+    /// Starts every maintenance task that is ready, and returns the backlog.
     fn start_maintenance(&self) -> usize {
         while let Some(mut task) = self.state_machine.next_maintenance_task() {
             let (store, state_machine, checkpoint) = (
@@ -179,7 +180,8 @@ impl Bench {
         }
     }
 
-    /// The bytes of log, outcomes and index of the segments that are on disk, and their entries.
+    /// Returns the bytes that the written segments take (log, outcomes and index), and their number
+    /// of entries.
     fn bytes_kept(&self) -> (u64, u64) {
         let (segments, runs) = self.state_machine.tables();
         let end = segments.last().map_or(Head::GENESIS, |segment| segment.end);

@@ -1,8 +1,9 @@
-//! Random histories, with scans and restores in the midst of them, checked against the model.
+//! Random histories, with snapshot scans and loads in the middle of them, checked against the
+//! model.
 //!
-//! Two ledgers with different seeds get every request. One is scanned in slices, and now and then
-//! replaced by its own snapshot. The other says what each snapshot should have been, by writing it
-//! all at once.
+//! Two ledgers with different seeds get every request. One is scanned in slices, and is sometimes
+//! replaced by a ledger loaded from its own snapshot. The other writes each snapshot all at once,
+//! which gives the expected bytes.
 
 use std::collections::BTreeSet;
 
@@ -40,7 +41,7 @@ struct Run {
     model: Model,
     busy: World,
     calm: World,
-    /// With what each has written, and what it should come to.
+    /// The open scans, each with the bytes written so far and the bytes expected.
     scans: Vec<(ScanId, Vec<u8>, Vec<u8>)>,
     sent: Vec<Transfer>,
     outcomes: BTreeSet<Outcome>,
@@ -193,7 +194,7 @@ impl Run {
         );
     }
 
-    /// A bank's holds on its own account, which other requests seldom are.
+    /// Sends holds from a bank on its own account, which the other random requests seldom do.
     fn request_of_holds(&mut self) {
         let bank = self.rng.u32(2..5);
         let mut holds = Vec::from_iter(

@@ -1,4 +1,4 @@
-//! Remembering which requests have run.
+//! Tests of the client table, which remembers which requests have run.
 
 use std::collections::BTreeSet;
 

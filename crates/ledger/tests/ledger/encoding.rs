@@ -1,4 +1,4 @@
-//! Operations and requests as bytes, and the rules of form.
+//! Tests of the encoding and validation of operations and requests.
 
 use mendlog_ledger::*;
 

@@ -1,4 +1,4 @@
-//! Holds that run out of time.
+//! Tests of hold expiry.
 
 use mendlog_base::Timestamp;
 use mendlog_ledger::Outcome;
@@ -60,7 +60,7 @@ fn a_hold_that_commits_after_its_own_deadline_is_not_left_behind() {
     let early = world.accept(hold(1, 2, 1, 5));
     assert_eq!(world.ledger.due(Timestamp(6 * SECOND), 9), [expire(early)]);
 
-    // This one was ordered at time 0, and has waited for a quorum ever since.
+    // This hold was stamped at time 0, and has been waiting for a quorum since.
     let stalled = world.accept(hold(1, 2, 1, 1));
     world.wait(6);
     world.accept(expire(early));

@@ -11,7 +11,7 @@ fn world() -> World {
     World::with_limits([1000, 1000, 1000, 0])
 }
 
-/// Has a bank open holds until it is refused, and gives how many it opened.
+/// Makes a bank open holds until one is refused, and returns how many it opened.
 fn fill(world: &mut World, bank: u32) -> usize {
     let outcomes = world
         .as_bank(bank)

@@ -1,5 +1,5 @@
-//! The rules once more, as plainly as they can be written: wide numbers, and a copy to undo a chain
-//! with.
+//! A reference model of the ledger's rules, written as simply as possible: it uses wide integers,
+//! and undoes a chain by restoring a copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,4 @@
-//! One story for each rule of money.
+//! One test for each of the ledger's rules.
 
 use mendlog_base::Position;
 use mendlog_ledger::Outcome::*;

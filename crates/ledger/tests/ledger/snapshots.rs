@@ -1,4 +1,4 @@
-//! Snapshots of the ledger: their bytes, their slices, and what a restore makes of bad ones.
+//! Tests of ledger snapshots: their bytes, writing them in slices, and rejecting malformed ones.
 
 use fastrand::Rng;
 use mendlog_ledger::*;

@@ -1,4 +1,4 @@
-//! A ledger with just enough around it to tell stories: a log position, a clock and the IDs in use.
+//! A test harness: a ledger with a log position, a clock and the set of transfer IDs in use.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -26,7 +26,7 @@ impl World {
         }
     }
 
-    /// Accounts 1, 2 … with these overdraft limits.
+    /// Creates a ledger with accounts 1, 2 and so on, which have these overdraft limits.
     pub fn with_limits(limits: impl IntoIterator<Item = u64>) -> Self {
         let mut world = Self::new(1);
         world.open((1..).zip(limits).map(|(id, limit)| account(id, limit)));
@@ -105,7 +105,7 @@ impl World {
         self.snapshot_after(0)
     }
 
-    /// The pages of an account table of the first so many accounts.
+    /// Returns the pages of an account table that holds the first `accounts` accounts.
     pub fn account_table(&self, accounts: u32) -> Vec<Vec<u8>> {
         let mut places = 0..accounts;
         std::iter::from_fn(|| {
@@ -114,7 +114,7 @@ impl World {
         .collect()
     }
 
-    /// A snapshot to go with that.
+    /// Returns a snapshot that leaves out the attributes of the first `rostered` accounts.
     pub fn snapshot_after(&mut self, rostered: u32) -> Vec<u8> {
         let (scan, mut bytes) = (self.ledger.begin_scan(rostered), Vec::new());
         assert!(self.ledger.scan(scan, &mut bytes, usize::MAX));

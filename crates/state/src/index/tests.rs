@@ -16,7 +16,7 @@ use super::key::stir;
 use super::{AnyBankKey, Key, Memtable, Run, look_up, look_up_any_bank};
 use crate::BoxedWork;
 
-/// If asked, it fails every few calls.
+/// An in-memory disk that can be told to fail every few calls.
 #[derive(Default)]
 struct TestDisk {
     memory: MemoryDisk,
@@ -26,7 +26,7 @@ struct TestDisk {
 
 impl TestDisk {
     fn call(&self) -> io::Result<()> {
-        // Two in a row, since the store tries a read twice.
+        // Fail two calls in a row, because the store retries a read once.
         let call = self
             .calls
             .fetch_add(1, Relaxed)
@@ -98,7 +98,8 @@ fn run(store: &Store, segment: u32, ids: Range<u64>) -> Run {
     Run::write(store, segment, memtable(ids)).finish().unwrap()
 }
 
-/// Writes segments of keys, and holds each run, and their merger, to what a `BTreeMap` says.
+/// Writes a run for each segment of keys, and checks each run, and the result of merging them,
+/// against a `BTreeMap`.
 fn assert_agrees_with_a_map(segments: &[Vec<Key>], strangers: &[Key]) {
     let (store, mut map, mut runs, mut position) =
         (store(), BTreeMap::new(), Vec::new(), Position(1 << 40));
@@ -295,7 +296,8 @@ fn a_crowd_of_hostile_keys_costs_other_searches_nothing() {
 
     let found = look_up(&store, &[run], &keys(40_000..540_000)).unwrap();
     assert!(found.iter().all(Option::is_none));
-    // One stranger in 65,536 should get through, and with no cache each costs three blocks.
+    // One absent key in 65,536 should pass the filter, and with no cache each of those costs three
+    // block reads.
     assert!(
         disk.memory.blocks_read() < 3 * 25,
         "{} blocks were read",

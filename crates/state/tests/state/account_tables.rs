@@ -1,4 +1,4 @@
-//! Accounts' terms are written once, and every later checkpoint leans on them.
+//! Tests of account tables, which are written once and then listed by every later checkpoint.
 
 use mendlog_ledger::{Account, Operation};
 use mendlog_state::{MaintenanceKind, Manifest, StateMachine};

@@ -1,4 +1,4 @@
-//! Verdicts, queries and retries.
+//! Tests of request results, queries and retries.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -1,4 +1,5 @@
-//! Checkpoints are a function of the log. The rig checks each against any earlier one of its name.
+//! Tests that checkpoints depend only on the log. The rig compares each checkpoint with any earlier
+//! one of the same name.
 
 use fastrand::Rng;
 use mendlog_state::{MaintenanceKind, Manifest};
@@ -97,8 +98,8 @@ fn a_large_ledger_checkpoints_once_the_log_has_grown_by_its_size_while_payments_
         .count();
     assert!((2..=5).contains(&made), "{made} checkpoints in 60 chapters");
 
-    // Now each snapshot is written long after it fell due, and some are skipped, which moves none
-    // of the others.
+    // Now each snapshot is written long after it fell due, and some are skipped. That must not
+    // change where the others are taken.
     let expected = rig.checkpoints.clone();
     for lag in [7, 41] {
         for (nth, batch) in (1..).zip(rig.reopen(start, 2).unwrap()) {
@@ -173,7 +174,8 @@ fn the_backlog_counts_unwritten_segments_and_clears_without_more_batches() {
     rig.maintenance.extend(std::iter::from_fn(|| {
         rig.state_machine.next_maintenance_task()
     }));
-    // The halves of the first two segments, which may end in any order.
+    // These are the two flush tasks of each of the first two segments, which may finish in any
+    // order.
     let kinds: Vec<_> = rig.maintenance.iter().map(|it| it.kind).collect();
     assert_eq!(
         kinds,

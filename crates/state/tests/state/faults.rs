@@ -1,4 +1,4 @@
-//! Damaged blocks, failed writes, and entries that make no sense.
+//! Tests with damaged blocks, failed writes and malformed entries.
 
 use std::collections::BTreeSet;
 
@@ -30,7 +30,7 @@ fn every_block(rig: &Rig) -> Vec<Address> {
         .collect()
 }
 
-/// Calls until it succeeds, mending each block that it complains of.
+/// Repeats `call` until it succeeds, repairing each block that it reports as damaged.
 fn mending<T>(
     rig: &mut Rig,
     damaged: &mut BTreeSet<Address>,
@@ -110,7 +110,7 @@ fn with_every_block_damaged_each_call_names_one_until_it_can_give_the_right_answ
     ];
     assert!(mended.contains(&None) && kinds.iter().all(|&kind| mended.contains(&Some(kind))));
 
-    // Nothing that was written meanwhile differs from what healthy state machine write.
+    // Everything written meanwhile must match what an undamaged state machine writes.
     for batch in rig.reopen(None, 3).unwrap() {
         rig.replay(&batch).unwrap();
         rig.finish_maintenance();

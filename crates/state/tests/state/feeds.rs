@@ -13,7 +13,7 @@ use crate::rig::Rig;
 use crate::traffic::{payment, request};
 
 const BANKS: u64 = 50;
-/// It has an account, and is paid only now and then.
+/// A bank that has an account, and is paid only occasionally.
 const QUIET_BANK: u64 = BANKS + 1;
 
 fn bank(number: u64) -> Caller {

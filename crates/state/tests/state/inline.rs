@@ -1,4 +1,5 @@
-//! Resolving and applying without blocking, as the replica's own thread does for small batches.
+//! Tests of resolving and applying without blocking, as the replica's event loop does for small
+//! batches.
 
 use mendlog_state::Resolved;
 use mendlog_store::Geometry;

@@ -1,5 +1,5 @@
-//! The state machine as a list of entries that is searched from end to end. The rules of money are
-//! the ledger's.
+//! A reference model of the state machine: a list of entries that is searched linearly. It uses the
+//! real ledger for the business rules.
 
 use std::collections::{BTreeMap, BTreeSet};
 

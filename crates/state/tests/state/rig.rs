@@ -1,5 +1,5 @@
-//! What a replica does for the state machine, at its simplest, with the model alongside to check
-//! each answer.
+//! A test harness that drives the state machine as a replica would, and checks each answer against
+//! the model.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,11 +30,11 @@ pub const TINY: Geometry = Geometry {
 
 pub struct Rig {
     pub disk: Arc<MemoryDisk>,
-    /// It has no cache, so that every read meets the disk.
+    /// The store has no cache, so that every read reaches the disk.
     pub store: Store,
     pub state_machine: StateMachine,
     pub model: Model,
-    /// Every batch that was sealed, with the model's verdicts.
+    /// Every batch that was sealed, with the results that the model expects.
     pub log: Vec<(Batch, Vec<RequestResult>)>,
     pub checkpoints: BTreeMap<u32, Checkpoint>,
     pub maintenance: Vec<MaintenanceTask>,
@@ -57,7 +57,8 @@ impl Rig {
         }
     }
 
-    /// A rig that has committed so many batches of traffic, and kept up with its maintenance tasks.
+    /// Returns a rig that has committed `batches` batches of traffic, and finished its maintenance
+    /// tasks.
     pub fn after(traffic: &mut Traffic, batches: usize) -> Self {
         let mut rig = Self::new(TINY);
         for _ in 0..batches {
@@ -122,7 +123,7 @@ impl Rig {
         self.replay(&batch).unwrap();
     }
 
-    /// Makes one step of any one maintenance task, and says whether there was one.
+    /// Runs one step of a randomly chosen maintenance task. Returns false if there is none.
     pub fn step_task(&mut self, rng: &mut Rng) -> Result<bool, Fault> {
         self.maintenance.extend(std::iter::from_fn(|| {
             self.state_machine.next_maintenance_task()
@@ -141,7 +142,7 @@ impl Rig {
         while self.step_task(&mut Rng::with_seed(0)).unwrap() {}
     }
 
-    /// A checkpoint that was made before must come out the same.
+    /// Records a checkpoint. If the same one was made before, it must be identical.
     fn keep(&mut self, Manifest { checkpoint, .. }: Manifest) {
         assert_eq!(
             *self
@@ -218,7 +219,7 @@ impl Rig {
         Ok(())
     }
 
-    /// Checks a query, a retry, and a request that is new but whose name may not be.
+    /// Checks a query, a retry, and a new request whose ID may have been used.
     pub fn spot_check(&self, traffic: &mut Traffic) {
         self.check_query(traffic.caller(), &traffic.query(self.model.log.len()))
             .unwrap();
@@ -227,7 +228,7 @@ impl Rig {
         self.check_retry_lookup(&traffic.request()).unwrap();
     }
 
-    /// How many blocks were read meanwhile.
+    /// Returns how many blocks were read during `act`.
     pub fn reads_during(&self, act: impl FnOnce()) -> usize {
         let before = self.disk.blocks_read();
         act();

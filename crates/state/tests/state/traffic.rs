@@ -1,4 +1,5 @@
-//! Requests and queries, drawn from ranges so narrow that IDs and names keep colliding.
+//! Random requests and queries, drawn from ranges so narrow that transfer IDs and request IDs often
+//! collide.
 
 use fastrand::Rng;
 use mendlog_base::Position;
@@ -80,7 +81,7 @@ impl Traffic {
         requests.collect()
     }
 
-    /// Its name may have been used.
+    /// Returns a new request, whose ID may have been used before.
     pub fn request(&mut self) -> Request {
         let numbers = self.sent.len() as u64 / 3 + 2;
         let (client, number) = (ClientId(self.rng.u128(1..4)), self.rng.u64(1..=numbers));

@@ -1,4 +1,4 @@
-//! The log is taken only in whole batches that form a chain.
+//! Tests that the log is accepted only in whole, hash-chained batches.
 
 use mendlog_base::{Hash, Head, Position, Timestamp, View};
 use mendlog_store::{Address, BODY_SIZE, Batch, BatchWriter, Block, LogBlock, MAX_BATCH_BLOCKS};

@@ -1,4 +1,4 @@
-//! A read gives the right bytes, or says which block is wrong and how.
+//! Tests that a read either returns the right bytes, or says which block is wrong and how.
 
 use mendlog_base::{Hash, Head};
 use mendlog_store::{
@@ -9,7 +9,7 @@ use mendlog_store::{
 use crate::{Bench, LEDGER, SNAPSHOT, batch, blocks_of, flip};
 
 impl Bench {
-    /// What is wrong with each of some blocks.
+    /// Returns the flaw, if any, of each of `blocks` on this disk.
     fn flaws(&self, blocks: &[Block]) -> Vec<Option<Flaw>> {
         let names: Vec<BlockRef> = blocks.iter().map(Block::name).collect();
         self.store

@@ -1,4 +1,4 @@
-//! Look-ups are spared reads of the medium, and never given a wrong block for it.
+//! Tests that the caches save reads of the device, and never cause a wrong block to be returned.
 
 use mendlog_base::Head;
 use mendlog_store::{Block, BlockRef, Damage, Flaw};

@@ -1,4 +1,4 @@
-//! The store's promises, each tried against a disk that has been tampered with.
+//! Tests of the block store, against disks that have been tampered with.
 
 mod batches;
 mod blocks;
@@ -112,15 +112,15 @@ struct FallibleDisk {
 
 #[derive(Default)]
 struct Faults {
-    /// So many of the next reads fail.
+    /// This many of the next reads fail.
     reads: usize,
     /// Any read that covers this block fails.
     bad_block: Option<(FileName, u64)>,
-    /// So many of the next reads go to where nothing is.
+    /// This many of the next reads are misdirected to an empty place.
     stray_reads: usize,
-    /// So many of the next flushes fail, and lose what they were to cover.
+    /// This many of the next flushes fail, and lose the writes that they covered.
     flushes: usize,
-    /// But so many pass first.
+    /// This many flushes succeed before those failures begin.
     good_flushes: usize,
     unflushed: Vec<(FileName, u64)>,
 }

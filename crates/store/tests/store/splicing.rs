@@ -1,4 +1,4 @@
-//! A log block survives as long as each of its entries is intact somewhere.
+//! Tests that a log block survives as long as each of its entries is intact in some copy.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use crate::{Bench, LEDGER, batch, flip};
 
 const HEADER: Range<usize> = 0..64;
 
-/// The second block of the log, as some view would have it.
+/// Returns the second block of the log, as the primary of `view` would have written it.
 fn block_of_view(view: u64) -> LogBlock {
     batch(batch(Head::GENESIS, 1, 1).head(), view, 30).blocks()[0].clone()
 }
@@ -110,7 +110,8 @@ fn copies_that_are_empty_or_cut_short_do_no_harm() {
     ));
 }
 
-/// Whether a block that has lost its header can be had from a damaged log of twelve blocks.
+/// Returns whether block `index`, whose header is lost, can be spliced from a twelve-block log
+/// after `damage`.
 fn presumes_rightly(index: u64, damage: impl Fn(&Bench)) -> bool {
     let bench = Bench::new();
     let wanted = bench.log(&batch(Head::GENESIS, 1, 480))[index as usize].name();

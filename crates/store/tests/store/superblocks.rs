@@ -1,4 +1,5 @@
-//! The superblock says what it last said, or else says how much it may have forgotten.
+//! Tests that reading the superblock gives either its last version, or a bound on what may have
+//! been lost.
 
 use mendlog_store::superblock::{self, Change, DirectoryId, Doubt, Writer};
 use mendlog_store::{BLOCK_SIZE, Disk, FileName};
@@ -15,8 +16,8 @@ const SPARE: [Place; 2] = [
     (FileName::SpareSuperblock, 256),
 ];
 
-/// Records 0 to 3 promised things, and those after them differ as `later` says. Each holds its own
-/// number.
+/// Returns a disk on which versions 0 to 3 were critical changes, and later ones are as `later`
+/// says. Each version holds its own number.
 fn disk_after(later: &[Change]) -> FallibleDisk {
     let disk = FallibleDisk::default();
     for (&change, sequence) in [Change::Other; 4].iter().chain(later).zip(0..) {
@@ -78,7 +79,8 @@ fn one_sector_of_the_sixteen_is_enough() {
 
 #[test]
 fn the_doubt_depends_on_which_twins_are_both_gone() {
-    // Record 3 is the last promise. After it the log grew three times, so the twins hold 6 and 5.
+    // Version 3 is the last critical change. The log then grew three times, so the main pairs hold
+    // 6 and 5.
     for (gone, newest, doubt) in [
         (vec![], Some(6), Doubt::None),
         (vec![SPARE], Some(6), Doubt::None),

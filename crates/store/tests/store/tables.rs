@@ -1,4 +1,4 @@
-//! One hash vouches for every block of a table, whatever its size.
+//! Tests that one root hash verifies every block of a table, whatever its size.
 
 use mendlog_base::Hash;
 use mendlog_store::{
