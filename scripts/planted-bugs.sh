@@ -70,9 +70,11 @@ run_test() {
 try_bug() {
     local test verdict
     test=$(test_of "$2")
+    # The files are restored from copies. A reversed patch with no context could match in another place.
+    sed -n 's|^+++ b/||p' "$2" | tar --create --directory="$work/$1/source" --files-from=- >"$3/originals.tar"
     plant --directory="$work/$1/source" <"$2"
     verdict=$(run_test "$1" "$test" "$3/output")
-    plant --directory="$work/$1/source" --reverse <"$2"
+    tar --extract --touch --directory="$work/$1/source" <"$3/originals.tar"
 
     head -n 1 "$2"
     if [[ $verdict == FAILED ]]; then
