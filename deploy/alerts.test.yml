@@ -236,6 +236,18 @@ tests:
           - {labels: '{alertname="MendlogClockWrong",replica="0"}', value: 1}
           - {labels: '{alertname="MendlogClockWrong",replica="2"}', value: 1}
 
+  - name: A log that has used half of its positions
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_commit_position{cluster="h",replica="0"}', values: 1.8e13x30}
+      - {series: 'mendlog_commit_position{cluster="i",replica="0"}', values: 1.7e13x30}
+    promql_expr_test:
+      - expr: group by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="MendlogLogHalfUsed",cluster="h"}', value: 1}
+
   - name: A bank at its limit
     interval: 1m
     input_series:

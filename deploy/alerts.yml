@@ -113,6 +113,14 @@ groups:
           summary: "The disk of replica {{ $labels.replica }} is full, or will be within twelve hours."
           runbook: docs/operations.md#a-full-disk
 
+      - alert: MendlogLogHalfUsed
+        # The format has 2^45 positions, and writes are refused shortly before the last.
+        expr: mendlog_commit_position > 2 ^ 44
+        labels: {severity: ticket}
+        annotations:
+          summary: "The log has used half of its positions. Plan the move to a new ledger."
+          runbook: docs/sizing.md#the-end-of-the-log
+
       - alert: MendlogSlowWrites
         expr: histogram_quantile(0.99, sum by (cluster, le) (rate(mendlog_call_duration_seconds_bucket{kind="write"}[5m]))) > 0.1
         for: 5m

@@ -15,10 +15,15 @@ use parking_lot::Mutex;
 use crate::bucket::{LIST_PAGE, list_all};
 use crate::key::{EpochKey, Prefix};
 use crate::metadata::{self, MetadataError};
-use crate::{Bucket, BucketError, Identity, Object, Origin, Outage, OutageCause, PutMode, Seal};
+use crate::{
+    Bucket, BucketError, Identity, Object, Origin, Outage, OutageCause, PutMode, Seal, Task,
+};
 
 /// The most keys in cached listings, which is about 10 MB. The cache is emptied when it has more.
 const CACHED_KEYS: usize = 50_000;
+
+/// How many round trips one read may have under way at once.
+const CONCURRENT_READS: usize = 32;
 
 /// Why a block could not be read from the archive.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -214,6 +219,62 @@ impl Archive {
             );
         }
         results
+    }
+
+    /// Reads whatever sound blocks this incarnation has at these addresses, or else one of the
+    /// others. It gives up quietly, since the caller will then [`read`](Self::read) them.
+    pub fn read_unverified(&self, addresses: &[Address]) -> Vec<Block> {
+        let mut found = Vec::new();
+        let others = self.cache.lock().others.clone();
+        for run in addresses.chunk_by(|&a, &b| self.are_neighbors(a, b)) {
+            let wanted = run[0].index()..run[0].index() + run.len() as u64;
+            let covered = |object: &Object| {
+                object.blocks.start.max(wanted.start)..object.blocks.end.min(wanted.end)
+            };
+            for prefix in [self.prefix].iter().chain(&others) {
+                let Ok(objects) = self.objects(*prefix, run[0], Listing::Cached) else {
+                    return found;
+                };
+                let Some(object) = objects.iter().find(|object| !covered(object).is_empty()) else {
+                    continue;
+                };
+                let Ok(blocks) = self.get_blocks(object, covered(object)) else {
+                    return found;
+                };
+                found.extend(blocks);
+                break;
+            }
+        }
+        found
+    }
+
+    /// Divides some sorted items between up to [`CONCURRENT_READS`] tasks without parting
+    /// neighbors, and joins their results in order.
+    pub(crate) fn concurrently<T: Sync, R: Send>(
+        &self,
+        items: &[T],
+        address: impl Fn(&T) -> Address,
+        read: impl Fn(&[T]) -> Vec<R> + Sync,
+    ) -> Vec<R> {
+        let runs: Vec<&[T]> = items
+            .chunk_by(|a, b| self.are_neighbors(address(a), address(b)))
+            .collect();
+        if runs.len() <= 1 {
+            return read(items);
+        }
+        let shares = runs.chunks(runs.len().div_ceil(CONCURRENT_READS));
+        let mut results: Vec<Vec<R>> = shares.clone().map(|_| Vec::new()).collect();
+        let mut rest = items;
+        let mut tasks: Vec<Task> = Vec::new();
+        for (share, result) in shares.zip(&mut results) {
+            let share = rest
+                .split_off(..share.iter().map(|run| run.len()).sum())
+                .expect("the runs add up");
+            let read = &read;
+            tasks.push(Box::new(move || *result = read(share)));
+        }
+        self.bucket.run_concurrently(tasks);
+        results.into_iter().flatten().collect()
     }
 
     /// Fills in `found`. If it returns `Ok`, the blocks that it did not find are not in the bucket.

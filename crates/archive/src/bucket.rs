@@ -9,6 +9,9 @@ use bytes::Bytes;
 /// The most keys asked for in one call. S3 returns no more.
 pub(crate) const LIST_PAGE: usize = 1000;
 
+/// Some calls to a bucket, for [`Bucket::run_concurrently`].
+pub type Task<'a> = Box<dyn FnOnce() + Send + 'a>;
+
 /// A flat set of objects, named by keys. Any call may fail, and any may lie.
 ///
 /// Calls block, and must give up by themselves after a bounded time. They need not retry, since
@@ -16,6 +19,13 @@ pub(crate) const LIST_PAGE: usize = 1000;
 pub trait Bucket: Send + Sync {
     /// The bucket's URL, for logs and the status. It must not contain credentials.
     fn name(&self) -> &str;
+
+    /// Runs tasks that call this bucket, at the same time if that would be quicker, and returns
+    /// when all have ended. The core has no threads of its own, so this is how one read overlaps
+    /// its round trips.
+    fn run_concurrently(&self, tasks: Vec<Task<'_>>) {
+        tasks.into_iter().for_each(|task| task());
+    }
 
     /// Stores an object atomically and durably.
     fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError>;

@@ -24,7 +24,7 @@ mod metadata;
 mod reader;
 
 pub use archive::{Archive, Miss, SealedEpoch};
-pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode};
+pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
 pub use key::{Object, part_blocks};
 pub use memory::MemoryBucket;
 pub use metadata::{

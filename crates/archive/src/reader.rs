@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use mendlog_store::{Block, BlockRef, BlockSource, Flaw};
+use mendlog_store::{Address, Block, BlockRef, BlockSource, Flaw};
 
 use crate::{Archive, Miss};
 
@@ -43,7 +43,10 @@ impl Reader {
                 .filter(|&slot| results[slot].is_err())
                 .collect();
             let wanted: Vec<BlockRef> = open.iter().map(|&slot| names[slot]).collect();
-            for (slot, result) in open.into_iter().zip(self.archives[nth].read(&wanted)) {
+            let archive = &self.archives[nth];
+            let found =
+                archive.concurrently(&wanted, |name| name.address, |names| archive.read(names));
+            for (slot, result) in open.into_iter().zip(found) {
                 match result {
                     Ok(block) => results[slot] = Ok(block),
                     Err(Miss::Missing) => {}
@@ -68,5 +71,17 @@ impl BlockSource for Reader {
             .into_iter()
             .map(|result| result.map_err(flaw))
             .collect()
+    }
+
+    fn fetch_unverified(&self, addresses: &[Address]) -> Vec<Block> {
+        let preferred = self.preferred.load(Ordering::Relaxed) % self.archives.len().max(1);
+        let Some(archive) = self.archives.get(preferred) else {
+            return Vec::new();
+        };
+        archive.concurrently(
+            addresses,
+            |&address| address,
+            |addresses| archive.read_unverified(addresses),
+        )
     }
 }

@@ -106,6 +106,9 @@ pub enum Rejection {
         "the bank is over its limit of new client IDs an hour; send the same request again later, and reuse client IDs"
     )]
     NewClientLimit,
+    /// RESOURCE_EXHAUSTED.
+    #[error("the log has used all its positions, and takes no more entries")]
+    LogFull,
 }
 
 /// Where a call that was refused as overloaded found no room.
@@ -141,6 +144,8 @@ pub enum Unavailability {
     ClockInDoubt,
     #[error("the ledger has been restored, and is closed to writes until the operator opens it")]
     Closed,
+    #[error("the answer is in the archive, which is too slow or out of reach")]
+    Archive,
     /// The caller has gone, its connection broke, or the process is ending. A replica gives it only
     /// for the first.
     #[error("the replica has stopped")]
@@ -149,7 +154,7 @@ pub enum Unavailability {
 
 impl Rejection {
     /// Every refusal that there is, so that each one's metric can start at zero.
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 20] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -164,10 +169,12 @@ impl Rejection {
         Self::Unavailable(Unavailability::Reloading),
         Self::Unavailable(Unavailability::ClockInDoubt),
         Self::Unavailable(Unavailability::Closed),
+        Self::Unavailable(Unavailability::Archive),
         Self::Unavailable(Unavailability::Disconnected),
         Self::DataLoss,
         Self::TransferRateLimit,
         Self::NewClientLimit,
+        Self::LogFull,
     ];
 
     /// Its `reason` in metrics and log lines.
@@ -188,9 +195,11 @@ impl Rejection {
             Self::Unavailable(Unavailability::ClockInDoubt) => "unavailable_clock_in_doubt",
             Self::Unavailable(Unavailability::Closed) => "unavailable_closed",
             Self::Unavailable(Unavailability::Disconnected) => "unavailable_disconnected",
+            Self::Unavailable(Unavailability::Archive) => "unavailable_archive",
             Self::DataLoss => "data_loss",
             Self::TransferRateLimit => "transfer_rate_limit",
             Self::NewClientLimit => "new_client_limit",
+            Self::LogFull => "log_full",
         }
     }
 }
@@ -250,6 +259,12 @@ pub enum Event {
     Empty,
     #[error("made a checkpoint at position {0}")]
     Checkpointed(Position),
+    #[error("history through position {through} is now only in the archive, as {reason}")]
+    Pruned {
+        through: Position,
+        epochs: u32,
+        reason: crate::PruneReason,
+    },
     #[error("taking the peers' checkpoint at position {0}")]
     Adopting(Position),
     #[error("recomputing the books from position {0}")]
@@ -349,6 +364,7 @@ impl Event {
     pub fn reason(&self) -> Option<&'static str> {
         match self {
             Self::Resigned { reason, .. } | Self::Withdrew { reason, .. } => Some(reason.label()),
+            Self::Pruned { reason, .. } => Some(reason.label()),
             _ => None,
         }
     }
@@ -362,6 +378,7 @@ impl Event {
                 | Following { .. }
                 | Confirmed(_)
                 | Checkpointed(_)
+                | Pruned { .. }
                 | CaughtUp(_)
                 | Steady
                 | DiskHasRoom

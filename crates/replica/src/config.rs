@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::Bucket;
-use mendlog_base::ReplicaId;
+use mendlog_base::{Position, ReplicaId};
 use mendlog_store::{ClusterId, Geometry};
 
 /// What all the replicas of a cluster must agree on.
@@ -101,6 +101,9 @@ pub struct Tuning {
     pub reserve_bytes: u64,
     /// The monotonic clock gains or loses no more than one part in so many.
     pub steadiness: u64,
+    /// Writes are refused once the log has reached this position. The format ends at 2^45, and the
+    /// difference is far more than can be in flight.
+    pub last_position: Position,
 }
 
 impl Tuning {
@@ -145,6 +148,7 @@ impl Default for Tuning {
             budget: true,
             reserve_bytes: 512 << 20,
             steadiness: 1000,
+            last_position: Position((1 << 45) - (1 << 32)),
         }
     }
 }

@@ -14,7 +14,7 @@ use mendlog_store::superblock::{Reading, Writer};
 use mendlog_store::{BlockRef, Damage, DurableWrite, FileName};
 
 use crate::CallToken;
-use crate::apply::{Manifests, Progress, Stepped};
+use crate::apply::{Manifests, Progress, Stepped, Unread};
 use crate::cluster::divergence::Comparison;
 use crate::log::{Served, Walked};
 use crate::repair::{Examined, StepId, Swept};
@@ -39,6 +39,9 @@ pub enum Lane {
     /// Calls to the archive's buckets. Up to 20 at a time. They may hang for as long as a bucket's
     /// timeout.
     Archive,
+    /// Clients' reads of pruned history. Up to 24 at a time. They too may wait for a bucket's
+    /// timeout.
+    OldRead,
 }
 
 pub struct Job {
@@ -198,7 +201,7 @@ pub(crate) enum Finished {
 
 pub(crate) enum StateMachineFinished {
     LogChecked(Walked<Hash>),
-    Manifests(Result<Manifests, Vec<Damage>>),
+    Manifests(Result<Manifests, Box<Unread>>),
     Opening(Stepped<StateMachine>),
     ApplyPipeline(Progress),
     MaintenanceTask(u64, Stepped<Option<Manifest>>),

@@ -44,7 +44,7 @@ pub use api::{
     Call, CallToken, Effect, Event, Now, Overload, Rejection, Reply, ScrubReport, StopReason,
     Unavailability,
 };
-pub use archive::{ArchiveStatus, BucketCounters, BucketHealth, BucketStatus};
+pub use archive::{ArchiveStatus, BucketCounters, BucketHealth, BucketStatus, PruneReason};
 pub use cluster::founding::Founding;
 pub use config::{ArchiveConfig, Cluster, Config, Tuning};
 pub use histogram::DurationHistogram;

@@ -60,11 +60,9 @@ fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
         reading,
         &Store::new(repaired, ledger, cluster.geometry, 0),
     )?;
-    Ok((
-        Store::new(disk, ledger, cluster.geometry, CACHE_BLOCKS),
-        found.state,
-        found.reading,
-    ))
+    let store = Store::new(disk, ledger, cluster.geometry, CACHE_BLOCKS);
+    store.set_floor(found.state.critical.floor);
+    Ok((store, found.state, found.reading))
 }
 
 #[derive(Clone, Debug, Default)]
@@ -74,6 +72,8 @@ pub struct Verification {
     pub checked_blocks: u64,
     /// Not yet fetched after a late start: a gap, not damage.
     pub missing_blocks: u64,
+    /// Of the log, deleted from this disk because the archive has them. They are not checked.
+    pub pruned_blocks: u64,
     pub damage: Vec<Finding>,
 }
 
@@ -102,6 +102,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
         checked_blocks: Reading::BLOCKS,
         ..Verification::default()
     };
+    found.pruned_blocks = critical.floor.blocks;
     for (file, block) in reading.damaged {
         found.damage.push(Finding {
             file,
@@ -126,17 +127,21 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
         .map(|checkpoint| Manifest::read(&store, checkpoint))
     {
         None => {}
-        Some(Err(_)) if checkpoint_missing => found.missing_blocks += base.blocks,
+        Some(Err(_)) if checkpoint_missing => {
+            found.missing_blocks += base.blocks - critical.floor.blocks
+        }
         Some(Err(damage)) => {
             found.add(&store, damage.block.address, damage.flaw);
             if critical.gap.is_none() {
-                found.walk(&store, last_block(base), 0);
+                found.walk(&store, last_block(base), critical.floor.blocks);
             }
         }
         Some(Ok(manifest)) => {
-            tables_of(&manifest).for_each(|table| {
-                found.check(&store, &ScanRange::Table(table), checkpoint_missing)
-            });
+            tables_of(&manifest)
+                .filter(|table| !critical.floor.covers_table(table.name))
+                .for_each(|table| {
+                    found.check(&store, &ScanRange::Table(table), checkpoint_missing)
+                });
             for segment in manifest.segments {
                 let missing = critical.gap.is_some_and(|gap| gap.has_segment(&segment));
                 found.check(&store, &ScanRange::Table(segment.table), missing);
@@ -231,7 +236,7 @@ pub fn inspect(disk: Arc<dyn Disk>, position: Position) -> Result<Option<Place>,
     if position == Position(0) || position > state.head.position {
         return Ok(None);
     }
-    let mut blocks = 0..state.head.blocks;
+    let mut blocks = state.critical.floor.blocks..state.head.blocks;
     if let Some(Ok(manifest)) = state
         .critical
         .checkpoint

@@ -25,6 +25,10 @@ pub struct Status {
     pub commit: Position,
     pub applied: Position,
     pub checkpoint: Position,
+    /// Entries up to here are only in the archive.
+    pub pruned: Position,
+    /// How many epochs that is.
+    pub pruned_epochs: u32,
     /// Both are zero while the state machine is being opened.
     pub accounts: u64,
     pub open_holds: u64,
@@ -85,6 +89,8 @@ pub struct FlowStatus {
     pub point_reads: QueueStatus,
     /// Statements, pages of the log and large look-ups that wait for a job.
     pub scans: QueueStatus,
+    /// Reads and retries that wait for a job to read pruned history from the archive.
+    pub old_reads: QueueStatus,
     /// How much of their full speed catch-up, scrubbing and scans are allowed, from 0 to 1.
     pub background_share: f64,
 }
@@ -149,6 +155,8 @@ pub struct Counters {
     /// Of new batches, sent as the primary or passed on as a relay. Every copy counts.
     pub pushed_blocks: u64,
     pub scrubbed_blocks: u64,
+    /// Reads and retries that were answered from the archive.
+    pub old_reads: u64,
     pub views: u64,
     /// Views that this replica has stopped leading.
     pub resignations: ReasonCounts,

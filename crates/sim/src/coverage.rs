@@ -182,7 +182,7 @@ impl Mark {
         match refusal {
             Rejection::NumberUsed => Self::RefusedNumberUsed,
             Rejection::Overloaded(_) => Self::RefusedOverloaded,
-            Rejection::DisksFull => Self::RefusedDisksFull,
+            Rejection::DisksFull | Rejection::LogFull => Self::RefusedDisksFull,
             Rejection::Unavailable(_) => Self::RefusedUnavailable,
             Rejection::DataLoss => Self::RefusedDataLoss,
             Rejection::TransferRateLimit => Self::RefusedTransferRate,

@@ -124,6 +124,7 @@ impl Setup {
             reserve_bytes: rng.of(&[64 << 10, 1 << 20, 512 << 20]),
             // The random runs' clocks drift far more than real ones.
             steadiness: 25,
+            last_position: Tuning::default().last_position,
         };
         let mut setup = Self {
             seed,

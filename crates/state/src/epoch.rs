@@ -58,10 +58,8 @@ impl Epoch {
 
     /// Reads its segments, through the cache.
     pub fn segments(&self, store: &Store) -> Result<Vec<SegmentIndex>, Damage> {
-        let leaves: Vec<u64> = (0..u64::from(self.table.leaves)).collect();
-        if !self.table.is_name_cached(store, 0) {
-            self.table.prefetch(store, &leaves);
-        }
+        let leaves = self.leaves();
+        self.table.prefetch(store, &leaves);
         let mut bytes = Vec::new();
         for leaf in leaves {
             bytes.extend_from_slice(self.table.directory_block(store, leaf)?.body());
@@ -75,6 +73,11 @@ impl Epoch {
         segments
             .filter(|all| all.last().is_some_and(|last| last.end == self.end))
             .ok_or_else(|| nonsense(self.table))
+    }
+
+    /// The indexes of its table's leaves.
+    pub(crate) fn leaves(&self) -> Vec<u64> {
+        (0..(self.span().len() * SegmentRow::SIZE).div_ceil(BODY_SIZE) as u64).collect()
     }
 
     /// Writes an epoch's table.

@@ -79,10 +79,11 @@ fn candidates(
 }
 
 fn entries_at(reader: &LogReader, positions: &[Position]) -> Result<Vec<Entry>, Damage> {
-    let wanted = positions
-        .iter()
-        .map(|&position| Ok((position, reader.record(position)?.outcome())));
-    reader.entries(&wanted.collect::<Result<Vec<_>, Damage>>()?)
+    let outcomes = reader
+        .scattered_records(positions)?
+        .into_iter()
+        .map(|record| record.outcome());
+    reader.entries(&positions.iter().copied().zip(outcomes).collect::<Vec<_>>())
 }
 
 /// Orders the entries by the requested IDs. An ID with several entries is answered only at its

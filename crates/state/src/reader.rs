@@ -8,7 +8,6 @@ use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{BankId, Caller, ClientId, Operation, Outcome, RequestId};
 use mendlog_store::{BlockRef, Damage, Flaw, LogBlock, Store};
 
-use crate::SegmentIndex;
 use crate::catalog::Catalog;
 use crate::index::{self, AnyBankKey, Key};
 use crate::open_segment::OpenSegment;
@@ -16,6 +15,7 @@ use crate::outcome::OutcomeRecord;
 use crate::payload::{Payload, payloads};
 use crate::segment_index::LastLeaf;
 use crate::work::STEP_BLOCKS;
+use crate::{Epoch, SegmentIndex};
 
 /// A committed entry and its outcome, as returned to a client.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,6 +78,10 @@ pub(crate) struct LogReader<'a> {
 /// A range of more blocks than this is read sequentially, bypassing every cache.
 const SHORT_STRETCH_BLOCKS: usize = 8;
 
+/// For how many entries the leaves are fetched from the archive at once. They must all fit in the
+/// cache.
+const PREFETCH_POSITIONS: usize = 64;
+
 /// How to cache log blocks that are read from the disk.
 #[derive(Clone, Copy)]
 pub(crate) enum Caching {
@@ -127,6 +131,11 @@ impl<'a> LogReader<'a> {
             .for_each(|open_segment| open_segment.look_up_any_bank(wanted, &mut found));
         found.retain(|position| (Position(1)..=self.position).contains(position));
         Ok(found)
+    }
+
+    /// What came of the entries at some scattered positions.
+    pub fn scattered_records(&self, positions: &[Position]) -> Result<Vec<OutcomeRecord>, Damage> {
+        self.map_prefetched(positions, |position| self.record(position))
     }
 
     /// Returns the outcome record of one entry, and prefetches what is needed to read the entry
@@ -219,10 +228,8 @@ impl<'a> LogReader<'a> {
         wanted: &[(Position, Option<Outcome>)],
         caching: Caching,
     ) -> Result<Vec<Entry>, Damage> {
-        let mut names = wanted
-            .iter()
-            .map(|&(position, _)| self.locate(position))
-            .collect::<Result<Vec<_>, _>>()?;
+        let positions: Vec<Position> = wanted.iter().map(|&(position, _)| position).collect();
+        let mut names = self.map_prefetched(&positions, |position| self.locate(position))?;
         names.dedup();
         let mut entries = Vec::with_capacity(wanted.len());
         self.visit(
@@ -267,6 +274,66 @@ impl<'a> LogReader<'a> {
         Ok(())
     }
 
+    /// Calls `read` for each position. From the archive, the leaves that several of those calls
+    /// will need are first fetched together, since each would otherwise cost round trips of its
+    /// own.
+    fn map_prefetched<T>(
+        &self,
+        positions: &[Position],
+        read: impl Fn(Position) -> Result<T, Damage>,
+    ) -> Result<Vec<T>, Damage> {
+        let mut results = Vec::with_capacity(positions.len());
+        for positions in positions.chunks(PREFETCH_POSITIONS) {
+            if self.store.is_read_through() {
+                self.prefetch(positions)?;
+            }
+            for &position in positions {
+                results.push(read(position)?);
+            }
+        }
+        Ok(results)
+    }
+
+    fn prefetch(&self, positions: &[Position]) -> Result<(), Damage> {
+        let mut epochs: Vec<&Epoch> = positions
+            .iter()
+            .filter_map(|&position| self.pruned_epoch(position))
+            .collect();
+        epochs.dedup();
+        let tables = epochs
+            .into_iter()
+            .flat_map(|epoch| epoch.table.uncached_paths(self.store, &epoch.leaves()));
+        self.store.prefetch_all(tables.collect());
+
+        let mut addresses = Vec::new();
+        for &position in positions {
+            if let Source::Disk(segment) = self.source(position)? {
+                addresses.extend(
+                    segment
+                        .table
+                        .uncached_paths(self.store, &segment.leaves_for(position)),
+                );
+            }
+        }
+        self.store.prefetch_all(addresses);
+        Ok(())
+    }
+
+    /// The epoch that holds a position, if the catalog no longer lists that epoch's segments.
+    fn pruned_epoch(&self, position: Position) -> Option<&Epoch> {
+        let Catalog {
+            epochs,
+            segments,
+            open_segments,
+            ..
+        } = self.catalog;
+        let first_listed = segments
+            .first()
+            .map_or(open_segments[0].start, |segment| segment.start);
+        let epoch = epochs.get(epochs.partition_point(|epoch| epoch.end.position < position));
+        epoch.filter(|_| position <= first_listed.position)
+    }
+
     fn locate(&self, position: Position) -> Result<BlockRef, Damage> {
         match self.source(position)? {
             Source::Disk(segment) => segment.locate_with(self.store, position, &self.last_table),
@@ -287,8 +354,9 @@ impl<'a> LogReader<'a> {
         if let Some(segment) = find(&self.catalog.segments).or_else(|| find(&old)) {
             return Ok(Source::Disk(segment));
         }
-        let epochs = &self.catalog.epochs;
-        *old = epochs[epochs.partition_point(|epoch| epoch.end.position < position)]
+        *old = self
+            .pruned_epoch(position)
+            .expect("every position is in some chapter")
             .segments(self.store)?;
         Ok(Source::Disk(
             find(&old).expect("an epoch's chapters cover it"),

@@ -190,9 +190,7 @@ impl SegmentIndex {
         let leaf = self.table_leaves() + offset / RECORDS_PER_LEAF as u64;
         let block = last.get_or_read(self.table, leaf, || {
             if !self.table.is_name_cached(store, leaf) {
-                let entries = self.end.position - self.start.position;
-                let likely_table_leaf = offset.saturating_mul(self.table_leaves()) / entries.max(1);
-                self.table.prefetch(store, &[likely_table_leaf, leaf]);
+                self.table.prefetch(store, &self.leaves_for(position));
             }
             self.table.block(store, leaf)
         })?;
@@ -205,6 +203,18 @@ impl SegmentIndex {
             .copied()
             .map(OutcomeRecord)
             .ok_or_else(|| nonsense(self.table))
+    }
+
+    /// The leaf that is likely to have an entry's row of the table, and the leaf that has its
+    /// outcome.
+    pub(crate) fn leaves_for(&self, position: Position) -> [u64; 2] {
+        let offset = position - (self.start.position + 1);
+        let entries = self.end.position - self.start.position;
+        let likely_table_leaf = offset.saturating_mul(self.table_leaves()) / entries.max(1);
+        [
+            likely_table_leaf,
+            self.table_leaves() + offset / RECORDS_PER_LEAF as u64,
+        ]
     }
 
     /// Returns the outcome records of a range of this segment's entries.
@@ -259,6 +269,11 @@ impl SegmentIndex {
         mut wanted: Range<u64>,
     ) -> Result<Vec<[u8; SIZE]>, Damage> {
         let (per_leaf, mut items) = ((BODY_SIZE / SIZE) as u64, Vec::new());
+        if store.is_read_through() && !wanted.is_empty() {
+            let leaves =
+                first_leaf + wanted.start / per_leaf..first_leaf + wanted.end.div_ceil(per_leaf);
+            self.table.prefetch(store, &leaves.collect::<Vec<_>>());
+        }
         while !wanted.is_empty() {
             let (leaf, slot) = (
                 first_leaf + wanted.start / per_leaf,

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Position, Timestamp};
 use mendlog_ledger::{Clients, Ledger, RequestId, Seen, Transfer};
-use mendlog_store::{Damage, Store};
+use mendlog_store::{Damage, Flaw, Store};
 use parking_lot::{Mutex, RwLock};
 
 use crate::balances::ChangeTrackers;
@@ -30,7 +30,11 @@ use crate::{ArchiveMarks, MAX_EXPIRIES, Manifest};
 
 /// A handle to the state machine. Clones share the same state.
 #[derive(Clone)]
-pub struct StateMachine(pub(crate) Arc<Shared>);
+pub struct StateMachine(
+    pub(crate) Arc<Shared>,
+    /// The store that this handle reads history from, if it is not the usual one.
+    Option<Store>,
+);
 
 /// The data behind every clone of a [`StateMachine`].
 pub(crate) struct Shared {
@@ -150,7 +154,7 @@ impl StateMachine {
             .unwrap_or_default();
         let last_due = Mark::new(head, &ledger, &clients);
         let open_segments = vec![Arc::new(OpenSegment::new(written, head, seed))];
-        Self(Arc::new(Shared {
+        let shared = Shared {
             maintenance: Mutex::new(Maintenance::new(
                 store.geometry(),
                 Catalog {
@@ -176,7 +180,15 @@ impl StateMachine {
             watches: ChangeTrackers::default(),
             store,
             seed,
-        }))
+        };
+        Self(Arc::new(shared), None)
+    }
+
+    /// A handle whose queries and [retry look-ups](Self::look_up_retry) read through this store,
+    /// and so can reach archived history. They may then wait for the network. Resolving and
+    /// applying never use it.
+    pub fn reading_through(&self, store: Store) -> Self {
+        Self(self.0.clone(), Some(store))
     }
 
     /// Returns true if this request has certainly run. It does not block, so false may only mean
@@ -232,7 +244,8 @@ impl StateMachine {
         position: Position,
         read: impl Fn(&LogReader) -> Result<T, Damage>,
     ) -> Result<T, Damage> {
-        self.with_catalog(|catalog| read(&LogReader::new(&self.0.store, catalog, position)))
+        let store = self.1.as_ref().unwrap_or(&self.0.store);
+        self.with_catalog(|catalog| read(&LogReader::new(store, catalog, position)))
     }
 
     /// Calls `read` with the current catalog. Compaction may remove a run while a slow reader is
@@ -245,7 +258,12 @@ impl StateMachine {
         loop {
             let catalog = self.catalog();
             let result = read(&catalog);
-            if result.is_ok() || Arc::ptr_eq(&catalog, &self.catalog()) {
+            // The catalog changes sooner than a call to a hung archive times out, so trying again
+            // could last for ever.
+            let is_final = result
+                .as_ref()
+                .map_or_else(|damage| damage.flaw == Flaw::Unreachable, |_| true);
+            if is_final || Arc::ptr_eq(&catalog, &self.catalog()) {
                 return result;
             }
         }

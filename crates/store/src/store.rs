@@ -28,16 +28,29 @@ pub trait BlockSource: Send + Sync {
     /// Returns, for each name, the block with exactly that address and hash. [`Flaw::Unreachable`]
     /// means that the source did not answer, and any other flaw that it has no intact copy.
     fn fetch(&self, names: &[BlockRef]) -> Vec<Result<Block, Flaw>>;
+
+    /// Returns whatever sound blocks it finds at these addresses. Their hashes need not be known
+    /// yet, so a block and the tree above it can be fetched in one round trip.
+    fn fetch_unverified(&self, _addresses: &[Address]) -> Vec<Block> {
+        Vec::new()
+    }
 }
 
 /// A handle to one replica's blocks. Clones share the disk and the caches.
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 
+/// What makes a store a [read-through](Store::read_through) one.
+struct Fallback {
+    /// Asked for the blocks that the disk does not have intact.
+    source: Arc<dyn BlockSource>,
+    /// The ordinary store on the same disk. Its cache has blocks that are not on the disk yet.
+    local: Store,
+}
+
 struct Shared {
     disk: Arc<dyn Disk>,
-    /// Asked for the blocks that the disk does not have intact.
-    fallback: Option<Arc<dyn BlockSource>>,
+    fallback: Option<Fallback>,
     ledger: LedgerId,
     geometry: Geometry,
     /// The cache for log blocks. Each kind of block has its own cache. The log streams through in
@@ -69,18 +82,27 @@ impl Store {
     /// that the disk does not have intact. It does not write such blocks back. Its reads may wait
     /// for the network, so nothing that a payment waits for may use it.
     pub fn read_through(&self, source: Arc<dyn BlockSource>, cache_blocks: usize) -> Self {
+        let fallback = Fallback {
+            source,
+            local: self.clone(),
+        };
         Self::with_fallback(
             self.0.disk.clone(),
-            Some(source),
+            Some(fallback),
             self.0.ledger,
             self.0.geometry,
             cache_blocks,
         )
     }
 
+    /// Whether it was made by [`read_through`](Self::read_through).
+    pub fn is_read_through(&self) -> bool {
+        self.0.fallback.is_some()
+    }
+
     fn with_fallback(
         disk: Arc<dyn Disk>,
-        fallback: Option<Arc<dyn BlockSource>>,
+        fallback: Option<Fallback>,
         ledger: LedgerId,
         geometry: Geometry,
         cache_blocks: usize,
@@ -181,7 +203,12 @@ impl Store {
     /// system.
     pub fn read_scattered(&self, names: &[BlockRef]) -> Result<Vec<Block>, Damage> {
         let mut blocks = Vec::with_capacity(names.len());
-        for names in names.chunks(PARALLEL_READS) {
+        let at_once = if self.is_read_through() {
+            STRIDE
+        } else {
+            PARALLEL_READS
+        };
+        for names in names.chunks(at_once) {
             let found = self.read_each_with(names, |missing| {
                 missing.iter().for_each(|name| self.prefetch(name.address));
                 let buffered = missing
@@ -201,6 +228,23 @@ impl Store {
     pub(crate) fn prefetch(&self, address: Address) {
         let (file, offset) = self.0.geometry.place(address);
         self.0.disk.prefetch(file, offset);
+    }
+
+    /// Starts reading some blocks that will soon be needed, perhaps before their hashes are known.
+    /// A read-through store waits for those that are not on the disk, all at once, and caches them.
+    /// The cache gives a block only to a reader that knows its hash, so a wrong one does no harm.
+    pub fn prefetch_all(&self, mut addresses: Vec<Address>) {
+        let Some(Fallback { source, .. }) = &self.0.fallback else {
+            return addresses
+                .into_iter()
+                .for_each(|address| self.prefetch(address));
+        };
+        addresses.sort_unstable();
+        addresses.dedup();
+        addresses.retain(|&address| self.survey_row(address, 1)[0].is_err());
+        for block in source.fetch_unverified(&addresses) {
+            self.cache_for(block.address()).insert(block.detached());
+        }
     }
 
     /// Tries the page cache first, and then the device. Only a failed read of the device is
@@ -284,7 +328,7 @@ impl Store {
             ));
         }
         match &self.0.fallback {
-            Some(source) => fill_gaps(
+            Some(Fallback { source, .. }) => fill_gaps(
                 names,
                 results.into_iter().map(Result::ok).collect(),
                 |missing| {
@@ -488,7 +532,9 @@ impl Store {
                 .or_else(|| self.0.leaves.get(name.hash))
                 .or_else(fresh),
         };
-        found.filter(|block| block.name() == name)
+        found
+            .filter(|block| block.name() == name)
+            .or_else(|| self.0.fallback.as_ref()?.local.cached(name))
     }
 
     /// Returns the cache for an ordinary block, as opposed to a directory block.

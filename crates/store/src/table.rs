@@ -127,17 +127,25 @@ impl Table {
     /// Starts reading these leaves and the tree above them, all at once. Otherwise each level would
     /// be asked for only when the one above had been read.
     pub fn prefetch(&self, store: &Store, leaves: &[u64]) {
+        store.prefetch_all(self.uncached_paths(store, leaves));
+    }
+
+    /// The addresses of these leaves and of the tree above them, but for the blocks that are known
+    /// to be cached.
+    pub fn uncached_paths(&self, store: &Store, leaves: &[u64]) -> Vec<Address> {
+        let mut addresses = Vec::new();
         let mut offsets = leaves.to_vec();
         for level in self.levels() {
             offsets.dedup();
             for offset in &mut offsets {
-                store.prefetch(Address::Table(
-                    self.name,
-                    level.start.saturating_add(*offset),
-                ));
+                let index = level.start.saturating_add(*offset);
+                if self.cached_block(store, index).is_none() {
+                    addresses.push(Address::Table(self.name, index));
+                }
                 *offset /= FAN_OUT;
             }
         }
+        addresses
     }
 
     fn root_name(&self) -> BlockRef {

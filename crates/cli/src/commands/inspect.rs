@@ -51,7 +51,7 @@ pub fn run(
             "{} does not hold position {position}",
             data.display()
         ))
-        .help("another replica may; `mendlog status` shows how far each has got"));
+        .help("another replica may; `mendlog status` shows how far each has got. Old entries may be only in the archive, and `mendlog log` reads those"));
     };
     let file = file.to_string();
     format.print_one(

@@ -48,6 +48,7 @@ pub fn run(Args { data, format }: Args) -> Result {
         "founding": found.founding.map(|founding| founding.to_string()),
         "checked_blocks": found.checked_blocks,
         "missing_blocks": found.missing_blocks,
+        "pruned_blocks": found.pruned_blocks,
         "damage": damage.collect::<Vec<_>>(),
     });
     format.print_one(&report, || describe(&found))?;
@@ -64,6 +65,7 @@ fn describe(
         founding,
         checked_blocks,
         missing_blocks,
+        pruned_blocks,
         damage,
     }: &Verification,
 ) -> String {
@@ -88,6 +90,9 @@ fn describe(
         lines.push(format!(
             "It has yet to fetch {missing_blocks} more, which is a gap and not damage."
         ));
+    }
+    if *pruned_blocks > 0 {
+        lines.push(format!("The first {pruned_blocks} blocks of the log are only in the archive; `mendlog archive verify` checks those."));
     }
     lines.join("\n")
 }

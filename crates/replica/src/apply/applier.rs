@@ -5,7 +5,7 @@ use std::io;
 
 use mendlog_base::{Hash, Head, Instant, Position};
 use mendlog_state::{Manifest, StateMachine};
-use mendlog_store::{Address, BlockRef, FileName, TableName};
+use mendlog_store::{Address, BlockRef, FileName, Floor, TableName};
 
 use super::file_gc::FileGc;
 use super::maintenance::MaintenanceRunner;
@@ -67,7 +67,7 @@ impl Applier {
     pub fn new(critical: &Critical, log: &Log, seed: u64) -> Self {
         let (current, previous, gap) = (critical.checkpoint, critical.previous, critical.gap);
         Self {
-            checkpoints: CheckpointSet::unread(current, previous, gap),
+            checkpoints: CheckpointSet::unread(current, previous, gap, critical.floor),
             generation: Generation::default(),
             seed,
             stage: Stage::Unread(None),
@@ -228,8 +228,28 @@ impl Applier {
         }
     }
 
-    pub fn poll_file_gc(&mut self, cx: &mut Context, recorded: Option<&Critical>) {
-        self.file_gc.poll(cx, &self.checkpoints, recorded);
+    pub fn poll_file_gc(
+        &mut self,
+        cx: &mut Context,
+        recorded: Option<&Critical>,
+        removable: Floor,
+    ) {
+        self.file_gc
+            .poll(cx, &self.checkpoints, recorded, removable);
+    }
+
+    /// Whether the files below the floor have all been removed.
+    pub fn has_removed_to_floor(&self) -> bool {
+        self.file_gc.has_removed(self.checkpoints.floor)
+    }
+
+    /// Gives up the history below `floor`. Its files are removed later, once the superblock has the
+    /// new floor.
+    pub fn raise_floor(&mut self, cx: &mut Context, floor: Floor, repairer: &mut Repairer) {
+        self.checkpoints.raise_floor(floor);
+        cx.store.set_floor(floor);
+        repairer.retain(|block, cause| !cause.is_own() || !floor.covers(block.address));
+        cx.wake = cx.now;
     }
 
     /// Gives the batches that have been applied.
@@ -251,19 +271,25 @@ impl Applier {
                 self.check
                     .on_walked(cx, &walked, log.tail_mut(), checkpoints, repairer)
             }
-            (StateMachineFinished::Manifests(Ok(manifests)), _) => {
+            (StateMachineFinished::Manifests(Ok(mut manifests)), _) => {
+                manifests
+                    .previous
+                    .take_if(|manifest| checkpoints.previous != Some(manifest.checkpoint));
                 checkpoints.previous = manifests
                     .previous
                     .as_ref()
                     .map(|manifest| manifest.checkpoint);
+                checkpoints.listing = None;
                 checkpoints.manifests = Some(manifests);
                 self.stage = Stage::Read;
             }
-            (StateMachineFinished::Manifests(Err(damage)), _) => {
-                damage
+            (StateMachineFinished::Manifests(Err(unread)), _) => {
+                checkpoints.listing = unread.listing;
+                unread
+                    .damage
                     .iter()
                     .for_each(|&damage| checkpoints.report(cx, repairer, damage));
-                self.stage = Stage::Unread(damage.first().map(|damage| damage.block));
+                self.stage = Stage::Unread(unread.damage.first().map(|damage| damage.block));
             }
             (StateMachineFinished::Opening(stepped), Stage::Opening(opening)) => {
                 if let Some(state_machine) = opening.on_stepped(cx, stepped, checkpoints, repairer)
@@ -328,10 +354,11 @@ impl Applier {
         cx: &mut Context,
         files: io::Result<Vec<FileName>>,
         recorded: Option<&Critical>,
-        fetching: &[u32],
+        wanted: &[u32],
+        removable: Floor,
     ) {
         self.file_gc
-            .on_listed(cx, files, &self.checkpoints, recorded, fetching);
+            .on_listed(cx, files, &self.checkpoints, recorded, wanted, removable);
     }
 
     pub fn on_removed(&mut self) {
@@ -363,6 +390,7 @@ impl Applier {
         self.replay_through =
             matches!(recovery_action, RecoveryAction::Recompute(_)).then_some(log.commit().blocks);
         let checkpoints = recovery_action.applied_to(&self.checkpoints);
+        cx.store.set_floor(checkpoints.floor);
         let put_away = (
             std::mem::replace(&mut self.checkpoints, checkpoints),
             std::mem::replace(&mut self.stage, Stage::Unread(None)),

@@ -1,4 +1,4 @@
-//! Removing the tables that two checkpoints have left behind.
+//! Removing the tables that two checkpoints have left behind, and the history below the floor.
 //!
 //! A checkpoint that a peer is fetching stays, or that peer could be outrun by new ones for ever.
 
@@ -6,7 +6,7 @@ use std::io;
 
 use mendlog_base::Instant;
 use mendlog_state::index::schedule;
-use mendlog_store::{FileName, Geometry, TableKind, TableName};
+use mendlog_store::{FileName, Floor, Geometry, TableKind, TableName};
 
 use super::{CheckpointSet, lists};
 use crate::Lane;
@@ -18,6 +18,8 @@ use crate::superblock::Critical;
 pub(super) struct FileGc {
     /// The number of segments in the checkpoint that it last tidied up after.
     after: u32,
+    /// The floor that it last removed history up to.
+    removed: Floor,
     listing: bool,
     /// When a listing that failed may be tried again.
     not_before: Instant,
@@ -25,13 +27,20 @@ pub(super) struct FileGc {
 }
 
 impl FileGc {
+    pub fn has_removed(&self, floor: Floor) -> bool {
+        self.removed >= floor && !self.removing
+    }
+
+    /// `removable` is as much of the history below the floor as may be removed at present.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         checkpoints: &CheckpointSet,
         recorded: Option<&Critical>,
+        removable: Floor,
     ) {
-        if self.after != checkpoints.segments()
+        self.removed = self.removed.min(checkpoints.floor);
+        if (self.after != checkpoints.segments() || self.removed < removable)
             && !self.listing
             && !self.removing
             && is_safe(checkpoints, recorded)
@@ -44,13 +53,16 @@ impl FileGc {
         }
     }
 
+    /// `wanted` has the other checkpoints whose files must stay, each by the number of its
+    /// segments.
     pub fn on_listed(
         &mut self,
         cx: &mut Context,
         files: io::Result<Vec<FileName>>,
         checkpoints: &CheckpointSet,
         recorded: Option<&Critical>,
-        fetching: &[u32],
+        wanted: &[u32],
+        removable: Floor,
     ) {
         self.listing = false;
         if !is_safe(checkpoints, recorded) {
@@ -61,14 +73,16 @@ impl FileGc {
             return;
         };
         let geometry = cx.store.geometry();
-        let is_fetched = |name| {
-            fetching
+        let is_wanted = |name| {
+            wanted
                 .iter()
                 .any(|&segments| is_part(name, segments, geometry))
         };
-        files.retain(
-            |&file| matches!(file, FileName::Table(name) if is_spent(cx, checkpoints, name) && !is_fetched(name)),
-        );
+        files.retain(|&file| {
+            removable.covers_file(file, geometry)
+                || matches!(file, FileName::Table(name) if is_spent(cx, checkpoints, name) && !is_wanted(name))
+        });
+        self.removed = removable;
         self.after = checkpoints.segments();
         self.removing = true;
         cx.run(Lane::Background, "remove files", move |store| {
@@ -83,10 +97,8 @@ impl FileGc {
 
 /// Not until the superblock on the disk has stopped speaking of them.
 fn is_safe(checkpoints: &CheckpointSet, recorded: Option<&Critical>) -> bool {
-    let agrees = |critical: &Critical| {
-        (critical.checkpoint, critical.previous) == (checkpoints.current, checkpoints.previous)
-    };
-    checkpoints.state_machine.is_some() && recorded.is_some_and(agrees)
+    checkpoints.state_machine.is_some()
+        && recorded.is_some_and(|critical| checkpoints.is_recorded(critical))
 }
 
 fn is_spent(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bool {

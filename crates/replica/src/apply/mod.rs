@@ -16,8 +16,8 @@ mod stepper;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_state::{Checkpoint, Manifest, SegmentIndex, StateMachine};
-use mendlog_store::{Address, Damage, Store, Table, TableKind, TableName};
+use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, StateMachine};
+use mendlog_store::{Address, Damage, Floor, Store, Table, TableKind, TableName};
 
 pub(crate) use applier::Applier;
 pub(crate) use pipeline::{Applied, Need, Progress};
@@ -27,6 +27,7 @@ pub(crate) use stepper::Stepped;
 use crate::context::Context;
 use crate::log::Log;
 use crate::repair::{Cause, Repairer, ScanRange};
+use crate::superblock::Critical;
 
 /// What a replica that took a peer's checkpoint has yet to fetch. It is never called damaged, nor
 /// absent.
@@ -43,6 +44,25 @@ pub(crate) struct Gap {
 }
 
 impl Gap {
+    /// The gap of a replica that may lack any part of a checkpoint and of its history above the
+    /// floor.
+    pub fn all_of(checkpoint: Checkpoint, floor: Floor) -> Self {
+        Self {
+            checkpoint: true,
+            from: floor.segments,
+            until: checkpoint.manifest.name.end,
+            tail: 0,
+        }
+    }
+
+    /// Leaves out the history that is pruned.
+    pub fn above(self, floor: Floor) -> Self {
+        Self {
+            from: self.from.max(floor.segments).min(self.until),
+            ..self
+        }
+    }
+
     pub fn has_segment(&self, segment: &SegmentIndex) -> bool {
         (self.from..self.until).contains(&segment.table.name.first)
     }
@@ -55,12 +75,20 @@ pub(crate) struct Manifests {
     pub previous: Option<Manifest>,
 }
 
+/// Why the manifests could not be read.
+pub(crate) struct Unread {
+    /// At least one block.
+    pub damage: Vec<Damage>,
+    /// The current manifest without its epochs' segments, if only the epochs' tables are at fault.
+    pub listing: Option<Manifest>,
+}
+
 impl Manifests {
     fn read(
         store: &Store,
         current: Option<Checkpoint>,
         previous: Option<Checkpoint>,
-    ) -> Result<Self, Vec<Damage>> {
+    ) -> Result<Self, Box<Unread>> {
         let read = |checkpoint: Option<Checkpoint>| {
             checkpoint.map(|it| Manifest::read(store, it)).transpose()
         };
@@ -74,15 +102,19 @@ impl Manifests {
     /// All the damage that can be seen in the tables of a checkpoint's epochs, after the `first`
     /// that was met. A replica that has adopted the checkpoint lacks them all, and would otherwise
     /// fetch one block at a time.
-    fn all_damage(store: &Store, checkpoint: Option<Checkpoint>, first: Damage) -> Vec<Damage> {
+    fn all_damage(store: &Store, checkpoint: Option<Checkpoint>, first: Damage) -> Box<Unread> {
         let mut found = vec![first];
-        if let Some(Ok(manifest)) = checkpoint.map(|it| Manifest::read_listing(store, it)) {
+        let listing = checkpoint.and_then(|it| Manifest::read_listing(store, it).ok());
+        if let Some(manifest) = &listing {
             for epoch in manifest.local_epochs(store) {
                 let checked = ScanRange::Table(epoch.table).check(store, 0..epoch.table.blocks());
                 found.extend(checked.unwrap_or_else(|damage| vec![damage]));
             }
         }
-        found
+        Box::new(Unread {
+            damage: found,
+            listing,
+        })
     }
 }
 
@@ -120,6 +152,10 @@ pub(crate) struct CheckpointSet {
     /// Kept for peers that are fetching it, and to recompute the current one from.
     pub previous: Option<Checkpoint>,
     pub gap: Option<Gap>,
+    /// History before this is only in the archive. It is never past either checkpoint.
+    pub floor: Floor,
+    /// See [`Unread::listing`].
+    listing: Option<Manifest>,
     /// `None` until they have been read.
     manifests: Option<Manifests>,
     state_machine: Option<StateMachine>,
@@ -128,14 +164,99 @@ pub(crate) struct CheckpointSet {
 }
 
 impl CheckpointSet {
-    fn unread(current: Option<Checkpoint>, previous: Option<Checkpoint>, gap: Option<Gap>) -> Self {
+    fn unread(
+        current: Option<Checkpoint>,
+        previous: Option<Checkpoint>,
+        gap: Option<Gap>,
+        floor: Floor,
+    ) -> Self {
         Self {
             current,
             previous,
             gap,
+            floor,
+            listing: None,
             manifests: None,
             state_machine: None,
             log_checked: false,
+        }
+    }
+
+    /// The epochs that had ended at the checkpoint, as far as that is known.
+    pub fn epochs(&self) -> &[Epoch] {
+        self.manifest()
+            .or(self.listing.as_ref())
+            .map_or(&[], |manifest| &manifest.epochs)
+    }
+
+    /// Those of them that the log had called archived by then.
+    pub fn archived_epochs(&self) -> &[Epoch] {
+        let count = self
+            .manifest()
+            .or(self.listing.as_ref())
+            .map_or(0, |it| it.archive.archived_epochs);
+        &self.epochs()[..self.epochs().len().min(count as usize)]
+    }
+
+    /// The base checkpoints from the newest archived one on, each by the number of its segments.
+    pub fn unarchived_bases(&self) -> impl Iterator<Item = u32> {
+        self.epochs()
+            .iter()
+            .skip(self.archived_epochs().len().saturating_sub(1))
+            .map(|epoch| epoch.span().end)
+    }
+
+    /// How many epochs the log had called archived at the older of the two checkpoints.
+    pub fn archived_in_both(&self) -> u32 {
+        let previous = self
+            .manifests
+            .as_ref()
+            .and_then(|manifests| manifests.previous.as_ref());
+        previous
+            .map_or(0, |it| it.archive.archived_epochs)
+            .min(self.archived_epochs().len() as u32)
+    }
+
+    /// The first segment that this replica lacks, or cannot find for want of its epoch's table.
+    pub fn first_lacking(&self) -> Option<u32> {
+        let unlisted = self.listing.is_some().then_some(self.floor.segments);
+        unlisted.or(self
+            .gap
+            .filter(|gap| gap.from < gap.until)
+            .map(|gap| gap.from))
+    }
+
+    /// Whether the superblock on the disk speaks of the same checkpoints and floor.
+    pub fn is_recorded(&self, critical: &Critical) -> bool {
+        (critical.checkpoint, critical.previous, critical.floor)
+            == (self.current, self.previous, self.floor)
+    }
+
+    /// Whether a block is one that this replica has given up, and that the archive has: history
+    /// below the floor, or an index run that has left the ID window.
+    pub fn is_pruned(&self, address: Address) -> bool {
+        let is_old_run = |name: TableName| {
+            let is_it = |epoch: &Epoch| epoch.run.is_some_and(|run| run.name == name);
+            !self
+                .state_machine()
+                .is_some_and(|state_machine| state_machine.needs(name))
+                && self.epochs().iter().rev().any(is_it)
+        };
+        self.floor.covers(address) || matches!(address, Address::Table(name, _) if is_old_run(name))
+    }
+
+    fn raise_floor(&mut self, floor: Floor) {
+        assert!(floor > self.floor && floor.segments <= self.segments());
+        self.floor = floor;
+        self.gap = self.gap.map(|gap| gap.above(floor));
+        // Nothing could be recomputed from it, since the log that follows it is going.
+        if self
+            .previous
+            .take_if(|previous| previous.head.blocks < floor.blocks)
+            .is_some()
+            && let Some(manifests) = &mut self.manifests
+        {
+            manifests.previous = None;
         }
     }
 
@@ -172,6 +293,9 @@ impl CheckpointSet {
 
     /// Whether a table is in use.
     pub fn keeps(&self, name: TableName) -> bool {
+        if self.floor.covers_table(name) {
+            return false;
+        }
         self.current
             .is_some_and(|checkpoint| checkpoint.manifest.name == name)
             || name.kind == TableKind::Epoch && name.end <= self.segments()
@@ -183,7 +307,8 @@ impl CheckpointSet {
                 .is_some_and(|state_machine| state_machine.needs(name))
     }
 
-    /// Tells damage from a gap, for a committed or derived block. `None` if it no longer matters.
+    /// Tells damage from a gap, for a committed or derived block. `None` if it is pruned, or no
+    /// longer matters.
     pub fn cause(&self, address: Address, urgent: bool) -> Option<Cause> {
         let in_gap = |gap: Gap| match address {
             Address::Log(index) => self
@@ -195,6 +320,7 @@ impl CheckpointSet {
             Address::Table(..) => gap.checkpoint,
         };
         match address {
+            _ if self.floor.covers(address) => None,
             Address::Table(name, _) if !self.keeps(name) => None,
             _ if self.gap.is_some_and(in_gap) => Some(Cause::Gap { urgent }),
             _ => Some(Cause::Damage),
@@ -213,7 +339,7 @@ impl CheckpointSet {
         let held = |segment: &&SegmentIndex| self.gap.is_none_or(|gap| !gap.has_segment(segment));
         self.history()
             .iter()
-            .skip(from as usize)
+            .filter(|segment| segment.number() >= from)
             .filter(held)
             .copied()
             .flat_map(ScanRange::of_segment)
@@ -243,8 +369,8 @@ impl CheckpointSet {
             Address::Log(index) => self.segment_of(index).copied().map(ScanRange::History),
             Address::Table(name, _) => {
                 let segment = self
-                    .history()
-                    .get(name.first as usize)
+                    .manifest()
+                    .and_then(|it| it.segment(name.first))
                     .map(|segment| segment.table);
                 segment
                     .into_iter()
@@ -258,21 +384,29 @@ impl CheckpointSet {
     /// In the checkpoint's tables. The log is not counted.
     pub fn stored_blocks(&self) -> u64 {
         let segments = self.history().iter().map(|segment| segment.table);
-        segments
-            .chain(self.manifest().into_iter().flat_map(tables_of))
-            .map(|table| table.blocks())
-            .sum()
+        let others = self
+            .manifest()
+            .into_iter()
+            .flat_map(tables_of)
+            .filter(|it| !self.floor.covers_table(it.name));
+        segments.chain(others).map(|table| table.blocks()).sum()
     }
 
-    fn history(&self) -> &[SegmentIndex] {
-        self.manifest().map_or(&[], |manifest| &manifest.segments)
+    /// The checkpoint's segments from the floor on.
+    pub fn history(&self) -> &[SegmentIndex] {
+        let segments = self
+            .manifest()
+            .map_or(&[][..], |manifest| &manifest.segments);
+        &segments[segments.partition_point(|segment| segment.number() < self.floor.segments)..]
     }
 
-    fn segment_of(&self, index: u64) -> Option<&SegmentIndex> {
-        self.history().get(
+    /// The segment that has a log block, unless that is pruned or comes after the checkpoint.
+    pub fn segment_of(&self, index: u64) -> Option<&SegmentIndex> {
+        let segment = self.history().get(
             self.history()
                 .partition_point(|segment| segment.end.blocks <= index),
-        )
+        );
+        segment.filter(|segment| segment.start.blocks <= index)
     }
 
     fn other_tables(&self) -> Vec<Table> {
@@ -282,11 +416,12 @@ impl CheckpointSet {
             tables.extend(
                 segments
                     .iter()
-                    .skip(self.segments() as usize)
-                    .map(|segment| segment.table),
+                    .filter(|it| it.number() >= self.segments())
+                    .map(|it| it.table),
             );
             tables.extend(others);
         }
+        tables.retain(|table| !self.floor.covers_table(table.name));
         tables.sort_by_key(|table| table.name);
         tables.dedup();
         tables

@@ -8,13 +8,17 @@
 //! | Nobody has a block of an account table, and our state machine work | keep them, and write it again from memory |
 //! | Nobody has a derived block at all | replay the log from before it was made |
 //!
+//! A replay begins at one of our own checkpoints if it can. Otherwise it begins at the start of the
+//! log or, once that has been pruned, at a base checkpoint from the archive. The floor goes down to
+//! there if it must.
+//!
 //! Replaying writes the same files again, so it needs no code of its own. It takes this replica's
 //! state machine out of service, though not its vote, so only one replica does it and the others
 //! mend from that one.
 
 use mendlog_base::{Head, Instant, ReplicaId, View};
-use mendlog_state::Checkpoint;
-use mendlog_store::{Address, BlockRef, TableKind, TableName};
+use mendlog_state::{Checkpoint, Epoch};
+use mendlog_store::{Address, BlockRef, Floor, TableKind, TableName};
 
 use super::{Applier, CheckpointSet, Gap, lists, segments_in};
 use crate::Event;
@@ -74,9 +78,12 @@ impl RecoveryAction {
                     checkpoint,
                     previous,
                     lacking(old.gap.map_or(old.segments(), |gap| gap.from)),
+                    old.floor,
                 )
             }
-            Self::Conform(_) => CheckpointSet::unread(checkpoint, None, lacking(0)),
+            Self::Conform(_) => {
+                CheckpointSet::unread(checkpoint, None, lacking(old.floor.segments), old.floor)
+            }
             Self::Recompute(_) => {
                 let end = old.current.map_or(0, |current| current.head.blocks);
                 let gap = old.gap.map(|gap| Gap {
@@ -89,12 +96,26 @@ impl RecoveryAction {
                         gap.tail
                     },
                 });
+                let mut gap = gap.unwrap_or(Gap {
+                    checkpoint: false,
+                    from: until,
+                    until,
+                    tail: 0,
+                });
+                // Any other checkpoint is a base checkpoint, which comes from the archive. So does
+                // any pruned log after it.
+                gap.checkpoint =
+                    checkpoint.is_some() && checkpoint != old.current && checkpoint != old.previous;
+                let floor = old.floor.min(Floor {
+                    segments: until,
+                    blocks: self.head().blocks,
+                });
+                if floor < old.floor {
+                    gap.tail = gap.tail.max(old.floor.blocks);
+                }
                 let previous = old.previous.filter(|_| checkpoint == old.current);
-                CheckpointSet::unread(
-                    checkpoint,
-                    previous,
-                    gap.filter(|gap| gap.from < gap.until || gap.tail > 0),
-                )
+                let is_open = gap.checkpoint || gap.from < gap.until || gap.tail > 0;
+                CheckpointSet::unread(checkpoint, previous, is_open.then_some(gap), floor)
             }
         }
     }
@@ -279,8 +300,33 @@ impl RecoveryActions {
     }
 }
 
-/// Our newest checkpoint that does not include a table.
+/// The checkpoint to replay from, to make a table again. `None` is the start of the log.
 fn before(checkpoints: &CheckpointSet, name: TableName) -> Option<Checkpoint> {
+    own_before(checkpoints, name).or_else(|| base_before(checkpoints, name))
+}
+
+/// Once history has been pruned, the newest base checkpoint in the archive that comes before a
+/// table. An account table's name does not say when it was made, so each try at one goes back an
+/// epoch further.
+fn base_before(checkpoints: &CheckpointSet, name: TableName) -> Option<Checkpoint> {
+    let made_at = if name.kind == TableKind::AccountTable {
+        u32::MAX
+    } else {
+        name.end
+    };
+    let mut epochs = checkpoints
+        .archived_epochs()
+        .iter()
+        .filter(|_| checkpoints.floor > Floor::default());
+    let is_own =
+        |epoch: &&Epoch| [checkpoints.current, checkpoints.previous].contains(&Some(epoch.base));
+    epochs
+        .rfind(|epoch| epoch.span().end < made_at && !is_own(epoch))
+        .map(|epoch| epoch.base)
+}
+
+/// Our newest checkpoint that does not include a table.
+fn own_before(checkpoints: &CheckpointSet, name: TableName) -> Option<Checkpoint> {
     let Some(manifests) = &checkpoints.manifests else {
         return checkpoints.previous;
     };

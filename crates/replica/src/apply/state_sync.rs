@@ -2,7 +2,7 @@
 
 use mendlog_base::Instant;
 use mendlog_state::Manifest;
-use mendlog_store::{Table, TableKind};
+use mendlog_store::{Floor, Table, TableKind};
 
 use super::{CheckpointSet, Gap, tables_of};
 use crate::budget::TokenBudget;
@@ -65,7 +65,7 @@ impl StateSync {
         };
         let began = *self.began.get_or_insert(cx.now);
         if self.sweep.is_none() {
-            self.plan(gap, manifest);
+            self.plan(gap, manifest, checkpoints.floor);
         }
         let Some(sweep) = &mut self.sweep else { return };
         sweep.poll(cx, repairer, checkpoints, WIDTH, allowance);
@@ -75,7 +75,7 @@ impl StateSync {
                 .segment()
                 .filter(|_| !gap.checkpoint)
                 .unwrap_or(gap.from);
-            checkpoints.gap = Some(gap);
+            checkpoints.gap = Some(gap.above(checkpoints.floor));
             return;
         }
         self.fetched += sweep.blocks_passed();
@@ -109,7 +109,7 @@ impl StateSync {
 
     /// One sweep for each table of the checkpoint, one for all its account tables, and then one for
     /// all the history.
-    fn plan(&mut self, gap: Gap, manifest: &Manifest) {
+    fn plan(&mut self, gap: Gap, manifest: &Manifest, floor: Floor) {
         let history = manifest
             .segments
             .iter()
@@ -123,9 +123,9 @@ impl StateSync {
             return;
         }
         if self.tables.is_empty() {
-            self.tables = tables_of(manifest)
-                .filter(|table| !self.whole.contains(table))
-                .collect();
+            let is_wanted =
+                |table: &Table| !floor.covers_table(table.name) && !self.whole.contains(table);
+            self.tables = tables_of(manifest).filter(is_wanted).collect();
             self.tables.reverse();
         }
         let (later, now) = self.tables.split_at(self.unplanned());

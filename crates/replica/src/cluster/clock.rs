@@ -95,6 +95,11 @@ impl Clocks {
         self.own = now;
     }
 
+    /// What this replica's own wall clock says, right or wrong.
+    pub fn own_wall(&self) -> Timestamp {
+        self.own.wall
+    }
+
     pub fn clock_sample(&self, cx: &Context) -> ClockSample {
         let ping = Ping {
             boot: cx.boot,

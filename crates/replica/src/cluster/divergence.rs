@@ -13,7 +13,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Instant, ReplicaId, ReplicaSet};
-use mendlog_store::{Address, BlockRef};
+use mendlog_store::{Address, BlockRef, Store};
 use mendlog_vsr::BootId;
 
 use crate::apply::CheckpointSet;
@@ -40,6 +40,19 @@ pub(crate) struct Comparison {
     peer: ReplicaId,
     theirs: BlockRef,
     source: Source,
+    /// Whether our hash was sought in the archive.
+    is_pruned: bool,
+}
+
+impl Comparison {
+    fn new(peer: ReplicaId, theirs: BlockRef, source: Source) -> Self {
+        Self {
+            peer,
+            theirs,
+            source,
+            is_pruned: false,
+        }
+    }
 }
 
 /// How a peer's block came to be known.
@@ -72,6 +85,9 @@ struct Peer {
     agreement: Option<(Agreement, BootId, Instant)>,
     /// Whether a job is reading our history for it.
     looking_up: bool,
+    /// Whether one is reading the archive for it, which may take long and must not hold up the
+    /// other.
+    looking_up_pruned: bool,
     /// The last block of a promise that history has been read for.
     looked_up: Option<BlockRef>,
 }
@@ -87,6 +103,8 @@ pub(crate) struct Divergence {
 pub(crate) struct OwnLog<'a> {
     pub log: &'a Log,
     pub checkpoints: &'a CheckpointSet,
+    /// For pruned history, while the archive is in reach.
+    pub archive: Option<&'a Store>,
 }
 
 impl Divergence {
@@ -136,15 +154,7 @@ impl Divergence {
                 Source::Protocol,
             ),
         };
-        self.compare(
-            cx,
-            Comparison {
-                peer: from,
-                theirs,
-                source,
-            },
-            own,
-        );
+        self.compare(cx, Comparison::new(from, theirs, source), own);
     }
 
     /// Compares the commit point in a peer's promise with our own committed log. False while the
@@ -158,15 +168,7 @@ impl Divergence {
     ) -> bool {
         let theirs = last_block(commit);
         self.peers[peer.index()].looked_up == Some(theirs)
-            || self.compare(
-                cx,
-                Comparison {
-                    peer,
-                    theirs,
-                    source: Source::Promise,
-                },
-                own,
-            )
+            || self.compare(cx, Comparison::new(peer, theirs, Source::Promise), own)
     }
 
     /// Takes the result of the job that read our history. `ours` is `None` if that could not be
@@ -177,7 +179,12 @@ impl Divergence {
         comparison: Comparison,
         ours: Option<BlockRef>,
     ) {
-        self.peers[comparison.peer.index()].looking_up = false;
+        let peer = &mut self.peers[comparison.peer.index()];
+        *if comparison.is_pruned {
+            &mut peer.looking_up_pruned
+        } else {
+            &mut peer.looking_up
+        } = false;
         if comparison.source == Source::Promise {
             self.peers[comparison.peer.index()].looked_up = Some(comparison.theirs);
         }
@@ -219,11 +226,7 @@ impl Divergence {
         };
         self.compare(
             cx,
-            Comparison {
-                peer: from,
-                theirs: last_block(gossip.commit),
-                source,
-            },
+            Comparison::new(from, last_block(gossip.commit), source),
             own,
         );
     }
@@ -234,6 +237,7 @@ impl Divergence {
             peer,
             theirs,
             source,
+            ..
         } = comparison;
         let index = theirs.address.index();
         if index >= own.log.commit().blocks {
@@ -256,12 +260,11 @@ impl Divergence {
             }
             return true;
         }
-        let segments = own
-            .checkpoints
-            .manifest()
-            .map_or(&[][..], |manifest| &manifest.segments);
-        let Some(&segment) = segments.get(segments.partition_point(|it| it.end.blocks <= index))
-        else {
+        if index < own.checkpoints.floor.blocks {
+            self.compare_pruned(cx, comparison, own);
+            return true;
+        }
+        let Some(&segment) = own.checkpoints.segment_of(index) else {
             return own.checkpoints.knows_tail();
         };
         if source != Source::Protocol
@@ -276,6 +279,43 @@ impl Divergence {
             });
         }
         false
+    }
+
+    /// A peer that is so far behind must take a checkpoint. It is told whether that leads on from
+    /// its own log if the archive can say so, and otherwise that we cannot tell. No view change
+    /// waits for this.
+    fn compare_pruned(&mut self, cx: &mut Context, comparison: Comparison, own: OwnLog) {
+        let Source::Gossip { .. } = comparison.source else {
+            return;
+        };
+        let index = comparison.theirs.address.index();
+        let epochs = own.checkpoints.epochs();
+        let epoch = epochs
+            .get(epochs.partition_point(|epoch| epoch.end.blocks <= index))
+            .copied();
+        let Some((epoch, archive)) = epoch.zip(own.archive.cloned()) else {
+            return reply(cx, comparison, None);
+        };
+        if std::mem::replace(
+            &mut self.peers[comparison.peer.index()].looking_up_pruned,
+            true,
+        ) {
+            return;
+        }
+        cx.run(Lane::OldRead, "look up old hash", move |_| {
+            let look_up = || {
+                let segments = epoch.segments(&archive).ok()?;
+                let segment = segments.iter().find(|segment| index < segment.end.blocks)?;
+                segment.log_blocks(&archive, index..index + 1).ok()?.pop()
+            };
+            Finished::HashLookedUp(
+                Comparison {
+                    is_pruned: true,
+                    ..comparison
+                },
+                look_up(),
+            )
+        });
     }
 
     fn conclude(&mut self, cx: &mut Context, comparison: Comparison, ours: BlockRef) {

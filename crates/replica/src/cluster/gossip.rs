@@ -36,6 +36,8 @@ pub(crate) struct Gossip {
     /// newest.
     pub checkpoints: [Option<Checkpoint>; 2],
     pub load_blocks: u64,
+    /// How many epochs it has pruned.
+    pub pruned_epochs: u32,
     pub damaged_blocks: u64,
     pub missing_blocks: u64,
     pub clock_sample: ClockSample,

@@ -124,8 +124,9 @@ impl Health {
         }
     }
 
-    pub fn free_bytes(&self) -> u64 {
-        self.free_bytes.unwrap_or(0)
+    /// `None` until it has been measured.
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.free_bytes
     }
 
     /// Into its reserve: new writes should not count on this replica, but those under way can

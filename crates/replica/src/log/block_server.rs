@@ -5,11 +5,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use mendlog_base::{ReplicaId, View};
-use mendlog_state::{Manifest, SegmentIndex};
+use mendlog_state::SegmentIndex;
 use mendlog_store::{Address, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS, Store};
 
 use super::{Log, walk_back};
 use crate::Lane;
+use crate::apply::CheckpointSet;
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::{Blocks, Body, RequestBlocks};
@@ -64,16 +65,19 @@ impl BlockServer {
         from: u64,
         ours: View,
         log: &Log,
-        manifest: Option<&Manifest>,
+        checkpoints: &CheckpointSet,
     ) {
         let end = match log.matched() {
             _ if !log.may_be_copied() => 0,
+            // The asker must get pruned history from another peer, or skip it by taking a
+            // checkpoint.
+            _ if from < checkpoints.floor.blocks => 0,
             Some(matched) if matched.view == view => matched.head.blocks,
             _ if ours <= view => log.commit().blocks,
             _ => 0,
         };
         let range = from..end.min(from.saturating_add(MAX_BATCH_BLOCKS as u64));
-        let segments = manifest.map_or(&[][..], |manifest| &manifest.segments);
+        let segments = checkpoints.history();
         let later = &segments[segments.partition_point(|segment| segment.end.blocks <= from)..];
         let history = later
             .iter()

@@ -63,6 +63,9 @@ impl Check {
     }
 
     pub fn poll(&mut self, cx: &mut Context, repairer: &Repairer, generation: Generation) {
+        if !self.running && cx.store.floor().covers(self.next.address) {
+            self.left = 0;
+        }
         if self.left == 0 || self.running || repairer.wants(&self.next) {
             return;
         }
@@ -91,7 +94,10 @@ impl Check {
         self.next = walked.next;
         self.left -= walked.found.len() as u64;
         self.checked += walked.found.len() as u64;
-        if let Some(damage) = walked.damage() {
+        if let Some(damage) = walked
+            .damage()
+            .filter(|damage| !checkpoints.floor.covers(damage.block.address))
+        {
             let ancestors = self
                 .read_ahead
                 .ancestors(damage.block.address.index(), self.floor);

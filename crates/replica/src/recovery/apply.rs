@@ -256,15 +256,10 @@ impl Plan {
         if let Some(checkpoint) = metadata.found_checkpoint {
             // Nothing says how much of it this disk had, so the replica looks at it all, and
             // fetches what it lacks.
-            let until = checkpoint.manifest.name.end;
             state.critical.checkpoint = Some(checkpoint);
             state.critical.previous = None;
-            state.critical.gap = Some(Gap {
-                checkpoint: true,
-                from: 0,
-                until,
-                tail: 0,
-            });
+            state.critical.gap = Some(Gap::all_of(checkpoint, metadata.floor));
+            state.critical.floor = metadata.floor;
         }
         state
     }

@@ -14,15 +14,17 @@ use mendlog_base::{Hash, Head, Position, ReplicaId, View};
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::superblock::Reading;
 use mendlog_store::{
-    Address, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, LedgerId, LogBlock, RepairOverlay,
-    Store, TableKind,
+    Address, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, Floor, LedgerId, LogBlock,
+    RepairOverlay, Store, TableKind,
 };
 
 use super::apply::Backup;
 use super::{LogOrigin, RecoveryError, SuperblockStatus};
 use crate::cluster::founding::Membership;
 use crate::log::{last_block, walk_back};
-use crate::superblock::{Recovered, State, Superblock, first_error, read_own_superblock, resolve};
+use crate::superblock::{
+    Recovered, State, Superblock, first_error, floor_on_disk, read_own_superblock, resolve,
+};
 use crate::{Cluster, Founding, OpenError};
 
 /// Begins a survey's bytes.
@@ -87,6 +89,8 @@ pub(super) struct Metadata {
     pub ledger: LedgerId,
     /// A checkpoint whose manifest is on the disk, and which a lost superblock may have named.
     pub found_checkpoint: Option<Checkpoint>,
+    /// History before this has been pruned, so the archive has it.
+    pub floor: Floor,
     /// If the superblock names no founding, the latest recovery that has left a file here. See
     /// [`Founding::generation`].
     pub marked_generation: u64,
@@ -220,6 +224,7 @@ impl Metadata {
             sequence: reading.newest.as_ref().map_or(0, |copy| copy.sequence),
             ledger: superblock.state.critical.membership.ledger(),
             found_checkpoint: None,
+            floor: Floor::default(),
             marked_generation: 0,
             logged_view: View(0),
             label: assignment
@@ -255,18 +260,23 @@ impl Metadata {
                 .next()
                 .filter(|it| it.head.blocks > known.blocks);
         }
+        let on_disk = metadata
+            .found_checkpoint
+            .map(|checkpoint| floor_on_disk(&store, files, checkpoint));
+        metadata.floor = metadata
+            .state
+            .critical
+            .floor
+            .max(on_disk.unwrap_or_default());
         Ok((superblock.cluster, superblock.me, metadata))
     }
 
     /// The disk's blocks, including those whose only intact copy is in a repair file.
     pub fn store(&self, disk: &Arc<dyn Disk>, cluster: &Cluster) -> io::Result<Store> {
         let repaired = RepairOverlay::over(disk.clone(), self.ledger, cluster.geometry)?;
-        Ok(Store::new(
-            repaired,
-            self.ledger,
-            cluster.geometry,
-            CACHE_BLOCKS,
-        ))
+        let store = Store::new(repaired, self.ledger, cluster.geometry, CACHE_BLOCKS);
+        store.set_floor(self.floor);
+        Ok(store)
     }
 
     pub fn founding(&self) -> Option<Founding> {
@@ -376,6 +386,7 @@ impl Evidence {
         let history_end = checkpoint.map_or(0, |checkpoint| checkpoint.head.blocks);
         let unfetched = unfetched_history(store, &metadata.state);
         let file_blocks = u64::from(store.geometry().log_file_blocks);
+        evidence.hold(0..metadata.floor.blocks);
         for &file in files {
             let FileName::LogFile(number) = file else {
                 continue;

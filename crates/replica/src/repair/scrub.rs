@@ -92,8 +92,10 @@ impl Scrubber {
             }
             _ => 0.0,
         };
-        (f64::from(self.reached) + rest)
-            / (f64::from(checkpoints.segments().max(self.reached)) + 1.0)
+        let above_floor =
+            |segments: u32| f64::from(segments.saturating_sub(checkpoints.floor.segments));
+        (above_floor(self.reached) + rest)
+            / (above_floor(checkpoints.segments().max(self.reached)) + 1.0)
     }
 
     /// Whether a requested scrub has yet to list what it will read.
@@ -213,7 +215,8 @@ impl Scrubber {
 
     /// Fast enough to finish with a fifth of the period to spare, for what is written meanwhile.
     fn set_pace(&mut self, cx: &Context, checkpoints: &CheckpointSet, log: &Log) {
-        let blocks = (checkpoints.stored_blocks() + log.head().blocks).max(cx.tuning.stride_blocks);
+        let blocks = (checkpoints.stored_blocks() + log.head().blocks - checkpoints.floor.blocks)
+            .max(cx.tuning.stride_blocks);
         self.pace = TokenBudget::of(
             (blocks * BLOCK_SIZE as u64) as f64 / (cx.tuning.scrub_period.as_secs_f64() * 0.8),
         );

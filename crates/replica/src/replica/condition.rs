@@ -9,6 +9,7 @@ use mendlog_vsr::{Reason, RoleInfo};
 
 use super::Replica;
 use crate::apply::{RecoveryAction, RecoveryActions, Situation};
+use crate::archive::Conditions;
 use crate::cluster::gossip::{Alarms, Gossip};
 use crate::{Event, FlowStatus, MemoryStatus, Rejection, Role, Status};
 
@@ -19,6 +20,10 @@ impl Replica {
             .state_machine()
             .map(|state_machine| state_machine.stats())
             .unwrap_or_default();
+        let pruned = checkpoints
+            .epochs()
+            .iter()
+            .rfind(|epoch| epoch.floor_after() <= checkpoints.floor);
         Status {
             view: self.node.hard_state().view,
             role: self.role(),
@@ -28,6 +33,8 @@ impl Replica {
             checkpoint: checkpoints
                 .current
                 .map_or(Position(0), |checkpoint| checkpoint.head.position),
+            pruned: pruned.map_or(Position(0), |epoch| epoch.end.position),
+            pruned_epochs: checkpoints.floor.epochs(self.cx.store.geometry()),
             accounts: ledger.accounts,
             open_holds: ledger.open_holds,
             holds_by_bank: checkpoints
@@ -41,9 +48,9 @@ impl Replica {
             catch_up: self.applier.catch_up(&self.cx),
             scrub_progress: self.scrubber.progress(checkpoints),
             stored_bytes: (checkpoints.stored_blocks() + self.log.head().blocks)
-                .saturating_sub(self.missing_blocks())
+                .saturating_sub(checkpoints.floor.blocks + self.missing_blocks())
                 * BLOCK_SIZE as u64,
-            free_bytes: self.health.free_bytes(),
+            free_bytes: self.health.free_bytes().unwrap_or(0),
             counters: self.cx.counters,
             flow: self.flow_status(),
             memory: MemoryStatus {
@@ -77,10 +84,11 @@ impl Replica {
         let (window_used, window_limit) = sequencer
             .map(|sequencer| sequencer.window_status(cx))
             .unwrap_or_default();
-        let (point_reads, scans) = self.queries.queue_status(cx.now);
+        let [point_reads, scans, old_reads] = self.queries.queue_status(cx.now);
         FlowStatus {
             point_reads,
             scans,
+            old_reads,
             background_share: self.budget.share(),
             admission: self.frontend.queue_status(cx.now),
             admission_limit: self.frontend.admission_limit(cx) as u64,
@@ -173,6 +181,8 @@ impl Replica {
             Some(Rejection::DataLoss)
         } else if full > 0 && roomy < self.cx.quorums.majority() {
             Some(Rejection::DisksFull)
+        } else if self.log.head().position >= self.cx.tuning.last_position {
+            Some(Rejection::LogFull)
         } else {
             None
         }
@@ -214,6 +224,7 @@ impl Replica {
             may_be_copied: self.log.may_be_copied(),
             applied: self.applied().position,
             checkpoints: whole.map_or([None; 2], |_| [checkpoints.current, checkpoints.previous]),
+            pruned_epochs: checkpoints.floor.epochs(self.cx.store.geometry()),
             load_blocks: whole.map_or(0, Manifest::load_blocks),
             damaged_blocks: self.damaged_blocks(),
             missing_blocks: self.missing_blocks(),
@@ -239,6 +250,7 @@ impl Replica {
     /// The decisions that can wait for the next gossip.
     fn take_stock(&mut self) {
         self.adjust_extra_timeout();
+        self.prune();
         if self.has_open_state_machine()
             && let Some(account_table) = self
                 .recovery_actions
@@ -286,6 +298,26 @@ impl Replica {
             && let Some(reason) = self.reason_not_to_lead()
         {
             self.node.resign(reason);
+        }
+    }
+
+    fn prune(&mut self) {
+        let conditions = Conditions {
+            verified_epochs: self.archiver.verified_epochs(&self.cx),
+            free_bytes: self.health.free_bytes(),
+            time: self.clocks.own_wall(),
+        };
+        if let Some((epoch, reason)) =
+            self.pruner
+                .decide(&self.cx, &self.applier, &self.peers, conditions)
+        {
+            self.applier
+                .raise_floor(&mut self.cx, epoch.floor_after(), &mut self.repairer);
+            self.cx.event(Event::Pruned {
+                through: epoch.end.position,
+                epochs: epoch.number + 1,
+                reason,
+            });
         }
     }
 

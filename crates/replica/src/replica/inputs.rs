@@ -8,6 +8,7 @@ use mendlog_store::Address;
 use mendlog_vsr::{BootId, RoleInfo};
 
 use super::Replica;
+use crate::archive::removable;
 use crate::job::Finished;
 use crate::log::pass_on;
 use crate::message::{Body, RequestBlocks};
@@ -124,12 +125,20 @@ impl Replica {
                     sequencer.on_expiries(cx, found);
                 }
             }
-            Finished::Listed(files) => applier.on_listed(
-                cx,
-                files,
-                self.superblock_writer.critical(),
-                &self.peers.fetching(cx),
-            ),
+            Finished::Listed(files) => {
+                let mut wanted = self.peers.fetching(cx);
+                if self.archiver.is_configured() {
+                    wanted.extend(applier.checkpoints.unarchived_bases());
+                }
+                let removable = removable(&applier.checkpoints, self.archiver.verified_epochs(cx));
+                applier.on_listed(
+                    cx,
+                    files,
+                    self.superblock_writer.critical(),
+                    &wanted,
+                    removable,
+                );
+            }
             Finished::Removed => applier.on_removed(),
             Finished::StateMachine(generation, _) if generation != applier.generation() => {}
             Finished::StateMachine(_, finished) => {
@@ -239,12 +248,14 @@ impl Replica {
                 if self.sequencer.is_some() {
                     self.pull_rate.on_pull(from);
                 }
-                let (ours, manifest) = (
+                self.block_server.on_pull(
+                    from,
+                    view,
+                    start,
                     self.node.hard_state().view,
-                    self.applier.checkpoints.manifest(),
+                    &self.log,
+                    &self.applier.checkpoints,
                 );
-                self.block_server
-                    .on_pull(from, view, start, ours, &self.log, manifest);
             }
             Body::Pulled {
                 view,

@@ -21,6 +21,7 @@ pub(crate) use unreadable::Attempt;
 use unreadable::Unreadable;
 
 use crate::apply::{Applier, Need, RecoveryAction, RecoveryActions};
+use crate::archive::{Archiver, Pruner, removable};
 use crate::budget::Budget;
 use crate::cluster::clock::Clocks;
 use crate::cluster::divergence::{Agreement, Divergence, OwnLog};
@@ -32,11 +33,13 @@ use crate::context::Context;
 use crate::log::{Audience, BlockServer, Fetch, Log, LogPuller, PullRate, RelayPicker};
 use crate::message::Body;
 use crate::repair::{Cause, Repairer, Scrubber};
-use crate::request::{DiskActivity, Frontend, PrimaryState, QueryScheduler, Sequencer, TailReader};
+use crate::request::{
+    Capacity, DiskActivity, Frontend, PrimaryState, QueryScheduler, Sequencer, TailReader,
+};
 use crate::superblock::{Critical, Hints, Recovered, State, Superblock, SuperblockWriter, recover};
 use crate::{
-    Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, Rejection, StopReason,
-    Unavailability,
+    ArchiveConfig, Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, Rejection,
+    StopReason, Unavailability,
 };
 
 pub struct Replica {
@@ -63,6 +66,8 @@ pub struct Replica {
     recovery_actions: RecoveryActions,
     repairer: Repairer,
     scrubber: Scrubber,
+    archiver: Archiver,
+    pruner: Pruner,
     budget: Budget,
     frontend: Frontend,
     /// While this replica is the primary.
@@ -122,7 +127,7 @@ impl Replica {
             cluster,
             me,
             tuning,
-            archive: _,
+            archive,
         } = config;
         let Recovered {
             has_superblock,
@@ -139,6 +144,7 @@ impl Replica {
             cluster.geometry,
             tuning.cache_blocks,
         );
+        store.set_floor(state.critical.floor);
         let mut cx = Context {
             me,
             boot: BootId(seed),
@@ -171,6 +177,7 @@ impl Replica {
             Founder::new(membership, logged),
             debris_end,
             now.wall,
+            &archive,
         )
     }
 
@@ -180,6 +187,7 @@ impl Replica {
         founder: Founder,
         debris_end: u64,
         wall: Timestamp,
+        archive: &ArchiveConfig,
     ) -> Self {
         let (state, tuning) = (*superblock_writer.state(), &cx.tuning);
         let (heartbeat, timeout, grace) = (tuning.heartbeat, tuning.timeout, tuning.grace);
@@ -232,6 +240,8 @@ impl Replica {
             recovery_actions: RecoveryActions::default(),
             repairer,
             scrubber,
+            archiver: Archiver::new(archive),
+            pruner: Pruner::new(archive.keep),
             budget: Budget::new(),
             frontend: Frontend::default(),
             sequencer: None,
@@ -379,6 +389,7 @@ impl Replica {
         let own = OwnLog {
             log: &self.log,
             checkpoints: &self.applier.checkpoints,
+            archive: self.archiver.reads(&self.cx),
         };
         let commits = self.node.voters_commits();
         let mut are_compared = true;
@@ -538,13 +549,17 @@ impl Replica {
         self.frontend
             .release_reads(&mut self.cx, &self.node, applied, &mut self.queries);
         if let Some(state_machine) = self.applier.checkpoints.state_machine() {
+            let capacity = Capacity {
+                scan_jobs: self.budget.scan_jobs(),
+                archive: self.archiver.reads(&self.cx).cloned(),
+            };
             self.queries.poll(
                 &mut self.cx,
                 state_machine,
                 self.applier.generation(),
                 &self.repairer,
                 &mut self.frontend,
-                self.budget.scan_jobs(),
+                capacity,
             );
             self.budget.observe_scans(self.queries.running_scans());
         }
@@ -650,7 +665,8 @@ impl Replica {
         if !self.health.must_not_grow(cx) && !has_leapt {
             applier.poll_growth(cx, &self.repairer, &mut self.budget);
         }
-        applier.poll_file_gc(cx, self.superblock_writer.critical());
+        let removable = removable(&applier.checkpoints, self.archiver.verified_epochs(cx));
+        applier.poll_file_gc(cx, self.superblock_writer.critical(), removable);
         self.scrubber.poll_background(
             cx,
             &mut self.repairer,
@@ -702,6 +718,7 @@ impl Replica {
             checkpoint: checkpoints.current,
             previous: checkpoints.previous,
             gap: checkpoints.gap,
+            floor: checkpoints.floor,
             loss: self.repairer.summary().loss.map(|(loss, _)| loss),
             membership: self.founder.membership(),
         };

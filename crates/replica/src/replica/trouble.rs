@@ -59,6 +59,12 @@ impl Replica {
                 "no replica in reach has an intact copy of {what}; {BRING_BACK}"
             ));
         }
+        if self.halt == Some(Rejection::LogFull) {
+            return Some(
+                "the log has used all its positions; carry the balances over to a new ledger"
+                    .into(),
+            );
+        }
         Some(if self.halt? == Rejection::DataLoss {
             let tellers = self.alarmed(|alarms| alarms.lost);
             format!(

@@ -27,7 +27,7 @@ pub(crate) use batch_slots::SlotList;
 pub(crate) use batch_timer::DiskActivity;
 pub use fair_queue::PeakDelay;
 pub(crate) use frontend::Frontend;
-pub(crate) use queries::{Lookup, LookupResult, QueryScheduler};
+pub(crate) use queries::{Capacity, Lookup, LookupResult, QueryScheduler};
 pub(crate) use sequencer::{PrimaryState, Sequencer};
 pub(crate) use tail::TailReader;
 

@@ -1,15 +1,19 @@
 //! Looking things up in the state machine: clients' reads, and the original answers to their
 //! retries. A look-up that meets damage waits for it to be mended, and is made again.
 //!
-//! There are two queues, each [fair](super::fair_queue) between banks. *Point* reads ask for a few
-//! accounts or transfers, and always run at once. *Scans* are statements, pages of the log and
-//! large look-ups. They make many reads of the disk that the log is flushed to, so the
+//! Look-ups begin in one of two queues, each [fair](super::fair_queue) between banks. *Point* reads
+//! ask for a few accounts or transfers, and always run at once. *Scans* are statements, pages of
+//! the log and large look-ups. They make many reads of the disk that the log is flushed to, so the
 //! [budget](crate::budget) limits how many run.
+//!
+//! A look-up that meets pruned history moves to a third queue, and is made again through the
+//! archive. These *old* reads have their own jobs, lane and cache, so a slow archive delays nothing
+//! else. They write nothing to the disk.
 
 use mendlog_base::Instant;
 use mendlog_ledger::{Caller, Request};
 use mendlog_state::{Answer, Query, RetryLookup, StateMachine};
-use mendlog_store::{Address, BlockRef, Damage};
+use mendlog_store::{Address, BlockRef, Damage, Flaw, Store};
 
 use super::fair_queue::{FairQueue, Size, Tenant};
 use super::{Answers, CallId, Frontend, Origin};
@@ -26,6 +30,20 @@ const POINT_ITEMS: usize = 64;
 const SCAN_JOB_ITEMS: usize = 512;
 /// How many jobs of point reads may run at once.
 const POINT_JOBS: usize = 6;
+/// How many old reads may run at once. Each has a job to itself, and mostly waits for the network.
+const OLD_JOBS: usize = 8;
+
+/// For an old read that cannot be made. A retry that gets this has not run again.
+const NO_ARCHIVE: Rejection = Rejection::Unavailable(Unavailability::Archive);
+
+/// What look-ups may use at present.
+pub(crate) struct Capacity {
+    /// The budget's limit on scans.
+    pub scan_jobs: usize,
+    /// A store that reads through to the archive. `None` if there is no archive, or none of its
+    /// buckets is answering.
+    pub archive: Option<Store>,
+}
 
 pub(crate) enum Lookup {
     Query(CallId, Caller, Query),
@@ -39,6 +57,7 @@ pub(crate) enum Lookup {
 enum Kind {
     Point,
     Scan,
+    Old,
 }
 
 pub(crate) struct LookupResult {
@@ -57,12 +76,15 @@ struct Waiting {
     lookup: Lookup,
     /// By then its caller has been refused.
     until: Instant,
+    /// Whether it has been found to need pruned history.
+    is_old: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct QueryScheduler {
     points: Queue,
     scans: Queue,
+    old: Queue,
     blocked: Vec<(BlockRef, Waiting)>,
 }
 
@@ -163,16 +185,15 @@ impl QueryScheduler {
             Waiting {
                 lookup,
                 until: cx.now + cx.tuning.patience,
+                is_old: false,
             },
         );
     }
 
-    /// The depth and recent delay of the queues of point reads and of scans, for metrics.
-    pub fn queue_status(&self, now: Instant) -> (QueueStatus, QueueStatus) {
-        (
-            self.points.waiting.status(now),
-            self.scans.waiting.status(now),
-        )
+    /// The depth and recent delay of the queues of point reads, of scans and of old reads, for
+    /// metrics.
+    pub fn queue_status(&self, now: Instant) -> [QueueStatus; 3] {
+        [&self.points, &self.scans, &self.old].map(|queue| queue.waiting.status(now))
     }
 
     /// How many jobs of scans are running.
@@ -189,7 +210,7 @@ impl QueryScheduler {
             .waiting
             .drain(cx.now)
             .chain(self.scans.waiting.drain(cx.now));
-        for waiting in blocked.chain(queued) {
+        for waiting in blocked.chain(queued).chain(self.old.waiting.drain(cx.now)) {
             waiting.lookup.refuse(
                 cx,
                 Rejection::Unavailable(Unavailability::Reloading),
@@ -198,7 +219,7 @@ impl QueryScheduler {
         }
     }
 
-    /// Starts what jobs it may. `scan_jobs` is the budget's present limit on scans.
+    /// Starts what jobs it may.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -206,7 +227,7 @@ impl QueryScheduler {
         generation: Generation,
         repairer: &Repairer,
         frontend: &mut Frontend,
-        scan_jobs: usize,
+        capacity: Capacity,
     ) {
         let is_lost =
             |block: &BlockRef| matches!(block.address, Address::Log(_)) && repairer.is_lost(block);
@@ -221,15 +242,30 @@ impl QueryScheduler {
                 self.enqueue(now, waiting);
             }
         }
-        for (kind, jobs, job_items, overload) in [
-            (Kind::Point, POINT_JOBS, POINT_ITEMS, Overload::PointReads),
-            (Kind::Scan, scan_jobs, SCAN_JOB_ITEMS, Overload::Scans),
+        if capacity.archive.is_none() {
+            self.old
+                .waiting
+                .drain(now)
+                .for_each(|waiting| waiting.lookup.refuse(cx, NO_ARCHIVE, frontend));
+        }
+        for (kind, jobs, job_items, too_late) in [
+            (
+                Kind::Point,
+                POINT_JOBS,
+                POINT_ITEMS,
+                Rejection::Overloaded(Overload::PointReads),
+            ),
+            (
+                Kind::Scan,
+                capacity.scan_jobs,
+                SCAN_JOB_ITEMS,
+                Rejection::Overloaded(Overload::Scans),
+            ),
+            (Kind::Old, OLD_JOBS, 1, NO_ARCHIVE),
         ] {
             let queue = self.queue(kind);
             for waiting in queue.waiting.shed(now, cx.tuning.max_queue_delay) {
-                waiting
-                    .lookup
-                    .refuse(cx, Rejection::Overloaded(overload), frontend);
+                waiting.lookup.refuse(cx, too_late, frontend);
             }
             while let Some((size, mut errands)) = queue.next_job(now, jobs, job_items) {
                 let cancelled: Vec<_> = errands
@@ -246,9 +282,17 @@ impl QueryScheduler {
                     continue;
                 }
                 *queue.jobs(size) += 1;
-                let state_machine = state_machine.clone();
+                let (state_machine, lane, name) =
+                    match capacity.archive.as_ref().filter(|_| kind == Kind::Old) {
+                        Some(archive) => (
+                            state_machine.reading_through(archive.clone()),
+                            Lane::OldRead,
+                            "look up in archive",
+                        ),
+                        None => (state_machine.clone(), Lane::Read, "look up"),
+                    };
                 let began = StepId::next(cx);
-                cx.run(Lane::Read, "look up", move |_| {
+                cx.run(lane, name, move |_| {
                     let run = |waiting: Waiting| {
                         let result = waiting.lookup.run(&state_machine);
                         (waiting, result)
@@ -271,6 +315,8 @@ impl QueryScheduler {
 
     /// `checkpoints` is `None` if these were looked up in state machine that have since been put
     /// away.
+    ///
+    /// Returns the pruned blocks that the archive answered for, and did not have.
     pub fn on_looked(
         &mut self,
         cx: &mut Context,
@@ -278,8 +324,9 @@ impl QueryScheduler {
         checkpoints: Option<&CheckpointSet>,
         repairer: &mut Repairer,
         frontend: &mut Frontend,
-    ) {
+    ) -> Vec<BlockRef> {
         *self.queue(looked.kind).jobs(looked.size) -= 1;
+        let mut missing = Vec::new();
         let mut answers = Answers::default();
         for (waiting, result) in looked.results {
             match (result, checkpoints) {
@@ -290,9 +337,30 @@ impl QueryScheduler {
                     &mut answers,
                 ),
                 (Ok(finding), _) => {
+                    cx.counters.old_reads += u64::from(waiting.is_old);
                     waiting
                         .lookup
-                        .conclude(cx, Ok(finding), frontend, &mut answers)
+                        .conclude(cx, Ok(finding), frontend, &mut answers);
+                }
+                (Err(damage), Some(checkpoints)) if checkpoints.is_pruned(damage.block.address) => {
+                    if !waiting.is_old {
+                        self.enqueue(
+                            cx.now,
+                            Waiting {
+                                is_old: true,
+                                ..waiting
+                            },
+                        );
+                        continue;
+                    }
+                    // Only the archive's own scrub may conclude that a block is lost, so this is
+                    // never DATA_LOSS.
+                    if damage.flaw != Flaw::Unreachable {
+                        missing.push(damage.block);
+                    }
+                    waiting
+                        .lookup
+                        .conclude(cx, Err(NO_ARCHIVE), frontend, &mut answers);
                 }
                 (Err(damage), Some(checkpoints)) => {
                     // A slow job may have read the block before its repair.
@@ -304,11 +372,17 @@ impl QueryScheduler {
             }
         }
         answers.send(cx);
+        missing
     }
 
     fn enqueue(&mut self, now: Instant, waiting: Waiting) {
         let lookup = &waiting.lookup;
-        self.queue(lookup.kind())
+        let kind = if waiting.is_old {
+            Kind::Old
+        } else {
+            lookup.kind()
+        };
+        self.queue(kind)
             .waiting
             .push(now, lookup.tenant(), lookup.items(), waiting);
     }
@@ -317,6 +391,7 @@ impl QueryScheduler {
         match kind {
             Kind::Point => &mut self.points,
             Kind::Scan => &mut self.scans,
+            Kind::Old => &mut self.old,
         }
     }
 }

@@ -4,6 +4,7 @@
 //! acknowledged. So a bad block beyond the superblock's head was never acknowledged and is simply
 //! absent, while a bad block within it is damage, and is still reported.
 
+mod pruned;
 mod recovery;
 mod writer;
 
@@ -13,9 +14,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, ReplicaId, View};
 use mendlog_state::Checkpoint;
 use mendlog_store::superblock::{self, Change, Reading, Writer};
-use mendlog_store::{BlockRef, Disk, FORMAT_VERSION};
+use mendlog_store::{BlockRef, Disk, FORMAT_VERSION, Floor};
 use mendlog_vsr::HardState;
 
+pub(crate) use pruned::floor_on_disk;
 pub(crate) use recovery::{Recovered, first_error, read_own_superblock, recover, resolve};
 pub(crate) use writer::SuperblockWriter;
 
@@ -50,6 +52,8 @@ pub(crate) struct Critical {
     pub checkpoint: Option<Checkpoint>,
     pub previous: Option<Checkpoint>,
     pub gap: Option<Gap>,
+    /// History before this has been pruned, or is about to be.
+    pub floor: Floor,
     pub loss: Option<Loss>,
     pub membership: Membership,
 }
@@ -154,6 +158,10 @@ impl Superblock {
             && self.cluster.replicas <= ReplicaId::LIMIT
             && critical.hard_state.log_view <= critical.hard_state.view
             && checkpoints.all(|checkpoint| checkpoint.head.blocks <= hints.commit.blocks)
+            && critical.floor.blocks
+                <= critical
+                    .checkpoint
+                    .map_or(0, |checkpoint| checkpoint.head.blocks)
             && hints.commit.blocks <= head.blocks
             && (critical.membership.founding().is_some() || head == Head::GENESIS)
     }

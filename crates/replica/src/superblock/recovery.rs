@@ -16,6 +16,7 @@ use mendlog_store::{
 };
 use mendlog_vsr::HardState;
 
+use super::pruned::account_for_pruning;
 use super::{FLUSH_ATTEMPTS, OpenError, State, Superblock};
 use crate::cluster::founding::ledgers_in_log;
 use crate::log::{WRITE_BLOCKS, last_block};
@@ -270,6 +271,7 @@ pub(crate) fn first_error(reading: &Reading) -> Option<String> {
 /// A replica that counts as empty keeps its blocks, and serves them to anyone who knows their
 /// hashes.
 pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
+    account_for_pruning(store, &mut state)?;
     let hard_state = state.critical.hard_state;
     // A replica acknowledges only in a view that it has installed, and not once it has promised a
     // later one.

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use mendlog_archive::{Bucket, BucketError, Outage, OutageCause, PutMode};
+use mendlog_archive::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, CWD, RenameFlags};
 use rustix::io::Errno;
@@ -97,6 +97,10 @@ impl DirectoryBucket {
 impl Bucket for DirectoryBucket {
     fn name(&self) -> &str {
         &self.name
+    }
+
+    fn run_concurrently(&self, tasks: Vec<Task<'_>>) {
+        super::run_on_threads(tasks);
     }
 
     fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {

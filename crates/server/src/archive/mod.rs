@@ -84,3 +84,22 @@ impl Caller {
 fn unreachable(detail: impl Into<String>) -> BucketError {
     Outage::new(OutageCause::Unreachable, detail).into()
 }
+
+/// Runs tasks at the same time, on this thread and on others that last only as long as the call. A
+/// round trip takes far longer than starting a thread. If no more can be started, those that there
+/// are share the work.
+fn run_on_threads(tasks: Vec<mendlog_archive::Task<'_>>) {
+    let helpers = tasks.len().saturating_sub(1);
+    let queue = parking_lot::Mutex::new(tasks);
+    let next = || queue.lock().pop();
+    let work = || std::iter::from_fn(next).for_each(|task| task());
+    std::thread::scope(|scope| {
+        for _ in 0..helpers {
+            let thread = std::thread::Builder::new().name("old read".into());
+            if queue.lock().is_empty() || thread.spawn_scoped(scope, work).is_err() {
+                break;
+            }
+        }
+        work();
+    });
+}

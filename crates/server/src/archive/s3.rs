@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hyper::StatusCode;
-use mendlog_archive::{Bucket, BucketError, Outage, OutageCause, PutMode};
+use mendlog_archive::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::{CredentialProvider, GetOptions, ObjectStore, RetryConfig};
@@ -75,6 +75,10 @@ impl S3Bucket {
 impl Bucket for S3Bucket {
     fn name(&self) -> &str {
         &self.name
+    }
+
+    fn run_concurrently(&self, tasks: Vec<Task<'_>>) {
+        super::run_on_threads(tasks);
     }
 
     fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {

@@ -185,6 +185,21 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
         status.checkpoint.0,
     );
     page.level(
+        "pruned_position",
+        "Entries up to here are only in the archive",
+        status.pruned.0,
+    );
+    page.level(
+        "pruned_epochs",
+        "Epochs that have been deleted from this disk",
+        status.pruned_epochs,
+    );
+    page.counter(
+        "old_reads",
+        "Reads and retries answered from the archive",
+        status.counters.old_reads,
+    );
+    page.level(
         "lag_entries",
         "Committed entries that are not applied here",
         lag(status),
@@ -363,6 +378,7 @@ fn queues(page: &mut Page, monitor: &Monitor, status: &Status) {
         ("sequencer", flow.sequencer),
         ("point_reads", flow.point_reads),
         ("scans", flow.scans),
+        ("old_reads", flow.old_reads),
     ];
     let mut outboxes = Vec::new();
     let dropped = Family::<Labels<2>, Counter>::default();

@@ -15,6 +15,7 @@ pub fn refusal(refusal: Rejection) -> ConnectError {
         Rejection::NumberUsed => ErrorCode::AlreadyExists,
         Rejection::Overloaded(_)
         | Rejection::DisksFull
+        | Rejection::LogFull
         | Rejection::TransferRateLimit
         | Rejection::NewClientLimit => ErrorCode::ResourceExhausted,
         Rejection::Unavailable(_) => ErrorCode::Unavailable,

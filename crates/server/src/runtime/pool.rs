@@ -17,7 +17,7 @@ use crate::observe::{QueueMeter, QueueName, Queues};
 use crate::threads::ThreadPriority;
 
 /// Each lane, and the `queue` label of its waiting jobs.
-const LANES: [(Lane, &str); 7] = [
+const LANES: [(Lane, &str); 8] = [
     (Lane::Log, "log_jobs"),
     (Lane::Superblock, "record_jobs"),
     (Lane::Apply, "apply_jobs"),
@@ -25,6 +25,7 @@ const LANES: [(Lane, &str); 7] = [
     (Lane::Read, "read_jobs"),
     (Lane::Background, "background_jobs"),
     (Lane::Archive, "archive_jobs"),
+    (Lane::OldRead, "old_read_jobs"),
 ];
 
 fn width(lane: Lane) -> usize {
@@ -34,6 +35,7 @@ fn width(lane: Lane) -> usize {
         Lane::Read => 30,
         Lane::Background => 12,
         Lane::Archive => 20,
+        Lane::OldRead => 24,
     }
 }
 
@@ -41,7 +43,7 @@ fn priority(lane: Lane) -> ThreadPriority {
     match lane {
         Lane::Log | Lane::Superblock | Lane::Apply => ThreadPriority::Commit,
         Lane::Resolve | Lane::Read => ThreadPriority::Live,
-        Lane::Background | Lane::Archive => ThreadPriority::Background,
+        Lane::Background | Lane::Archive | Lane::OldRead => ThreadPriority::Background,
     }
 }
 

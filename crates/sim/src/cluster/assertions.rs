@@ -183,8 +183,19 @@ impl Cluster {
             );
         }
         self.assert_converges();
+        let floors: Vec<_> = running
+            .iter()
+            .map(|it| (it, self.status(it.0).pruned))
+            .collect();
         for block in &committed {
-            let lacking = running.minus(self.world.intact(block, running));
+            let keeps = |&(_, pruned): &(ReplicaId, Position)| pruned < block.last();
+            let keepers: ReplicaSet = floors
+                .iter()
+                .copied()
+                .filter(keeps)
+                .map(|it| it.0)
+                .collect();
+            let lacking = keepers.minus(self.world.intact(block, keepers));
             ensure!(
                 lacking.is_empty(),
                 Promise::Convergent,

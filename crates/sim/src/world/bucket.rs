@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mendlog_archive::{Bucket, BucketError, MemoryBucket, Outage, OutageCause, PutMode};
+use mendlog_archive::{Bucket, BucketError, MemoryBucket, Outage, OutageCause, PutMode, Task};
 use mendlog_base::{ReplicaId, ReplicaSet};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -168,6 +168,17 @@ impl BucketLink {
 impl Bucket for BucketLink {
     fn name(&self) -> &str {
         &self.bucket.name
+    }
+
+    /// The tasks run one after another, but take only as long as the slowest.
+    fn run_concurrently(&self, tasks: Vec<Task<'_>>) {
+        let before = std::mem::take(&mut self.bucket.service().time_spent);
+        let mut slowest = Duration::ZERO;
+        for task in tasks {
+            task();
+            slowest = slowest.max(std::mem::take(&mut self.bucket.service().time_spent));
+        }
+        self.bucket.service().time_spent = before + slowest;
     }
 
     fn put(&self, key: &str, mut bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {

@@ -85,8 +85,17 @@ pub(crate) fn bank_page(
             break;
         }
     }
-    for (position, outcome) in found.iter_mut().filter(|(_, outcome)| outcome.is_none()) {
-        *outcome = reader.record(*position)?.outcome();
+    let refused = found
+        .iter()
+        .filter(|(_, outcome)| outcome.is_none())
+        .map(|&(position, _)| position);
+    let records = reader.scattered_records(&refused.collect::<Vec<_>>())?;
+    for ((_, outcome), record) in found
+        .iter_mut()
+        .filter(|(_, outcome)| outcome.is_none())
+        .zip(records)
+    {
+        *outcome = record.outcome();
     }
     let mut entries = reader.entries_with(&found, Caching::Keep)?;
     entries
