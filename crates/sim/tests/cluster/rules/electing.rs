@@ -100,7 +100,7 @@ fn rule_4_a_rolled_back_primary_cannot_reuse_its_old_promises() {
     let x = cluster.commit(transfer(1, 2, 100));
 
     // Support is dated by the asker's clock, which each boot starts anywhere. So give it several.
-    cluster.regroup([B]);
+    cluster.regroup([B]).allow(Messages::of("announce"));
     for _ in 0..8 {
         cluster.roll_back(B, &before).start([B]);
         (0..10).for_each(|_| _ = cluster.deliver(replies.clone()).run_for(millis(10)));

@@ -73,6 +73,7 @@ fn rule_4_a_rejoiner_does_not_trust_the_answers_to_an_earlier_poll() {
 
     cluster
         .regroup([E, F])
+        .allow(Messages::of("announce"))
         .start([C, D])
         .resume([A, B])
         .settle()
@@ -91,7 +92,10 @@ fn rule_10_a_rolled_back_replica_is_not_confirmed_by_replaying_an_obsolete_view_
 
     cluster
         .regroup([C])
+        .allow(Messages::of("announce"))
         .start([C])
+        .resume([A, B])
+        .settle()
         .release(Messages::of("heartbeat"))
         .assert_stay_suspect([C], seconds(1));
     cluster
@@ -147,6 +151,7 @@ fn rule_11_a_peer_in_a_later_view_does_not_count_toward_a_poll() {
 
     cluster
         .regroup([A, B, C])
+        .allow(Messages::of("announce"))
         .allow(Messages::of("recovery"))
         .allow(Messages::of("recovery-response"));
     cluster
