@@ -208,6 +208,7 @@ pub fn unreadable(data: &Path, error: OpenError) -> Error {
         OpenError::Io(error) if error.kind() == ErrorKind::PermissionDenied => {
             "run mendlog as the user who owns the directory's files"
         }
+        OpenError::Tuning(_) => "leave the flag out to use its default",
         OpenError::Io(_) => "check the files and the disk; only if the disk has failed, start the replica on an empty directory",
     })
 }

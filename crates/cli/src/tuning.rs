@@ -8,6 +8,8 @@ use mendlog_replica::Tuning;
 use mendlog_server::IoMode;
 use mendlog_store::BLOCK_SIZE;
 
+use crate::error::{Error, Exit};
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Tuning")]
 pub struct TuningFlags {
@@ -72,20 +74,24 @@ impl TuningFlags {
         }
     }
 
-    pub fn tuning(&self) -> Tuning {
-        let usual = Tuning::default();
-        Tuning {
-            timeout: self.timeout,
-            // A short timeout must still span several heartbeats.
-            heartbeat: usual.heartbeat.min(self.timeout / 4),
+    /// The settings that the flags give, unless a replica could not work with them.
+    pub fn tuning(&self) -> Result<Tuning, Error> {
+        let tuning = Tuning {
             linger: self.linger,
             relay_blocks: self.relay_from.0.div_ceil(BLOCK_SIZE as u64),
             scrub_period: self.scrub_period,
             budget: !self.no_budget,
             reserve_bytes: self.reserve.0,
             cache_blocks: self.cache.0 as usize / BLOCK_SIZE,
-            ..usual
-        }
+            ..Tuning::default().with_timeout(self.timeout)
+        };
+        tuning.validate().map_err(|invalid| {
+            let flag = invalid.setting.replace('_', "-");
+            Error::new(format!("--{flag} must be {}", invalid.requirement))
+                .help("leave the flag out to use its default")
+                .exit(Exit::Usage)
+        })?;
+        Ok(tuning)
     }
 }
 

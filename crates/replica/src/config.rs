@@ -1,4 +1,14 @@
-//! Who a replica is, and the waits and bounds that it works within.
+//! A replica's configuration, and every timeout and limit that it uses.
+//!
+//! - [`Config`] says which replica of which cluster this is.
+//! - [`Tuning`] holds the settings that an operator or a test can change, and [`Tuning::validate`]
+//!   checks them.
+//! - The methods of [`Tuning`] derive all other timeouts from those settings. No other module
+//!   multiplies a setting by a number.
+//! - The constants at the end are the fixed limits.
+//!
+//! The protocol's own timeouts are derived in `vsr/src/config.rs`, from
+//! [`Tuning::protocol_timing`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::Bucket;
 use mendlog_base::{Position, ReplicaId};
 use mendlog_store::{ClusterId, Geometry};
+use mendlog_vsr::Timing;
 
 /// What all the replicas of a cluster must agree on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -106,29 +117,6 @@ pub struct Tuning {
     pub last_position: Position,
 }
 
-impl Tuning {
-    /// A replica may have in flight to the primary as many transfers as were answered in this time.
-    /// It must be longer than a commit takes in any cluster that can keep a view, or it would limit
-    /// the rate.
-    pub(crate) fn admission_horizon(&self) -> Duration {
-        self.timeout * 2
-    }
-
-    /// The longest time between two batches while the primary's own log is being written. The
-    /// backups can commit without the primary's disk, so a stall of that disk must not stop them
-    /// for long.
-    pub(crate) fn busy_linger(&self) -> Duration {
-        self.linger.max(self.heartbeat / 3)
-    }
-
-    /// A forwarded write is sent again after this long without an answer. By then the primary's
-    /// queue has served or shed it, and there is still time for several more tries before the
-    /// call's deadline.
-    pub(crate) fn resend_after(&self) -> Duration {
-        (self.max_queue_delay + self.timeout).min(self.patience / 3)
-    }
-}
-
 impl Default for Tuning {
     fn default() -> Self {
         Self {
@@ -150,5 +138,594 @@ impl Default for Tuning {
             steadiness: 1000,
             last_position: Position((1 << 45) - (1 << 32)),
         }
+    }
+}
+
+/// A setting with which a replica could not work.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{setting} must be {requirement}")]
+pub struct InvalidTuning {
+    /// The name of the field of [`Tuning`].
+    pub setting: &'static str,
+    /// What its value must be.
+    pub requirement: &'static str,
+}
+
+impl Tuning {
+    /// Sets the timeout, and shortens the heartbeat if necessary so that the timeout spans at least
+    /// four.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self {
+            timeout,
+            heartbeat: self.heartbeat.min(timeout / 4),
+            ..self
+        }
+    }
+
+    /// Checks that a replica can make progress with these settings, and that no derived value
+    /// overflows.
+    pub fn validate(&self) -> Result<(), InvalidTuning> {
+        const HOUR: Duration = Duration::from_secs(3600);
+        let require = |holds: bool, setting, requirement| {
+            if holds {
+                Ok(())
+            } else {
+                Err(InvalidTuning {
+                    setting,
+                    requirement,
+                })
+            }
+        };
+        require(self.timeout <= HOUR, "timeout", "at most an hour")?;
+        require(
+            !self.heartbeat.is_zero() && self.heartbeat <= self.timeout / 2,
+            "heartbeat",
+            "positive, and at most half the timeout",
+        )?;
+        require(self.grace <= HOUR, "grace", "at most an hour")?;
+        require(
+            !self.patience.is_zero() && self.patience <= HOUR,
+            "patience",
+            "positive, and at most an hour",
+        )?;
+        require(
+            self.linger <= self.patience / 8,
+            "linger",
+            "at most an eighth of a call's deadline, which is normally 4s",
+        )?;
+        require(
+            !self.scrub_period.is_zero() && self.scrub_period <= HOUR * 24 * 3650,
+            "scrub_period",
+            "positive, and at most ten years",
+        )?;
+        require(
+            (1..=1 << 32).contains(&self.window_blocks),
+            "window_blocks",
+            "from 1 to 2^32",
+        )?;
+        require(
+            self.min_window_transfers > 0,
+            "min_window_transfers",
+            "positive",
+        )?;
+        require(self.stride_blocks > 0, "stride_blocks", "positive")?;
+        require(self.steadiness > 0, "steadiness", "positive")
+    }
+
+    /// The settings of the protocol in `mendlog_vsr`.
+    pub(crate) fn protocol_timing(&self) -> Timing {
+        Timing {
+            heartbeat: self.heartbeat,
+            timeout: self.timeout,
+            grace: self.grace,
+            // Reads are batched about as much as writes are.
+            read_gap: self.linger * 2,
+            // 3 ms by default, which is more than a round trip within a site and less than one
+            // between sites.
+            far: self.heartbeat / 8,
+            far_after_timeouts: self.far_after_timeouts,
+            reach: self.window_blocks,
+        }
+    }
+}
+
+/// Failure detection. See `docs/design/failure-detection.md`.
+impl Tuning {
+    /// How often a replica sends gossip to every peer.
+    pub(crate) fn gossip_period(&self) -> Duration {
+        self.heartbeat * 4
+    }
+
+    /// A healthy peer is heard at least this often: one gossip period, with a margin for
+    /// scheduling.
+    pub(crate) fn gossip_overdue(&self) -> Duration {
+        self.gossip_period() + self.heartbeat
+    }
+
+    /// A peer that has been silent this long is unreachable, and its last gossip is stale. It
+    /// allows for two lost messages and a stall.
+    pub(crate) fn peer_timeout(&self) -> Duration {
+        self.gossip_period() * 3 + self.timeout
+    }
+
+    /// A peer that has been silent this long is reported as down in metrics. It is long so that
+    /// alerts do not flap.
+    pub fn peer_down_after(&self) -> Duration {
+        self.timeout * 10
+    }
+
+    /// A heartbeat or timer that is later than this was delayed by more than ordinary scheduling.
+    pub(crate) fn tolerated_lateness(&self) -> Duration {
+        self.heartbeat / 2
+    }
+
+    /// A primary that has been silent this long has missed a heartbeat.
+    pub(crate) fn heartbeat_overdue(&self) -> Duration {
+        self.heartbeat + self.tolerated_lateness()
+    }
+
+    /// A silence this long counts as a stall, even from a peer that sends only gossip.
+    pub(crate) fn stall_threshold(&self) -> Duration {
+        self.gossip_period() + self.timeout / 2
+    }
+
+    /// A silence this long was an outage rather than a stall, so it is not used to adapt the
+    /// timeout. It also limits the age of what a peer has said about timeouts and clocks.
+    pub(crate) fn outage_threshold(&self) -> Duration {
+        self.timeout * 16
+    }
+
+    /// How long the failure detector remembers a silence. It is about half a minute by default.
+    pub(crate) fn silence_memory(&self) -> Duration {
+        self.timeout * 256
+    }
+
+    /// The most that recurring stalls add to the timeout, which makes it eight times as long.
+    pub(crate) fn max_extra_timeout(&self) -> Duration {
+        self.timeout * 7
+    }
+
+    /// The lower bound of the suspicion timeout. It lets a heartbeat be a whole period late, and
+    /// rises if an operator raises the timeout.
+    pub(crate) fn min_suspicion_timeout(&self) -> Duration {
+        (self.heartbeat * 2).max(self.timeout / 3)
+    }
+
+    /// For this long after a view starts, its primary gets the full timeout. It is busy with the
+    /// view change's backlog, and replacing it for that would cause another backlog.
+    pub(crate) fn new_view_period(&self) -> Duration {
+        self.timeout * 8
+    }
+
+    /// How long a peer is tried last for blocks after it has let a request time out.
+    pub(crate) fn slow_peer_memory(&self) -> Duration {
+        self.timeout * 32
+    }
+
+    /// The longest that a view change or cold start normally takes. After that, the status reports
+    /// why no view has formed.
+    pub(crate) fn normal_view_change(&self) -> Duration {
+        self.grace + self.timeout * 2
+    }
+
+    /// How long a replica that hears from no founding at all stays on standby. Its peers are
+    /// probably down, so waiting costs little, and this is long enough for them to connect if they
+    /// are up.
+    pub(crate) fn standby_timeout(&self) -> Duration {
+        self.grace * 4
+    }
+
+    /// How long a majority must belong to another founding before this replica stops. Its real
+    /// peers get this long to connect, in case the others are a second cluster that was given this
+    /// replica's address.
+    pub(crate) fn foreign_majority_timeout(&self) -> Duration {
+        self.grace * 4
+    }
+}
+
+/// Fitness to lead, and disk space.
+impl Tuning {
+    /// The log or the state machine is stuck if it has not reached a commit point after this long.
+    pub(crate) fn lag_timeout(&self) -> Duration {
+        self.timeout * 4
+    }
+
+    /// The state machine is stalled if none of its jobs has finished for this long, which is far
+    /// longer than one takes.
+    pub(crate) fn apply_stall_timeout(&self) -> Duration {
+        self.timeout * 8
+    }
+
+    /// How long a primary that is only slow keeps its view before it resigns. Under overload every
+    /// replica is slow in turn, and frequent view changes would add to the load.
+    pub(crate) fn slow_primary_tenure(&self) -> Duration {
+        self.timeout * 16
+    }
+
+    /// How long a primary waits, after its disk fills, before it resigns. The backups store the
+    /// same data, so they are probably full too, and this lets their gossip say so.
+    pub(crate) fn disk_full_settle(&self) -> Duration {
+        self.gossip_period() * 3
+    }
+
+    /// A batch that takes longer than this to be answered has used too much of its callers'
+    /// deadline, and counts as slow.
+    pub(crate) fn slow_batch_latency(&self) -> Duration {
+        self.patience / 3
+    }
+
+    /// The most that one slow batch adds to a primary's score. The primary is unfit once its score
+    /// exceeds a call's deadline, so that takes three batches.
+    pub(crate) fn max_slow_batch_penalty(&self) -> Duration {
+        self.patience / 2
+    }
+
+    /// The cap on that score, so that it falls again soon after the slowness ends.
+    pub(crate) fn max_slow_batch_score(&self) -> Duration {
+        self.patience * 2
+    }
+
+    /// How often free space is measured.
+    pub(crate) fn free_space_probe_period(&self) -> Duration {
+        self.gossip_period() * 2
+    }
+
+    /// Free space is also measured after this many bytes have been written, so that a burst cannot
+    /// use up the reserve between two measurements.
+    pub(crate) fn free_space_probe_bytes(&self) -> u64 {
+        (self.reserve_bytes / 8).max(64 << 10)
+    }
+
+    /// With less free space than this, the log and the tables stop growing. The rest is kept for
+    /// repairs and view changes.
+    pub(crate) fn hard_reserve_bytes(&self) -> u64 {
+        self.reserve_bytes / 2
+    }
+}
+
+/// Requests. See `docs/design/flow-control.md`.
+impl Tuning {
+    /// A replica may have in flight to the primary as many transfers as were answered in this time.
+    /// It must be longer than a commit takes in any cluster that can keep a view, or it would limit
+    /// the rate.
+    pub(crate) fn admission_horizon(&self) -> Duration {
+        self.timeout * 2
+    }
+
+    /// The longest time between two batches while the primary's own log is being written. The
+    /// backups can commit without the primary's disk, so a stall of that disk must not stop them
+    /// for long.
+    pub(crate) fn busy_linger(&self) -> Duration {
+        self.linger.max(self.heartbeat / 3)
+    }
+
+    /// The shortest time between two messages that forward writes to the primary. It is a few for
+    /// each batch.
+    pub(crate) fn forward_interval(&self) -> Duration {
+        self.linger / 3
+    }
+
+    /// A forwarded write is sent again after this long without an answer. By then the primary's
+    /// queue has served or shed it. The cap leaves time for two more tries before the call's
+    /// deadline, however long the timeout is.
+    pub(crate) fn resend_after(&self) -> Duration {
+        (self.max_queue_delay + self.timeout).min(self.patience / 3)
+    }
+
+    /// The replication window holds at most this much time's worth of transfers. Heartbeats queue
+    /// behind batches on the same links, and must arrive within the timeout.
+    pub(crate) fn max_window_span(&self) -> Duration {
+        self.timeout * 3 / 4
+    }
+
+    /// How long the time may be in doubt before holds are refused. Until then a clock may simply
+    /// not have been heard yet. The doubt is forgotten after as long without it.
+    pub(crate) fn clock_doubt_timeout(&self) -> Duration {
+        self.timeout * 8
+    }
+
+    /// How long a [`Call::Tail`](crate::Call::Tail) waits for new entries. It must end some time,
+    /// since its caller may have gone.
+    pub(crate) fn tail_wait(&self) -> Duration {
+        self.patience.min(Duration::from_secs(1))
+    }
+}
+
+/// Replication of the log.
+impl Tuning {
+    /// The most blocks that a replica buffers ahead of its disk or its state machine. A backup that
+    /// is further behind must pull the log, and is unfit to lead.
+    pub(crate) fn max_lag_blocks(&self) -> u64 {
+        self.window_blocks * 2
+    }
+
+    /// A backup that is more than this many blocks behind pulls from other backups, to spare the
+    /// primary.
+    pub(crate) fn long_pull_blocks(&self) -> u64 {
+        self.window_blocks / 4
+    }
+
+    /// How long to wait for the response to a pull, after so many `failures` in a row.
+    pub(crate) fn pull_timeout(&self, is_long: bool, failures: u32) -> Duration {
+        let base = if is_long {
+            self.timeout
+        } else {
+            self.heartbeat
+        };
+        base * 2 * (1 + failures.min(4))
+    }
+
+    /// How long to wait before the next pull, when a peer has answered that it has nothing.
+    pub(crate) fn empty_pull_backoff(&self, failures: u32) -> Duration {
+        self.heartbeat / 4 * failures.min(16)
+    }
+
+    /// How long to wait for a relayed batch before pulling it, given how long relays have lately
+    /// taken.
+    pub(crate) fn relay_timeout(&self, usual: Duration) -> Duration {
+        (usual * 2).max(self.heartbeat * 2).min(self.timeout * 2)
+    }
+
+    /// The shortest time between a superblock write and the next one that only updates hints, such
+    /// as the commit point.
+    pub(crate) fn hint_write_period(&self) -> Duration {
+        self.heartbeat * 2
+    }
+}
+
+/// Repair and scrubbing.
+impl Tuning {
+    /// How long a peer has to answer a request for blocks. It doubles with each failed round of the
+    /// repair, for the sake of slow links.
+    pub(crate) fn block_request_timeout(&self, size: RequestSize, rounds: u32) -> Duration {
+        let timeouts: u32 = match size {
+            RequestSize::Urgent => 1,
+            RequestSize::Small => 2,
+            RequestSize::Large => 4,
+        };
+        self.timeout * (timeouts << rounds.min(3)).min(8)
+    }
+
+    /// The pause after a round in which no peer had the block.
+    pub(crate) fn repair_backoff(&self, rounds: u32) -> Duration {
+        self.gossip_period() * rounds.clamp(1, 4)
+    }
+
+    /// A reachable peer that does not answer for this long is assumed to lack a log block. It is
+    /// long because declaring an entry lost halts all writes.
+    pub(crate) fn log_loss_timeout(&self) -> Duration {
+        self.timeout * 28
+    }
+
+    /// The same for a block of a table. It is shorter because a lost table is only recomputed.
+    pub(crate) fn table_loss_timeout(&self) -> Duration {
+        self.timeout * 8
+    }
+
+    /// How long the search for a lost block waits for this replica's own disk before it asks the
+    /// peers again. Writes are halted meanwhile, so a hung disk must not stop the search.
+    pub(crate) fn local_reread_timeout(&self) -> Duration {
+        self.timeout * 8
+    }
+
+    /// For this long after a start, a repair waits for more peers to connect instead of splicing
+    /// damaged copies.
+    pub(crate) fn startup_splice_delay(&self) -> Duration {
+        self.gossip_period() * 2
+    }
+
+    /// How long rewriting a lost account table from memory may take before the replica recomputes
+    /// it from the log.
+    pub(crate) fn table_rewrite_timeout(&self) -> Duration {
+        self.timeout * 4
+    }
+
+    /// How long a replica with no working state machine waits for a peer to recompute a lost table
+    /// before it does so itself.
+    pub(crate) fn max_wait_for_peer_recompute(&self) -> Duration {
+        self.timeout * 4
+    }
+
+    /// How long a replica waits before it recomputes a lost table, if `turn` others come before it.
+    /// The gaps let gossip announce that one has begun, so that only one does.
+    pub(crate) fn recompute_delay(&self, turn: u32) -> Duration {
+        self.gossip_period() * (6 + 3 * turn)
+    }
+
+    /// The delay between a start and the first background scrub, which keeps the scrub out of the
+    /// way of loading.
+    pub(crate) fn first_scrub_delay(&self) -> Duration {
+        self.min_scrub_interval().min(Duration::from_secs(60))
+    }
+
+    /// The shortest time between the starts of two background scrubs. It only matters on a nearly
+    /// empty disk.
+    pub(crate) fn min_scrub_interval(&self) -> Duration {
+        self.scrub_period / 16
+    }
+
+    /// The time in which a background scrub aims to finish. The rest of the period is for data that
+    /// is written meanwhile.
+    pub(crate) fn scrub_target_seconds(&self) -> f64 {
+        self.scrub_period.as_secs_f64() * 0.8
+    }
+}
+
+/// The size of a request for blocks, which decides its timeout.
+#[derive(Clone, Copy)]
+pub(crate) enum RequestSize {
+    /// A few blocks that a client may be waiting for.
+    Urgent,
+    /// A few blocks for background work.
+    Small,
+    /// A request with a response of up to a few megabytes.
+    Large,
+}
+
+// Failure detection and fitness to lead.
+
+/// How many times a peer must stall before the timeout is extended. If each replica fails once in
+/// turn, every link falls silent twice, and that must not be enough.
+pub(crate) const STALLS_FOR_EXTRA_TIMEOUT: usize = 4;
+/// How many false alarms lengthen the suspicion timeout. A single one does not predict another.
+pub(crate) const FALSE_ALARMS_TO_BACK_OFF: usize = 2;
+/// The round trips in a view change: the pre-vote, two rounds, and installing the view.
+pub(crate) const VIEW_CHANGE_ROUND_TRIPS: u32 = 4;
+/// How many view change steps a candidate's own disk or links may hold up its fetch before it gives
+/// up.
+pub(crate) const FETCH_STALL_STEPS: u32 = 2;
+/// A flush is late if it ends this long after its batch was committed by other replicas.
+pub(crate) const SLOW_DISK_LATENESS: Duration = Duration::from_millis(10);
+/// A disk is slow if every flush has been late for this long.
+pub(crate) const SLOW_DISK_PERIOD: Duration = Duration::from_secs(1);
+/// A primary's links count as lossy once this many more gossip periods have had lost batches than
+/// have not.
+pub(crate) const LOSSY_LINK_PERIODS: u32 = 16;
+/// After this many gossip periods in a row without lost batches, earlier losses are forgotten.
+pub(crate) const LOSSY_LINK_MEMORY_PERIODS: u32 = 1024;
+
+// Clocks. See `docs/design/time.md`.
+
+/// If the cluster's bounds on the time are further apart than this, the time is in doubt. The log's
+/// time is never further ahead of a correct clock.
+pub(crate) const MAX_CLOCK_UNCERTAINTY: Duration = Duration::from_secs(2);
+/// Correct clocks are assumed to differ by less than this.
+pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
+/// If the wall clock jumps this far against the monotonic clock, in either direction, the monotonic
+/// clock may have been suspended.
+pub(crate) const CLOCK_JUMP_THRESHOLD: Duration = Duration::from_millis(50);
+
+// Starting, the log and the superblock.
+
+/// How many times a start tries a flush that keeps failing.
+pub(crate) const FLUSH_ATTEMPTS: u32 = 5;
+/// The pause between two attempts to read an unreadable disk at a start.
+pub(crate) const UNREADABLE_RETRY_PERIOD: Duration = Duration::from_millis(100);
+/// How long sectors must stay unreadable at a start before they are treated as permanently bad.
+pub(crate) const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most that one attempt counts toward [`UNREADABLE_TIMEOUT`], so that a paused process does
+/// not give up after two attempts.
+pub(crate) const UNREADABLE_MAX_ATTEMPT: Duration = Duration::from_secs(1);
+/// A start verifies at least this many blocks at the end of the log, even if a checkpoint covers
+/// them.
+pub(crate) const MIN_STARTUP_CHECK_BLOCKS: u64 = 256;
+/// During the replay after a start, checkpoints are skipped until at most this many entries are
+/// left. So few are replayed quickly even while a snapshot is being written.
+pub(crate) const SHORT_REPLAY_ENTRIES: u64 = 1_000_000;
+/// The most blocks in one write to the log, unless a single batch has more.
+pub(crate) const MAX_WRITE_BLOCKS: usize = 256;
+/// A batch of this many blocks does not join a smaller write, so that single payments do not wait
+/// for a bulk request that was sealed after them.
+pub(crate) const LARGE_BATCH_BLOCKS: usize = 48;
+/// How often the superblock is read back. No peer can repair it, so damaged copies must be
+/// rewritten before more go bad.
+pub(crate) const SUPERBLOCK_CHECK_PERIOD: Duration = Duration::from_secs(5);
+
+// Requests.
+
+/// A message that forwards writes to the primary is closed once it holds about this many bytes.
+pub(crate) const MAX_FORWARD_BYTES: usize = 1 << 20;
+/// How many retries of one large request may wait for its answer at the primary. Beyond that the
+/// oldest is dropped: its caller has probably gone, and otherwise its frontend sends it again.
+pub(crate) const MAX_INFLIGHT_DUPLICATES: usize = 8;
+/// For how many batches a frontend remembers where its writes are. If its state machine is further
+/// behind, the primary answers sooner anyway.
+pub(crate) const MAX_TRACKED_BATCHES: usize = 256;
+
+// Repair, state transfer and scrubbing.
+
+/// No file has this many blocks. A peer's request for a later block is ignored, so that no offset
+/// can overflow.
+pub(crate) const MAX_BLOCK_INDEX: u64 = 1 << 40;
+/// How many peers' requests for blocks are read from the disk at once.
+pub(crate) const MAX_SERVE_JOBS: usize = 6;
+/// How many more may wait. Further requests are dropped, and their senders try another peer.
+pub(crate) const MAX_QUEUED_BLOCK_REQUESTS: usize = 64;
+/// The most blocks in one response, which is 2 MiB.
+pub(crate) const MAX_RESPONSE_BLOCKS: usize = 512;
+/// The most damaged copies of log blocks in one response, or from one read of the local disk.
+pub(crate) const MAX_DAMAGED_COPIES_PER_RESPONSE: u64 = 512;
+/// The most blocks in a request that a client may be waiting for. A peer serves requests of up to
+/// this size first.
+pub(crate) const URGENT_REQUEST_BLOCKS: usize = 16;
+/// The most blocks in a request for state transfer.
+pub(crate) const BULK_REQUEST_BLOCKS: usize = 256;
+/// A request for more than this many ancestors of a log block has a large response.
+pub(crate) const SMALL_RESPONSE_ANCESTORS: u16 = 24;
+/// How many urgent requests, and how many others, may be outstanding to one peer. It is small so
+/// that a slow peer holds up few blocks.
+pub(crate) const MAX_BLOCK_REQUESTS_PER_PEER: usize = 2;
+/// How many earlier log blocks each successive attempt at splicing looks at. No step adds more than
+/// one response can carry.
+pub(crate) const SPLICE_DEPTHS: [u16; 11] =
+    [0, 2, 24, 500, 1000, 1500, 2000, 2500, 3000, 3500, 4000];
+/// How many wanted blocks are reread from the local disk at once.
+pub(crate) const MAX_LOCAL_REREAD_JOBS: usize = 4;
+/// How many finished repairs are remembered, so that a job which read the block before its repair
+/// does not report it again.
+pub(crate) const RECENT_REPAIRS: usize = 256;
+/// How many blocks are searched for at once on behalf of peers. They ask for the rest again in
+/// their next round.
+pub(crate) const MAX_SEARCHES_FOR_PEERS: usize = 16;
+/// How many steps of a state transfer run at once, which is enough to keep every peer busy.
+pub(crate) const MAX_STATE_SYNC_JOBS: usize = 6;
+/// How many steps of a requested scrub run at once.
+pub(crate) const MAX_SCRUB_JOBS: usize = 4;
+/// The most blocks that wait to be checked because they are near a damaged one. Any more are left
+/// to the background scrub.
+pub(crate) const MAX_NEARBY_SCRUB_BLOCKS: u64 = 1 << 14;
+/// The most blocks in a step of a scrub or state transfer while there is client traffic, which
+/// queues behind the step on disks and links.
+pub(crate) const THROTTLED_STRIDE_BLOCKS: u64 = 63;
+
+const _: () = {
+    // A peer would silently truncate a larger request.
+    assert!(
+        URGENT_REQUEST_BLOCKS <= BULK_REQUEST_BLOCKS && BULK_REQUEST_BLOCKS <= MAX_RESPONSE_BLOCKS
+    );
+    // Splicing would skip the blocks between two depths that were further apart.
+    let mut step = 1;
+    while step < SPLICE_DEPTHS.len() {
+        assert!(
+            (SPLICE_DEPTHS[step] - SPLICE_DEPTHS[step - 1]) as u64
+                <= MAX_DAMAGED_COPIES_PER_RESPONSE
+        );
+        step += 1;
+    }
+};
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_derived_timeouts_stay_in_order_for_any_timeout() {
+        for millis in [10, 50, 130, 667, 1_000, 5_000, 3_600_000] {
+            let tuning = Tuning::default().with_timeout(Duration::from_millis(millis));
+            assert_eq!(tuning.validate(), Ok(()));
+            assert!(tuning.heartbeat_overdue() < tuning.min_suspicion_timeout());
+            assert!(tuning.min_suspicion_timeout() < tuning.timeout);
+            assert!(tuning.gossip_overdue() < tuning.peer_timeout());
+            assert!(tuning.stall_threshold() < tuning.outage_threshold());
+            // Unanswered forwards are looked for once in each gossip period.
+            assert!((tuning.resend_after() + tuning.gossip_period()) * 2 < tuning.patience);
+        }
+    }
+
+    #[test]
+    fn settings_that_would_stall_or_crash_a_replica_are_refused() {
+        let refused = |change: fn(&mut Tuning)| {
+            let mut tuning = Tuning::default();
+            change(&mut tuning);
+            tuning.validate().unwrap_err().setting
+        };
+        assert_eq!(refused(|it| it.timeout = Duration::MAX), "timeout");
+        assert_eq!(refused(|it| it.timeout = it.heartbeat), "heartbeat");
+        assert_eq!(refused(|it| it.linger = it.patience), "linger");
+        assert_eq!(
+            refused(|it| it.scrub_period = Duration::MAX),
+            "scrub_period"
+        );
+        assert_eq!(refused(|it| it.stride_blocks = 0), "stride_blocks");
     }
 }

@@ -46,7 +46,7 @@ pub use api::{
 };
 pub use archive::{ArchiveStatus, BucketCounters, BucketHealth, BucketStatus, PruneReason};
 pub use cluster::founding::Founding;
-pub use config::{ArchiveConfig, Cluster, Config, Tuning};
+pub use config::{ArchiveConfig, Cluster, Config, InvalidTuning, Tuning};
 pub use histogram::DurationHistogram;
 pub use job::{Done, Job, Lane, Write};
 pub use mendlog_vsr::{Reason, ReasonCounts};

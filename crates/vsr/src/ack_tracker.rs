@@ -11,10 +11,6 @@ use mendlog_base::{Head, Instant, ReplicaId, View};
 use crate::common::Common;
 use crate::{Effect, Message};
 
-/// How many timeouts must go by with no round inside a timeout before a primary takes itself to be
-/// remote.
-const REMOTE_AFTER: u32 = 12;
-
 /// The highest head that each replica has acked in one view. All are from confirmed replicas (rule
 /// 12).
 #[derive(Default)]
@@ -84,13 +80,13 @@ impl QuorumRtt {
     }
 
     pub fn is_far(&self, common: &Common) -> bool {
-        common.now - self.near_at > common.timing.timeout * common.timing.far_after_timeouts
+        common.now - self.near_at > common.timing.far_after()
     }
 
     /// So far that no cluster is tuned for it, which means that this replica's own links are
     /// probably bad.
     pub fn is_remote(&self, common: &Common) -> bool {
-        common.now - self.in_reach_at > common.timing.timeout * REMOTE_AFTER
+        common.now - self.in_reach_at > common.timing.remote_after()
     }
 }
 

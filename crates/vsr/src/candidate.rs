@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::common::{Common, RetryTimer};
+use crate::config::FETCH_STEPS;
 use crate::election_timer::too_far;
 use crate::{BootId, Effect, LogState, Message, Reason, Report};
 
@@ -227,8 +228,7 @@ impl Candidate {
             Stage::Rechecking { .. } => {
                 self.since + common.patience() + (self.last_promise_at - self.began)
             }
-            // A fetch ends by itself, unless this replica's own disk hangs.
-            Stage::Fetching(_) => self.since + common.timeout_for(16),
+            Stage::Fetching(_) => self.since + common.timeout_for(FETCH_STEPS),
         }
     }
 

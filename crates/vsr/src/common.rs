@@ -4,25 +4,7 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
-use crate::{BootId, HardState, LogState, Message, Quorums, Reason, Report, TrustLevel};
-
-#[derive(Clone, Copy, Debug)]
-pub struct Timing {
-    pub heartbeat: Duration,
-    /// The silence after which a peer is given up on.
-    pub timeout: Duration,
-    /// How long a candidate waits for better witnesses before it trusts suspects.
-    pub grace: Duration,
-    /// The least time between two rounds of vouching for reads.
-    pub read_gap: Duration,
-    /// If every round takes this long, backups count acks too.
-    pub far: Duration,
-    /// How many timeouts must go by with no quicker round before they do.
-    pub far_after_timeouts: u32,
-    /// A replica whose log is this many blocks short of what is committed leaves the lead to
-    /// others.
-    pub reach: u64,
-}
+use crate::{BootId, HardState, LogState, Message, Quorums, Reason, Report, Timing, TrustLevel};
 
 /// What the owner must do. It must also keep [`Node::hard_state`](crate::Node::hard_state) flushed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -106,8 +88,7 @@ impl Common {
     }
 
     pub fn timeout_for(&self, steps: u32) -> Duration {
-        self.timing.timeout * (1 << (self.failed_view_changes / 2).min(4)) * steps
-            + self.extra_timeout
+        self.timing.step_timeout(self.failed_view_changes) * steps + self.extra_timeout
     }
 
     pub fn set_view(&mut self, view: View) {

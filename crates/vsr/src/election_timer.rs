@@ -10,9 +10,6 @@ use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 use crate::common::{Common, RetryTimer};
 use crate::{LogState, Message};
 
-/// How many timeouts a reluctant replica gives the others.
-const UNFIT_DELAY: u32 = 6;
-
 pub(crate) struct ElectionTimer {
     /// When the primary or candidate that we are waiting on will have been silent too long.
     lapses_at: Instant,
@@ -76,7 +73,7 @@ impl ElectionTimer {
     /// finish.
     pub fn defer_campaign(&mut self, common: &Common) {
         self.campaign_deferred_until =
-            common.now + common.timing.timeout * common.failed_view_changes.min(UNFIT_DELAY);
+            common.now + common.timing.campaign_backoff(common.failed_view_changes);
     }
 
     pub fn has_expired(&self, common: &Common) -> bool {
@@ -87,9 +84,9 @@ impl ElectionTimer {
     /// others. The margin for an early suspicion is smaller, or the gap between two heartbeats
     /// would be enough.
     pub fn would_grant_pre_vote(&self, common: &Common) -> bool {
-        let heartbeat = common.timing.heartbeat;
-        common.now + heartbeat >= self.lapses_at
-            || common.now + heartbeat / 4 >= self.suspects_at(common)
+        let timing = &common.timing;
+        common.now + timing.heartbeat >= self.lapses_at
+            || common.now + timing.early_pre_vote_margin() >= self.suspects_at(common)
     }
 
     pub fn on_pre_vote_ok(
@@ -170,14 +167,11 @@ impl ElectionTimer {
         // have hung.
         let is_unready =
             !log_state.quiet || log_state.durable.hard_state.view != common.hard_state.view;
-        let reluctance = if (log_state.unfit_to_lead || is_unready) && !common.peers().is_empty() {
-            UNFIT_DELAY
-        } else {
-            0
-        };
-        let from = self.suspects_at(common).max(self.campaign_deferred_until)
-            + common.timing.timeout * reluctance;
-        from.max(self.loading_at) + common.timing.heartbeat * u32::from(turn)
+        let mut from = self.suspects_at(common).max(self.campaign_deferred_until);
+        if (log_state.unfit_to_lead || is_unready) && !common.peers().is_empty() {
+            from = from + common.timing.unfit_delay();
+        }
+        from.max(self.loading_at) + common.timing.campaign_stagger(turn)
     }
 }
 

@@ -23,6 +23,7 @@ mod ack_tracker;
 mod backup;
 mod candidate;
 mod common;
+mod config;
 mod election_timer;
 mod log_state;
 mod message;
@@ -33,7 +34,8 @@ mod read_index;
 mod reason;
 mod voter;
 
-pub use common::{Effect, Timing};
+pub use common::Effect;
+pub use config::Timing;
 pub use log_state::{Durable, HardState, LogState, Matched};
 pub use message::{BootId, Message, Progress, Report, TrustLevel};
 pub use node::{Node, RoleInfo};

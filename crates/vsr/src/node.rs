@@ -184,7 +184,7 @@ impl Node {
     /// Call before anything else, whenever time has passed.
     pub fn tick(&mut self, now: Instant) {
         self.common.now =
-            self.common.now + (now - self.ticked_at).min(self.common.timing.heartbeat * 2);
+            self.common.now + (now - self.ticked_at).min(self.common.timing.max_tick());
         self.ticked_at = self.ticked_at.max(now);
     }
 

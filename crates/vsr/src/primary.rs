@@ -10,13 +10,8 @@ use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 use crate::ack_tracker::{AckTracker, QuorumRtt};
 use crate::candidate::Election;
 use crate::common::Common;
+use crate::config::{MAX_PENDING_READS, NO_PROGRESS_STEPS};
 use crate::{BootId, Effect, LogState, Message, Progress, ReadId, Reason};
-
-/// How many timeouts the log may stand uncommitted, with the backups in touch, before the primary
-/// goes. Their disks are the likely cause, which a new view would only add to.
-const STALL: u32 = 6;
-/// Beyond this many waiting reads, the oldest are dropped. Their askers ask again.
-const WAITING_READS: usize = 4096;
 
 pub(crate) struct Primary {
     pub view: View,
@@ -141,7 +136,7 @@ impl Primary {
     }
 
     pub fn on_read(&mut self, from: ReplicaId, asker: BootId, read: ReadId) {
-        if self.reads.len() == WAITING_READS {
+        if self.reads.len() == MAX_PENDING_READS {
             self.reads.pop_front();
         }
         self.reads.push_back(WaitingRead {
@@ -352,7 +347,7 @@ impl Primary {
             < common.quorums.witnesses()
         {
             Err(Reason::TooFewConfirmed)
-        } else if common.now - self.progressed_at > common.timeout_for(STALL) {
+        } else if common.now - self.progressed_at > common.timeout_for(NO_PROGRESS_STEPS) {
             Err(Reason::NoProgress)
         } else {
             Ok(())

@@ -46,7 +46,7 @@ impl ReadIndexRequests {
         let wait = if self.wanted > self.asked {
             common.timing.read_gap
         } else {
-            common.timing.heartbeat * 2
+            common.timing.read_index_retry()
         };
         (self.wanted > self.granted).then_some(self.asked_at + wait)
     }

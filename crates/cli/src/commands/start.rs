@@ -127,7 +127,7 @@ impl Args {
             config: Config {
                 cluster,
                 me,
-                tuning: self.tuning.tuning(),
+                tuning: self.tuning.tuning()?,
                 archive: Default::default(),
             },
             data: self.member.data.clone(),

@@ -14,16 +14,13 @@ use super::state_sync::StateSync;
 use super::stepper::Stepper;
 use super::{Applied, CheckpointSet, Manifests, RecoveryAction, segments_in};
 use crate::budget::Budget;
+use crate::config::SHORT_REPLAY_ENTRIES;
 use crate::context::Context;
 use crate::job::{Finished, Generation, StateMachineFinished};
 use crate::log::{Check, Log};
 use crate::repair::{Cause, Repairer, StepId, Swept};
 use crate::superblock::Critical;
 use crate::{CallToken, CatchUp, Effect, Event, Lane, Reply};
-
-/// A start skips a checkpoint that would slow its replay, unless no more than so many entries would
-/// follow it. Those are replayed in a moment, even beside a snapshot.
-const SHORT_REPLAY: u64 = 1_000_000;
 
 pub(crate) struct Applier {
     pub checkpoints: CheckpointSet,
@@ -127,7 +124,7 @@ impl Applier {
     /// For state machine that have work to do: whether none has been done for far longer than a
     /// step takes.
     pub fn is_stuck(&self, cx: &Context) -> bool {
-        cx.now - self.worked_at > cx.tuning.timeout * 8
+        cx.now - self.worked_at > cx.tuning.apply_stall_timeout()
     }
 
     pub fn missing_blocks(&self) -> u64 {
@@ -414,7 +411,9 @@ impl Applier {
 
     fn open(&mut self, state_machine: StateMachine, commit: Head) {
         if !self.is_recomputing() {
-            state_machine.hurry_to(Position(commit.position.0.saturating_sub(SHORT_REPLAY)));
+            state_machine.hurry_to(Position(
+                commit.position.0.saturating_sub(SHORT_REPLAY_ENTRIES),
+            ));
         }
         let applied = self
             .checkpoints

@@ -284,7 +284,9 @@ impl RecoveryActions {
             return Some(RecoveryAction::Adopt(newer));
         }
         let rewrote = self.rewrote.filter(|&(last, _)| last == name);
-        let since = rewrote.map_or(since, |(_, at)| since.max(at + cx.tuning.timeout * 4));
+        let since = rewrote.map_or(since, |(_, at)| {
+            since.max(at + cx.tuning.table_rewrite_timeout())
+        });
         // In turn, the primary last, and with time to fetch from one that has just finished.
         let turn = u32::from(cx.quorums.turn(primary, cx.me));
         // Books that do not work are no loss, and the cluster may need this replica sooner than
@@ -292,10 +294,9 @@ impl RecoveryActions {
         let longest = if has_open_state_machine {
             Instant(u64::MAX)
         } else {
-            since + cx.tuning.timeout * 4
+            since + cx.tuning.max_wait_for_peer_recompute()
         };
-        let at = self.peer_recomputed_at.clamp(since, longest)
-            + cx.tuning.gossip_period() * (6 + 3 * turn);
+        let at = self.peer_recomputed_at.clamp(since, longest) + cx.tuning.recompute_delay(turn);
         (cx.now >= at).then(|| RecoveryAction::Recompute(before(checkpoints, name)))
     }
 }

@@ -6,12 +6,10 @@ use mendlog_store::{Floor, Table, TableKind};
 
 use super::{CheckpointSet, Gap, tables_of};
 use crate::budget::TokenBudget;
+use crate::config::MAX_STATE_SYNC_JOBS;
 use crate::context::Context;
 use crate::repair::{Repairer, ScanRange, StepId, Sweep, Swept};
 use crate::{CatchUp, Event};
-
-/// How many steps are under way at once, and so how many source peers can be giving.
-const WIDTH: usize = 6;
 
 #[derive(Default)]
 pub(super) struct StateSync {
@@ -68,7 +66,7 @@ impl StateSync {
             self.plan(gap, manifest, checkpoints.floor);
         }
         let Some(sweep) = &mut self.sweep else { return };
-        sweep.poll(cx, repairer, checkpoints, WIDTH, allowance);
+        sweep.poll(cx, repairer, checkpoints, MAX_STATE_SYNC_JOBS, allowance);
         // The check of the log fetches the tail.
         if !sweep.is_done() || gap.tail > 0 {
             gap.from = sweep

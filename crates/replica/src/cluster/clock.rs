@@ -15,16 +15,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
 use mendlog_vsr::BootId;
 
+use crate::config::{CLOCK_JUMP_THRESHOLD, MAX_CLOCK_SKEW, MAX_CLOCK_UNCERTAINTY};
 use crate::context::Context;
 use crate::{ClockBounds, Now, PeerClockStatus};
 
-/// Bounds further apart than this are in doubt. So the log's time is never further ahead than this.
-const WIDEST: Duration = Duration::from_secs(2);
-/// Clocks that are right differ by less.
-const SPREAD: Duration = Duration::from_secs(1);
-/// If our wall clock moves this much at once, our monotonic clock may have stood still. That goes
-/// for a step back too, which would hide whatever it had gained.
-const SKIP_DISTANCE: Duration = Duration::from_millis(50);
 const REPLICAS: usize = ReplicaId::LIMIT as usize;
 
 #[derive(Clone, Copy)]
@@ -86,7 +80,8 @@ impl Clocks {
 
     pub fn tick(&mut self, now: Now) {
         let expected = self.own.wall + (now.instant - self.own.instant);
-        if now.wall - expected > SKIP_DISTANCE || expected - now.wall > SKIP_DISTANCE {
+        if now.wall - expected > CLOCK_JUMP_THRESHOLD || expected - now.wall > CLOCK_JUMP_THRESHOLD
+        {
             self.steady_since = now.instant;
             self.peers
                 .iter_mut()
@@ -186,7 +181,7 @@ impl PeerClock {
             .flatten()
             .map(|it| run_on(it, u64::saturating_sub))
             .max()?;
-        let is_new = |reading: &&Now| cx.now - reading.instant < cx.tuning.outage();
+        let is_new = |reading: &&Now| cx.now - reading.instant < cx.tuning.outage_threshold();
         let uppers = self
             .at_most
             .iter()
@@ -196,7 +191,7 @@ impl PeerClock {
         Some(Time {
             earliest,
             latest: uppers
-                .filter(|&latest| in_touch && earliest - latest <= SKIP_DISTANCE)
+                .filter(|&latest| in_touch && earliest - latest <= CLOCK_JUMP_THRESHOLD)
                 .min(),
         })
     }
@@ -214,8 +209,12 @@ fn bound(mut clocks: Vec<Time>, wrong: usize, logged: Timestamp) -> Time {
 
     // The log is never far ahead, so it shows up clocks that are far behind. If too many are, it is
     // itself wrong.
-    let floor = Timestamp(logged.0.saturating_sub(WIDEST.as_nanos() as u64));
-    let is_slow = |latest: &Timestamp| floor - *latest > SPREAD;
+    let floor = Timestamp(
+        logged
+            .0
+            .saturating_sub(MAX_CLOCK_UNCERTAINTY.as_nanos() as u64),
+    );
+    let is_slow = |latest: &Timestamp| floor - *latest > MAX_CLOCK_SKEW;
     if !latest.get(wrong).is_some_and(is_slow) {
         clocks.retain(|clock| !clock.latest.as_ref().is_some_and(is_slow));
     }
@@ -226,7 +225,7 @@ fn bound(mut clocks: Vec<Time>, wrong: usize, logged: Timestamp) -> Time {
         .max(floor);
     let latest = latest
         .get(wrong)
-        .filter(|&&latest| latest - earliest <= WIDEST);
+        .filter(|&&latest| latest - earliest <= MAX_CLOCK_UNCERTAINTY);
     Time {
         earliest,
         latest: latest.map(|&latest| latest.max(earliest)),

@@ -125,7 +125,7 @@ impl Divergence {
     /// in its history.
     pub fn agreement(&self, cx: &Context, peer: ReplicaId, boot: BootId) -> Option<Agreement> {
         let (agreement, said_by, at) = self.peers[peer.index()].agreement?;
-        (said_by == boot && cx.now - at < cx.tuning.silence()).then_some(agreement)
+        (said_by == boot && cx.now - at < cx.tuning.peer_timeout()).then_some(agreement)
     }
 
     /// Compares whatever a message shows of its sender's committed log.
@@ -204,7 +204,7 @@ impl Divergence {
         let lately = |peer: &ReplicaId| {
             self.peers[peer.index()]
                 .differs
-                .is_some_and(|(_, at)| cx.now - at < cx.tuning.silence())
+                .is_some_and(|(_, at)| cx.now - at < cx.tuning.peer_timeout())
         };
         let peers: ReplicaSet = cx.peers().iter().filter(lately).collect();
         let indexes = peers

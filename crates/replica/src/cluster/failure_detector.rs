@@ -19,44 +19,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Instant, ReplicaId, View};
 
-use crate::Tuning;
+use crate::config::{FALSE_ALARMS_TO_BACK_OFF, STALLS_FOR_EXTRA_TIMEOUT, VIEW_CHANGE_ROUND_TRIPS};
 use crate::context::Context;
 
 const PEERS: usize = ReplicaId::LIMIT as usize;
-/// For how many timeouts a silence is remembered.
-const MEMORY_TIMEOUTS: u32 = 256;
-/// How many stalls of a peer call for slack. If each replica fails in turn, every link falls silent
-/// twice: once at either end.
-const STALLS_FOR_EXTRA_TIMEOUT: usize = 4;
-/// How many false alarms lengthen the suspicion timeout. One alone says little about the next.
-const FALSE_ALARMS_TO_BACK_OFF: usize = 2;
-/// A view change takes a pre-vote, two rounds, and one more to install the view.
-const VIEW_CHANGE_ROUND_TRIPS: u32 = 4;
-/// For its first so many timeouts a view gets the whole timeout. Its primary is busy with the
-/// backlog of the view change, and replacing it for that would only make another backlog.
-const NEW_VIEW_TIMEOUTS: u32 = 8;
-
-impl Tuning {
-    /// A silence this long was an outage, and says nothing about how long to wait for the next.
-    pub(crate) fn outage(&self) -> Duration {
-        self.timeout * 16
-    }
-
-    fn max_extra_timeout(&self) -> Duration {
-        self.timeout * 7
-    }
-
-    /// One heartbeat may be late by as much again. An operator who raises the timeout raises this
-    /// too.
-    fn least_suspicion_timeout(&self) -> Duration {
-        (self.heartbeat * 2).max(self.timeout / 3)
-    }
-
-    /// A heartbeat or a timer that is later than this was held up by more than ordinary scheduling.
-    fn tolerated_lateness(&self) -> Duration {
-        self.heartbeat / 2
-    }
-}
 
 /// The waits that one replica asks for in its gossip, in microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -112,7 +78,7 @@ impl Silences {
 
     fn forget_old(&mut self, cx: &Context) {
         self.0
-            .retain(|&(ended, _)| cx.now - ended < cx.tuning.timeout * MEMORY_TIMEOUTS);
+            .retain(|&(ended, _)| cx.now - ended < cx.tuning.silence_memory());
     }
 }
 
@@ -137,7 +103,7 @@ impl FailureDetector {
         let tuning = &cx.tuning;
         // A silence is a false alarm if heartbeats were still expected when one became overdue, and
         // if the whole timeout would have outlasted it.
-        let overdue = tuning.heartbeat + tuning.tolerated_lateness();
+        let overdue = tuning.heartbeat_overdue();
         let is_false_alarm = |began: Instant, expected_until: Instant| {
             (overdue..tuning.timeout).contains(&(cx.now - began))
                 && expected_until - began >= overdue
@@ -147,7 +113,7 @@ impl FailureDetector {
         let peer = &mut self.peers[from.index()];
         if let Some(began) = peer.heard_at.replace(cx.now) {
             let silence = cx.now - began;
-            if (tuning.gossip_period() + tuning.timeout / 2..tuning.outage()).contains(&silence) {
+            if (tuning.stall_threshold()..tuning.outage_threshold()).contains(&silence) {
                 peer.stalls.0.push((cx.now, silence));
             }
             if is_false_alarm(began, peer.followed_at) {
@@ -187,7 +153,7 @@ impl FailureDetector {
         let own = self.wanted(cx, round_trip.unwrap_or_default());
 
         let recent = self.peers.iter().filter_map(|peer| peer.wanted);
-        let recent = recent.filter(|&(_, at)| cx.now - at < cx.tuning.outage());
+        let recent = recent.filter(|&(_, at)| cx.now - at < cx.tuning.outage_threshold());
         let all = recent.map(|(wanted, _)| wanted).chain([own]);
         let observers = all
             .clone()
@@ -195,7 +161,7 @@ impl FailureDetector {
         let primaries = all.map(|wanted| Duration::from_micros(wanted.as_primary));
         self.agreed = nth_longest(cx.quorums.witnesses(), observers)
             .max(nth_longest(1, primaries).min(cx.tuning.timeout))
-            .max(cx.tuning.least_suspicion_timeout());
+            .max(cx.tuning.min_suspicion_timeout());
         own
     }
 
@@ -210,7 +176,7 @@ impl FailureDetector {
     /// timeout.
     pub fn suspicion_timeout(&self, cx: &Context) -> Option<Duration> {
         let (_, since) = self.view?;
-        let is_settled = cx.now - since >= cx.tuning.timeout * NEW_VIEW_TIMEOUTS;
+        let is_settled = cx.now - since >= cx.tuning.new_view_period();
         let has_been_listening = cx.now - self.resumed_at >= self.agreed;
         (is_settled && has_been_listening && self.agreed < cx.tuning.timeout).then_some(self.agreed)
     }

@@ -23,7 +23,6 @@
 //! [`Founder`] only decides. `replica/standby.rs` applies its decisions, and keeps the rest of the
 //! replica idle until it may run.
 
-use std::time::Duration;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -34,7 +33,7 @@ use mendlog_vsr::BootId;
 use crate::context::Context;
 use crate::message::Body;
 use crate::recovery::LogOrigin;
-use crate::{Event, Message, StopReason, Tuning};
+use crate::{Event, Message, StopReason};
 
 /// The replica that draws the identity of a new founding.
 const PROPOSER: ReplicaId = ReplicaId(0);
@@ -217,21 +216,6 @@ pub(crate) struct Founder {
     announce_at: Instant,
     /// Since when a majority has been of another founding.
     outvoted_since: Option<Instant>,
-}
-
-impl Tuning {
-    /// How long a member that hears of no founding at all stays on standby. Its peers are probably
-    /// down, so waiting costs little, and it is long enough for them to connect if they are up.
-    fn standby(&self) -> Duration {
-        self.grace * 4
-    }
-
-    /// How long a majority of another founding must be heard before a replica stops. Peers of its
-    /// own get this long to connect, in case the others are a second cluster that was given this
-    /// replica's address.
-    fn outvoted_for(&self) -> Duration {
-        self.grace * 4
-    }
 }
 
 impl Founder {
@@ -489,7 +473,7 @@ impl Founder {
             .filter(|peer| peer.matched_at.is_some())
             .count();
         matched + 1 >= cx.quorums.witnesses()
-            || self.foreign_peers(cx).is_empty() && cx.due(cx.started + cx.tuning.standby())
+            || self.foreign_peers(cx).is_empty() && cx.due(cx.started + cx.tuning.standby_timeout())
     }
 
     /// Gives a reason once a majority has been of another founding for long enough, with none of
@@ -505,7 +489,7 @@ impl Founder {
             incarnation: 0,
         };
         let ours = self.membership.founding().unwrap_or(logged);
-        cx.due(since + cx.tuning.outvoted_for())
+        cx.due(since + cx.tuning.foreign_majority_timeout())
             .then_some(StopReason::Foreign {
                 ours,
                 theirs,
@@ -532,7 +516,7 @@ impl Founder {
             claim, matched_at, ..
         } = self.peers[peer.index()];
         match (claim?, self.membership.founding().zip(matched_at)) {
-            ((_, at), Some((ours, matched_at))) if at - matched_at < cx.tuning.silence() => {
+            ((_, at), Some((ours, matched_at))) if at - matched_at < cx.tuning.peer_timeout() => {
                 Some((Claim::Member(ours), matched_at))
             }
             (latest, _) => Some(latest),
@@ -543,7 +527,7 @@ impl Founder {
     fn claims(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, Claim)> {
         cx.peers().iter().filter_map(move |peer| {
             let (claim, at) = self.claim_of(cx, peer)?;
-            (cx.now - at < cx.tuning.silence()).then_some((peer, claim))
+            (cx.now - at < cx.tuning.peer_timeout()).then_some((peer, claim))
         })
     }
 

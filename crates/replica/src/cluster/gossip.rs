@@ -13,7 +13,7 @@ use crate::cluster::clock::ClockSample;
 use crate::cluster::failure_detector::WantedTimeouts;
 use crate::context::Context;
 use crate::message::Body;
-use crate::{PeerStatus, Role, Tuning};
+use crate::{PeerStatus, Role};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Gossip {
@@ -81,22 +81,6 @@ struct Peer {
     gossiped_at: Instant,
 }
 
-impl Tuning {
-    pub(crate) fn gossip_period(&self) -> Duration {
-        self.heartbeat * 4
-    }
-
-    /// A peer that is well is heard this often.
-    fn beat(&self) -> Duration {
-        self.gossip_period() + self.heartbeat
-    }
-
-    /// After this long, a peer is out of touch.
-    pub(crate) fn silence(&self) -> Duration {
-        self.gossip_period() * 3 + self.timeout
-    }
-}
-
 impl Peers {
     pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
         if !self.in_touch(cx).contains(from) {
@@ -135,7 +119,7 @@ impl Peers {
     }
 
     pub fn in_touch(&self, cx: &Context) -> ReplicaSet {
-        self.heard_within(cx, cx.tuning.silence())
+        self.heard_within(cx, cx.tuning.peer_timeout())
     }
 
     /// Those in touch, and those too that are said to have disconnected since. That may be old
@@ -143,7 +127,7 @@ impl Peers {
     pub fn lately_heard(&self, cx: &Context) -> ReplicaSet {
         let heard = |peer: &Peer| {
             peer.heard_at
-                .is_some_and(|at| cx.now - at < cx.tuning.silence())
+                .is_some_and(|at| cx.now - at < cx.tuning.peer_timeout())
         };
         cx.peers()
             .iter()
@@ -153,12 +137,12 @@ impl Peers {
 
     /// Those that have not missed a beat.
     pub fn lively(&self, cx: &Context) -> ReplicaSet {
-        self.heard_within(cx, cx.tuning.beat())
+        self.heard_within(cx, cx.tuning.gossip_overdue())
     }
 
     /// Whether so many have missed a beat that they could serve without us.
     pub fn could_do_without_us(&self, cx: &Context, extra_timeout: Duration) -> bool {
-        self.heard_within(cx, cx.tuning.beat() + extra_timeout)
+        self.heard_within(cx, cx.tuning.gossip_overdue() + extra_timeout)
             .len()
             + 1
             < cx.quorums.witnesses()
@@ -174,7 +158,7 @@ impl Peers {
         &self,
         cx: &Context,
     ) -> impl Iterator<Item = (ReplicaId, &Gossip)> + Clone + use<'_> {
-        let (now, silence) = (cx.now, cx.tuning.silence());
+        let (now, silence) = (cx.now, cx.tuning.peer_timeout());
         let fresh = move |peer: &ReplicaId| now - self.peers[peer.index()].gossiped_at < silence;
         let peers = self.in_touch(cx).iter().filter(fresh);
         peers.filter_map(|peer| Some((peer, self.peers[peer.index()].gossip.as_ref()?)))

@@ -6,18 +6,10 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant};
 
+use crate::config::{SLOW_DISK_LATENESS, SLOW_DISK_PERIOD};
 use crate::context::Context;
 use crate::job::Finished;
 use crate::{Event, Lane};
-
-/// A disk is slow if it finishes this much later than a majority of the others, every time, for a
-/// while.
-const LATE: Duration = Duration::from_millis(10);
-const WHILE: Duration = Duration::from_secs(1);
-/// Free space is measured by the clock, and sooner if this part of the reserve has been written
-/// meanwhile.
-const RESERVE_PARTS: u64 = 8;
-const LEAST_STRIDE_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Health {
@@ -70,18 +62,18 @@ impl Lag {
 
     fn is_stuck(&self, cx: &Context) -> bool {
         self.behind
-            .is_some_and(|(_, since)| cx.now - since > cx.tuning.timeout * 4)
+            .is_some_and(|(_, since)| cx.now - since > cx.tuning.lag_timeout())
     }
 
     fn has_stopped(&self, cx: &Context) -> bool {
-        self.is_stuck(cx) && cx.now - self.reached.1 > cx.tuning.timeout * 4
+        self.is_stuck(cx) && cx.now - self.reached.1 > cx.tuning.lag_timeout()
     }
 }
 
 impl Health {
     pub fn poll(&mut self, cx: &mut Context, commit: Head, durable: Head, applied: Head) {
         let (free_space_probe, written) = (&mut self.free_space_probe, cx.store.written_bytes());
-        let stride = (cx.tuning.reserve_bytes / RESERVE_PARTS).max(LEAST_STRIDE_BYTES);
+        let stride = cx.tuning.free_space_probe_bytes();
         if free_space_probe.running_since.is_none()
             && (written - free_space_probe.written >= stride || cx.due(free_space_probe.next_at))
         {
@@ -95,7 +87,9 @@ impl Health {
         let lateness = self.disk.observe(cx.now, durable.blocks, commit.blocks);
         let in_time = commit.blocks > self.commit && self.disk.behind.is_none();
         match lateness {
-            Some(lateness) if lateness > LATE => _ = self.late_since.get_or_insert(cx.now),
+            Some(lateness) if lateness > SLOW_DISK_LATENESS => {
+                _ = self.late_since.get_or_insert(cx.now)
+            }
             Some(_) => self.late_since = None,
             None if in_time => self.late_since = None,
             None => {}
@@ -113,10 +107,8 @@ impl Health {
     pub fn on_measured(&mut self, cx: &mut Context, free_bytes: io::Result<u64>) {
         let was_full = self.is_full(cx);
         self.free_bytes = free_bytes.ok().or(self.free_bytes);
-        (
-            self.free_space_probe.running_since,
-            self.free_space_probe.next_at,
-        ) = (None, cx.now + cx.tuning.gossip_period() * 2);
+        self.free_space_probe.running_since = None;
+        self.free_space_probe.next_at = cx.now + cx.tuning.free_space_probe_period();
         match (was_full, self.is_full(cx)) {
             (false, true) => cx.event(Event::DiskFull),
             (true, false) => cx.event(Event::DiskHasRoom),
@@ -139,7 +131,7 @@ impl Health {
     /// Half way through its reserve. The rest is for repairs and view changes.
     pub fn must_not_grow(&self, cx: &Context) -> bool {
         self.free_bytes
-            .is_some_and(|free| free < cx.tuning.reserve_bytes / 2)
+            .is_some_and(|free| free < cx.tuning.hard_reserve_bytes())
     }
 
     /// Takes a primary's worst latency in a gossip period, which is zero if no batch was answered,
@@ -154,9 +146,9 @@ impl Health {
         }
         // On links that flap, a few batches go quickly between the stalls.
         let span = cx.now - std::mem::replace(&mut self.answered_at, cx.now);
-        self.sluggish_for = if latency > cx.tuning.patience / 3 {
-            (self.sluggish_for + span.min(latency).min(cx.tuning.patience / 2))
-                .min(cx.tuning.patience * 2)
+        self.sluggish_for = if latency > cx.tuning.slow_batch_latency() {
+            (self.sluggish_for + span.min(latency).min(cx.tuning.max_slow_batch_penalty()))
+                .min(cx.tuning.max_slow_batch_score())
         } else {
             self.sluggish_for.saturating_sub(span)
         };
@@ -175,7 +167,9 @@ impl Health {
         if self.sluggish_for.max(read_wait) > cx.tuning.patience {
             return true;
         }
-        let always_late = self.late_since.is_some_and(|since| cx.now - since > WHILE)
+        let always_late = self
+            .late_since
+            .is_some_and(|since| cx.now - since > SLOW_DISK_PERIOD)
             && self.disk.behind.is_some();
         always_late || self.disk.is_stuck(cx) || self.state_machine.is_stuck(cx)
     }

@@ -11,18 +11,13 @@ use mendlog_store::{Address, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS, Store};
 use super::{Log, walk_back};
 use crate::Lane;
 use crate::apply::CheckpointSet;
+use crate::config::{
+    MAX_DAMAGED_COPIES_PER_RESPONSE, MAX_QUEUED_BLOCK_REQUESTS, MAX_RESPONSE_BLOCKS,
+    MAX_SERVE_JOBS, URGENT_REQUEST_BLOCKS,
+};
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::{Blocks, Body, RequestBlocks};
-use crate::repair::ROW_BLOCKS;
-
-const AT_ONCE: usize = 6;
-/// Requests beyond this many are dropped, and their senders try elsewhere.
-const WAITING: usize = 64;
-/// The most blocks given for one request.
-const GIVE_BLOCKS: usize = 512;
-/// Requests for no more than this are repairs, which something may be waiting for.
-const URGENT_BLOCKS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct BlockServer {
@@ -50,7 +45,7 @@ pub(crate) struct Served {
 
 impl BlockServer {
     pub fn on_ask(&mut self, from: ReplicaId, mut ask: RequestBlocks) {
-        ask.blocks.truncate(GIVE_BLOCKS);
+        ask.blocks.truncate(MAX_RESPONSE_BLOCKS);
         self.enqueue(from, Request::Blocks(ask));
     }
 
@@ -98,7 +93,7 @@ impl BlockServer {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        while self.running < AT_ONCE
+        while self.running < MAX_SERVE_JOBS
             && let Some((to, request)) = self.waiting.pop_front()
         {
             self.running += 1;
@@ -121,7 +116,7 @@ impl BlockServer {
 
     fn enqueue(&mut self, from: ReplicaId, request: Request) {
         match self.waiting.len() {
-            WAITING.. => {}
+            MAX_QUEUED_BLOCK_REQUESTS.. => {}
             _ if request.is_urgent() => self.waiting.push_front((from, request)),
             _ => self.waiting.push_back((from, request)),
         }
@@ -131,9 +126,9 @@ impl BlockServer {
 impl Request {
     fn is_urgent(&self) -> bool {
         match self {
-            Self::Blocks(ask) => ask.blocks.len() <= URGENT_BLOCKS,
+            Self::Blocks(ask) => ask.blocks.len() <= URGENT_REQUEST_BLOCKS,
             Self::Log { range, .. } => {
-                range.end.saturating_sub(range.start) <= URGENT_BLOCKS as u64
+                range.end.saturating_sub(range.start) <= URGENT_REQUEST_BLOCKS as u64
             }
         }
     }
@@ -183,7 +178,7 @@ fn give(store: &Store, ask: &RequestBlocks) -> Blocks {
         match found {
             Ok(block) => give.blocks.push(block),
             Err(_) if ask.damaged_copies && matches!(name.address, Address::Log(_)) => {
-                let most = ROW_BLOCKS.div_ceil(ask.blocks.len() as u64);
+                let most = MAX_DAMAGED_COPIES_PER_RESPONSE.div_ceil(ask.blocks.len() as u64);
                 let damaged_copies =
                     store.damaged_copy_before(name.address.index(), ask.ancestors.into(), most);
                 give.damaged_copies.push((
@@ -206,7 +201,7 @@ fn give(store: &Store, ask: &RequestBlocks) -> Blocks {
         give.ancestors = walk_back(
             store,
             parent,
-            u64::from(ask.ancestors).min(GIVE_BLOCKS as u64),
+            u64::from(ask.ancestors).min(MAX_RESPONSE_BLOCKS as u64),
             |block| block,
         )
         .found;

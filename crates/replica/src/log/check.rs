@@ -11,12 +11,10 @@ use super::walk::ReadAhead;
 use super::{Tail, Walked, last_block, walk_back};
 use crate::Lane;
 use crate::apply::CheckpointSet;
+use crate::config::MIN_STARTUP_CHECK_BLOCKS;
 use crate::context::Context;
 use crate::job::{Finished, Generation, StateMachineFinished};
 use crate::repair::{Cause, Repairer};
-
-/// The end of the log is checked even when a checkpoint covers it.
-const LEAST_BLOCKS: u64 = 256;
 
 pub(crate) struct Check {
     next: BlockRef,
@@ -35,7 +33,7 @@ impl Check {
         let floor = tail.base().min(if spare_history {
             u64::MAX
         } else {
-            commit.blocks.saturating_sub(LEAST_BLOCKS)
+            commit.blocks.saturating_sub(MIN_STARTUP_CHECK_BLOCKS)
         });
         let (next, left) = (last_block(commit), commit.blocks - floor);
         Self {

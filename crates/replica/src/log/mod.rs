@@ -38,16 +38,12 @@ pub(crate) use tail::Tail;
 use walk::walk_durably;
 pub(crate) use walk::{Walked, last_block, walk_back};
 
+use crate::config::{LARGE_BATCH_BLOCKS, MAX_WRITE_BLOCKS};
 use crate::context::Context;
 use crate::job::{Finished, Purpose};
 use crate::superblock::State;
 use crate::{Event, Lane};
 
-/// The most blocks in one write, unless a single batch has more.
-pub(crate) const WRITE_BLOCKS: usize = 256;
-/// A batch of this many blocks does not join a write that has fewer, so that payments are not kept
-/// waiting for a file that was sealed after them.
-const LARGE_BATCH_BLOCKS: usize = 48;
 /// The time that a write takes is averaged over about this many, so that one slow write changes it
 /// little.
 const WRITE_TIME_SMOOTHING: u32 = 16;
@@ -467,7 +463,7 @@ impl Log {
         let keep_from = self
             .commit
             .blocks
-            .saturating_sub(cx.tuning.window_blocks * 2);
+            .saturating_sub(cx.tuning.max_lag_blocks());
         self.forget(cx, applied.max(keep_from));
 
         // Nothing is overwritten while the superblock on the disk still speaks of it.
@@ -484,7 +480,7 @@ impl Log {
             }
             hashes.push(batch.head().hash);
             blocks.extend(batch.blocks().iter().map(|block| block.block().clone()));
-            if blocks.len() >= WRITE_BLOCKS {
+            if blocks.len() >= MAX_WRITE_BLOCKS {
                 break;
             }
         }

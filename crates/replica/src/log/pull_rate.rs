@@ -6,10 +6,7 @@
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 
-/// How many more gossip periods must have been bad than good, the first time.
-const PERIODS: u32 = 16;
-/// After so many good periods in a row, earlier troubles are forgotten.
-const PERIODS_TO_FORGET: u32 = 1024;
+use crate::config::{LOSSY_LINK_MEMORY_PERIODS, LOSSY_LINK_PERIODS};
 
 #[derive(Default)]
 pub(crate) struct PullRate {
@@ -38,15 +35,15 @@ impl PullRate {
             self.bad_periods.saturating_sub(1)
         };
         self.good_in_a_row = if is_bad { 0 } else { self.good_in_a_row + 1 };
-        if self.good_in_a_row == PERIODS_TO_FORGET {
+        if self.good_in_a_row == LOSSY_LINK_MEMORY_PERIODS {
             *self = Self::default();
         }
-        if !self.chronic && self.bad_periods >= PERIODS << (2 * self.times).min(16) {
+        if !self.chronic && self.bad_periods >= LOSSY_LINK_PERIODS << (2 * self.times).min(16) {
             self.chronic = true;
             self.times += 1;
         }
         if self.chronic {
-            self.bad_periods = self.bad_periods.min(PERIODS);
+            self.bad_periods = self.bad_periods.min(LOSSY_LINK_PERIODS);
             self.chronic = self.bad_periods > 0;
         }
     }
@@ -75,9 +72,22 @@ mod tests {
     #[test]
     fn each_spell_takes_longer_to_tell_unless_there_has_been_a_long_calm() {
         let mut pull_rate = PullRate::default();
-        let spells =
-            [PERIODS, PERIODS, PERIODS_TO_FORGET, 0].map(|good| spell(&mut pull_rate, good));
+        let spells = [
+            LOSSY_LINK_PERIODS,
+            LOSSY_LINK_PERIODS,
+            LOSSY_LINK_MEMORY_PERIODS,
+            0,
+        ]
+        .map(|good| spell(&mut pull_rate, good));
 
-        assert_eq!(spells, [PERIODS, 4 * PERIODS, 16 * PERIODS, PERIODS]);
+        assert_eq!(
+            spells,
+            [
+                LOSSY_LINK_PERIODS,
+                4 * LOSSY_LINK_PERIODS,
+                16 * LOSSY_LINK_PERIODS,
+                LOSSY_LINK_PERIODS
+            ]
+        );
     }
 }

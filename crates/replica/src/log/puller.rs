@@ -40,7 +40,7 @@ impl LogPuller {
 
     pub fn offer(&mut self, cx: &Context, batch: Batch) {
         let blocks = batch.blocks().len() as u64;
-        if self.early_blocks <= cx.tuning.window_blocks * 2
+        if self.early_blocks <= cx.tuning.max_lag_blocks()
             && self.early.insert(batch.start(), batch).is_none()
         {
             self.early_blocks += blocks;
@@ -70,13 +70,13 @@ impl LogPuller {
             .filter(|pull| (pull.source_peer, pull.from) == (Some(source_peer), from))
         {
             pull.source_peer = None;
-            pull.over_at = cx.now + cx.tuning.heartbeat / 4 * self.failures.min(16);
+            pull.over_at = cx.now + cx.tuning.empty_pull_backoff(self.failures);
         }
     }
 
     pub fn poll(&mut self, cx: &mut Context, log: &mut Log, peers: &Peers, view: View, goal: Head) {
         while let Some(matched) = log.matched().map(|matched| matched.head.blocks) {
-            if log.unwritten_blocks() > cx.tuning.window_blocks * 2 {
+            if log.unwritten_blocks() > cx.tuning.max_lag_blocks() {
                 return;
             }
             let Some(batch) = self
@@ -109,10 +109,8 @@ impl LogPuller {
             Some(_) => return,
             None => {}
         }
-        let (primary, far) = (
-            cx.quorums.owner(view),
-            goal.blocks - from > cx.tuning.window_blocks / 4,
-        );
+        let primary = cx.quorums.owner(view);
+        let far = goal.blocks - from > cx.tuning.long_pull_blocks();
         let mut repair_peers: Vec<ReplicaId> = peers
             .gossip(cx)
             .filter(|&(peer, gossip)| {
@@ -134,18 +132,11 @@ impl LogPuller {
             repair_peers.push(primary);
         }
         self.pulls += 1;
-        let (source_peer, wait) = (
-            repair_peers[self.pulls % repair_peers.len()],
-            if far {
-                cx.tuning.timeout * 2
-            } else {
-                cx.tuning.heartbeat * 2
-            },
-        );
+        let source_peer = repair_peers[self.pulls % repair_peers.len()];
         self.pull = Some(Pull {
             source_peer: Some(source_peer),
             from,
-            over_at: cx.now + wait * (1 + self.failures.min(4)),
+            over_at: cx.now + cx.tuning.pull_timeout(far, self.failures),
         });
         cx.send(source_peer, Body::Pull { view, from });
     }

@@ -133,7 +133,7 @@ impl PendingRelays {
         // Those that were given up on are kept a while, to learn from if they come after all.
         self.batches = self
             .batches
-            .split_off(&start.saturating_sub(cx.tuning.window_blocks * 2));
+            .split_off(&start.saturating_sub(cx.tuning.max_lag_blocks()));
     }
 
     pub fn on_passed(&mut self, cx: &Context, start: u64, relay: ReplicaId) {
@@ -151,9 +151,7 @@ impl PendingRelays {
         let Some(&(relay, told_at)) = self.batches.get(&start) else {
             return false;
         };
-        let wait = (self.usual * 2)
-            .max(cx.tuning.heartbeat * 2)
-            .min(cx.tuning.timeout * 2);
+        let wait = cx.tuning.relay_timeout(self.usual);
         if !peers.in_touch(cx).contains(relay) || cx.due(told_at + wait) {
             self.failed.insert(relay);
         }

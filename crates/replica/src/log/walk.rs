@@ -4,7 +4,7 @@
 use mendlog_base::{Hash, Head};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store};
 
-use crate::superblock::FLUSH_ATTEMPTS;
+use crate::config::FLUSH_ATTEMPTS;
 
 /// Reads begin small, in case more damage is near, and grow to this.
 const STRIDE: u64 = 256;

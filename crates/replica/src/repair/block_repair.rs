@@ -6,16 +6,8 @@ use mendlog_store::{Address, Block, BlockRef, ChainSplicer, LogBlock, Store};
 use mendlog_vsr::BootId;
 
 use crate::Event;
+use crate::config::{MAX_DAMAGED_COPIES_PER_RESPONSE, SPLICE_DEPTHS};
 use crate::context::Context;
-
-/// After this many timeouts, a peer that is in touch but never answers is taken to have said no. To
-/// call an entry lost halts the cluster, whereas a derived block is then merely made again.
-const LOG_PATIENCE: u32 = 28;
-pub(super) const DERIVED_PATIENCE: u32 = 8;
-/// How many earlier blocks' remains are gathered in each try at splicing, while those might help.
-/// Each try adds the furthest [`ROW_BLOCKS`] of them, or fewer, to what the last had.
-const REACHES: [u16; 11] = [0, 2, 24, 500, 1000, 1500, 2000, 2500, 3000, 3500, 4000];
-pub(crate) const ROW_BLOCKS: u64 = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Cause {
@@ -117,7 +109,7 @@ impl Examined {
                 .checked_sub(1)
                 .map_or(Some(Position(1)), |index| Some(before(index)?.last() + 1));
             examined.damaged_copies = store
-                .damaged_copy_before(index, reach.max(1).into(), ROW_BLOCKS)
+                .damaged_copy_before(index, reach.max(1).into(), MAX_DAMAGED_COPIES_PER_RESPONSE)
                 .collect();
         }
         examined
@@ -172,7 +164,9 @@ impl BlockRepair {
     ) {
         if !matches!(self.stage, Stage::ToExamine | Stage::Examining) {
             self.unhindered_at = cx.now;
-        } else if self.lost_at.is_some() && cx.now - self.unhindered_at > cx.tuning.timeout * 8 {
+        } else if self.lost_at.is_some()
+            && cx.now - self.unhindered_at > cx.tuning.local_reread_timeout()
+        {
             // The cluster is halted on our word, so a disk that hangs must not keep us from asking
             // again.
             (self.stage, self.reach) = (Stage::Resting(cx.now), 0);
@@ -217,7 +211,7 @@ impl BlockRepair {
         };
         // At a start, the peer with an intact copy may be the last to come into touch. That costs
         // one block, and splicing a block from each of the others, so give it a moment.
-        let settled = cx.started + cx.tuning.gossip_period() * 2;
+        let settled = cx.started + cx.tuning.startup_splice_delay();
         if self.cause == Cause::Damage && self.tried != cx.peers() && cx.now < settled {
             self.stage = Stage::Resting(settled.min(cx.now + cx.tuning.heartbeat));
             return Vec::new();
@@ -254,7 +248,7 @@ impl BlockRepair {
         self.chain_splicer
             .as_ref()
             .filter(|chain_splicer| chain_splicer.needs_more_than(self.reach.into()))?;
-        REACHES.into_iter().find(|&reach| reach > self.reach)
+        SPLICE_DEPTHS.into_iter().find(|&reach| reach > self.reach)
     }
 
     /// Has the block, and perhaps its ancestors, newest first. Gives them back if they are to be
@@ -296,17 +290,17 @@ impl BlockRepair {
         let since = self.inconclusive_since.unwrap_or(cx.now);
         self.inconclusive_since = (heard_enough && !unheard.is_empty()).then_some(since);
         let patience = if let Address::Log(_) = block.address {
-            LOG_PATIENCE
+            cx.tuning.log_loss_timeout()
         } else {
-            DERIVED_PATIENCE
+            cx.tuning.table_loss_timeout()
         };
-        let heard_all = unheard.is_empty() || cx.now - since >= cx.tuning.timeout * patience;
+        let heard_all = unheard.is_empty() || cx.now - since >= patience;
         // At a start, peers come into touch one by one, and the last may be the one that has it.
         let lost = heard_enough && heard_all && (self.rounds > 1 || self.denied == cx.peers());
         if lost && self.lost_at.is_none() && self.cause.is_own() {
             self.lost_at = Some(cx.now);
             cx.event(Event::Lost(block.address));
         }
-        self.stage = Stage::Resting(cx.now + cx.tuning.gossip_period() * self.rounds.clamp(1, 4));
+        self.stage = Stage::Resting(cx.now + cx.tuning.repair_backoff(self.rounds));
     }
 }

@@ -26,25 +26,18 @@ use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
 use mendlog_vsr::BootId;
 
 use block_repair::{BlockRepair, Stage};
-pub(crate) use block_repair::{Cause, Examined, ROW_BLOCKS};
+pub(crate) use block_repair::{Cause, Examined};
 use requests::{BlockRequests, RepairPeers};
 pub(crate) use scrub::Scrubber;
 pub(crate) use sweep::{ScanRange, StepId, Sweep, Swept};
 
 use crate::cluster::gossip::Peers;
+use crate::config::{MAX_LOCAL_REREAD_JOBS, MAX_SEARCHES_FOR_PEERS, RECENT_REPAIRS};
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::{Blocks, Body};
 use crate::superblock::Loss;
 use crate::{Event, Lane};
-
-/// The most blocks being looked at again at one time.
-const EXAMINING: usize = 4;
-/// How many mended blocks are remembered, for the sake of sweeps that read them just before.
-const JUST_MENDED: usize = 256;
-/// The most blocks being searched for on behalf of peers. They ask again for the rest in their next
-/// round.
-const FOR_PEERS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Repairer {
@@ -152,7 +145,7 @@ impl Repairer {
             .values()
             .filter(|want| want.cause.is_for_peer())
             .count();
-        if searches < FOR_PEERS && !self.wants.contains_key(&block) {
+        if searches < MAX_SEARCHES_FOR_PEERS && !self.wants.contains_key(&block) {
             self.want(
                 cx,
                 Damage {
@@ -291,12 +284,10 @@ impl Repairer {
         self.asks.repeat(cx);
         self.cannot_recompute =
             peers.told().full || peers.gossip(cx).any(|(_, gossip)| gossip.alarms.lost);
-        let tardy = self
-            .asks
-            .late_for(cx, cx.tuning.timeout * block_repair::DERIVED_PATIENCE);
+        let tardy = self.asks.late_for(cx, cx.tuning.table_loss_timeout());
         for (&block, want) in &mut self.wants {
             want.advance(cx, block, in_touch, tardy);
-            if matches!(want.stage, Stage::ToExamine) && self.examining < EXAMINING {
+            if matches!(want.stage, Stage::ToExamine) && self.examining < MAX_LOCAL_REREAD_JOBS {
                 want.stage = Stage::Examining;
                 self.examining += 1;
                 let reach = want.reach;
@@ -399,7 +390,7 @@ impl Repairer {
                 .remove(block)
                 .filter(|want| want.cause == Cause::Damage)
             {
-                self.just_mended.truncate(JUST_MENDED - 1);
+                self.just_mended.truncate(RECENT_REPAIRS - 1);
                 self.just_mended.push_front((*block, StepId(cx.steps)));
                 cx.counters.repaired_blocks += 1;
                 cx.event(if want.spliced {

@@ -12,17 +12,12 @@ use mendlog_base::{Instant, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, BlockRef};
 
 use super::block_repair::{BlockRepair, RepairPhase, Stage};
+use crate::config::{
+    BULK_REQUEST_BLOCKS, MAX_BLOCK_REQUESTS_PER_PEER, RequestSize, SMALL_RESPONSE_ANCESTORS,
+    URGENT_REQUEST_BLOCKS,
+};
 use crate::context::Context;
 use crate::message::{Body, RequestBlocks};
-
-/// For each source peer, of urgent requests and again of others.
-const OUTSTANDING: usize = 2;
-const URGENT_BLOCKS: usize = 16;
-const BULK_BLOCKS: usize = 256;
-/// With more than this many, an answer is a large one.
-const FEW_ANCESTORS: u16 = 24;
-const MOST_TIMEOUTS: u32 = 8;
-const SHUNNED_TIMEOUTS: u32 = 32;
 
 #[derive(Default)]
 pub(super) struct BlockRequests {
@@ -62,7 +57,7 @@ struct Outstanding {
 impl PeerScore {
     fn is_shunned(self, cx: &Context) -> bool {
         self.failed_at
-            .is_some_and(|at| cx.now - at < cx.tuning.timeout * SHUNNED_TIMEOUTS)
+            .is_some_and(|at| cx.now - at < cx.tuning.slow_peer_memory())
     }
 }
 
@@ -99,27 +94,28 @@ impl Kind {
     fn limit(self) -> usize {
         match self {
             Self { ancestors: 1.., .. } => 1,
-            Self { urgent: true, .. } => URGENT_BLOCKS,
-            Self { urgent: false, .. } => BULK_BLOCKS,
+            Self { urgent: true, .. } => URGENT_REQUEST_BLOCKS,
+            Self { urgent: false, .. } => BULK_REQUEST_BLOCKS,
         }
     }
 
     /// How long a source peer is given. It grows with each round, for the sake of slow links, and
     /// because remains that come late are of no use. A derived block is of use however late, so
     /// once a majority lacks it the wait stays short, and its loss is found out sooner.
-    fn timeouts(self, blocks: &[BlockRef], rounds: u32) -> u32 {
-        let is_derived = matches!(blocks[0].address, Address::Table(..));
-        let least = match blocks.len() {
-            _ if self.ancestors > FEW_ANCESTORS => 4,
-            _ if self.urgent => 1,
-            ..=URGENT_BLOCKS => 2,
-            _ => 4,
+    fn timeout(self, cx: &Context, blocks: &[BlockRef], rounds: u32) -> Duration {
+        let size = match blocks.len() {
+            _ if self.ancestors > SMALL_RESPONSE_ANCESTORS => RequestSize::Large,
+            _ if self.urgent => RequestSize::Urgent,
+            ..=URGENT_REQUEST_BLOCKS => RequestSize::Small,
+            _ => RequestSize::Large,
         };
-        if self.hurried && is_derived {
-            least
+        let is_derived = matches!(blocks[0].address, Address::Table(..));
+        let rounds = if self.hurried && is_derived {
+            0
         } else {
-            (least << rounds.min(3)).min(MOST_TIMEOUTS)
-        }
+            rounds
+        };
+        cx.tuning.block_request_timeout(size, rounds)
     }
 }
 
@@ -146,18 +142,12 @@ impl BlockRequests {
                 passed_over |= !awaited;
                 let blocks: Vec<BlockRef> = group.iter().map(|&(_, block, _)| block).collect();
                 if awaited || self.load(source_peer, kind) == 0 {
-                    let timeouts = if awaited {
-                        kind.timeouts(&blocks, group[0].2.rounds)
+                    let timeout = if awaited {
+                        kind.timeout(cx, &blocks, group[0].2.rounds)
                     } else {
-                        1
+                        cx.tuning.timeout
                     };
-                    self.ask(
-                        cx,
-                        source_peer,
-                        kind,
-                        blocks,
-                        cx.now + cx.tuning.timeout * timeouts,
-                    );
+                    self.ask(cx, source_peer, kind, blocks, cx.now + timeout);
                 }
                 for (_, _, want) in group.iter_mut() {
                     want.tried = want.tried.with(source_peer);
@@ -250,7 +240,7 @@ impl BlockRequests {
         } in self.outstanding.values_mut()
         {
             if *urgent
-                && ask.ancestors <= FEW_ANCESTORS
+                && ask.ancestors <= SMALL_RESPONSE_ANCESTORS
                 && cx.now - *sent_at >= cx.tuning.gossip_period()
             {
                 *sent_at = cx.now;
@@ -302,8 +292,10 @@ impl BlockRequests {
             )
         };
         let best = untried.iter().map(rank).min()?;
-        let is_free =
-            |peer| self.load(peer, kind) < OUTSTANDING || kind.hurried && mute.contains(peer);
+        let is_free = |peer| {
+            self.load(peer, kind) < MAX_BLOCK_REQUESTS_PER_PEER
+                || kind.hurried && mute.contains(peer)
+        };
         let last = ReplicaId((self.numbered % cx.quorums.everyone().len() as u64) as u8);
         let free = untried
             .iter()

@@ -1,22 +1,16 @@
 //! Looking for damage before a reader meets it: all the time, on request, and around each hit.
 
-use std::time::Duration;
-
 use mendlog_base::Instant;
 use mendlog_store::{Address, BLOCK_SIZE};
 
 use super::{Repairer, ScanRange, StepId, Sweep, Swept};
 use crate::apply::CheckpointSet;
 use crate::budget::{Budget, TokenBudget};
+use crate::config::{MAX_NEARBY_SCRUB_BLOCKS, MAX_SCRUB_JOBS};
 use crate::context::Context;
 use crate::log::Log;
 use crate::superblock::SuperblockWriter;
 use crate::{CallToken, Effect, Reply, ScrubReport};
-
-/// How many steps of a requested scrub may run at once.
-const WIDTH: usize = 4;
-/// Beyond this many blocks waiting to be looked at around hits, further hits are left to the scrub.
-const NEARBY_BLOCKS: u64 = 1 << 14;
 
 pub(crate) struct Scrubber {
     round: Round,
@@ -48,8 +42,7 @@ struct ScrubPass {
 
 impl Scrubber {
     pub fn new(cx: &Context, reached: u32) -> Self {
-        let round =
-            Round::NotBefore(cx.now + (cx.tuning.scrub_period / 16).min(Duration::from_secs(60)));
+        let round = Round::NotBefore(cx.now + cx.tuning.first_scrub_delay());
         Self {
             round,
             reached,
@@ -132,7 +125,13 @@ impl Scrubber {
             ));
         }
         let Some(sweep) = &mut pass.sweep else { return };
-        sweep.poll(cx, repairer, checkpoints, WIDTH, &mut budget.sweeps);
+        sweep.poll(
+            cx,
+            repairer,
+            checkpoints,
+            MAX_SCRUB_JOBS,
+            &mut budget.sweeps,
+        );
         if !sweep.is_done() || superblock_writer.is_checking() {
             return;
         }
@@ -188,7 +187,7 @@ impl Scrubber {
             // The pace spaces the rounds out. The wait only keeps a nearly empty replica from
             // spinning.
             Round::Rest(sweep, _) if sweep.is_done() => {
-                self.round = Round::NotBefore(began + cx.tuning.scrub_period / 16);
+                self.round = Round::NotBefore(began + cx.tuning.min_scrub_interval());
                 self.reached = 0;
             }
             _ => {}
@@ -217,9 +216,8 @@ impl Scrubber {
     fn set_pace(&mut self, cx: &Context, checkpoints: &CheckpointSet, log: &Log) {
         let blocks = (checkpoints.stored_blocks() + log.head().blocks - checkpoints.floor.blocks)
             .max(cx.tuning.stride_blocks);
-        self.pace = TokenBudget::of(
-            (blocks * BLOCK_SIZE as u64) as f64 / (cx.tuning.scrub_period.as_secs_f64() * 0.8),
-        );
+        self.pace =
+            TokenBudget::of((blocks * BLOCK_SIZE as u64) as f64 / cx.tuning.scrub_target_seconds());
     }
 
     /// Sectors go bad in clusters, and a misdirected write has a second victim.
@@ -233,7 +231,8 @@ impl Scrubber {
         let (reach, mut covered) = (cx.tuning.stride_blocks.div_ceil(2), None);
         for &hit in hits {
             let window = hit.at(hit.index() / reach);
-            if covered.replace(window) == Some(window) || self.nearby.blocks_left() > NEARBY_BLOCKS
+            if covered.replace(window) == Some(window)
+                || self.nearby.blocks_left() > MAX_NEARBY_SCRUB_BLOCKS
             {
                 continue;
             }

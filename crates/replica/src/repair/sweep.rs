@@ -13,12 +13,10 @@ use mendlog_store::{BLOCK_SIZE, BlockRef, Damage, Store, Table, TableKind};
 use super::{Cause, Repairer};
 use crate::apply::CheckpointSet;
 use crate::budget::TokenBudget;
+use crate::config::THROTTLED_STRIDE_BLOCKS;
 use crate::context::Context;
 use crate::job::Finished;
 use crate::{Lane, ScrubReport};
-
-/// The most blocks in a step while there is live traffic, which waits behind it on disks and links.
-const GENTLE_STRIDE: u64 = 63;
 
 /// Blocks whose hashes one thing vouches for.
 #[derive(Clone, Debug)]
@@ -193,7 +191,7 @@ impl Sweep {
         self.reap(repairer);
         let full = cx.tuning.stride_blocks;
         let blocks = if allowance.is_limited() {
-            full.min(GENTLE_STRIDE)
+            full.min(THROTTLED_STRIDE_BLOCKS)
         } else {
             full
         };

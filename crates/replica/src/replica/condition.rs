@@ -151,7 +151,7 @@ impl Replica {
     fn reason_not_to_lead(&self) -> Option<Reason> {
         let (cx, heard_commit) = (&self.cx, self.log.heard_commit());
         let keeps_up =
-            |applied: Head| heard_commit.blocks <= applied.blocks + cx.tuning.window_blocks * 2;
+            |applied: Head| heard_commit.blocks <= applied.blocks + cx.tuning.max_lag_blocks();
         if self.retiring {
             Some(Reason::Shutdown)
         } else if self.health.is_full(cx) || self.halt == Some(Rejection::DisksFull) {
@@ -339,17 +339,16 @@ impl Replica {
         // In an overloaded cluster every replica is slow by turns, and a view change only adds to
         // the work.
         let is_able = self.has_open_state_machine() && !self.alarms.full && !self.retiring;
-        let trial = cx.tuning.timeout
-            * if is_able && self.health.is_slow(cx) {
-                16
-            } else {
-                1
-            };
+        let trial = if is_able && self.health.is_slow(cx) {
+            cx.tuning.slow_primary_tenure()
+        } else {
+            cx.tuning.timeout
+        };
         // Disks fill together, and an heir may not have heard yet. With no room for a new view,
         // reads would stop.
         let is_news = self
             .cramped_since
-            .is_some_and(|since| cx.now - since < cx.tuning.gossip_period() * 3);
+            .is_some_and(|since| cx.now - since < cx.tuning.disk_full_settle());
         self.alarms.unfit_to_lead && has_heir && cx.now - self.active_since > trial && !is_news
     }
 

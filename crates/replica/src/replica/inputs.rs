@@ -9,15 +9,12 @@ use mendlog_vsr::{BootId, RoleInfo};
 
 use super::Replica;
 use crate::archive::removable;
+use crate::config::MAX_BLOCK_INDEX;
 use crate::job::Finished;
 use crate::log::pass_on;
 use crate::message::{Body, RequestBlocks};
 use crate::request::CallId;
 use crate::{Call, CallToken, Done, Message, Now, Reply};
-
-/// No file has this many blocks. Requests for blocks beyond it are ignored, so that no offset can
-/// overflow.
-const MAX_BLOCK_INDEX: u64 = 1 << 40;
 
 impl Replica {
     pub fn call(&mut self, now: Now, token: CallToken, call: Call) {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
-use mendlog_vsr::{self as vsr, BootId, LogState, Node, Quorums, Reason, RoleInfo, Timing};
+use mendlog_vsr::{self as vsr, BootId, LogState, Node, Quorums, Reason, RoleInfo};
 
 pub(crate) use unreadable::Attempt;
 use unreadable::Unreadable;
@@ -29,6 +29,7 @@ use crate::cluster::failure_detector::FailureDetector;
 use crate::cluster::founding::Founder;
 use crate::cluster::gossip::{Alarms, Gossip, Peers};
 use crate::cluster::health::Health;
+use crate::config::FETCH_STALL_STEPS;
 use crate::context::Context;
 use crate::log::{Audience, BlockServer, Fetch, Log, LogPuller, PullRate, RelayPicker};
 use crate::message::Body;
@@ -100,6 +101,7 @@ impl Replica {
         seed: u64,
         now: Now,
     ) -> Result<Self, OpenError> {
+        config.tuning.validate()?;
         let cause = match recover(&disk, &config.cluster, config.me) {
             Ok(Recovered {
                 obstacle: Some(cause),
@@ -189,17 +191,7 @@ impl Replica {
         wall: Timestamp,
         archive: &ArchiveConfig,
     ) -> Self {
-        let (state, tuning) = (*superblock_writer.state(), &cx.tuning);
-        let (heartbeat, timeout, grace) = (tuning.heartbeat, tuning.timeout, tuning.grace);
-        let timing = Timing {
-            heartbeat,
-            timeout,
-            grace,
-            read_gap: tuning.linger * 2,
-            far: heartbeat / 8,
-            far_after_timeouts: tuning.far_after_timeouts,
-            reach: tuning.window_blocks,
-        };
+        let state = *superblock_writer.state();
         let log = Log::open(&mut cx, &state, debris_end);
         let (mut repairer, mut scrubber) = (
             Repairer::default(),
@@ -224,7 +216,7 @@ impl Replica {
             node: Node::new(
                 cx.me,
                 cx.quorums,
-                timing,
+                cx.tuning.protocol_timing(),
                 cx.boot,
                 state.critical.hard_state,
                 cx.now,
@@ -363,11 +355,13 @@ impl Replica {
 
     /// Lets the protocol act, until it has seen the results of all that it has done.
     fn steer(&mut self) {
-        if self
-            .fetch
-            .as_ref()
-            .is_some_and(|fetch| fetch.is_hung(&self.cx, &self.repairer, self.node.patience() * 2))
-        {
+        if self.fetch.as_ref().is_some_and(|fetch| {
+            fetch.is_hung(
+                &self.cx,
+                &self.repairer,
+                self.node.patience() * FETCH_STALL_STEPS,
+            )
+        }) {
             self.node.give_up(Reason::FetchTimeout);
             self.fetch_hung = true;
         }
@@ -624,7 +618,7 @@ impl Replica {
         }
         let (window, commit) = (cx.tuning.window_blocks, self.log.commit());
         while self.log.head().blocks - applied.blocks < window
-            && self.log.unwritten_blocks() < window * 2
+            && self.log.unwritten_blocks() < cx.tuning.max_lag_blocks()
             && let Some(batch) = sequencer.seal(
                 cx,
                 &PrimaryState {
@@ -640,7 +634,9 @@ impl Replica {
         {
             // To the backups first, as their flushes begin a hop later than ours.
             let audience = Audience {
-                all: self.node.audience(batch.start().saturating_sub(window * 2)),
+                all: self
+                    .node
+                    .audience(batch.start().saturating_sub(cx.tuning.max_lag_blocks())),
                 abreast: self.node.audience(commit.blocks),
             };
             if self.node.backups_count() {

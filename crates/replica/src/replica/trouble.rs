@@ -84,9 +84,7 @@ impl Replica {
     /// `None` too while an ordinary view change or cold start could still be under way.
     fn why_no_view(&self) -> Option<String> {
         let cx = &self.cx;
-        if self.active.is_some()
-            || cx.now - self.active_since < cx.tuning.grace + cx.tuning.timeout * 2
-        {
+        if self.active.is_some() || cx.now - self.active_since < cx.tuning.normal_view_change() {
             return None;
         }
         if let Some(why) = self.founder.obstacle(cx, self.node.hard_state().empty) {

@@ -6,11 +6,11 @@
 //! again until one of these holds:
 //!
 //! - The failed reads no longer matter. It starts as usual.
-//! - They have gone on for [`PATIENCE`], though the files open and the disk takes a write. It then
-//!   starts on what it can read. If that leaves it empty, its peers must also be a trusted set
-//!   without it (rule 3), so that the cluster never depends on a superblock that was given up. If
-//!   it is only unsure of its head, a peer whose log is at least as good as its own could have been
-//!   will do, since it counts beside that one (rule 14).
+//! - They have gone on for [`UNREADABLE_TIMEOUT`], though the files open and the disk takes a
+//!   write. It then starts on what it can read. If that leaves it empty, its peers must also be a
+//!   trusted set without it (rule 3), so that the cluster never depends on a superblock that was
+//!   given up. If it is only unsure of its head, a peer whose log is at least as good as its own
+//!   could have been will do, since it counts beside that one (rule 14).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,19 +20,12 @@ use mendlog_store::{Disk, superblock};
 use mendlog_vsr::{HardState, TrustLevel};
 
 use super::Replica;
+use crate::config::{UNREADABLE_MAX_ATTEMPT, UNREADABLE_RETRY_PERIOD, UNREADABLE_TIMEOUT};
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::Body;
 use crate::superblock::{Recovered, recover};
 use crate::{Config, Event, Lane, Message, Now, OpenError, StopReason};
-
-/// The rest between two attempts.
-const RETRY_PERIOD: Duration = Duration::from_millis(100);
-/// How long sectors must stay unreadable before they are taken to be bad for good.
-const PATIENCE: Duration = Duration::from_secs(10);
-/// The most that one attempt counts toward that, so that a paused process does not give up after
-/// two.
-const LONGEST_ATTEMPT: Duration = Duration::from_secs(1);
 
 /// The state of a start that is waiting for its disk.
 pub(super) struct Unreadable {
@@ -67,7 +60,7 @@ pub(crate) struct Attempt {
 impl Unreadable {
     pub fn new(cx: &mut Context, config: Config, disk: Arc<dyn Disk>, cause: String) -> Self {
         cx.event(Event::Unreadable(cause.clone()));
-        let retry_at = Some(cx.now + RETRY_PERIOD);
+        let retry_at = Some(cx.now + UNREADABLE_RETRY_PERIOD);
         Self {
             config,
             disk,
@@ -85,7 +78,7 @@ impl Unreadable {
             return;
         }
         let (disk, cluster, me) = (self.disk.clone(), self.config.cluster.clone(), cx.me);
-        let is_out_of_patience = self.bad_for >= PATIENCE;
+        let is_out_of_patience = self.bad_for >= UNREADABLE_TIMEOUT;
         cx.run(Lane::Superblock, "recover", move |_| {
             let is_final = is_out_of_patience && superblock::probe(&*disk).is_ok();
             Finished::Recovered(Box::new(Attempt {
@@ -122,7 +115,7 @@ impl Unreadable {
             .peers
             .iter()
             .flatten()
-            .filter(|peer| cx.now - peer.heard_at < cx.tuning.silence());
+            .filter(|peer| cx.now - peer.heard_at < cx.tuning.peer_timeout());
         let is_covered = |ceiling| {
             in_touch
                 .clone()
@@ -148,7 +141,7 @@ impl Unreadable {
                 let Some(cause) = found.obstacle.clone().filter(|_| !may_give_up) else {
                     return Ok(Some(found));
                 };
-                self.bad_for += (cx.now - self.attempted_at).min(LONGEST_ATTEMPT);
+                self.bad_for += (cx.now - self.attempted_at).min(UNREADABLE_MAX_ATTEMPT);
                 cause
             }
             Err(OpenError::Io(error)) => {
@@ -162,7 +155,7 @@ impl Unreadable {
         }
         self.cause = cause;
         self.attempted_at = cx.now;
-        self.retry_at = Some(cx.now + RETRY_PERIOD);
+        self.retry_at = Some(cx.now + UNREADABLE_RETRY_PERIOD);
         Ok(None)
     }
 }

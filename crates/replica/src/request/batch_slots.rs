@@ -10,9 +10,7 @@ use mendlog_base::Head;
 use mendlog_state::{Receipt, RequestResult};
 
 use super::CallId;
-
-/// A frontend whose state machine is this many batches behind is better answered by the primary.
-const MOST_BATCHES: usize = 256;
+use crate::config::MAX_TRACKED_BATCHES;
 
 /// For some of a batch's requests: which it is, and the call that waits for it.
 pub(crate) type SlotList = Vec<(u32, CallId)>;
@@ -31,7 +29,7 @@ impl BatchSlots {
             .pop_back_if(|(last, _)| last.blocks >= head.blocks)
             .is_some()
         {}
-        if self.0.len() == MOST_BATCHES {
+        if self.0.len() == MAX_TRACKED_BATCHES {
             self.0.pop_front();
         }
         self.0.push_back((head, places));

@@ -13,12 +13,10 @@ use super::admission::{Admission, Admitted};
 use super::batch_slots::{BatchSlots, SlotList};
 use super::{CallId, Lookup, Origin, QueryScheduler};
 use crate::apply::Applied;
+use crate::config::MAX_FORWARD_BYTES;
 use crate::context::Context;
 use crate::message::Body;
 use crate::{CallToken, Effect, Overload, QueueStatus, Rejection, Reply, Unavailability};
-
-/// A message to the primary is closed once it weighs this much.
-const FORWARD_WEIGHT: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Frontend {
@@ -217,7 +215,7 @@ impl Frontend {
             cx.wake_by(self.admission.shed_at(&cx.tuning));
         }
         if !outgoing.is_empty() {
-            self.forward_at = cx.now + cx.tuning.linger / 3;
+            self.forward_at = cx.now + cx.tuning.forward_interval();
             send(cx, view, outgoing);
         }
         // More calls are likely by then. With a poll already due, the server need not wake this
@@ -357,7 +355,7 @@ fn send(cx: &mut Context, view: View, mut requests: Vec<(CallId, Request)>) {
     while !requests.is_empty() {
         let mut total = 0;
         let fit = requests.iter().take_while(|(_, request)| {
-            let has_room = total < FORWARD_WEIGHT;
+            let has_room = total < MAX_FORWARD_BYTES;
             total += weight(request);
             has_room
         });

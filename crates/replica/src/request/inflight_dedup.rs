@@ -11,10 +11,7 @@ use mendlog_ledger::{Request, RequestId};
 
 use super::Origin;
 use super::fair_queue::Size;
-
-/// For one request. The oldest is dropped, as its caller has most likely gone; if not, its frontend
-/// sends again.
-const MAX_DUPLICATES: usize = 8;
+use crate::config::MAX_INFLIGHT_DUPLICATES;
 
 #[derive(Default)]
 pub(super) struct InflightDedup(BTreeMap<RequestId, (Request, Vec<Origin>)>);
@@ -34,7 +31,7 @@ impl InflightDedup {
         let Some(origins) = self.of(request) else {
             return false;
         };
-        origins.truncate(MAX_DUPLICATES - 1);
+        origins.truncate(MAX_INFLIGHT_DUPLICATES - 1);
         origins.insert(0, origin);
         true
     }

@@ -406,7 +406,7 @@ impl Sequencer {
     }
 
     fn weigh_doubt(&mut self, cx: &mut Context, time: Time) {
-        let span = cx.tuning.timeout * 8;
+        let span = cx.tuning.clock_doubt_timeout();
         self.doubt.take_if(|(_, felt_at)| cx.now - *felt_at > span);
         if time.latest.is_some() {
             return;

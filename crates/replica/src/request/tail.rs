@@ -5,8 +5,6 @@
 //! of its own, and never waits behind clients' reads. It needs no read index either: whatever has
 //! been applied is committed.
 
-use std::time::Duration;
-
 use mendlog_base::{Head, Instant, Position};
 use mendlog_state::StateMachine;
 use mendlog_state::feed::TailChunk;
@@ -15,9 +13,6 @@ use mendlog_store::Damage;
 use crate::context::Context;
 use crate::job::{Finished, Generation};
 use crate::{CallToken, Effect, Lane, Rejection, Reply, Unavailability};
-
-/// How long a call waits for new entries. It must end some time, as its caller may have gone.
-const MAX_WAIT: Duration = Duration::from_secs(1);
 
 /// The [`Call::Tail`](crate::Call::Tail)s that have not been answered.
 #[derive(Default)]
@@ -34,7 +29,7 @@ struct TailCall {
 
 impl TailReader {
     pub fn request(&mut self, cx: &Context, token: CallToken, after: Option<Position>) {
-        let deadline = cx.now + MAX_WAIT.min(cx.tuning.patience);
+        let deadline = cx.now + cx.tuning.tail_wait();
         self.calls.push(TailCall {
             token,
             after,

@@ -87,7 +87,7 @@ impl ReplicationWindow {
                          processing,
                      }| {
             // Batches share their links with heartbeats, which must get through within the timeout.
-            let span = (round_trip * round_trips + processing).min(tuning.timeout * 3 / 4);
+            let span = (round_trip * round_trips + processing).min(tuning.max_window_span());
             tuning
                 .min_window_transfers
                 .max((rate as f64 * span.as_secs_f64()) as usize)

@@ -21,12 +21,9 @@ pub(crate) use pruned::floor_on_disk;
 pub(crate) use recovery::{Recovered, first_error, read_own_superblock, recover, resolve};
 pub(crate) use writer::SuperblockWriter;
 
-use crate::Cluster;
 use crate::apply::Gap;
 use crate::cluster::founding::Membership;
-
-/// A start stops trying a flush that fails this many times in a row.
-pub(crate) const FLUSH_ATTEMPTS: u32 = 5;
+use crate::{Cluster, InvalidTuning};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Superblock {
@@ -113,6 +110,9 @@ pub enum OpenError {
     NoSuperblock,
     #[error("it already holds a replica's files")]
     NotEmpty,
+    /// The settings are unusable, so the disk was not read.
+    #[error(transparent)]
+    Tuning(#[from] InvalidTuning),
     #[error(transparent)]
     Io(#[from] io::Error),
 }

@@ -17,14 +17,15 @@ use mendlog_store::{
 use mendlog_vsr::HardState;
 
 use super::pruned::account_for_pruning;
-use super::{FLUSH_ATTEMPTS, OpenError, State, Superblock};
+use super::{OpenError, State, Superblock};
 use crate::cluster::founding::ledgers_in_log;
-use crate::log::{WRITE_BLOCKS, last_block};
+use crate::config::{FLUSH_ATTEMPTS, MAX_WRITE_BLOCKS};
+use crate::log::last_block;
 use crate::recovery::{LogOrigin, checkpoints_on_disk};
 use crate::{Cluster, Founding};
 
 /// The most that a crash can leave beyond a certain head: one write, and this is the largest.
-const UNRECORDED_BLOCKS: u64 = (WRITE_BLOCKS + MAX_BATCH_BLOCKS) as u64;
+const UNRECORDED_BLOCKS: u64 = (MAX_WRITE_BLOCKS + MAX_BATCH_BLOCKS) as u64;
 /// Blocks read at a time.
 const STRIDE: u64 = 256;
 /// The most times that a disk in doubt is read in search of two passes that agree.

@@ -5,20 +5,17 @@
 //! many batches.
 
 use std::io;
-use std::time::Duration;
 
 use mendlog_base::Instant;
 use mendlog_store::superblock::{Change, Reading, Writer};
 use mendlog_vsr::Durable;
 
 use super::{Critical, State, Superblock};
+use crate::config::SUPERBLOCK_CHECK_PERIOD;
 use crate::context::Context;
 use crate::job::{Finished, Purpose};
 use crate::log::Log;
 use crate::{Event, Lane, ScrubReport};
-
-/// How often the superblock is read back. No peer can mend it, so rot must not be left to gather.
-const CHECK_PERIOD: Duration = Duration::from_secs(5);
 
 /// Keeps the superblock on the disk up with the one that the replica would like to have.
 pub(crate) struct SuperblockWriter {
@@ -57,7 +54,7 @@ impl SuperblockWriter {
             hints_at: now,
             renewals: 2,
             booted: false,
-            check_at: now + CHECK_PERIOD,
+            check_at: now + SUPERBLOCK_CHECK_PERIOD,
             checking: false,
             checked: ScrubReport::default(),
             found_damaged: None,
@@ -109,7 +106,7 @@ impl SuperblockWriter {
         if self.attempt.is_none() && self.renewals == 0 && cx.due(self.check_at) {
             self.busy = true;
             self.checking = true;
-            self.check_at = cx.now + CHECK_PERIOD;
+            self.check_at = cx.now + SUPERBLOCK_CHECK_PERIOD;
             return cx.run(Lane::Superblock, "check record", move |store| {
                 let reading = writer.check(store.disk());
                 Finished::SuperblockChecked(writer, reading)
@@ -178,7 +175,7 @@ impl SuperblockWriter {
             .then_some(writer.sequence())
             .or(self.spare);
         self.booted = true;
-        self.hints_at = cx.now + cx.tuning.heartbeat * 2;
+        self.hints_at = cx.now + cx.tuning.hint_write_period();
         self.renewals = self.renewals.saturating_sub(1);
         self.conclude_check(cx);
     }

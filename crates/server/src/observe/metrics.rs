@@ -140,7 +140,7 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
     let in_touch = status
         .peers
         .iter()
-        .filter(|peer| peer.silent_for < monitor.config.tuning.timeout * 10)
+        .filter(|peer| peer.silent_for < monitor.config.tuning.peer_down_after())
         .count();
     page.labelled(
         "version",

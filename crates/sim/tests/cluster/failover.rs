@@ -296,3 +296,21 @@ fn a_payment_that_meets_a_damaged_index_does_not_wait_for_the_repair_to_be_writt
     assert!(cluster.status(A).damaged_blocks > 0);
     cluster.unstall([A], Lane::Read).heal().assert_mends();
 }
+
+#[test]
+fn a_lost_forward_is_sent_again_before_its_deadline_however_long_the_timeout() {
+    for timeout in [130, 667, 2_000, 10_000].map(millis) {
+        let mut setup = Setup::of(6);
+        setup.tuning = setup.tuning.with_timeout(timeout);
+        let mut cluster = Cluster::led_by(A, setup);
+
+        let write = cluster
+            .lose(Messages::of("forward"))
+            .submit(F, transfer(1, 2, 100));
+        cluster.run_for(millis(100)).heal();
+        assert!(
+            cluster.response(write).is_ok(),
+            "with a timeout of {timeout:?}"
+        );
+    }
+}

@@ -358,6 +358,34 @@ fn rule_9_hearing_the_start_of_a_view_again_erases_nothing() {
 }
 
 #[test]
+fn rule_9_a_delayed_heartbeat_from_a_running_primary_erases_nothing_after_a_restart() {
+    let mut cluster = six();
+    let heartbeats = Messages::of("heartbeat");
+    cluster
+        .tap(heartbeats.clone())
+        .run_until_held(heartbeats.clone())
+        .heal();
+    let x = cluster
+        .stop([E, F])
+        .lose(heartbeats.clone())
+        .commit(transfer(1, 2, 100));
+
+    // C and D do not know that x is committed. After the handshake, they hear only the old
+    // heartbeat.
+    cluster
+        .crash([B, C, D])
+        .lose(Messages::all().from([A]))
+        .allow(Messages::of("announce"));
+    cluster.start([C, D]).settle().release(heartbeats).settle();
+    cluster
+        .crash([A])
+        .heal()
+        .start([E, F])
+        .assert_serves()
+        .assert_holds(x);
+}
+
+#[test]
 fn rule_9_what_lies_beyond_the_starting_log_is_dropped() {
     let mut cluster = six();
     (0..3).for_each(|_| _ = cluster.strand(A, [], transfer(1, 2, 7)));

@@ -1,0 +1,97 @@
+//! Every timeout and limit of the protocol. The caller supplies a [`Timing`], and the other waits
+//! are derived from it here.
+
+use std::time::Duration;
+
+/// The most [`ReadIndex`](crate::Message::ReadIndex) requests that a primary queues. Beyond that it
+/// drops the oldest, whose sender will ask again.
+pub(crate) const MAX_PENDING_READS: usize = 4096;
+
+/// How many view change steps a primary may go without a commit, while it hears its backups, before
+/// it resigns. It is long because slow disks are the likely cause, and a view change would add to
+/// their load.
+pub(crate) const NO_PROGRESS_STEPS: u32 = 6;
+
+/// How many view change steps a candidate allows for fetching the chosen log. A fetch normally ends
+/// by itself, so this only matters if the candidate's own disk hangs.
+pub(crate) const FETCH_STEPS: u32 = 16;
+
+/// How many timeouts a replica that is unfit to lead waits before it campaigns, so that a fitter
+/// one can win first.
+const UNFIT_DELAY_TIMEOUTS: u32 = 6;
+
+/// The timeout of a view change step doubles at most this many times.
+const MAX_BACKOFF_DOUBLINGS: u32 = 4;
+
+/// The protocol's settings. Safety depends on none of them, and replicas need not agree on them.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// How often a primary sends a heartbeat, and how often an unanswered message is repeated.
+    pub heartbeat: Duration,
+    /// How long a backup waits for a silent primary, and a primary for a silent majority.
+    pub timeout: Duration,
+    /// How long a candidate waits for more reports before it relies on suspect replicas (rule 3).
+    pub grace: Duration,
+    /// The shortest time between two rounds of heartbeats for reads. Reads that arrive within it
+    /// share a round.
+    pub read_gap: Duration,
+    /// If a majority always takes this long to answer a heartbeat, backups count acks themselves.
+    pub far: Duration,
+    /// How many timeouts must pass without a quicker answer before they start to.
+    pub far_after_timeouts: u32,
+    /// A replica whose log is more than this many blocks behind the commit point does not campaign.
+    pub reach: u64,
+}
+
+impl Timing {
+    /// The timeout for one step of a view change. It doubles with every second failed attempt, so
+    /// that it eventually exceeds what the slowest disks and links need.
+    pub(crate) fn step_timeout(&self, failed_view_changes: u32) -> Duration {
+        self.timeout * (1 << (failed_view_changes / 2).min(MAX_BACKOFF_DOUBLINGS))
+    }
+
+    /// How long a replica that is unfit to lead delays its campaign.
+    pub(crate) fn unfit_delay(&self) -> Duration {
+        self.timeout * UNFIT_DELAY_TIMEOUTS
+    }
+
+    /// How long a candidate that has failed waits before it campaigns again.
+    pub(crate) fn campaign_backoff(&self, failed_view_changes: u32) -> Duration {
+        self.timeout * failed_view_changes.min(UNFIT_DELAY_TIMEOUTS)
+    }
+
+    /// How long a replica delays its campaign if `turn` others come before it. The stagger usually
+    /// leaves one candidate.
+    pub(crate) fn campaign_stagger(&self, turn: u8) -> Duration {
+        self.heartbeat * u32::from(turn)
+    }
+
+    /// How much earlier than its own suspicion timeout a replica grants a pre-vote. A whole
+    /// heartbeat would be too much, since the normal gap between two heartbeats could then look
+    /// like a failure.
+    pub(crate) fn early_pre_vote_margin(&self) -> Duration {
+        self.heartbeat / 4
+    }
+
+    /// The most that the protocol's clock advances in one tick. A longer gap means that this
+    /// process was paused, and its peers must not be blamed for that silence.
+    pub(crate) fn max_tick(&self) -> Duration {
+        self.heartbeat * 2
+    }
+
+    /// How long a replica waits for a read index before it asks again.
+    pub(crate) fn read_index_retry(&self) -> Duration {
+        self.heartbeat * 2
+    }
+
+    /// How long heartbeats must have been answered slowly before backups count acks.
+    pub(crate) fn far_after(&self) -> Duration {
+        self.timeout * self.far_after_timeouts
+    }
+
+    /// How long every heartbeat must have taken more than a timeout to answer before the primary
+    /// blames its own links.
+    pub(crate) fn remote_after(&self) -> Duration {
+        self.timeout * 12
+    }
+}
