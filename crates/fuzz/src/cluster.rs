@@ -30,9 +30,11 @@ const LEDGER_OFFSET: usize = 32;
 
 #[rustfmt::skip]
 pub const MESSAGE_KINDS: [&str; 28] = [
-    "canvass", "support", "propose", "promise", "recheck", "rechecked", "refuse", "lead", "follow", "resign",
-    "poll", "polled", "ask-read", "grant-read", "gossip", "forward", "answer", "prepare", "pull", "pulled",
-    "expect", "passed", "ask", "give", "ack", "placed", "announce", "commit-hash",
+    "pre-vote", "pre-vote-ok", "start-view-change", "do-view-change", "confirm-view-change",
+    "confirm-view-change-ok", "refuse", "heartbeat", "prepare-ok", "resign", "recovery",
+    "recovery-response", "read-index", "read-index-ok", "gossip", "forward", "answer", "prepare",
+    "pull", "pulled", "expect", "passed", "request-blocks", "blocks", "ack", "batch-slots",
+    "announce", "commit-hash",
 ];
 
 pub fn run(input: &mut Input) {
