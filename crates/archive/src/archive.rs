@@ -152,13 +152,13 @@ impl Archive {
         if self.holds(&object, last)? {
             Ok(())
         } else {
-            self.repair_blocks(blocks)
+            self.put_and_verify(blocks)
         }
     }
 
-    /// Uploads blocks of which the bucket has no intact copy, over a damaged object if one has
-    /// their key. It then reads them all back.
-    pub fn repair_blocks(&self, blocks: &[Block]) -> Result<(), Outage> {
+    /// Like [`put_blocks`](Self::put_blocks), but it reads every block back. If a damaged object
+    /// has their key, it is overwritten.
+    pub fn put_and_verify(&self, blocks: &[Block]) -> Result<(), Outage> {
         for mode in [PutMode::Create, PutMode::Overwrite] {
             let object = self.put(blocks, mode)?;
             if self.holds(&object, blocks)? {
@@ -296,14 +296,9 @@ impl Archive {
     }
 
     fn check_identity(&self) -> Result<(), Outage> {
-        let identity = Identity::read(self.bucket())?;
-        if identity.ledger != self.prefix.ledger {
-            return Err(Outage::new(
-                OutageCause::Foreign,
-                format!("it holds ledger {}", identity.ledger),
-            ));
-        }
-        Ok(())
+        Identity::read(self.bucket())?
+            .require(self.prefix.ledger)
+            .map(drop)
     }
 
     fn list_others(&self) -> Result<(), Outage> {

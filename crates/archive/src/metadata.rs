@@ -57,14 +57,19 @@ impl Identity {
             }
             other => other?,
         };
-        if found.ledger != self.ledger {
+        found.require(self.ledger)
+    }
+
+    /// Fails with [`OutageCause::Foreign`] unless this is the identity of the given ledger.
+    pub fn require(self, ledger: LedgerId) -> Result<Self, Outage> {
+        if self.ledger != ledger {
             let detail = format!(
                 "it holds ledger {} of cluster {:?}",
-                found.ledger, found.cluster
+                self.ledger, self.cluster
             );
             return Err(Outage::new(OutageCause::Foreign, detail));
         }
-        Ok(found)
+        Ok(self)
     }
 
     /// Writes this identity in place of one that is absent or damaged. The other keys then say

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_archive::Outage;
 use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{Caller, Request};
 use mendlog_state::feed::TailChunk;
@@ -10,7 +11,7 @@ use mendlog_state::{Answer, Query, Receipt};
 use mendlog_store::{Address, Damage, FileName};
 
 use crate::Reason;
-use crate::{Founding, Job, Message};
+use crate::{ArchiveLoss, Founding, Job, Message};
 
 /// Both clocks, read together. The wall clock may jump either way; the other only goes forward.
 #[derive(Clone, Copy, Debug, Default)]
@@ -309,6 +310,34 @@ pub enum Event {
          the two disks is from a copy of the cluster"
     )]
     DivergedPeer { peer: ReplicaId, block: u64 },
+    #[error(
+        "the archive's store {bucket} cannot be used ({outage}); payments go on, and it will catch up"
+    )]
+    BucketFailing { bucket: String, outage: Outage },
+    #[error("the archive's store {0} can be used again")]
+    BucketRecovered(String),
+    #[error("the archive's store {0} no longer has what it had, and will be filled again")]
+    BucketEmptied(String),
+    #[error(
+        "{bucket} lacked an intact copy of {blocks} blocks, from {first} on; they have been uploaded again"
+    )]
+    BucketRepaired {
+        bucket: String,
+        first: Address,
+        blocks: u64,
+    },
+    #[error("the first {epochs} epochs have been uploaded to {bucket}")]
+    EpochSealed { bucket: String, epochs: u32 },
+    #[error("the first {epochs} epochs have been read back from {bucket}")]
+    EpochReadBack { bucket: String, epochs: u32 },
+    #[error(
+        "no replica in reach has an intact copy of {0}; the archive may have one, but is not answering"
+    )]
+    AwaitingArchive(Address),
+    #[error("no replica in reach and no store has an intact copy of {0}")]
+    ArchivedEntriesLost(ArchiveLoss),
+    #[error("no store has an intact copy of {0}, and the archive goes on without it")]
+    ArchivedBlockGivenUp(Address),
     #[error("stopped: {0}")]
     Stopped(StopReason),
 }
@@ -334,6 +363,9 @@ pub enum StopReason {
         "it is another replica's or another cluster's directory, or has another format version"
     )]
     WrongDirectory,
+    /// The archive says that the ledger has been restored as the incarnation of this number.
+    #[error("the archive says that this ledger has been restored elsewhere, as incarnation {0}")]
+    Superseded(u64),
     /// Every majority has a replica whose committed log differs from this disk's.
     #[error(
         "replicas {peers:?} have committed other entries than this disk has, at or before block {block} of the log, \
@@ -350,6 +382,10 @@ impl StopReason {
                 "start this replica again on the same directory, with the version of mendlog that the other \
                  replicas run; its data is intact"
             }
+            Self::Superseded(_) => {
+                "send clients to the restored cluster. Keep this directory: it may hold payments that the restore \
+                 did not have"
+            }
             _ => {
                 "check that the right disk is mounted, and that --peers names the right cluster. If the other \
                  replicas have the right ledger, move this directory aside, keep it, and start this replica on an \
@@ -360,11 +396,13 @@ impl StopReason {
 }
 
 impl Event {
-    /// The label of its cause, if it tells of a resignation or an abandoned candidacy.
+    /// The label of its cause, if it tells of a resignation, an abandoned candidacy or a failing
+    /// bucket.
     pub fn reason(&self) -> Option<&'static str> {
         match self {
             Self::Resigned { reason, .. } | Self::Withdrew { reason, .. } => Some(reason.label()),
             Self::Pruned { reason, .. } => Some(reason.label()),
+            Self::BucketFailing { outage, .. } => Some(outage.cause.label()),
             _ => None,
         }
     }
@@ -384,6 +422,9 @@ impl Event {
                 | DiskHasRoom
                 | Founded(_)
                 | Joined(_)
+                | BucketRecovered(_)
+                | EpochSealed { .. }
+                | EpochReadBack { .. }
         )
     }
 }

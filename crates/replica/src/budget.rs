@@ -47,6 +47,12 @@ const FLAT_OUT: f64 = 1e6;
 const SNAPSHOT_BYTES: f64 = 180.0;
 const SNAPSHOT_FLOOR: f64 = 24.0 * MB;
 
+/// What each bucket's passes and catching up may move for each entry, and the least. An entry's log
+/// and tables come to about 100 bytes, and a replica may have to both upload them and read them
+/// back.
+const ARCHIVE_BYTES: f64 = 400.0;
+const ARCHIVE_FLOOR: f64 = 48.0 * MB;
+
 /// A rate, spent in lumps. The default is no limit.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct TokenBudget {
@@ -91,6 +97,8 @@ pub(crate) struct Budget {
     /// As much as one merge needs.
     pub merges: TokenBudget,
     pub snapshots: TokenBudget,
+    /// Bytes a second for each of the archive's buckets. `None` for no limit.
+    pub archive_rate: Option<f64>,
     aimd: Aimd,
     /// `None` while there is no live traffic to give way to.
     share: Option<f64>,
@@ -131,6 +139,7 @@ impl Budget {
             segments: TokenBudget::default(),
             merges: TokenBudget::default(),
             snapshots: TokenBudget::default(),
+            archive_rate: None,
             aimd: Aimd::new(SHARE),
             share: None,
             scans_used: 0,
@@ -177,6 +186,7 @@ impl Budget {
         self.segments.bytes_per_second = limited.then_some(maintenance(SEGMENT_BYTES));
         self.merges.bytes_per_second = limited.then_some(maintenance(MERGE_BYTES));
         self.snapshots.bytes_per_second = limited.then_some(SNAPSHOT_FLOOR.max(snapshots));
+        self.archive_rate = limited.then_some(ARCHIVE_FLOOR.max(ARCHIVE_BYTES * entries));
     }
 
     /// The share that would have been enough for the work of the last gossip period. It is zero if

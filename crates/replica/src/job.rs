@@ -15,9 +15,10 @@ use mendlog_store::{BlockRef, Damage, DurableWrite, FileName};
 
 use crate::CallToken;
 use crate::apply::{Manifests, Progress, Stepped, Unread};
+use crate::archive::ArchiveJob;
 use crate::cluster::divergence::Comparison;
 use crate::log::{Served, Walked};
-use crate::repair::{Examined, StepId, Swept};
+use crate::repair::{Examined, FetchedFromArchive, StepId, Swept};
 use crate::replica::Attempt;
 use crate::request::LookupResult;
 
@@ -36,7 +37,7 @@ pub enum Lane {
     Read,
     /// Maintenance tasks, scrubbing and catch-up. Up to 12 or so at a time.
     Background,
-    /// Calls to the archive's buckets. Up to 20 at a time. They may hang for as long as a bucket's
+    /// Calls to the archive's buckets. Up to 24 at a time. They may hang for as long as a bucket's
     /// timeout.
     Archive,
     /// Clients' reads of pruned history. Up to 24 at a time. They too may wait for a bucket's
@@ -190,6 +191,8 @@ pub(crate) enum Finished {
     Examined(Examined),
     Mended(Vec<BlockRef>, io::Result<()>),
     Swept(StepId, Swept),
+    FetchedFromArchive(FetchedFromArchive),
+    Archive(ArchiveJob),
 
     LookupResult(Generation, LookupResult),
     TailRead(Generation, CallToken, Result<TailChunk, Damage>),

@@ -44,7 +44,9 @@ pub use api::{
     Call, CallToken, Effect, Event, Now, Overload, Rejection, Reply, ScrubReport, StopReason,
     Unavailability,
 };
-pub use archive::{ArchiveStatus, BucketCounters, BucketHealth, BucketStatus, PruneReason};
+pub use archive::{
+    ArchiveLoss, ArchiveStatus, BucketCounters, BucketHealth, BucketStatus, PruneReason,
+};
 pub use cluster::founding::Founding;
 pub use config::{ArchiveConfig, Cluster, Config, InvalidTuning, Tuning};
 pub use histogram::DurationHistogram;

@@ -152,6 +152,8 @@ pub struct Counters {
     pub repair_bytes: u64,
     /// Fetched to fill a gap.
     pub catch_up_bytes: u64,
+    /// Fetched from the archive, for either purpose, because no peer had them.
+    pub blocks_from_archive: u64,
     /// Of new batches, sent as the primary or passed on as a relay. Every copy counts.
     pub pushed_blocks: u64,
     pub scrubbed_blocks: u64,

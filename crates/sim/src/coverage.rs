@@ -137,6 +137,10 @@ pub enum Mark {
     RecoveryLeftOutReplica,
     RecoveryLeftNoIntactCopy,
     RecoveredAgain,
+    ArchivedLogged,
+    BucketRepaired,
+    BucketRefilled,
+    AwaitedArchive,
 }
 
 impl Mark {
@@ -173,6 +177,9 @@ impl Mark {
             Event::Recomputing(_) => Self::StateMachineRecomputed,
             Event::CaughtUp(_) => Self::HistoryFetched,
             Event::WriteFailed(_) => Self::WriteFailureSeen,
+            Event::BucketRepaired { .. } => Self::BucketRepaired,
+            Event::BucketEmptied(_) => Self::BucketRefilled,
+            Event::AwaitingArchive(_) => Self::AwaitedArchive,
             Event::DiskFull => Self::FullDiskSeen,
             _ => return None,
         })

@@ -131,6 +131,15 @@ impl Manifest {
             .get(number.checked_sub(self.segments.first()?.number())? as usize)
     }
 
+    /// The tables that the checkpoint is loaded from, its own manifest first. Those of the history
+    /// are not among them. Replicas remove the earlier ones sooner than the later ones.
+    pub fn tables(&self) -> impl Iterator<Item = Table> {
+        let older = self.runs.iter().rev().chain(&self.account_tables).copied();
+        [self.checkpoint.manifest, self.snapshot]
+            .into_iter()
+            .chain(older)
+    }
+
     /// About how many blocks the ledger is loaded from. An account table's last leaf is left out,
     /// as it may be nearly empty.
     pub fn load_blocks(&self) -> u64 {

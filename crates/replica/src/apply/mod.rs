@@ -120,17 +120,9 @@ impl Manifests {
 
 /// A checkpoint's tables, segments aside. Those that peers will drop soonest come first.
 pub(crate) fn tables_of(manifest: &Manifest) -> impl Iterator<Item = Table> {
-    let tables = manifest.epochs.iter().map(|epoch| &epoch.table);
-    let older = manifest
-        .runs
-        .iter()
-        .rev()
-        .chain(&manifest.account_tables)
-        .chain(tables)
-        .copied();
-    [manifest.checkpoint.manifest, manifest.snapshot]
-        .into_iter()
-        .chain(older)
+    manifest
+        .tables()
+        .chain(manifest.epochs.iter().map(|epoch| epoch.table))
 }
 
 fn lists(manifest: &Manifest, name: TableName) -> bool {
@@ -189,7 +181,25 @@ impl CheckpointSet {
             .map_or(&[], |manifest| &manifest.epochs)
     }
 
-    /// Those of them that the log had called archived by then.
+    /// The epoch that a log block, or a table of one epoch's history, belongs to.
+    pub fn epoch_of(&self, address: Address) -> Option<&Epoch> {
+        let is_earlier = |epoch: &Epoch| match address {
+            Address::Log(index) => epoch.end.blocks <= index,
+            Address::Table(name, _) => epoch.span().end <= name.first,
+        };
+        self.epochs().get(self.epochs().partition_point(is_earlier))
+    }
+
+    /// Whether a pruned block is in an epoch whose losses the operator has accepted.
+    pub fn is_loss_accepted(&self, address: Address) -> bool {
+        let accepted = self
+            .state_machine()
+            .map_or(0, |it| it.stats().archive.loss_accepted_epochs);
+        self.epoch_of(address)
+            .is_some_and(|epoch| epoch.number < accepted)
+    }
+
+    /// The epochs that the log had called archived by then.
     pub fn archived_epochs(&self) -> &[Epoch] {
         let count = self
             .manifest()

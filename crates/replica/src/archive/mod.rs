@@ -1,38 +1,430 @@
-//! Keeping a copy of the ledger in the archive's buckets.
+//! Keeping a verified copy of the ledger in the archive's buckets.
+//!
+//! No payment waits for anything here. All calls to a bucket are jobs on
+//! [`Lane::Archive`](crate::Lane::Archive), each bucket has its own small allowance of them, and
+//! their data is read from the disk when they start. So a bucket that hangs holds a bounded amount
+//! of memory, and delays nothing but itself.
+//!
+//! | Module | Does |
+//! |---|---|
+//! | `target` | Checks whose bucket it is, tracks its health, and drives the parts below for that bucket |
+//! | `log_upload` | Uploads the committed log, a few times a second |
+//! | `seals` | Knows which base checkpoints are in the bucket, and who has read them back |
+//! | `passes` | Decides when this replica seals an epoch, reads one back, or scrubs one |
+//! | `pass`, `task` | Go through an epoch's blocks, and upload those that the bucket lacks |
+//! | `prune` | Decides how much archived history this replica deletes from its disk |
+//! | `turns` | Shares all of that among the replicas, by gossip |
+//! | `backlog` | Knows how long committed blocks have been waiting |
+//!
+//! All replicas hold the same bytes, so any of them may upload anything, and doing it twice is only
+//! wasteful. Progress is kept in the buckets themselves, and nothing here is in the superblock.
+//! `docs/design/archive.md` has the reasons.
 
+mod backlog;
+mod log_upload;
+mod pass;
+mod passes;
 mod prune;
+mod seals;
 mod status;
+mod target;
+mod task;
+mod turns;
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_archive::{Archive, BucketId, Identity, Reader};
+use mendlog_base::{Hash, Instant, ReplicaId};
+use mendlog_ledger::Control;
+use mendlog_state::{ArchiveMarks, Epoch};
+use mendlog_store::{Address, Damage, Store};
+
+use backlog::Backlog;
 pub use prune::PruneReason;
 pub(crate) use prune::{Conditions, Pruner, removable};
-pub use status::{ArchiveStatus, BucketCounters, BucketHealth, BucketStatus};
+pub use status::{ArchiveLoss, ArchiveStatus, BucketCounters, BucketHealth, BucketStatus};
+use target::{Outcome, Target};
+pub(crate) use turns::ArchiveGossip;
 
+use crate::apply::CheckpointSet;
+use crate::cluster::gossip::Peers;
 use crate::context::Context;
+use crate::log::Log;
+use crate::{ArchiveConfig, Cluster, Event, Founding};
 
-/// This replica's view of the archive.
+/// How often the archive's work is reconsidered when no job has finished. It is short beside the
+/// upload period, and keeps this module off the path of each commit.
+const REVIEW_PERIOD: Duration = Duration::from_millis(40);
+/// The cache of the store that reads through to the buckets: 32 MiB. It mostly serves old reads.
+const CACHE_BLOCKS: usize = 8192;
+
+/// One replica's part in keeping the archive.
 pub(crate) struct Archiver {
-    is_configured: bool,
+    config: ArchiveConfig,
+    cluster: Cluster,
+    /// `None` if there is no archive, or until the replica knows which ledger it holds.
+    connected: Option<Connected>,
+    review_at: Instant,
+}
+
+struct Connected {
+    targets: Vec<Target>,
+    sources: Sources,
+    backlog: Backlog,
+    /// Archived entries that are lost, and that the operator has not accepted.
+    loss: Option<ArchiveLoss>,
+    /// A block that a read could not find in any bucket, with its epoch.
+    suspect: Option<(u32, Address)>,
+    /// When this replica may next look for a block that is missing from the archive.
+    inspect_at: Instant,
+}
+
+/// Where passes get blocks from.
+struct Sources {
+    reader: Arc<Reader>,
+    /// Reads from the local disk, and failing that from the buckets.
+    store: Store,
+}
+
+/// What the archiver needs to know of the rest of the replica.
+#[derive(Clone, Copy)]
+pub(crate) struct Surroundings<'a> {
+    pub log: &'a Log,
+    pub checkpoints: &'a CheckpointSet,
+    pub peers: &'a Peers,
+    pub primary: Option<ReplicaId>,
+    /// Whether this replica's log is known to be the cluster's. Until then it writes nothing to a
+    /// bucket.
+    pub is_trusted: bool,
+    /// The rate for passes and catching up, in bytes a second, if there is live traffic to give way
+    /// to.
+    pub rate: Option<f64>,
+}
+
+impl<'a> Surroundings<'a> {
+    fn epochs(&self) -> &'a [Epoch] {
+        self.checkpoints.epochs()
+    }
+
+    fn marks(&self) -> ArchiveMarks {
+        marks(self.checkpoints)
+    }
+}
+
+/// What the log says about the archive, as far as it has been applied.
+fn marks(checkpoints: &CheckpointSet) -> ArchiveMarks {
+    let applied = checkpoints.state_machine().map(|it| it.stats().archive);
+    applied
+        .or(checkpoints.manifest().map(|manifest| manifest.archive))
+        .unwrap_or_default()
+}
+
+/// A finished job of the archiver's.
+pub(crate) struct ArchiveJob {
+    /// Which bucket it was for.
+    target: usize,
+    outcome: Outcome,
+}
+
+/// What a finished job showed that concerns the rest of the replica.
+pub(crate) enum Discovery {
+    /// A block on this replica's own disk is damaged.
+    Damage(Damage),
+    /// A restore has replaced this cluster with the incarnation of this number.
+    Superseded(u64),
 }
 
 impl Archiver {
-    pub fn new(config: &crate::ArchiveConfig) -> Self {
+    pub fn new(config: ArchiveConfig, cluster: Cluster) -> Self {
+        assert!(config.buckets.len() <= ArchiveConfig::MAX_BUCKETS);
         Self {
-            is_configured: !config.buckets.is_empty(),
+            config,
+            cluster,
+            connected: None,
+            review_at: Instant(0),
         }
     }
 
-    /// Whether the replica has any bucket.
+    /// Whether there is an archive.
     pub fn is_configured(&self) -> bool {
-        self.is_configured
+        !self.config.buckets.is_empty()
     }
 
-    /// How many epochs this replica sees as verified in all of its buckets, at present.
-    pub fn verified_epochs(&self, _cx: &Context) -> u32 {
-        0
+    /// How long archived history stays on the local disk.
+    pub fn keep(&self) -> Duration {
+        self.config.keep
     }
 
-    /// A store that reads through to the archive, while some bucket is answering.
-    pub fn reads(&self, _cx: &Context) -> Option<&mendlog_store::Store> {
-        None
+    /// A store that reads through to the buckets. `None` while none of them is answering, so that
+    /// reads of old history fail at once.
+    pub fn reads(&self) -> Option<&Store> {
+        let is_answering = self.targets().iter().any(|target| !target.is_failing());
+        let connected = self.connected.as_ref().filter(|_| is_answering)?;
+        Some(&connected.sources.store)
+    }
+
+    /// Each bucket's handle, and whether it is worth waiting for.
+    pub fn buckets(&self) -> impl Iterator<Item = (&Archive, bool)> + Clone {
+        self.targets()
+            .iter()
+            .map(|target| (target.archive(), !target.is_failing()))
+    }
+
+    /// How many epochs this replica itself sees as sealed and read back in every one of its
+    /// buckets. It is zero while any bucket is failing. No more than these may be deleted locally.
+    pub fn verified_epochs(&self) -> u32 {
+        self.targets()
+            .iter()
+            .map(Target::verified_epochs)
+            .min()
+            .unwrap_or(0)
+    }
+
+    /// Archived entries of which no copy is left. Writes are refused while there are any.
+    pub fn loss(&self) -> Option<ArchiveLoss> {
+        self.connected.as_ref()?.loss
+    }
+
+    /// The `Archived` entry that a primary should log, if the archive is ahead of what the log
+    /// says.
+    ///
+    /// A peer's word is taken too, so that a primary which cannot reach a bucket does not make the
+    /// disks fill. That is safe, because each replica checks the buckets for itself before it
+    /// deletes anything.
+    pub fn control(
+        &self,
+        cx: &Context,
+        peers: &Peers,
+        checkpoints: &CheckpointSet,
+    ) -> Option<Control> {
+        let buckets = self.connected.as_ref()?.targets.len();
+        let peers = peers.gossip(cx).map(|(_, gossip)| &gossip.archive);
+        let told = peers
+            .filter(|it| usize::from(it.configured) >= buckets)
+            .map(|it| it.verified_epochs);
+        let ended = checkpoints.manifest()?.epochs.len() as u32;
+        let epochs = told.fold(self.verified_epochs(), u32::max).min(ended);
+        (epochs > checkpoints.state_machine()?.stats().archive.archived_epochs)
+            .then_some(Control::Archived { epochs })
+    }
+
+    /// Starts a round of the scrub now, instead of when it is due.
+    pub fn request_scrub(&mut self) {
+        let targets = self
+            .connected
+            .iter_mut()
+            .flat_map(|connected| &mut connected.targets);
+        targets.for_each(|target| target.passes.request_scrub());
+    }
+
+    /// Checks a pruned block that a read could not find, ahead of the scrub.
+    pub fn suspect(&mut self, checkpoints: &CheckpointSet, address: Address) {
+        if let Some((connected, epoch)) = self.connected.as_mut().zip(checkpoints.epoch_of(address))
+        {
+            connected.suspect = Some((epoch.number, address));
+        }
+    }
+
+    /// Starts whatever jobs are due.
+    pub fn poll(&mut self, cx: &mut Context, around: Surroundings) {
+        let Some(founding) = cx.founding.filter(|_| self.is_configured()) else {
+            return;
+        };
+        if !cx.due(self.review_at) {
+            return;
+        }
+        self.review_at = cx.now + REVIEW_PERIOD;
+        cx.due(self.review_at);
+        let connected = match &mut self.connected {
+            Some(connected) => connected,
+            none => none.insert(Connected::new(cx, &self.config, &self.cluster, founding)),
+        };
+        connected.review(cx, around);
+    }
+
+    /// Takes the result of one of its jobs.
+    pub fn on_finished(&mut self, cx: &mut Context, job: ArchiveJob) -> Option<Discovery> {
+        self.review_at = cx.now;
+        self.connected.as_mut()?.targets[job.target].on_finished(cx, job.outcome)
+    }
+
+    /// What to tell the other replicas.
+    pub fn gossip(&self, cx: &Context) -> ArchiveGossip {
+        let mut gossip = ArchiveGossip {
+            configured: self.config.buckets.len() as u8,
+            verified_epochs: self.verified_epochs(),
+            missing: self.connected.as_ref().and_then(Connected::missing),
+            ..ArchiveGossip::default()
+        };
+        for (slot, target) in gossip.buckets.iter_mut().zip(self.targets()) {
+            *slot = target.gossip(cx);
+        }
+        gossip
+    }
+
+    /// `None` if there is no archive.
+    pub fn status(&self, cx: &Context, checkpoints: &CheckpointSet) -> Option<ArchiveStatus> {
+        let buckets: Vec<BucketStatus> = match &self.connected {
+            Some(it) => it
+                .targets
+                .iter()
+                .map(|target| target.status(cx, &it.backlog))
+                .collect(),
+            None => {
+                let names = self
+                    .config
+                    .buckets
+                    .iter()
+                    .map(|bucket| bucket.name().to_owned());
+                names
+                    .map(|name| BucketStatus {
+                        name,
+                        ..BucketStatus::default()
+                    })
+                    .collect()
+            }
+        };
+        Some(ArchiveStatus {
+            lag: buckets.iter().map(|bucket| bucket.lag).max()?,
+            uploaded: buckets.iter().map(|bucket| bucket.uploaded).min()?,
+            ended_epochs: checkpoints.epochs().len() as u32,
+            archived_epochs: marks(checkpoints).archived_epochs,
+            loss: self.loss(),
+            buckets,
+        })
+    }
+
+    fn targets(&self) -> &[Target] {
+        self.connected
+            .as_ref()
+            .map_or(&[], |connected| &connected.targets)
+    }
+}
+
+impl Connected {
+    fn new(cx: &Context, config: &ArchiveConfig, cluster: &Cluster, founding: Founding) -> Self {
+        let open = |bucket| {
+            Archive::new(
+                bucket,
+                founding.ledger,
+                founding.incarnation,
+                cluster.geometry,
+            )
+        };
+        let archives: Vec<Archive> = config.buckets.iter().cloned().map(open).collect();
+        let identity = Identity {
+            ledger: founding.ledger,
+            bucket: BucketId(0),
+            cluster: cluster.name.clone(),
+            replicas: cluster.replicas,
+            geometry: cluster.geometry,
+        };
+        let target = |(nth, archive): (usize, &Archive)| {
+            Target::new(cx, nth, archive.clone(), identity.clone())
+        };
+        let targets = archives.iter().enumerate().map(target).collect();
+        let reader = Arc::new(Reader::new(archives));
+        Self {
+            targets,
+            sources: Sources {
+                store: cx.store.read_through(reader.clone(), CACHE_BLOCKS),
+                reader,
+            },
+            backlog: Backlog::default(),
+            loss: None,
+            suspect: None,
+            inspect_at: cx.now,
+        }
+    }
+
+    fn review(&mut self, cx: &mut Context, around: Surroundings) {
+        let uploaded = self
+            .targets
+            .iter()
+            .map(|target| target.log_end().blocks)
+            .min()
+            .unwrap_or(0);
+        self.backlog.observe(cx.now, around.log.commit(), uploaded);
+        if let Some(healthy) = self.targets.iter().position(|target| !target.is_failing())
+            && self.targets.iter().any(Target::is_failing)
+        {
+            self.sources.reader.prefer(healthy);
+        }
+        self.inspect_missing(cx, around);
+        for target in &mut self.targets {
+            target.poll(cx, around, &self.backlog, &self.sources);
+        }
+        let loss = self
+            .targets
+            .iter()
+            .filter_map(|target| target.passes.loss(cx, around))
+            .min_by_key(|it| it.epoch);
+        if let Some(loss) = loss.filter(|_| self.loss.is_none()) {
+            cx.event(Event::ArchivedEntriesLost(loss));
+        }
+        self.loss = loss;
+    }
+
+    /// A block that this replica needs for a pass, has deleted, and cannot find in any bucket.
+    fn missing(&self) -> Option<(u32, Address)> {
+        self.targets
+            .iter()
+            .find_map(|target| target.passes.missing())
+    }
+
+    /// Checks a block that a read or a peer cannot find. This replica may still have it, and then
+    /// puts it back. If not, it learns of the loss too, so that the loss is not forgotten when that
+    /// peer restarts.
+    fn inspect_missing(&mut self, cx: &Context, around: Surroundings) {
+        let missing = around
+            .peers
+            .gossip(cx)
+            .find_map(|(_, gossip)| gossip.archive.missing);
+        if cx.now >= self.inspect_at
+            && let Some((epoch, address)) = self.suspect.take().or(missing)
+        {
+            self.inspect_at = cx.now + cx.tuning.gossip_period() * 4;
+            for target in &mut self.targets {
+                target.passes.inspect(around, epoch, address);
+            }
+        }
+    }
+}
+
+/// How many epochs this replica has deleted from its disk.
+fn pruned_epochs(cx: &Context) -> u32 {
+    cx.store.floor().epochs(cx.store.geometry())
+}
+
+/// A number that differs between replicas, starts, moments and values of `salt`.
+fn draw(cx: &Context, salt: usize) -> u64 {
+    Hash::of(
+        [cx.boot.0, cx.now.0, salt as u64]
+            .map(u64::to_le_bytes)
+            .as_flattened(),
+    )
+    .short()
+}
+
+/// Limits a rate of bytes, allowing a burst of one review period.
+#[derive(Default)]
+struct Pacer {
+    /// When the bytes spent so far will have been paid for.
+    paid_at: Instant,
+}
+
+impl Pacer {
+    /// Spends some blocks if the rate allows. A rate of `None` allows everything.
+    fn try_spend(&mut self, now: Instant, blocks: u64, bytes_per_second: Option<f64>) -> bool {
+        let Some(rate) = bytes_per_second else {
+            return true;
+        };
+        if self.paid_at - now > REVIEW_PERIOD {
+            return false;
+        }
+        let bytes = blocks * mendlog_store::BLOCK_SIZE as u64;
+        self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(bytes as f64 / rate);
+        true
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use mendlog_archive::Outage;
 use mendlog_base::Position;
+use mendlog_store::Address;
 
 /// The state of the archive, as one replica sees it.
 #[derive(Clone, Debug, Default)]
@@ -13,10 +14,31 @@ pub struct ArchiveStatus {
     pub lag: Duration,
     /// Every bucket has the log up to here.
     pub uploaded: Position,
+    /// How many epochs had ended at this replica's newest checkpoint.
+    pub ended_epochs: u32,
     /// How many epochs the log's last `Archived` entry covers. Only those may be deleted locally.
     pub archived_epochs: u32,
+    /// Archived entries of which no copy is left, unless the operator has accepted that. Writes are
+    /// refused meanwhile.
+    pub loss: Option<ArchiveLoss>,
     /// One for each configured bucket, in order.
     pub buckets: Vec<BucketStatus>,
+}
+
+/// Some entries of an archived epoch have no intact copy on any replica in reach or in any bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "some archived entries between positions {first} and {last} (epoch {epoch}; first missing: {block})"
+)]
+pub struct ArchiveLoss {
+    /// The epoch's number, from 0.
+    pub epoch: u32,
+    /// Its first position.
+    pub first: Position,
+    /// Its last position.
+    pub last: Position,
+    /// The first block that was found to be missing.
+    pub block: Address,
 }
 
 /// The state of one bucket.

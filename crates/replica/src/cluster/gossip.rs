@@ -9,6 +9,7 @@ use mendlog_base::{Head, Instant, Position, ReplicaId, ReplicaSet, View};
 use mendlog_state::Checkpoint;
 use mendlog_vsr::{BootId, TrustLevel};
 
+use crate::archive::ArchiveGossip;
 use crate::cluster::clock::ClockSample;
 use crate::cluster::failure_detector::WantedTimeouts;
 use crate::context::Context;
@@ -45,6 +46,7 @@ pub(crate) struct Gossip {
     pub latency_micros: u64,
     /// How long it would wait for a silent peer.
     pub timeouts: WantedTimeouts,
+    pub archive: ArchiveGossip,
 }
 
 /// The news that is sent at once when it changes.
@@ -52,6 +54,11 @@ pub(crate) struct Gossip {
 pub(crate) struct Alarms {
     /// It can get no intact copy of a committed entry.
     pub lost: bool,
+    /// No replica that it can reach has a committed entry, and it is waiting for the archive to
+    /// answer.
+    pub awaiting_archive: bool,
+    /// It has found archived entries to be lost, and the operator has not accepted that.
+    pub archive_lost: bool,
     pub full: bool,
     /// It is replaying the log to make a block that nobody has.
     pub recomputing: bool,
@@ -61,6 +68,13 @@ pub(crate) struct Alarms {
     pub unfit_to_lead: bool,
     /// It is loading its state machine after a start, and will not stand for a view until it has.
     pub loading: bool,
+}
+
+impl Alarms {
+    /// Whether it needs an entry that none of the replicas in its reach has.
+    pub fn lacks_entries(&self) -> bool {
+        self.lost || self.awaiting_archive
+    }
 }
 
 #[derive(Default)]

@@ -5,7 +5,9 @@ use mendlog_base::{Hash, Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, Block, BlockRef, ChainSplicer, LogBlock, Store};
 use mendlog_vsr::BootId;
 
+use super::from_archive::ArchiveSearch;
 use crate::Event;
+use crate::archive::Archiver;
 use crate::config::{MAX_DAMAGED_COPIES_PER_RESPONSE, SPLICE_DEPTHS};
 use crate::context::Context;
 
@@ -49,7 +51,9 @@ pub(super) struct BlockRepair {
     /// Since when rounds have ended with a majority saying no, but some peer in touch saying
     /// nothing.
     pub inconclusive_since: Option<Instant>,
+    /// Since when no replica in reach has had it. A bucket that does not answer still might.
     pub lost_at: Option<Instant>,
+    pub archive: ArchiveSearch,
     pub first_lost: Option<Position>,
     pub spliced: bool,
     /// In this try at splicing: how far back it looks, and what it has found.
@@ -72,6 +76,7 @@ pub(super) enum Stage {
     ToAsk(RepairPhase),
     /// With the number of the request.
     Asked(RepairPhase, u64),
+    AwaitingArchive,
     ToExamine,
     Examining,
     Resting(Instant),
@@ -128,6 +133,7 @@ impl BlockRepair {
             rounds: 0,
             inconclusive_since: None,
             lost_at: None,
+            archive: ArchiveSearch::NEW,
             first_lost: None,
             spliced: false,
             reach: 0,
@@ -161,6 +167,7 @@ impl BlockRepair {
         block: BlockRef,
         in_touch: ReplicaSet,
         tardy: ReplicaSet,
+        archiver: &Archiver,
     ) {
         if !matches!(self.stage, Stage::ToExamine | Stage::Examining) {
             self.unhindered_at = cx.now;
@@ -178,7 +185,10 @@ impl BlockRepair {
         }
         match self.stage {
             Stage::ToAsk(_) if !in_touch.minus(self.tried).is_empty() => {}
-            Stage::ToAsk(RepairPhase::Intact) => self.stage = Stage::ToExamine,
+            Stage::ToAsk(RepairPhase::Intact) => {
+                self.archive.begin_round(cx.now, archiver);
+                self.stage = Stage::AwaitingArchive;
+            }
             Stage::ToAsk(RepairPhase::DamagedCopies) => match self.further_reach() {
                 Some(reach) => {
                     self.stage = Stage::ToExamine;
@@ -191,6 +201,14 @@ impl BlockRepair {
             },
             _ => {}
         }
+        if matches!(self.stage, Stage::AwaitingArchive) && !self.archive.is_awaited(cx, block) {
+            self.stage = Stage::ToExamine;
+        }
+    }
+
+    /// Whether no replica in reach has it, and no bucket does either.
+    pub fn is_lost_everywhere(&self) -> bool {
+        self.lost_at.is_some() && self.archive.has_failed()
     }
 
     /// Gives the blocks to write, if that was enough.
@@ -299,7 +317,13 @@ impl BlockRepair {
         let lost = heard_enough && heard_all && (self.rounds > 1 || self.denied == cx.peers());
         if lost && self.lost_at.is_none() && self.cause.is_own() {
             self.lost_at = Some(cx.now);
-            cx.event(Event::Lost(block.address));
+            let is_in_doubt =
+                matches!(block.address, Address::Log(_)) && !self.archive.has_failed();
+            cx.event(if is_in_doubt {
+                Event::AwaitingArchive(block.address)
+            } else {
+                Event::Lost(block.address)
+            });
         }
         self.stage = Stage::Resting(cx.now + cx.tuning.repair_backoff(self.rounds));
     }

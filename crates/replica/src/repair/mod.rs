@@ -5,7 +5,8 @@
 //!
 //! 1. Ask each peer in turn for an intact copy. The first usually has one, so a block costs a
 //!    block.
-//! 2. Look at our own disk again, in case the bytes have been put back.
+//! 2. Ask the archive's buckets, and look at our own disk again in case the bytes have been put
+//!    back.
 //! 3. For a log block, ask each peer for whatever it has there, and splice entries from those. If
 //!    its header is gone from them all, do that again with more and more of the blocks before it.
 //! 4. Rest. If everyone in reach has said no, the block is *lost*, until some later round finds it.
@@ -14,6 +15,7 @@
 //! [wanted](Repairer::wants).
 
 mod block_repair;
+mod from_archive;
 mod requests;
 mod scrub;
 mod sweep;
@@ -27,10 +29,13 @@ use mendlog_vsr::BootId;
 
 use block_repair::{BlockRepair, Stage};
 pub(crate) use block_repair::{Cause, Examined};
+pub(crate) use from_archive::FetchedFromArchive;
+use from_archive::{ArchiveFetcher, ArchiveSearch};
 use requests::{BlockRequests, RepairPeers};
 pub(crate) use scrub::Scrubber;
 pub(crate) use sweep::{ScanRange, StepId, Sweep, Swept};
 
+use crate::archive::Archiver;
 use crate::cluster::gossip::Peers;
 use crate::config::{MAX_LOCAL_REREAD_JOBS, MAX_SEARCHES_FOR_PEERS, RECENT_REPAIRS};
 use crate::context::Context;
@@ -43,6 +48,7 @@ use crate::{Event, Lane};
 pub(crate) struct Repairer {
     wants: BTreeMap<BlockRef, BlockRepair>,
     asks: BlockRequests,
+    archive: ArchiveFetcher,
     examining: usize,
     /// When the wants must next be gone through, if nothing happens before.
     review_at: Instant,
@@ -64,10 +70,19 @@ pub(crate) struct Summary {
     pub damaged: u64,
     /// The first lost log block, and the position of its first lost entry.
     pub loss: Option<(Loss, Option<Position>)>,
+    /// A log block that no replica in reach has, and that a bucket which is not answering may have.
+    pub awaiting_archive: Option<BlockRef>,
     /// A lost block that could be recomputed, and since when.
     pub lost_derived: Option<(BlockRef, Instant)>,
     /// The block that a candidate last failed to get, with its first lost entry.
     pub unobtainable: Option<(BlockRef, Option<Position>)>,
+}
+
+impl Summary {
+    /// Whether some entry has no intact copy on any replica in reach.
+    pub fn lacks_entries(&self) -> bool {
+        self.loss.is_some() || self.awaiting_archive.is_some()
+    }
 }
 
 impl Repairer {
@@ -113,9 +128,10 @@ impl Repairer {
             Cause::Damage,
             0,
         );
-        self.wants
-            .entry(loss.block)
-            .and_modify(|want| want.lost_at = Some(cx.now));
+        self.wants.entry(loss.block).and_modify(|want| {
+            want.lost_at = Some(cx.now);
+            want.archive = ArchiveSearch::CONCLUDED;
+        });
         self.summary.loss = Some((loss, None));
     }
 
@@ -216,10 +232,17 @@ impl Repairer {
             .is_some_and(|want| want.lost_at.is_some())
     }
 
+    /// Whether no bucket has it either, so that a read of it must be refused as lost.
+    pub fn is_lost_everywhere(&self, block: &BlockRef) -> bool {
+        self.wants
+            .get(block)
+            .is_some_and(BlockRepair::is_lost_everywhere)
+    }
+
     /// Lost, with no way to make it again. A derived block can be, given the whole log and some
     /// room.
     pub fn is_beyond_repair(&self, block: &BlockRef) -> bool {
-        self.is_lost(block) && (self.summary.loss.is_some() || self.cannot_recompute)
+        self.is_lost(block) && (self.summary.lacks_entries() || self.cannot_recompute)
     }
 
     pub fn summary(&self) -> &Summary {
@@ -262,7 +285,13 @@ impl Repairer {
         self.summarize();
     }
 
-    pub fn poll(&mut self, cx: &mut Context, peers: &Peers, primary: Option<ReplicaId>) {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        primary: Option<ReplicaId>,
+        archiver: &Archiver,
+    ) {
         if self.wants.is_empty() || !cx.due(self.review_at) {
             return;
         }
@@ -282,11 +311,13 @@ impl Repairer {
         self.end_searches_for_peers(cx);
         self.asks.expire(cx, in_touch, &mut self.wants);
         self.asks.repeat(cx);
-        self.cannot_recompute =
-            peers.told().full || peers.gossip(cx).any(|(_, gossip)| gossip.alarms.lost);
+        self.cannot_recompute = peers.told().full
+            || peers
+                .gossip(cx)
+                .any(|(_, gossip)| gossip.alarms.lacks_entries());
         let tardy = self.asks.late_for(cx, cx.tuning.table_loss_timeout());
         for (&block, want) in &mut self.wants {
-            want.advance(cx, block, in_touch, tardy);
+            want.advance(cx, block, in_touch, tardy, archiver);
             if matches!(want.stage, Stage::ToExamine) && self.examining < MAX_LOCAL_REREAD_JOBS {
                 want.stage = Stage::Examining;
                 self.examining += 1;
@@ -296,6 +327,7 @@ impl Repairer {
                 });
             }
         }
+        self.archive.poll(cx, archiver, &mut self.wants);
         if self.asks.send(
             cx,
             &mut self.wants,
@@ -356,6 +388,21 @@ impl Repairer {
         }
         self.asks.answered(from, number, &mut self.wants);
         self.write(cx, to_write);
+    }
+
+    /// Takes a bucket's answers.
+    pub fn on_fetched_from_archive(&mut self, cx: &mut Context, fetched: FetchedFromArchive) {
+        self.review_at = cx.now;
+        let to_write = self.archive.on_fetched(cx, fetched, &mut self.wants);
+        self.write(cx, to_write);
+        if let Some(block) = self
+            .summary
+            .awaiting_archive
+            .filter(|block| self.is_lost_everywhere(block))
+        {
+            cx.event(Event::Lost(block.address));
+        }
+        self.summarize();
     }
 
     pub fn on_examined(&mut self, cx: &mut Context, examined: Examined) {
@@ -467,6 +514,9 @@ impl Repairer {
             summary.damaged += u64::from(want.cause == Cause::Damage);
             match (want.lost_at, block.address, &mut summary.loss) {
                 (None, ..) => {}
+                (Some(_), Address::Log(_), _) if !want.is_lost_everywhere() => {
+                    _ = summary.awaiting_archive.get_or_insert(block)
+                }
                 (Some(_), Address::Log(_), Some((loss, _))) => loss.more = true,
                 (Some(_), Address::Log(_), loss) => {
                     *loss = Some((Loss { block, more: false }, want.first_lost))

@@ -61,7 +61,7 @@ impl Replica {
                     .map_or(0, |state_machine| state_machine.index_bytes()),
                 block_caches: self.cx.store.cached_bytes(),
             },
-            archive: None,
+            archive: self.archiver.status(&self.cx, checkpoints),
             clock: self.clocks.bounds(
                 &self.cx,
                 self.peers.in_touch(&self.cx),
@@ -124,6 +124,9 @@ impl Replica {
         self.alarms = Alarms {
             // One that is cut off cannot know that nobody has it.
             lost: self.repairer.summary().loss.is_some() && self.peers.has_majority(cx),
+            awaiting_archive: self.repairer.summary().awaiting_archive.is_some()
+                && self.peers.has_majority(cx),
+            archive_lost: self.archiver.loss().is_some(),
             full,
             // Peers wait for a replica that says this, so one that cannot get on with it must not.
             recomputing: self.applier.is_recomputing()
@@ -188,6 +191,12 @@ impl Replica {
         }
     }
 
+    /// Whether some replica has found archived entries to be lost. Only controls are then logged,
+    /// until a copy turns up or the operator accepts the loss.
+    pub(super) fn archive_loss_halts(&self) -> bool {
+        self.archiver.is_configured() && !self.alarmed(|alarms| alarms.archive_lost).is_empty()
+    }
+
     /// Whether to let others stand first. When full disks leave no better choice, that only delays
     /// reads.
     pub(super) fn defers(&self) -> bool {
@@ -231,6 +240,7 @@ impl Replica {
             clock_sample: self.clocks.clock_sample(&self.cx),
             latency_micros: own_latency.unwrap_or_default().as_micros() as u64,
             timeouts: self.detector.update(&self.cx, self.node.round_trip()),
+            archive: self.archiver.gossip(&self.cx),
         };
         self.peers.tell(&mut self.cx, gossip);
         let told = self
@@ -303,7 +313,7 @@ impl Replica {
 
     fn prune(&mut self) {
         let conditions = Conditions {
-            verified_epochs: self.archiver.verified_epochs(&self.cx),
+            verified_epochs: self.archiver.verified_epochs(),
             free_bytes: self.health.free_bytes(),
             time: self.clocks.own_wall(),
         };

@@ -8,13 +8,13 @@ use mendlog_store::Address;
 use mendlog_vsr::{BootId, RoleInfo};
 
 use super::Replica;
-use crate::archive::removable;
+use crate::archive::{Discovery, removable};
 use crate::config::MAX_BLOCK_INDEX;
 use crate::job::Finished;
 use crate::log::pass_on;
 use crate::message::{Body, RequestBlocks};
 use crate::request::CallId;
-use crate::{Call, CallToken, Done, Message, Now, Reply};
+use crate::{Call, CallToken, Done, Message, Now, Reply, StopReason};
 
 impl Replica {
     pub fn call(&mut self, now: Now, token: CallToken, call: Call) {
@@ -48,7 +48,10 @@ impl Replica {
             }
             Call::Tail(after) => self.tail_reader.request(cx, token, after),
             Call::StateHash => self.applier.request_hash(token),
-            Call::Scrub => self.scrubber.request(Some(token)),
+            Call::Scrub => {
+                self.scrubber.request(Some(token));
+                self.archiver.request_scrub();
+            }
         }
     }
 
@@ -94,6 +97,12 @@ impl Replica {
                 self.divergence.on_looked_up(cx, comparison, ours)
             }
             Finished::Examined(examined) => repairer.on_examined(cx, examined),
+            Finished::FetchedFromArchive(fetched) => repairer.on_fetched_from_archive(cx, fetched),
+            Finished::Archive(job) => match self.archiver.on_finished(cx, job) {
+                Some(Discovery::Damage(damage)) => applier.checkpoints.report(cx, repairer, damage),
+                Some(Discovery::Superseded(by)) => self.stop(StopReason::Superseded(by)),
+                _ => {}
+            },
             Finished::Mended(blocks, result) => repairer.on_written(cx, &blocks, result),
             Finished::Swept(id, swept) => {
                 applier.on_swept(cx, id, &swept, repairer);
@@ -103,8 +112,12 @@ impl Replica {
             Finished::LookupResult(generation, looked) => {
                 let checkpoints =
                     (generation == applier.generation()).then_some(&applier.checkpoints);
-                self.queries
-                    .on_looked(cx, looked, checkpoints, repairer, &mut self.frontend);
+                let missing =
+                    self.queries
+                        .on_looked(cx, looked, checkpoints, repairer, &mut self.frontend);
+                if let Some(block) = missing.first() {
+                    self.archiver.suspect(&applier.checkpoints, block.address);
+                }
             }
             Finished::TailRead(generation, token, read) => {
                 let read = (generation == applier.generation()).then_some(read);
@@ -127,7 +140,7 @@ impl Replica {
                 if self.archiver.is_configured() {
                     wanted.extend(applier.checkpoints.unarchived_bases());
                 }
-                let removable = removable(&applier.checkpoints, self.archiver.verified_epochs(cx));
+                let removable = removable(&applier.checkpoints, self.archiver.verified_epochs());
                 applier.on_listed(
                     cx,
                     files,
@@ -299,7 +312,7 @@ impl Replica {
         if self
             .peers
             .gossip(&self.cx)
-            .any(|(peer, gossip)| peer == from && gossip.alarms.lost)
+            .any(|(peer, gossip)| peer == from && gossip.alarms.lacks_entries())
         {
             self.repairer.look_into(&ask.blocks);
             for &block in &ask.blocks {

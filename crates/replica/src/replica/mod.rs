@@ -21,7 +21,7 @@ pub(crate) use unreadable::Attempt;
 use unreadable::Unreadable;
 
 use crate::apply::{Applier, Need, RecoveryAction, RecoveryActions};
-use crate::archive::{Archiver, Pruner, removable};
+use crate::archive::{Archiver, Pruner, Surroundings, removable};
 use crate::budget::Budget;
 use crate::cluster::clock::Clocks;
 use crate::cluster::divergence::{Agreement, Divergence, OwnLog};
@@ -39,8 +39,8 @@ use crate::request::{
 };
 use crate::superblock::{Critical, Hints, Recovered, State, Superblock, SuperblockWriter, recover};
 use crate::{
-    ArchiveConfig, Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, Rejection,
-    StopReason, Unavailability,
+    Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, Rejection, StopReason,
+    Unavailability,
 };
 
 pub struct Replica {
@@ -131,6 +131,7 @@ impl Replica {
             tuning,
             archive,
         } = config;
+        let archiver = Archiver::new(archive, cluster.clone());
         let Recovered {
             has_superblock,
             state,
@@ -177,9 +178,9 @@ impl Replica {
             cx,
             superblock_writer,
             Founder::new(membership, logged),
+            archiver,
             debris_end,
             now.wall,
-            &archive,
         )
     }
 
@@ -187,9 +188,9 @@ impl Replica {
         mut cx: Context,
         superblock_writer: SuperblockWriter,
         founder: Founder,
+        archiver: Archiver,
         debris_end: u64,
         wall: Timestamp,
-        archive: &ArchiveConfig,
     ) -> Self {
         let state = *superblock_writer.state();
         let log = Log::open(&mut cx, &state, debris_end);
@@ -232,8 +233,8 @@ impl Replica {
             recovery_actions: RecoveryActions::default(),
             repairer,
             scrubber,
-            archiver: Archiver::new(archive),
-            pruner: Pruner::new(archive.keep),
+            pruner: Pruner::new(archiver.keep()),
+            archiver,
             budget: Budget::new(),
             frontend: Frontend::default(),
             sequencer: None,
@@ -266,6 +267,7 @@ impl Replica {
     }
 
     fn poll_parts(&mut self) {
+        self.poll_archive();
         self.poll_mending();
         // Before any ack, so that a primary hears of a lost entry no later than that it may commit.
         self.poll_condition();
@@ -299,10 +301,25 @@ impl Replica {
             .set_suspicion_timeout(self.detector.suspicion_timeout(&self.cx));
     }
 
+    fn poll_archive(&mut self) {
+        let around = Surroundings {
+            log: &self.log,
+            checkpoints: &self.applier.checkpoints,
+            peers: &self.peers,
+            primary: self
+                .node
+                .active_view()
+                .map(|view| self.cx.quorums.owner(view)),
+            is_trusted: self.node.is_confirmed() && self.log.may_be_copied(),
+            rate: self.budget.archive_rate,
+        };
+        self.archiver.poll(&mut self.cx, around);
+    }
+
     fn poll_mending(&mut self) {
         let cx = &mut self.cx;
         let primary = self.node.active_view().map(|view| cx.quorums.owner(view));
-        self.repairer.poll(cx, &self.peers, primary);
+        self.repairer.poll(cx, &self.peers, primary, &self.archiver);
         self.applier.poll_check(cx, &self.repairer);
         self.block_server.poll(cx);
     }
@@ -383,7 +400,7 @@ impl Replica {
         let own = OwnLog {
             log: &self.log,
             checkpoints: &self.applier.checkpoints,
-            archive: self.archiver.reads(&self.cx),
+            archive: self.archiver.reads(),
         };
         let commits = self.node.voters_commits();
         let mut are_compared = true;
@@ -545,7 +562,7 @@ impl Replica {
         if let Some(state_machine) = self.applier.checkpoints.state_machine() {
             let capacity = Capacity {
                 scan_jobs: self.budget.scan_jobs(),
-                archive: self.archiver.reads(&self.cx).cloned(),
+                archive: self.archiver.reads().cloned(),
             };
             self.queries.poll(
                 &mut self.cx,
@@ -585,12 +602,25 @@ impl Replica {
 
     /// Seals what is waiting into batches, and sends them to the backups.
     fn lead(&mut self) {
+        let has_archive_loss = self.sequencer.is_some() && self.archive_loss_halts();
         let (cx, Some(sequencer)) = (&mut self.cx, &mut self.sequencer) else {
             return;
         };
+        let control = self
+            .archiver
+            .control(cx, &self.peers, &self.applier.checkpoints);
         if let Some(refusal) = self.halt {
-            return sequencer.refuse(cx, refusal);
+            sequencer.refuse(cx, refusal);
+            // Full disks can be pruned only after an `Archived` entry, so that still gets logged.
+            let can_log = refusal == Rejection::DisksFull && !self.health.must_not_grow(cx);
+            if !can_log || control.is_none() {
+                return;
+            }
         }
+        // The operator's control that accepts the loss must get through.
+        let controls_only = self
+            .halt
+            .or(has_archive_loss.then_some(Rejection::DataLoss));
         let (
             RoleInfo::Primary {
                 view,
@@ -628,7 +658,8 @@ impl Replica {
                     applied,
                     time,
                     disk: DiskActivity::of(&self.log, &self.superblock_writer),
-                    control: None,
+                    control,
+                    controls_only,
                 },
             )
         {
@@ -661,7 +692,7 @@ impl Replica {
         if !self.health.must_not_grow(cx) && !has_leapt {
             applier.poll_growth(cx, &self.repairer, &mut self.budget);
         }
-        let removable = removable(&applier.checkpoints, self.archiver.verified_epochs(cx));
+        let removable = removable(&applier.checkpoints, self.archiver.verified_epochs());
         applier.poll_file_gc(cx, self.superblock_writer.critical(), removable);
         self.scrubber.poll_background(
             cx,

@@ -94,7 +94,7 @@ impl Replica {
         let own = OwnLog {
             log: &self.log,
             checkpoints: &self.applier.checkpoints,
-            archive: self.archiver.reads(&self.cx),
+            archive: self.archiver.reads(),
         };
         self.divergence
             .observe(&mut self.cx, from, &message.body, own);

@@ -30,6 +30,13 @@ impl Replica {
         let loaders = self.awaited_loaders();
         let why = match self.why_halted() {
             Some(why) => why,
+            None if let Some(block) = self.repairer.summary().awaiting_archive => {
+                let what = self.describe(block, None);
+                return Some(format!(
+                    "no replica in reach has an intact copy of {what}, and the archive is not answering; whatever \
+                     needs it waits until the archive does"
+                ));
+            }
             None if self.health.must_not_grow(&self.cx) => return Some(OWN_DISK_FULL.into()),
             None if self.active.is_some() && self.is_closed() => CLOSED.into(),
             None if !loaders.is_empty() && self.cx.now - self.cx.started > self.cx.tuning.grace => {
@@ -64,6 +71,19 @@ impl Replica {
                 "the log has used all its positions; carry the balances over to a new ledger"
                     .into(),
             );
+        }
+        if let Some(loss) = self.archiver.loss() {
+            let epochs = loss.epoch + 1;
+            return Some(format!(
+                "no replica in reach and no store has an intact copy of {loss}; put the objects back, or run \
+                 `mendlog archive accept-loss --epochs {epochs}` to go on without them"
+            ));
+        }
+        if self.halt.is_none() && self.archive_loss_halts() {
+            let tellers = self.alarmed(|alarms| alarms.archive_lost);
+            return Some(format!(
+                "replicas {tellers:?} have found archived entries to be lost; their status says which"
+            ));
         }
         Some(if self.halt? == Rejection::DataLoss {
             let tellers = self.alarmed(|alarms| alarms.lost);
@@ -129,7 +149,7 @@ impl Replica {
         self.alarmed(|alarms| alarms.loading)
     }
 
-    fn alarmed(&self, alarm: fn(&Alarms) -> bool) -> ReplicaSet {
+    pub(super) fn alarmed(&self, alarm: fn(&Alarms) -> bool) -> ReplicaSet {
         let peers = self
             .peers
             .gossip(&self.cx)

@@ -229,8 +229,9 @@ impl QueryScheduler {
         frontend: &mut Frontend,
         capacity: Capacity,
     ) {
-        let is_lost =
-            |block: &BlockRef| matches!(block.address, Address::Log(_)) && repairer.is_lost(block);
+        let is_lost = |block: &BlockRef| {
+            matches!(block.address, Address::Log(_)) && repairer.is_lost_everywhere(block)
+        };
         let now = cx.now;
         let over = |(block, waiting): &mut (BlockRef, Waiting)| {
             !repairer.wants(block) || is_lost(block) || now >= waiting.until
@@ -353,14 +354,19 @@ impl QueryScheduler {
                         );
                         continue;
                     }
-                    // Only the archive's own scrub may conclude that a block is lost, so this is
-                    // never DATA_LOSS.
-                    if damage.flaw != Flaw::Unreachable {
-                        missing.push(damage.block);
-                    }
+                    // One answer from a bucket does not establish a loss. The archiver looks into it,
+                    // and the operator has the last word.
+                    let is_missing = damage.flaw != Flaw::Unreachable;
+                    let rejection =
+                        if is_missing && checkpoints.is_loss_accepted(damage.block.address) {
+                            Rejection::DataLoss
+                        } else {
+                            missing.extend(is_missing.then_some(damage.block));
+                            NO_ARCHIVE
+                        };
                     waiting
                         .lookup
-                        .conclude(cx, Err(NO_ARCHIVE), frontend, &mut answers);
+                        .conclude(cx, Err(rejection), frontend, &mut answers);
                 }
                 (Err(damage), Some(checkpoints)) => {
                     // A slow job may have read the block before its repair.

@@ -68,6 +68,8 @@ pub(crate) struct PrimaryState<'a> {
     /// A control that the cluster should log by itself, judging by the state as it has been
     /// applied.
     pub control: Option<Control>,
+    /// If set, only controls may be logged, and other writes are refused for this reason.
+    pub controls_only: Option<Rejection>,
 }
 
 type Taken = (Vec<Origin>, Vec<Request>);
@@ -236,9 +238,12 @@ impl Sequencer {
             .max(lead.time.latest.unwrap_or(lead.time.earliest))
             .max(lead.head.time);
         self.weigh_doubt(cx, lead.time);
-        let is_closed = is_closed(cx, lead)?;
-        if !is_closed {
+        let closed = is_closed(cx, lead)?.then_some(Rejection::Unavailable(Unavailability::Closed));
+        let controls_only = lead.controls_only.or(closed);
+        if controls_only.is_none() {
             self.seek_expiries(cx, lead);
+        } else if matches!(self.expiries, Expiries::Found(_)) {
+            self.expiries = Expiries::NotBefore(cx.now);
         }
         self.forget_skipped(cx, lead.applied);
         if let Some(batch) = self.seal_control(cx, lead) {
@@ -248,8 +253,8 @@ impl Sequencer {
             return None;
         }
         let mut taken = self.take_batch(cx);
-        if is_closed {
-            taken = self.only_controls(cx, taken);
+        if let Some(rejection) = controls_only {
+            taken = self.only_controls(cx, taken, rejection);
         }
         let (origins, requests) = if lead.time.latest.is_none() {
             self.without_holds(cx, taken)
@@ -422,8 +427,13 @@ impl Sequencer {
         self.doubt = Some((doubt, cx.now));
     }
 
-    /// Refuses everything but the operator's controls, one of which will open the ledger.
-    fn only_controls(&mut self, cx: &mut Context, (origins, requests): Taken) -> Taken {
+    /// Refuses everything but the operator's controls, one of which may end the refusals.
+    fn only_controls(
+        &mut self,
+        cx: &mut Context,
+        (origins, requests): Taken,
+        rejection: Rejection,
+    ) -> Taken {
         let is_control = |(_, request): &(Origin, Request)| {
             matches!(request.operations().next(), Some(Operation::Control(_)))
         };
@@ -432,11 +442,7 @@ impl Sequencer {
         for (_, request) in &refused {
             self.window.release(request);
         }
-        self.dismiss(
-            cx,
-            refused,
-            Some(Rejection::Unavailable(Unavailability::Closed)),
-        );
+        self.dismiss(cx, refused, Some(rejection));
         controls.into_iter().unzip()
     }
 

@@ -22,8 +22,11 @@ impl EventLog {
         };
         let event = &name(replica_event);
         match replica_event {
-            Event::Checkpointed(_) => tracing::debug!(event, skipped, "{replica_event}"),
+            Event::Checkpointed(_) | Event::EpochSealed { .. } | Event::EpochReadBack { .. } => {
+                tracing::debug!(event, skipped, "{replica_event}")
+            }
             Event::Lost(_)
+            | Event::ArchivedEntriesLost(_)
             | Event::Diverged(_)
             | Event::DivergedPeer { .. }
             | Event::Stopped(_) => {

@@ -34,8 +34,7 @@ fn width(lane: Lane) -> usize {
         Lane::Resolve => 8,
         Lane::Read => 30,
         Lane::Background => 12,
-        Lane::Archive => 20,
-        Lane::OldRead => 24,
+        Lane::Archive | Lane::OldRead => 24,
     }
 }
 

@@ -5,6 +5,7 @@
 //! is owed and to catch a fork in the moment that it happens. The [`Stopwatch`] knows the real
 //! time. A broken promise is a panic that names it.
 
+mod archive;
 mod brief;
 mod history;
 mod model;
@@ -14,6 +15,7 @@ mod truth;
 
 use std::fmt::Arguments;
 
+pub(crate) use archive::ArchiveChecker;
 pub(crate) use brief::Brief;
 pub use history::History;
 pub(crate) use stopwatch::Stopwatch;

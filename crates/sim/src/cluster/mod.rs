@@ -16,6 +16,7 @@
 //! give it a [`Setup`] with [`Trace::Everything`](crate::Trace). Whatever a script lacks, it can do
 //! to the [`World`] itself.
 
+mod archive;
 mod assertions;
 mod calls;
 mod faults;

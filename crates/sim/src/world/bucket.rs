@@ -60,6 +60,9 @@ pub struct Service {
     pub bytes_read: [u64; ReplicaId::LIMIT as usize],
     /// The lies that it has told so far.
     pub told: Vec<BucketLie>,
+    /// Whether an object may have been destroyed since it was stored. The bucket is then not held
+    /// to what the log says about it, until a test has checked that it is whole again.
+    pub is_harmed: bool,
     pub(super) time_spent: Duration,
     rng: Rng,
 }
@@ -83,6 +86,7 @@ impl SimulatedBucket {
             puts: Vec::new(),
             bytes_read: Default::default(),
             told: Vec::new(),
+            is_harmed: false,
             time_spent: Duration::ZERO,
             rng: Rng::new(seed ^ u64::from(number + 1) << 56),
         };
@@ -103,6 +107,42 @@ impl SimulatedBucket {
         Arc::new(BucketLink {
             bucket: self.clone(),
             replica,
+        })
+    }
+
+    /// Removes the objects whose keys contain `pattern`, and returns them. The empty pattern
+    /// empties it.
+    pub fn remove(&self, pattern: &str) -> Vec<(String, Bytes)> {
+        self.service().is_harmed = true;
+        self.objects.with_objects(|objects| {
+            objects
+                .extract_if(.., |key, _| key.contains(pattern))
+                .collect()
+        })
+    }
+
+    /// Flips a bit in each object whose key contains `pattern`, and returns how many there were.
+    pub fn corrupt(&self, pattern: &str) -> usize {
+        let victims = self.remove(pattern);
+        let count = victims.len();
+        for (key, bytes) in victims {
+            let mut bytes = bytes.to_vec();
+            let at = self.service().rng.below(bytes.len().max(1));
+            bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= 1);
+            self.objects
+                .with_objects(|objects| objects.insert(key, bytes.into()));
+        }
+        count
+    }
+
+    /// The keys that contain `pattern`, in order.
+    pub fn keys(&self, pattern: &str) -> Vec<String> {
+        self.objects.with_objects(|objects| {
+            objects
+                .keys()
+                .filter(|key| key.contains(pattern))
+                .cloned()
+                .collect()
         })
     }
 
@@ -192,6 +232,7 @@ impl Bucket for BucketLink {
         }
         if service.lies(BucketLie::GarbledPut) {
             bytes = service.garble(&bytes);
+            service.is_harmed |= mode == PutMode::Overwrite;
         }
         self.bucket.objects.put(key, bytes, mode)?;
         if service.lies(BucketLie::UnacknowledgedPut) {

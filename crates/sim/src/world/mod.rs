@@ -27,7 +27,7 @@ pub use medium::{Medium, SECTOR_SIZE, Spot, is_superblock};
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_replica::{
     Call, CallToken, Done, Effect, Event, Founding, Job, Lane, Message, Rejection, Reply, Role,
-    Unavailability,
+    StopReason, Unavailability,
 };
 use mendlog_store::{ClusterId, FileName, TableKind};
 pub use network::{Fate, Link, Messages, Network, Packet, Weather};
@@ -35,7 +35,7 @@ pub use outage::Outage;
 use story::Story;
 pub use story::Trace;
 
-use crate::check::{Brief, History, Promise, Stopwatch, Truth, ensure};
+use crate::check::{ArchiveChecker, Brief, History, Promise, Stopwatch, Truth, ensure};
 use crate::{Coverage, Fault, Mark, Rng, Setup, micros, millis, seconds};
 
 /// What a client gets back. A refused or broken connection is [`Rejection::Unavailable`].
@@ -91,6 +91,7 @@ pub struct World {
     pub truth: Truth,
     pub history: History,
     pub(crate) stopwatch: Stopwatch,
+    pub(crate) archive_checker: ArchiveChecker,
     /// Every note so far, in order.
     pub replica_events: Vec<(ReplicaId, Event)>,
     /// Responses that nobody has collected yet.
@@ -133,6 +134,7 @@ impl World {
             truth: Truth::new(&setup),
             history: History::default(),
             stopwatch: Stopwatch::default(),
+            archive_checker: ArchiveChecker::default(),
             replica_events: Vec::new(),
             responses: BTreeMap::new(),
             cluster: cluster.id(),
@@ -374,6 +376,7 @@ impl World {
             self.carry_out(me, effect);
         }
         self.effects = effects;
+        self.check_archive();
         self.machine(me).convalesce();
         self.wake(me, wait);
     }
@@ -452,6 +455,11 @@ impl World {
             Event::Confirmed(_) if machine.foreign => Promise::Wary.broken(format_args!(
                 "replica {me} counts, with another ledger on its disk"
             )),
+            Event::Stopped(StopReason::Superseded(_))
+                if self
+                    .buckets
+                    .iter()
+                    .any(|it| !it.keys("-superseded").is_empty()) => {}
             Event::Stopped(reason) => {
                 ensure!(
                     machine.foreign,

@@ -1,5 +1,6 @@
 //! Whole clusters, in scripted stories and in random runs.
 
+mod archive;
 mod disk_errors;
 mod duplicates;
 mod evaluation;

@@ -1,0 +1,70 @@
+//! When committed blocks began to wait for upload. This drives the upload period and the reported
+//! lag.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mendlog_base::{Head, Instant, Timestamp};
+
+use super::log_upload::LogEnd;
+
+/// The most samples that are kept. Beyond this, neighbors are merged, which can only overstate a
+/// wait.
+const MAX_SAMPLES: usize = 256;
+
+/// A bounded history of the commit point.
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// Oldest first. Each has a commit point, and when the blocks since the sample before were
+    /// first seen committed.
+    samples: VecDeque<(Instant, Head)>,
+    /// The commit point when this process first looked.
+    at_start: Option<Head>,
+}
+
+impl Backlog {
+    /// Notes the commit point, and forgets about the blocks that every bucket has.
+    pub fn observe(&mut self, now: Instant, commit: Head, uploaded_blocks: u64) {
+        self.at_start.get_or_insert(commit);
+        if self
+            .samples
+            .back()
+            .is_none_or(|(_, last)| last.blocks < commit.blocks)
+        {
+            self.samples.push_back((now, commit));
+        }
+        while self.samples.len() > 1 && self.samples[0].1.blocks <= uploaded_blocks {
+            self.samples.pop_front();
+        }
+        if self.samples.len() > MAX_SAMPLES {
+            let pairs = self.samples.make_contiguous().chunks(2);
+            self.samples = pairs
+                .map(|pair| (pair[0].0, pair[pair.len() - 1].1))
+                .collect();
+        }
+    }
+
+    /// When a block was first seen committed. `None` if it has not been.
+    pub fn waiting_since(&self, index: u64) -> Option<Instant> {
+        let first = self
+            .samples
+            .partition_point(|(_, commit)| commit.blocks <= index);
+        self.samples.get(first).map(|&(seen_at, _)| seen_at)
+    }
+
+    /// How long the blocks after `end` had been waiting when this process started, going by the
+    /// log's own times.
+    pub fn waited_before_start(&self, end: LogEnd) -> Duration {
+        let earlier = self
+            .at_start
+            .filter(|commit| commit.blocks > end.blocks && end.time > Timestamp(0));
+        earlier.map_or(Duration::ZERO, |commit| commit.time - end.time)
+    }
+
+    /// The newest commit point that it has seen.
+    pub fn commit(&self) -> Head {
+        self.samples
+            .back()
+            .map_or(Head::GENESIS, |&(_, commit)| commit)
+    }
+}

@@ -1,0 +1,258 @@
+//! Uploading the committed log to one bucket.
+//!
+//! The replica whose turn it is uploads whatever has waited for [`UPLOAD_PERIOD`], or a whole part
+//! as soon as there is one. If the end of the bucket's log stops advancing, the next in rank
+//! uploads too, and so on. Catching up after an outage, or on a ledger that had no archive, is the
+//! same work with more waiting.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_archive::Archive;
+use mendlog_base::{Head, Instant, Position, ReplicaSet, Timestamp};
+use mendlog_state::SegmentIndex;
+use mendlog_store::{BlockRef, LogBlock, Store};
+
+use super::backlog::Backlog;
+use super::task::Failure;
+use super::turns::Team;
+use super::{Pacer, Surroundings};
+use crate::context::Context;
+
+/// How long a committed block waits for others to share its object. With three replicas failing in
+/// a row, the fourth still starts within 1.3 s, which leaves time to keep the archive within 2 s of
+/// the log.
+const UPLOAD_PERIOD: Duration = Duration::from_millis(400);
+/// The least that each rank waits for the one before, on top of the time that gossip takes.
+const MIN_PATIENCE: Duration = Duration::from_millis(200);
+/// How long one replica's turn lasts, by the log's time. A handover may duplicate an object, so it
+/// should be rare.
+const TURN: Duration = Duration::from_secs(15);
+/// Objects in flight to one bucket. At 100 ms each, this moves 120 MB a second, four times the
+/// log's highest rate.
+const MAX_PUTS: usize = 3;
+
+/// How far a bucket's log goes without a hole.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct LogEnd {
+    /// The index of the first block that it lacks.
+    pub blocks: u64,
+    /// The last entry that it has. This and the time are only for the status, and may be
+    /// understated.
+    pub position: Position,
+    /// No entry that it lacks is older than this.
+    pub time: Timestamp,
+}
+
+impl LogEnd {
+    /// A log that goes up to this head.
+    pub fn at(head: Head) -> Self {
+        Self {
+            blocks: head.blocks,
+            position: head.position,
+            time: head.time,
+        }
+    }
+}
+
+/// The state of one bucket's log, and this replica's uploads to it.
+#[derive(Default)]
+pub(super) struct LogUpload {
+    end: LogEnd,
+    advanced_at: Instant,
+    /// In order of their blocks. One that has finished stays until all before it have.
+    puts: Vec<Put>,
+    /// How long this replica's uploads have lately taken.
+    latency: Duration,
+}
+
+struct Put {
+    blocks: Range<u64>,
+    started_at: Instant,
+    finished: Option<LogEnd>,
+}
+
+/// Log blocks to upload as one object, and where to find their hashes.
+pub(super) enum Upload {
+    Tail(Vec<BlockRef>),
+    History(SegmentIndex, Range<u64>),
+}
+
+impl LogUpload {
+    pub fn end(&self) -> LogEnd {
+        self.end
+    }
+
+    /// When the end last moved.
+    pub fn advanced_at(&self) -> Instant {
+        self.advanced_at
+    }
+
+    /// Starts again with a bucket that has just been identified. Puts that are in flight were for
+    /// another.
+    pub fn reset(&mut self, now: Instant, end: LogEnd) {
+        *self = Self {
+            end,
+            advanced_at: now,
+            ..Self::default()
+        };
+    }
+
+    /// Takes a peer's word, or our own, for how far the log goes.
+    pub fn advance(&mut self, now: Instant, end: LogEnd) {
+        if end.blocks > self.end.blocks {
+            self.end = end;
+            self.advanced_at = now;
+        }
+        while let Some(nth) = self.puts.iter().position(|put| self.is_absorbed(put)) {
+            if let Some(end) = self
+                .puts
+                .remove(nth)
+                .finished
+                .filter(|end| end.blocks > self.end.blocks)
+            {
+                self.end = end;
+                self.advanced_at = now;
+            }
+        }
+    }
+
+    fn is_absorbed(&self, put: &Put) -> bool {
+        put.finished.is_some() && put.blocks.start <= self.end.blocks
+    }
+
+    /// Whether an upload has taken so long that others should take over.
+    pub fn is_overdue(&self, cx: &Context) -> bool {
+        self.puts
+            .iter()
+            .any(|put| put.finished.is_none() && cx.now - put.started_at > self.patience(cx))
+    }
+
+    /// Lets a latency that is no longer being measured fade, so that this replica is quick to step
+    /// in again.
+    pub fn forget_latency(&mut self) {
+        self.latency /= 2;
+    }
+
+    /// How long to give another replica. It grows with the latency, or else a bucket that is slow
+    /// for everyone would be sent each block by all of them.
+    fn patience(&self, cx: &Context) -> Duration {
+        cx.tuning.gossip_period() + MIN_PATIENCE.max(self.latency * 2)
+    }
+
+    /// The next object that this replica should upload now, if any. The caller must start it, and
+    /// has `running` others in flight.
+    pub fn next(
+        &mut self,
+        cx: &Context,
+        around: Surroundings,
+        team: &Team,
+        backlog: &Backlog,
+        pacer: &mut Pacer,
+        running: usize,
+    ) -> Option<Upload> {
+        let commit = backlog.commit();
+        let rank = team.rank(commit.time.0 / TURN.as_nanos() as u64, ReplicaSet::NONE);
+        let stalled_since = self
+            .advanced_at
+            .max(backlog.waiting_since(self.end.blocks)? + UPLOAD_PERIOD);
+        let is_our_turn = rank == 0 || cx.now >= stalled_since + self.patience(cx) * rank;
+        if !is_our_turn || running.max(self.puts.len()) >= MAX_PUTS {
+            return None;
+        }
+
+        let part = mendlog_archive::part_blocks(cx.store.geometry());
+        let free = self.first_free_range();
+        let limit = free.end.min((free.start / part + 1).saturating_mul(part));
+        let has_waited = cx.now >= backlog.waiting_since(free.start)? + UPLOAD_PERIOD;
+        if commit.blocks < limit && !has_waited {
+            return None;
+        }
+        let upload = Upload::find(around, free.start..limit.min(commit.blocks))?;
+        let blocks = upload.blocks();
+        let is_catching_up = commit.blocks - blocks.end > part * MAX_PUTS as u64;
+        if is_catching_up && !pacer.try_spend(cx.now, blocks.end - blocks.start, around.rate) {
+            return None;
+        }
+        self.puts.push(Put {
+            blocks,
+            started_at: cx.now,
+            finished: None,
+        });
+        self.puts.sort_by_key(|put| put.blocks.start);
+        Some(upload)
+    }
+
+    /// The first blocks that the bucket lacks and that are not in flight.
+    fn first_free_range(&self) -> Range<u64> {
+        let mut start = self.end.blocks;
+        for put in &self.puts {
+            if put.blocks.start > start {
+                return start..put.blocks.start;
+            }
+            start = start.max(put.blocks.end);
+        }
+        start..u64::MAX
+    }
+
+    /// Takes the result of the upload that began at block `first`. `None` means that it failed.
+    pub fn on_finished(&mut self, now: Instant, first: u64, end: Option<LogEnd>) {
+        let Some(nth) = self.puts.iter().position(|put| put.blocks.start == first) else {
+            return;
+        };
+        if end.is_none() {
+            self.puts.remove(nth);
+            return;
+        }
+        self.latency = now - self.puts[nth].started_at;
+        self.puts[nth].finished = end;
+        self.advance(now, self.end);
+    }
+}
+
+impl Upload {
+    /// As many of these committed blocks, from the first, as have their hashes in one place.
+    fn find(around: Surroundings, blocks: Range<u64>) -> Option<Self> {
+        if blocks.start >= around.log.tail().base() {
+            let names = around.log.tail().names(blocks);
+            return (!names.is_empty()).then_some(Self::Tail(names));
+        }
+        let segments = &around.checkpoints.manifest()?.segments;
+        let segment =
+            segments.get(segments.partition_point(|segment| segment.end.blocks <= blocks.start))?;
+        let end = blocks.end.min(segment.end.blocks);
+        (segment.start.blocks <= blocks.start).then_some(Self::History(*segment, blocks.start..end))
+    }
+
+    pub fn blocks(&self) -> Range<u64> {
+        match self {
+            Self::Tail(names) => {
+                names[0].address.index()..names[0].address.index() + names.len() as u64
+            }
+            Self::History(_, blocks) => blocks.clone(),
+        }
+    }
+
+    /// Reads the blocks, uploads them and reads them back. A restore stops at the first bad block,
+    /// so one that a bucket has garbled cannot wait for the epoch's read-back to find it.
+    pub fn run(self, store: &Store, archive: &Archive) -> Result<LogEnd, Failure> {
+        let end = self.blocks().end;
+        let names = match self {
+            Self::Tail(names) => names,
+            Self::History(segment, blocks) => segment.log_blocks(store, blocks)?,
+        };
+        let mut blocks = store.read_all(&names)?;
+        archive.put_and_verify(&blocks)?;
+        let last = blocks
+            .pop()
+            .and_then(LogBlock::parse)
+            .map(|block| block.head())
+            .unwrap_or_default();
+        Ok(LogEnd {
+            blocks: end,
+            position: last.position,
+            time: last.time,
+        })
+    }
+}

@@ -1,0 +1,229 @@
+//! One pass over the history between two base checkpoints: a queue of [`Task`]s, and what to do
+//! when one fails.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mendlog_base::{Instant, ReplicaId};
+use mendlog_state::{Checkpoint, Epoch};
+use mendlog_store::{Address, Damage, Flaw};
+
+use super::task::{Failure, Task, Work};
+
+/// The wait after a failed step grows by this much each time, up to [`MAX_RETRY_WAIT`].
+const RETRY_WAIT: Duration = Duration::from_millis(250);
+const MAX_RETRY_WAIT: Duration = Duration::from_secs(2);
+/// How many times in a row every bucket must say that it lacks a block before it is believed. One
+/// listing may be stale. The tries take about four seconds, in which a peer that still has the
+/// block can put it back.
+const CONCLUSIVE_TRIES: u32 = 6;
+/// A pass that has not completed a step for this long lets other replicas take over.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
+
+/// A pass that is under way.
+pub(super) struct Pass {
+    /// Tells its steps from those of a pass that was abandoned.
+    pub id: u64,
+    /// It ends with the base checkpoint after so many epochs.
+    pub epochs: u32,
+    /// If set, it checks only the part with this block, and writes no seal or statement.
+    pub only: Option<Address>,
+    /// Whether it covers only log that no seal covers yet. `epochs` is then the next seal, which
+    /// makes it needless.
+    pub is_for_unsealed_log: bool,
+    tasks: VecDeque<Task>,
+    running: usize,
+    /// Steps that have failed. Nothing else starts until they have been retried, one at a time.
+    failed: VecDeque<Task>,
+    /// Whether the one step that is running is such a retry.
+    is_retrying: bool,
+    finish: Option<Task>,
+    progressed_at: Instant,
+    /// How often the first of the failed steps has failed, and when it may be tried again.
+    failures: u32,
+    retry_at: Instant,
+    obstacle: Option<Obstacle>,
+}
+
+/// A block of history that a pass needs, and that neither this disk nor any bucket has.
+#[derive(Clone, Copy)]
+pub(super) struct Obstacle {
+    pub epoch: Epoch,
+    pub damage: Damage,
+    /// Whether entries are missing, and not only something that was computed from them.
+    pub has_entries: bool,
+    tries: u32,
+}
+
+impl Obstacle {
+    /// Whether it has been looked for often enough to be given up.
+    pub fn is_conclusive(&self) -> bool {
+        self.tries >= CONCLUSIVE_TRIES
+    }
+}
+
+impl Pass {
+    /// A pass over the epochs from number `from` up to the last of `epochs`, and that one's base
+    /// checkpoint.
+    pub fn new(id: u64, now: Instant, me: ReplicaId, epochs: &[Epoch], from: u32) -> Self {
+        let base: Checkpoint = epochs[epochs.len() - 1].base;
+        let earlier = from.checked_sub(1).map(|last| epochs[last as usize].base);
+        // The checkpoint's files come first. If they are gone, little has been wasted when the pass
+        // gives up.
+        let list_base = Task {
+            epoch: None,
+            work: Work::ListBase { base, earlier },
+        };
+        let history = epochs[from as usize..].iter().map(|&it| Task {
+            epoch: Some(it),
+            work: Work::ListEpoch(it),
+        });
+        let tasks = [list_base].into_iter().chain(history).collect();
+        Self {
+            is_for_unsealed_log: false,
+            finish: Some(Task {
+                epoch: None,
+                work: Work::Finish(base, me),
+            }),
+            ..Self::over_unsealed_log(id, now, epochs.len() as u32, tasks)
+        }
+    }
+
+    /// A pass over some of the log that comes before the seal of so many `epochs`. It writes no
+    /// seal.
+    pub fn over_unsealed_log(id: u64, now: Instant, epochs: u32, tasks: Vec<Task>) -> Self {
+        Self {
+            id,
+            epochs,
+            only: None,
+            is_for_unsealed_log: true,
+            tasks: tasks.into(),
+            running: 0,
+            failed: VecDeque::new(),
+            is_retrying: false,
+            finish: None,
+            progressed_at: now,
+            failures: 0,
+            retry_at: now,
+            obstacle: None,
+        }
+    }
+
+    /// Narrows a new pass over one epoch to the part with one block.
+    pub fn narrowed_to(mut self, address: Address) -> Self {
+        let last = self.tasks.pop_back();
+        let run = last
+            .iter()
+            .filter_map(|task| Some((task.epoch, task.epoch?.run?)));
+        let run = run.map(|(epoch, run)| (epoch, run, address.index().min(run.blocks() - 1)));
+        self.tasks = run
+            .map(|(epoch, run, index)| Task {
+                epoch,
+                work: Work::Table(run, index..index + 1),
+            })
+            .collect();
+        self.tasks.extend(last);
+        self.tasks.retain(|task| task.may_cover(address));
+        Self {
+            only: Some(address),
+            finish: None,
+            ..self
+        }
+    }
+
+    /// Whether every step has succeeded or been skipped.
+    pub fn is_done(&self) -> bool {
+        self.tasks.is_empty()
+            && self.failed.is_empty()
+            && self.running == 0
+            && self.finish.is_none()
+    }
+
+    /// Whether it is getting somewhere, so that other replicas need not do the same.
+    pub fn is_progressing(&self, now: Instant) -> bool {
+        self.failures < 2 && now - self.progressed_at < STALLED_AFTER
+    }
+
+    /// What it is stuck on, if it is.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        self.obstacle
+    }
+
+    /// Takes the next step, if one may start now and `is_affordable`.
+    pub fn next(
+        &mut self,
+        now: Instant,
+        is_affordable: impl FnOnce(&Task) -> bool,
+    ) -> Option<Task> {
+        let task = if self.is_retrying {
+            None
+        } else if !self.failed.is_empty() {
+            self.is_retrying = self.running == 0 && now >= self.retry_at;
+            self.failed.pop_front_if(|_| self.is_retrying)
+        } else if self.tasks.is_empty() {
+            self.finish.take_if(|_| self.running == 0)
+        } else {
+            self.tasks.pop_front_if(|task| is_affordable(task))
+        };
+        self.running += usize::from(task.is_some());
+        task
+    }
+
+    /// Takes a step that succeeded, with the further steps that it found.
+    pub fn on_success(&mut self, now: Instant, mut found: Vec<Task>) {
+        self.running -= 1;
+        self.progressed_at = now;
+        if std::mem::take(&mut self.is_retrying) {
+            self.failures = 0;
+            self.obstacle = None;
+        }
+        found.retain(|task| self.only.is_none_or(|address| task.may_cover(address)));
+        found
+            .into_iter()
+            .rev()
+            .for_each(|task| self.tasks.push_front(task));
+    }
+
+    /// Takes a step that failed. It will be tried again.
+    pub fn on_failure(&mut self, now: Instant, task: Task, failure: &Failure) {
+        self.running -= 1;
+        if !std::mem::take(&mut self.is_retrying) && !self.failed.is_empty() {
+            return self.failed.push_back(task);
+        }
+        self.failures = self.failures.saturating_add(1);
+        self.retry_at = now + RETRY_WAIT.saturating_mul(self.failures).min(MAX_RETRY_WAIT);
+        let missing = match *failure {
+            Failure::Damage(damage) if damage.flaw != Flaw::Unreachable => Some((damage, false)),
+            Failure::MissingEntries(damage) => Some((damage, true)),
+            _ => None,
+        };
+        self.obstacle = match task.epoch.zip(missing) {
+            Some((epoch, (damage, has_entries))) => {
+                let earlier = self.obstacle.filter(|it| it.damage.block == damage.block);
+                let tries = earlier.map_or(1, |it| it.tries.saturating_add(1));
+                Some(Obstacle {
+                    epoch,
+                    damage,
+                    has_entries,
+                    tries,
+                })
+            }
+            // An outage is not a loss. But neither does it undo one that has been established.
+            None => self.obstacle.filter(Obstacle::is_conclusive),
+        };
+        self.failed.push_front(task);
+    }
+
+    /// Gives up the step that it is stuck on, and returns whether it did. It cannot while that step
+    /// is running.
+    pub fn skip(&mut self, now: Instant) -> bool {
+        if self.is_retrying {
+            return false;
+        }
+        self.failed.pop_front();
+        self.failures = 0;
+        self.retry_at = now;
+        self.obstacle = None;
+        true
+    }
+}

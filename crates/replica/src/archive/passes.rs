@@ -1,0 +1,475 @@
+//! Decides which passes this replica makes over one bucket: to seal an epoch, to read one back, and
+//! to scrub.
+//!
+//! A base checkpoint is sealed by one replica and read back by two. Each starts when its turn comes
+//! and too few others say that they are at it, so a replica that dies or stalls is replaced without
+//! anyone noticing that it has.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use mendlog_base::{Instant, ReplicaSet};
+use mendlog_store::{Address, Damage, Flaw};
+
+use super::pass::{Obstacle, Pass};
+use super::seals::Seals;
+use super::task::{Failure, Goal, Progress, Task, list_log};
+use super::turns::Team;
+use super::{ArchiveLoss, Pacer, Surroundings, draw};
+use crate::Event;
+use crate::context::Context;
+
+/// Steps in flight for sealing, and as many for reading back. The scrub has one.
+const WIDTH: usize = 3;
+/// How many gossip periods each rank waits for the one before to start a pass.
+const PATIENCE_PERIODS: u32 = 8;
+/// A bucket that is more than this many epochs behind does not get every base checkpoint, so that
+/// it can catch up.
+const SEAL_ALL_WITHIN: u32 = 4;
+/// What the whole cluster may read from each bucket to scrub it, in bytes a second. That is 2 TB a
+/// day.
+const SCRUB_RATE: f64 = 24e6;
+
+const GOALS: [Goal; 3] = [Goal::Seal, Goal::ReadBack, Goal::Scrub];
+
+/// This replica's passes over one bucket.
+pub(super) struct Passes {
+    /// One for each [`Goal`].
+    slots: [Slot; 3],
+    numbered: u64,
+    /// The scrub goes on with the first seal after this one. `None` until it has drawn a place to
+    /// start.
+    scrubbed: Option<u32>,
+    scrub_at: Instant,
+    /// Whether an operator has asked for a round, which then starts at the first epoch and does not
+    /// rest.
+    is_scrub_requested: bool,
+    scrub_pacer: Pacer,
+    /// A block that a peer cannot find, with its epoch.
+    to_inspect: Option<(u32, Address)>,
+    /// Log blocks that were uploaded, and of which a listing has since left some out.
+    to_patch: Option<Range<u64>>,
+    /// The first obstacle that is not on this replica's own disk.
+    missing: Option<(u32, Address)>,
+}
+
+#[derive(Default)]
+struct Slot {
+    pass: Option<Pass>,
+    /// Steps in flight, including those of passes that were abandoned.
+    jobs: usize,
+    /// Since when the goal has needed another replica.
+    needed_since: Option<Instant>,
+    /// The newest base checkpoint that was given up because its own files could not be had.
+    given_up: u32,
+    /// Whether the pass has just failed to get such a file.
+    lacks_base: bool,
+}
+
+/// A step to run as a job.
+pub(super) struct Step {
+    pub goal: Goal,
+    pub pass: u64,
+    pub task: Task,
+}
+
+/// What is known of one bucket, for deciding on passes.
+#[derive(Clone, Copy)]
+pub(super) struct Prospect<'a> {
+    pub seals: &'a Seals,
+    pub team: &'a Team,
+    /// How far its log goes.
+    pub log_blocks: u64,
+    /// Whether `seals` may be missing something that a peer has announced.
+    pub is_stale: bool,
+}
+
+impl Passes {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            slots: Default::default(),
+            numbered: 0,
+            scrubbed: None,
+            scrub_at: cx.now + (cx.tuning.scrub_period / 16).min(Duration::from_secs(60)),
+            is_scrub_requested: false,
+            scrub_pacer: Pacer::default(),
+            to_inspect: None,
+            to_patch: None,
+            missing: None,
+        }
+    }
+
+    /// Abandons all passes, because the bucket is no longer the one that they were for.
+    pub fn reset(&mut self) {
+        for slot in &mut self.slots {
+            *slot = Slot {
+                jobs: slot.jobs,
+                ..Slot::default()
+            };
+        }
+        self.to_patch = None;
+        self.missing = None;
+    }
+
+    /// Starts a round of the scrub.
+    pub fn request_scrub(&mut self) {
+        self.is_scrub_requested = true;
+        self.scrubbed = Some(0);
+        self.slots[Goal::Scrub as usize]
+            .pass
+            .take_if(|pass| pass.obstacle().is_none());
+    }
+
+    /// Checks the part with one block ahead of the scrub.
+    pub fn inspect(&mut self, around: Surroundings, epoch: u32, address: Address) {
+        if (epoch as usize) < around.epochs().len() {
+            self.to_inspect = Some((epoch, address));
+        }
+    }
+
+    /// Uploads again whichever of these log blocks the bucket no longer lists.
+    pub fn patch(&mut self, blocks: Range<u64>) {
+        self.to_patch = Some(blocks);
+    }
+
+    /// The seal that a pass is making progress towards.
+    pub fn working_on(&self, now: Instant, goal: Goal) -> Option<u32> {
+        self.slots[goal as usize]
+            .pass
+            .as_ref()
+            .filter(|pass| pass.is_progressing(now))
+            .map(|pass| pass.epochs)
+    }
+
+    /// A block that a pass needs, that this replica has deleted, and that no bucket has. With its
+    /// epoch.
+    pub fn missing(&self) -> Option<(u32, Address)> {
+        self.missing
+    }
+
+    /// Entries that a pass has found to be lost, and that the operator has not accepted.
+    pub fn loss(&self, cx: &Context, around: Surroundings) -> Option<ArchiveLoss> {
+        let obstacles = self
+            .slots
+            .iter()
+            .filter_map(|slot| slot.pass.as_ref()?.obstacle());
+        let Obstacle { epoch, damage, .. } = obstacles
+            .into_iter()
+            .find(|it| it.has_entries && is_lost(cx, around, it))?;
+        Some(ArchiveLoss {
+            epoch: epoch.number,
+            first: epoch.start.position + 1,
+            last: epoch.end.position,
+            block: damage.block.address,
+        })
+    }
+
+    /// Ends the passes that are finished or no longer needed, and begins those whose turn has come.
+    pub fn plan(&mut self, cx: &mut Context, around: Surroundings, prospect: Prospect) {
+        self.retire(cx, around, prospect.seals);
+        // A replica that is still fetching history would read it from the archive, and check that
+        // against itself.
+        if prospect.is_stale
+            || around.checkpoints.gap.is_some()
+            || around.epochs().len() < prospect.seals.sealed() as usize
+        {
+            return;
+        }
+        if self.slots[Goal::Seal as usize].pass.is_none()
+            && let Some(blocks) = self.to_patch.take()
+        {
+            self.slots[Goal::Seal as usize].pass = Some(self.log_pass(cx, around, blocks));
+        }
+        let seal = self.seal_wanted(around, prospect);
+        self.begin_in_turn(cx, around, Goal::Seal, seal);
+        let read_back = self.read_back_wanted(cx, prospect);
+        self.begin_in_turn(cx, around, Goal::ReadBack, read_back);
+        self.plan_scrub(cx, around, prospect);
+    }
+
+    fn retire(&mut self, cx: &mut Context, around: Surroundings, seals: &Seals) {
+        self.missing = None;
+        for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
+            let Some(pass) = &mut slot.pass else { continue };
+            let (reached, newest) = match goal {
+                Goal::Seal => (seals.sealed(), around.epochs().len() as u32),
+                Goal::ReadBack => (seals.verified(), seals.sealed()),
+                Goal::Scrub if pass.is_for_unsealed_log => (seals.verified(), 0),
+                Goal::Scrub => (0, 0),
+            };
+            if let Some(obstacle) = pass.obstacle().filter(|it| !is_local(around, it)) {
+                let is_accepted = obstacle.epoch.number < around.marks().loss_accepted_epochs;
+                if is_accepted || !obstacle.has_entries && is_lost(cx, around, &obstacle) {
+                    if pass.skip(cx.now) {
+                        cx.event(Event::ArchivedBlockGivenUp(obstacle.damage.block.address));
+                    }
+                } else {
+                    self.missing
+                        .get_or_insert((obstacle.epoch.number, obstacle.damage.block.address));
+                }
+            }
+            let gives_up = std::mem::take(&mut slot.lacks_base) && pass.epochs < newest;
+            if gives_up {
+                slot.given_up = pass.epochs;
+            }
+            if gives_up || pass.is_done() || pass.epochs <= reached {
+                slot.pass = None;
+            }
+        }
+    }
+
+    /// The seal that this replica could write next, if no other replica is at it.
+    fn seal_wanted(&self, around: Surroundings, prospect: Prospect) -> Option<Wanted> {
+        let Prospect { seals, team, .. } = prospect;
+        if seals.has_later() || team.peers.iter().any(|(_, peer)| peer.sealing.is_some()) {
+            return None;
+        }
+        let after = seals.sealed().max(self.slots[Goal::Seal as usize].given_up);
+        let behind = (around.epochs().len() as u32)
+            .checked_sub(after)
+            .filter(|&behind| behind > 0)?;
+        let epochs = after
+            + if behind > SEAL_ALL_WITHIN {
+                behind - SEAL_ALL_WITHIN / 2
+            } else {
+                1
+            };
+        // The log is being uploaded anyway, and the pass would send the same blocks.
+        if around.epochs()[epochs as usize - 1].end.blocks > prospect.log_blocks {
+            return None;
+        }
+        Some(Wanted {
+            from: seals.sealed(),
+            epochs,
+            waits: team.rank(epochs.into(), ReplicaSet::NONE),
+        })
+    }
+
+    /// The seal that this replica could read back next, if it still needs a reader. It prefers one
+    /// that another replica has read or is reading, since both must read the same one.
+    fn read_back_wanted(&self, cx: &Context, prospect: Prospect) -> Option<Wanted> {
+        let Prospect { seals, team, .. } = prospect;
+        let ours = seals
+            .after(seals.verified())
+            .rfind(|(_, readers)| readers.contains(cx.me));
+        let from = ours.map_or(seals.verified(), |(epochs, _)| epochs);
+        let mut open = seals
+            .after(from.max(self.slots[Goal::ReadBack as usize].given_up))
+            .map(|(epochs, readers)| {
+                let reading = team
+                    .peers
+                    .iter()
+                    .filter(|(_, peer)| peer.reading == Some(epochs));
+                (
+                    epochs,
+                    readers
+                        .iter()
+                        .chain(reading.map(|&(peer, _)| peer))
+                        .collect::<ReplicaSet>(),
+                )
+            });
+        let (epochs, readers) = open
+            .clone()
+            .rfind(|(_, readers)| !readers.is_empty())
+            .or(open.next_back())?;
+        let needed = Seals::readers_needed(cx)
+            .checked_sub(readers.len())
+            .filter(|&needed| needed > 0)?;
+        // The turn after the sealer's, to spread the work.
+        let rank = team.rank(u64::from(epochs) + 1, readers);
+        Some(Wanted {
+            from,
+            epochs,
+            waits: (rank + 1).saturating_sub(needed as u32),
+        })
+    }
+
+    fn begin_in_turn(
+        &mut self,
+        cx: &Context,
+        around: Surroundings,
+        goal: Goal,
+        wanted: Option<Wanted>,
+    ) {
+        let slot = &mut self.slots[goal as usize];
+        let Some(wanted) = wanted.filter(|_| slot.pass.is_none()) else {
+            slot.needed_since = None;
+            return;
+        };
+        let since = *slot.needed_since.get_or_insert(cx.now);
+        if cx.now >= since + cx.tuning.gossip_period() * PATIENCE_PERIODS * wanted.waits {
+            self.slots[goal as usize].pass =
+                Some(self.pass(cx, around, wanted.from, wanted.epochs));
+        }
+    }
+
+    /// Every replica goes round the verified seals and the log after them on its own, from a place
+    /// that it draws when it starts. So nothing need be remembered across restarts, and no epoch
+    /// depends on one replica.
+    fn plan_scrub(&mut self, cx: &Context, around: Surroundings, prospect: Prospect) {
+        let seals = prospect.seals;
+        let current = self.slots[Goal::Scrub as usize].pass.as_ref();
+        let may_be_interrupted =
+            current.is_none_or(|pass| pass.only.is_none() && pass.obstacle().is_none());
+        if let Some((epoch, address)) = self
+            .to_inspect
+            .take()
+            .filter(|&(epoch, _)| epoch < seals.sealed())
+            && may_be_interrupted
+        {
+            if let Some(interrupted) = current {
+                self.scrubbed = Some(seals.before(interrupted.epochs));
+                self.scrub_at = cx.now;
+            }
+            let pass = self.pass(cx, around, epoch, epoch + 1).narrowed_to(address);
+            self.slots[Goal::Scrub as usize].pass = Some(pass);
+            return;
+        }
+        let is_due = self.is_scrub_requested || cx.now >= self.scrub_at;
+        if current.is_some() || !is_due {
+            return;
+        }
+        let verified = seals.verified();
+        let after = self
+            .scrubbed
+            .unwrap_or_else(|| (draw(cx, 0) % (u64::from(verified) + 1)) as u32);
+        let next = seals
+            .after(after)
+            .next()
+            .filter(|&(epochs, _)| epochs <= verified);
+        let (pass, epochs_covered) = if let Some((epochs, _)) = next {
+            let from = seals.before(epochs);
+            self.scrubbed = Some(epochs);
+            (self.pass(cx, around, from, epochs), epochs - from)
+        } else {
+            let start = around.epochs()[..verified as usize]
+                .last()
+                .map_or(0, |epoch| epoch.end.blocks);
+            self.scrubbed = Some(0);
+            self.is_scrub_requested = false;
+            (self.log_pass(cx, around, start..prospect.log_blocks), 1)
+        };
+        self.slots[Goal::Scrub as usize].pass = Some(pass);
+        // Between them, the replicas cover a small archive once in a scrub period. The rate limits
+        // a large one.
+        let share = f64::from(epochs_covered) / f64::from(verified + 1);
+        self.scrub_at = cx.now
+            + cx.tuning
+                .scrub_period
+                .mul_f64(share * cx.quorums.everyone().len() as f64);
+    }
+
+    fn log_pass(&mut self, cx: &Context, around: Surroundings, blocks: Range<u64>) -> Pass {
+        self.numbered += 1;
+        let tasks = list_log(
+            around,
+            mendlog_archive::part_blocks(cx.store.geometry()),
+            blocks,
+        );
+        Pass::over_unsealed_log(
+            self.numbered,
+            cx.now,
+            around.epochs().len() as u32 + 1,
+            tasks,
+        )
+    }
+
+    fn pass(&mut self, cx: &Context, around: Surroundings, from: u32, epochs: u32) -> Pass {
+        self.numbered += 1;
+        Pass::new(
+            self.numbered,
+            cx.now,
+            cx.me,
+            &around.epochs()[..epochs as usize],
+            from,
+        )
+    }
+
+    /// The next step that may start now. The caller must start it.
+    pub fn next_step(
+        &mut self,
+        cx: &Context,
+        pacer: &mut Pacer,
+        rate: Option<f64>,
+    ) -> Option<Step> {
+        for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
+            let Some(pass) = &mut slot.pass else { continue };
+            let (width, pacer, rate) = match goal {
+                Goal::Scrub => (
+                    1,
+                    &mut self.scrub_pacer,
+                    Some(SCRUB_RATE / cx.quorums.everyone().len() as f64),
+                ),
+                _ => (WIDTH, &mut *pacer, rate),
+            };
+            if slot.jobs < width
+                && let Some(task) =
+                    pass.next(cx.now, |task| pacer.try_spend(cx.now, task.blocks(), rate))
+            {
+                slot.jobs += 1;
+                return Some(Step {
+                    goal,
+                    pass: pass.id,
+                    task,
+                });
+            }
+        }
+        None
+    }
+
+    /// Takes the result of a step, and returns whether its pass is still under way.
+    pub fn on_step(
+        &mut self,
+        cx: &mut Context,
+        step: Step,
+        result: Result<&mut Progress, &Failure>,
+    ) -> bool {
+        let slot = &mut self.slots[step.goal as usize];
+        slot.jobs -= 1;
+        let Some(pass) = slot.pass.as_mut().filter(|pass| pass.id == step.pass) else {
+            return false;
+        };
+        match result {
+            Ok(progress) => pass.on_success(cx.now, std::mem::take(&mut progress.tasks)),
+            Err(failure) => {
+                let is_base_file = step.task.is_for_base();
+                pass.on_failure(cx.now, step.task, failure);
+                if let (true, &Failure::Damage(Damage { block, flaw })) = (is_base_file, failure) {
+                    slot.lacks_base = true;
+                    if step.goal == Goal::Scrub && flaw != Flaw::Unreachable {
+                        cx.event(Event::ArchivedBlockGivenUp(block.address));
+                        pass.skip(cx.now);
+                    }
+                }
+            }
+        }
+        true
+    }
+}
+
+/// A pass that some replica should make.
+struct Wanted {
+    /// The epochs that it need not cover.
+    from: u32,
+    /// The seal that it is for.
+    epochs: u32,
+    /// How many other replicas should get the chance first.
+    waits: u32,
+}
+
+/// Whether this replica should have the block itself, so that its repairer deals with it.
+fn is_local(around: Surroundings, obstacle: &Obstacle) -> bool {
+    !around.checkpoints.is_pruned(obstacle.damage.block.address)
+}
+
+/// Whether no bucket has the block, and no replica in reach has kept its epoch.
+fn is_lost(cx: &Context, around: Surroundings, obstacle: &Obstacle) -> bool {
+    let is_kept = around
+        .peers
+        .gossip(cx)
+        .any(|(_, peer)| peer.pruned_epochs <= obstacle.epoch.number);
+    obstacle.is_conclusive()
+        && !is_local(around, obstacle)
+        && around.peers.has_majority(cx)
+        && !(is_kept && obstacle.has_entries)
+}

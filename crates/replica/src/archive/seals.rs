@@ -1,0 +1,111 @@
+//! Which base checkpoints one bucket holds, and which of them have been read back.
+//!
+//! A seal says that a base checkpoint and all the history before it have been uploaded. It is
+//! *verified* once two different replicas have each read all of that back against their own hashes.
+//! Backups take turns to upload, so no single replica is sure to be someone other than the
+//! uploader. Of two, one always is.
+
+use std::collections::BTreeMap;
+
+use mendlog_archive::SealedEpoch;
+use mendlog_base::{Hash, ReplicaSet};
+use mendlog_state::Epoch;
+
+use crate::context::Context;
+
+/// How many replicas must read an epoch back, if the cluster has so many.
+const READERS: usize = 2;
+
+/// The seals that listings of one bucket have shown. A seal is known by its number of epochs.
+#[derive(Default)]
+pub(super) struct Seals {
+    /// Those that match this replica's own base checkpoints, with their readers.
+    matched: BTreeMap<u32, ReplicaSet>,
+    /// Those of epochs that have not ended here yet, by their root hashes too.
+    ahead: BTreeMap<(u32, Hash), ReplicaSet>,
+    verified: u32,
+    /// How many listings in a row have left out the newest verified seal.
+    omissions: u32,
+}
+
+impl Seals {
+    /// How many readers a seal needs.
+    pub fn readers_needed(cx: &Context) -> usize {
+        READERS.min(cx.quorums.everyone().len())
+    }
+
+    /// Takes a listing of the seals from `from` epochs on, where `from` was then the newest
+    /// verified one.
+    pub fn on_listed(&mut self, cx: &Context, from: u32, listed: &[SealedEpoch]) {
+        let per_epoch = cx.store.geometry().epoch_segments();
+        let is_there = from == 0 || listed.iter().any(|seal| seal.segments / per_epoch == from);
+        self.omissions = if is_there { 0 } else { self.omissions + 1 };
+        for seal in listed
+            .iter()
+            .filter(|seal| seal.segments > 0 && seal.segments % per_epoch == 0)
+        {
+            self.add(seal.segments / per_epoch, seal.root, seal.readers);
+        }
+    }
+
+    /// Notes a seal, or some of its readers.
+    pub fn add(&mut self, epochs: u32, root: Hash, readers: ReplicaSet) {
+        let known = self.ahead.entry((epochs, root)).or_default();
+        *known = known.iter().chain(readers.iter()).collect();
+    }
+
+    /// Compares the new seals with this replica's own epochs. One with another hash was written by
+    /// a copy of the cluster, or by a replica whose state had gone wrong, and counts for nothing.
+    pub fn match_with(&mut self, cx: &Context, own: &[Epoch]) {
+        while let Some(entry) = self
+            .ahead
+            .first_entry()
+            .filter(|entry| entry.key().0 as usize <= own.len())
+        {
+            let ((epochs, root), readers) = entry.remove_entry();
+            if own[epochs as usize - 1].base.manifest.root != root {
+                continue;
+            }
+            let known = self.matched.entry(epochs).or_default();
+            *known = known.iter().chain(readers.iter()).collect();
+            if known.len() >= Self::readers_needed(cx) {
+                self.verified = self.verified.max(epochs);
+            }
+        }
+    }
+
+    /// The newest seal, or 0.
+    pub fn sealed(&self) -> u32 {
+        self.before(u32::MAX)
+    }
+
+    /// The newest verified seal, or 0.
+    pub fn verified(&self) -> u32 {
+        self.verified
+    }
+
+    /// How many listings in a row have left out the newest verified seal.
+    pub fn omissions(&self) -> u32 {
+        self.omissions
+    }
+
+    /// Whether the bucket has seals of epochs that this replica has yet to reach.
+    pub fn has_later(&self) -> bool {
+        !self.ahead.is_empty()
+    }
+
+    /// The newest seal of fewer than so many epochs, or 0.
+    pub fn before(&self, epochs: u32) -> u32 {
+        self.matched
+            .range(..epochs)
+            .next_back()
+            .map_or(0, |(&epochs, _)| epochs)
+    }
+
+    /// The seals of more than so many epochs, oldest first, with their readers.
+    pub fn after(&self, epochs: u32) -> impl DoubleEndedIterator<Item = (u32, ReplicaSet)> + Clone {
+        self.matched
+            .range(epochs.saturating_add(1)..)
+            .map(|(&epochs, &readers)| (epochs, readers))
+    }
+}

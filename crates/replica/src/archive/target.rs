@@ -1,0 +1,689 @@
+//! One bucket, as one replica deals with it.
+//!
+//! A periodic *probe* reads the bucket's identity and lists its seals. Nothing is written until a
+//! probe has shown that the bucket is this ledger's. A bucket that has been emptied gets a new
+//! identity with a new ID, and all that was known of the old one is then dropped, so it is filled
+//! again like any new bucket.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use mendlog_archive::{
+    Archive, BucketId, Identity, MetadataError, Origin, Outage, OutageCause, SealedEpoch,
+    incarnations,
+};
+use mendlog_base::{Head, Instant, ReplicaSet};
+use mendlog_store::{Address, Damage, Flaw, LogBlock, Store, Table};
+
+use super::backlog::Backlog;
+use super::log_upload::{LogEnd, LogUpload};
+use super::passes::{Passes, Prospect, Step};
+use super::seals::Seals;
+use super::task::{Failure, Goal, Progress, Tools, Work};
+use super::turns::{BucketGossip, Team};
+use super::{
+    ArchiveJob, BucketCounters, BucketHealth, BucketStatus, Discovery, Pacer, Sources,
+    Surroundings, draw, pruned_epochs,
+};
+use crate::context::Context;
+use crate::job::Finished;
+use crate::{Event, Lane};
+
+/// How often a bucket is probed. This bounds how long a superseded cluster runs on. Each probe is
+/// three requests.
+const PROBE_PERIOD: Duration = Duration::from_secs(3);
+/// How often a probe also lists the log since the last seal, to notice objects that have gone. The
+/// replicas' timers differ, so the cluster does it several times as often.
+const RELIST_PERIOD: Duration = Duration::from_secs(60);
+/// A probe that takes longer than this shows that the bucket is hanging, long before the call
+/// itself gives up.
+const HUNG_AFTER: Duration = Duration::from_secs(3);
+/// The wait after a failure grows by this much each time, up to [`MAX_RETRY_WAIT`].
+const RETRY_WAIT: Duration = Duration::from_millis(100);
+const MAX_RETRY_WAIT: Duration = Duration::from_secs(1);
+/// After so many failures in a row, a bucket is reported as failing. Single errors are normal for
+/// an object store.
+const FAILURES_TO_REPORT: u32 = 2;
+/// If so many listings in a row lack a seal that was there, it is gone, and the listings are not
+/// merely stale.
+const OMISSIONS_TO_RESET: u32 = 4;
+
+/// One bucket.
+pub(super) struct Target {
+    /// Its place among the configured buckets.
+    nth: usize,
+    archive: Archive,
+    /// What to write if it has no identity.
+    identity: Identity,
+    /// `None` unless it is known to be this ledger's.
+    id: Option<BucketId>,
+    probe: Probing,
+    relist_at: Instant,
+    probes: Streak,
+    /// Of uploads and of passes' steps.
+    writes: Streak,
+    health: BucketHealth,
+    is_fit: bool,
+    log: LogUpload,
+    /// Uploads of the log that are in flight, including any to an earlier ID.
+    log_jobs: usize,
+    /// Set while the bucket lacks history that this replica has deleted: how far its log really
+    /// goes, and since when.
+    hole: Option<(LogEnd, Instant)>,
+    seals: Seals,
+    pub passes: Passes,
+    pacer: Pacer,
+    /// How many seals and read-back statements this replica has written, and its peers say that
+    /// they have.
+    markers: u32,
+    peers_markers: u64,
+    counters: BucketCounters,
+}
+
+#[derive(Default)]
+struct Probing {
+    due_at: Instant,
+    started_at: Option<Instant>,
+    /// Whether a peer has announced a marker since the last probe began, and whether that probe was
+    /// for such a reason.
+    has_news: bool,
+    is_for_news: bool,
+}
+
+/// Consecutive failures.
+#[derive(Default)]
+struct Streak {
+    count: u32,
+    last: Option<(Outage, Instant)>,
+    retry_at: Instant,
+}
+
+impl Streak {
+    fn fail(&mut self, now: Instant, outage: Option<Outage>) {
+        self.count = self.count.saturating_add(1);
+        self.last = outage.map(|outage| (outage, now));
+        self.retry_at = now + RETRY_WAIT.saturating_mul(self.count).min(MAX_RETRY_WAIT);
+    }
+
+    /// The outage to report, if it has lasted or leaves no doubt.
+    fn outage(&self) -> Option<&Outage> {
+        let (outage, _) = self.last.as_ref()?;
+        (self.count >= FAILURES_TO_REPORT || outage.cause == OutageCause::Foreign).then_some(outage)
+    }
+}
+
+/// The result of a job.
+pub(super) enum Outcome {
+    Probed(Result<Probed, Outage>),
+    Uploaded {
+        id: BucketId,
+        first: u64,
+        result: Result<LogEnd, Failure>,
+    },
+    Stepped(Box<(Step, Progress, Result<(), Failure>)>),
+}
+
+/// What a probe found.
+pub(super) enum Probed {
+    /// The bucket has no identity, and this replica may not give it one yet.
+    Unclaimed,
+    Superseded(u64),
+    Ours {
+        id: BucketId,
+        /// The seals from this number of epochs on.
+        from: u32,
+        seals: Vec<SealedEpoch>,
+        /// How far its log goes. This is looked up only if the ID is new.
+        log_end: Option<LogEnd>,
+        /// Log blocks that were uploaded, from the first that it no longer lists.
+        unlisted: Option<Range<u64>>,
+    },
+}
+
+impl Target {
+    pub fn new(cx: &Context, nth: usize, archive: Archive, identity: Identity) -> Self {
+        Self {
+            nth,
+            archive,
+            identity,
+            id: None,
+            probe: Probing::default(),
+            relist_at: cx.now,
+            probes: Streak::default(),
+            writes: Streak::default(),
+            health: BucketHealth::Unknown,
+            is_fit: false,
+            log: LogUpload::default(),
+            log_jobs: 0,
+            hole: None,
+            seals: Seals::default(),
+            passes: Passes::new(cx),
+            pacer: Pacer::default(),
+            markers: 0,
+            peers_markers: 0,
+            counters: BucketCounters::default(),
+        }
+    }
+
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
+
+    pub fn is_failing(&self) -> bool {
+        matches!(self.health, BucketHealth::Failing(_))
+    }
+
+    pub fn log_end(&self) -> LogEnd {
+        self.log.end()
+    }
+
+    /// The epochs that are verified in this bucket, or 0 unless this replica can read it and still
+    /// sees them there.
+    pub fn verified_epochs(&self) -> u32 {
+        let is_current = self.health == BucketHealth::Healthy && self.seals.omissions() == 0;
+        if is_current { self.seals.verified() } else { 0 }
+    }
+
+    pub fn gossip(&self, cx: &Context) -> Option<BucketGossip> {
+        Some(BucketGossip {
+            id: self.id?,
+            log_end: self.log.end(),
+            is_fit: self.is_fit,
+            sealing: self.passes.working_on(cx.now, Goal::Seal),
+            reading: self.passes.working_on(cx.now, Goal::ReadBack),
+            markers: self.markers,
+        })
+    }
+
+    pub fn status(&self, cx: &Context, backlog: &Backlog) -> BucketStatus {
+        let end = self.hole.map_or(self.log.end(), |(end, _)| end);
+        let waited = self
+            .hole
+            .map(|(_, since)| since)
+            .or(backlog.waiting_since(end.blocks))
+            .map(|at| cx.now - at);
+        BucketStatus {
+            name: self.name(),
+            health: self.health.clone(),
+            lag: waited.map_or(Duration::ZERO, |waited| {
+                waited + backlog.waited_before_start(end)
+            }),
+            uploaded: end.position,
+            sealed_epochs: self.seals.sealed(),
+            verified_epochs: self.seals.verified(),
+            counters: self.counters,
+        }
+    }
+
+    fn name(&self) -> String {
+        self.archive.bucket().name().to_owned()
+    }
+
+    /// Starts whatever jobs are due.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        around: Surroundings,
+        backlog: &Backlog,
+        sources: &Sources,
+    ) {
+        self.update_health(cx);
+        self.seals.match_with(cx, around.epochs());
+        let may_write = around.is_trusted && self.probes.outage().is_none();
+        self.is_fit = may_write
+            && around.checkpoints.gap.is_none()
+            && self.health == BucketHealth::Healthy
+            && self.writes.count == 0
+            && !self.log.is_overdue(cx);
+        let team = self
+            .id
+            .map(|id| (id, Team::of(cx, around, id, self.is_fit)));
+        if let Some((_, team)) = &team {
+            self.hear_team(cx, around, team);
+        }
+        self.poll_probe(cx, around);
+        if let Some((id, team)) = team.filter(|_| may_write && cx.now >= self.writes.retry_at) {
+            self.poll_log(cx, around, backlog, id, &team);
+            self.poll_passes(cx, around, sources, &team);
+        }
+    }
+
+    fn update_health(&mut self, cx: &mut Context) {
+        // A replica whose turn has passed makes no more writes, so only their success elsewhere can
+        // clear its failure.
+        let has_recovered = |(_, at): &(Outage, Instant)| {
+            cx.now - *at > PROBE_PERIOD && self.log.advanced_at() > *at
+        };
+        if self
+            .writes
+            .last
+            .as_ref()
+            .map_or(cx.now >= self.writes.retry_at + PROBE_PERIOD, has_recovered)
+        {
+            self.writes = Streak::default();
+        }
+        let is_hung = self
+            .probe
+            .started_at
+            .is_some_and(|at| cx.now - at > HUNG_AFTER);
+        let outage = self.probes.outage().or(self.writes.outage()).cloned();
+        let health = match outage
+            .or(is_hung.then(|| Outage::new(OutageCause::Unreachable, "it does not answer")))
+        {
+            Some(outage) => BucketHealth::Failing(outage),
+            // After a call that hung has given up, the next may hang as well.
+            None if self.probes.count > 0 => return,
+            None if self.id.is_some() => BucketHealth::Healthy,
+            None => BucketHealth::Unknown,
+        };
+        match &health {
+            BucketHealth::Failing(outage) if health.label() != self.health.label() => {
+                cx.event(Event::BucketFailing {
+                    bucket: self.name(),
+                    outage: outage.clone(),
+                })
+            }
+            BucketHealth::Healthy if self.is_failing() => {
+                cx.event(Event::BucketRecovered(self.name()))
+            }
+            _ => {}
+        }
+        self.health = health;
+    }
+
+    fn hear_team(&mut self, cx: &Context, around: Surroundings, team: &Team) {
+        for (_, peer) in &team.peers {
+            self.log.advance(cx.now, peer.log_end);
+        }
+        let markers = team
+            .peers
+            .iter()
+            .map(|(_, peer)| u64::from(peer.markers))
+            .sum();
+        self.probe.has_news |= std::mem::replace(&mut self.peers_markers, markers) != markers;
+
+        // History that is no longer on this disk is left to a pass, which can get it from the other
+        // bucket.
+        let end_of = |epochs: u32| {
+            around
+                .epochs()
+                .get(epochs.checked_sub(1)? as usize)
+                .map(|it| LogEnd::at(it.end))
+        };
+        let pruned = pruned_epochs(cx);
+        if let Some(floor) = end_of(pruned) {
+            self.log.advance(cx.now, floor);
+        }
+        let since = self.hole.map_or(cx.now, |(_, since)| since);
+        let sealed = self.seals.sealed();
+        self.hole = (sealed < pruned).then(|| (end_of(sealed).unwrap_or_default(), since));
+    }
+
+    fn poll_probe(&mut self, cx: &mut Context, around: Surroundings) {
+        let may_write = around.is_trusted;
+        let has_reason =
+            self.probe.has_news || may_write && self.id.is_none() || cx.now >= self.probe.due_at;
+        if self.probe.started_at.is_some() || !has_reason || cx.now < self.probes.retry_at {
+            return;
+        }
+        self.probe.started_at = Some(cx.now);
+        self.probe.is_for_news = std::mem::take(&mut self.probe.has_news);
+        let relist = (may_write && self.id.is_some() && cx.now >= self.relist_at).then(|| {
+            self.relist_at = cx.now + RELIST_PERIOD;
+            let sealed = around
+                .epochs()
+                .iter()
+                .take(self.seals.sealed() as usize)
+                .next_back();
+            let start = sealed.map_or(0, |epoch| epoch.end.blocks);
+            start.max(cx.store.floor().blocks)..self.log.end().blocks
+        });
+        let request = ProbeRequest {
+            relist,
+            identity: Identity {
+                bucket: BucketId(draw(cx, self.nth)),
+                ..self.identity.clone()
+            },
+            incarnation: cx.founding.map_or(0, |founding| founding.incarnation),
+            may_write,
+            known: self.id,
+            verified: self.seals.verified(),
+        };
+        self.spawn(cx, "probe bucket", move |store, archive| {
+            Outcome::Probed(request.run(store, archive))
+        });
+    }
+
+    fn poll_log(
+        &mut self,
+        cx: &mut Context,
+        around: Surroundings,
+        backlog: &Backlog,
+        id: BucketId,
+        team: &Team,
+    ) {
+        // While uploads fail, one at a time is enough to find out when they work again.
+        while (self.writes.count == 0 || self.log_jobs == 0)
+            && let Some(upload) =
+                self.log
+                    .next(cx, around, team, backlog, &mut self.pacer, self.log_jobs)
+        {
+            self.log_jobs += 1;
+            let first = upload.blocks().start;
+            self.spawn(cx, "upload log", move |store, archive| Outcome::Uploaded {
+                id,
+                first,
+                result: upload.run(store, archive),
+            });
+        }
+    }
+
+    fn poll_passes(
+        &mut self,
+        cx: &mut Context,
+        around: Surroundings,
+        sources: &Sources,
+        team: &Team,
+    ) {
+        let is_stale = self.probe.has_news || self.probe.is_for_news;
+        let prospect = Prospect {
+            seals: &self.seals,
+            team,
+            log_blocks: self.log.end().blocks,
+            is_stale,
+        };
+        self.passes.plan(cx, around, prospect);
+        while let Some(step) = self.passes.next_step(cx, &mut self.pacer, around.rate) {
+            let tools = Tools {
+                store: sources.store.clone(),
+                reader: sources.reader.clone(),
+                archive: self.archive.clone(),
+            };
+            let name = match step.goal {
+                Goal::Seal => "seal epoch",
+                Goal::ReadBack => "read epoch back",
+                Goal::Scrub => "scrub archive",
+            };
+            self.spawn(cx, name, move |_, _| {
+                let mut progress = Progress::default();
+                let result = step.task.run(step.goal, &tools, &mut progress);
+                Outcome::Stepped(Box::new((step, progress, result)))
+            });
+        }
+    }
+
+    fn spawn(
+        &self,
+        cx: &mut Context,
+        name: &'static str,
+        work: impl FnOnce(&Store, &Archive) -> Outcome + Send + 'static,
+    ) {
+        let (target, archive) = (self.nth, self.archive.clone());
+        cx.run(Lane::Archive, name, move |store| {
+            Finished::Archive(ArchiveJob {
+                target,
+                outcome: work(store, &archive),
+            })
+        });
+    }
+
+    /// Takes the result of one of its jobs.
+    pub fn on_finished(&mut self, cx: &mut Context, outcome: Outcome) -> Option<Discovery> {
+        match outcome {
+            Outcome::Probed(result) => self.on_probed(cx, result),
+            Outcome::Uploaded { id, first, result } => self.on_uploaded(cx, id, first, result),
+            Outcome::Stepped(stepped) => self.on_stepped(cx, stepped.0, stepped.1, stepped.2),
+        }
+    }
+
+    fn on_probed(&mut self, cx: &mut Context, result: Result<Probed, Outage>) -> Option<Discovery> {
+        self.probe = Probing {
+            due_at: cx.now + PROBE_PERIOD,
+            has_news: self.probe.has_news,
+            ..Probing::default()
+        };
+        self.log.forget_latency();
+        let probed = match result {
+            Ok(probed) => probed,
+            Err(outage) => {
+                if outage.cause == OutageCause::Foreign {
+                    self.forget();
+                }
+                self.counters.failures += 1;
+                self.probes.fail(cx.now, Some(outage));
+                self.probe.due_at = cx.now;
+                return None;
+            }
+        };
+        self.probes = Streak::default();
+        match probed {
+            Probed::Unclaimed => self.forget(),
+            Probed::Superseded(by) => return Some(Discovery::Superseded(by)),
+            Probed::Ours {
+                id,
+                from,
+                seals,
+                log_end,
+                unlisted,
+            } => {
+                if let Some(log_end) = log_end {
+                    if self.id.is_some() {
+                        cx.event(Event::BucketEmptied(self.name()));
+                    }
+                    self.forget();
+                    self.id = Some(id);
+                    // Peers may be about to say that the log goes further than it now does.
+                    self.relist_at = cx.now;
+                    self.log.reset(cx.now, log_end);
+                }
+                if let Some(blocks) = unlisted {
+                    self.passes.patch(blocks);
+                }
+                self.seals.on_listed(cx, from, &seals);
+                if self.seals.omissions() >= OMISSIONS_TO_RESET {
+                    cx.event(Event::BucketEmptied(self.name()));
+                    self.forget();
+                } else if self.seals.omissions() > 0 {
+                    self.probe.due_at = cx.now + MAX_RETRY_WAIT;
+                }
+            }
+        }
+        None
+    }
+
+    /// Drops all that is known of the bucket's contents.
+    fn forget(&mut self) {
+        self.id = None;
+        self.log = LogUpload::default();
+        self.seals = Seals::default();
+        self.passes.reset();
+    }
+
+    fn on_uploaded(
+        &mut self,
+        cx: &mut Context,
+        id: BucketId,
+        first: u64,
+        result: Result<LogEnd, Failure>,
+    ) -> Option<Discovery> {
+        self.log_jobs -= 1;
+        if self.id == Some(id) {
+            self.log
+                .on_finished(cx.now, first, result.as_ref().ok().copied());
+        }
+        match result {
+            Ok(end) => {
+                self.counters.uploaded_blocks += end.blocks - first;
+                self.writes = Streak::default();
+                None
+            }
+            Err(Failure::Outage(outage)) => self.on_outage(cx, outage),
+            Err(Failure::Damage(damage) | Failure::MissingEntries(damage)) => {
+                self.writes.fail(cx.now, None);
+                Some(Discovery::Damage(damage))
+            }
+        }
+    }
+
+    fn on_outage(&mut self, cx: &Context, outage: Outage) -> Option<Discovery> {
+        self.counters.failures += 1;
+        self.writes.fail(cx.now, Some(outage));
+        None
+    }
+
+    fn on_stepped(
+        &mut self,
+        cx: &mut Context,
+        step: Step,
+        mut progress: Progress,
+        result: Result<(), Failure>,
+    ) -> Option<Discovery> {
+        let goal = step.goal;
+        self.counters.checked_blocks += progress.checked;
+        self.counters.uploaded_blocks += progress.uploaded;
+        if let Some(first) = progress.first_uploaded {
+            self.writes = Streak::default();
+            if goal != Goal::Seal {
+                self.counters.repaired_blocks += progress.uploaded;
+                cx.event(Event::BucketRepaired {
+                    bucket: self.name(),
+                    first,
+                    blocks: progress.uploaded,
+                });
+            }
+        }
+        let finished = if let Work::Finish(base, _) = step.task.work {
+            Some(base)
+        } else {
+            None
+        };
+        let is_current = self
+            .passes
+            .on_step(cx, step, result.as_ref().map(|()| &mut progress));
+        match result {
+            Ok(()) => {
+                if let Some(base) = finished.filter(|_| is_current && goal != Goal::Scrub) {
+                    self.on_marker_written(cx, goal, base.manifest);
+                }
+                None
+            }
+            Err(Failure::Outage(outage)) => self.on_outage(cx, outage),
+            Err(Failure::Damage(damage) | Failure::MissingEntries(damage)) => {
+                let flaw = if damage.flaw == Flaw::Unreachable {
+                    Flaw::Unreadable
+                } else {
+                    damage.flaw
+                };
+                Some(Discovery::Damage(Damage { flaw, ..damage }))
+            }
+        }
+    }
+
+    fn on_marker_written(&mut self, cx: &mut Context, goal: Goal, manifest: Table) {
+        let epochs = manifest.name.end / cx.store.geometry().epoch_segments();
+        let bucket = self.name();
+        self.markers = self.markers.wrapping_add(1);
+        if goal == Goal::Seal {
+            self.seals.add(epochs, manifest.root, ReplicaSet::NONE);
+            cx.event(Event::EpochSealed { bucket, epochs });
+        } else {
+            self.seals
+                .add(epochs, manifest.root, ReplicaSet::NONE.with(cx.me));
+            cx.event(Event::EpochReadBack { bucket, epochs });
+        }
+    }
+}
+
+/// What a probe's job needs.
+struct ProbeRequest {
+    identity: Identity,
+    incarnation: u64,
+    may_write: bool,
+    /// The bucket's ID at the last probe, and the newest verified seal that it had.
+    known: Option<BucketId>,
+    verified: u32,
+    /// Log blocks that should be listed.
+    relist: Option<Range<u64>>,
+}
+
+impl ProbeRequest {
+    fn run(self, store: &Store, archive: &Archive) -> Result<Probed, Outage> {
+        let bucket = archive.bucket();
+        let found = if self.may_write {
+            self.identity.claim(bucket)?
+        } else {
+            match Identity::read(bucket) {
+                Err(MetadataError::Absent | MetadataError::Damaged) => {
+                    return Ok(Probed::Unclaimed);
+                }
+                other => other?.require(self.identity.ledger)?,
+            }
+        };
+        let is_new = self.known != Some(found.bucket);
+        if is_new {
+            archive.clear_cache();
+        }
+        let listed = incarnations(bucket)?;
+        let ours = listed
+            .iter()
+            .find(|it| (it.ledger, it.incarnation) == (found.ledger, self.incarnation));
+        if ours.is_some_and(|it| it.is_superseded)
+            && let Some(by) = archive.superseded_by()?
+        {
+            return Ok(Probed::Superseded(by));
+        }
+        match ours {
+            None if self.may_write => _ = archive.put_origin(Origin { parent: None })?,
+            None if is_new => return Ok(Probed::Unclaimed),
+            _ => {}
+        }
+        let from = if is_new { 0 } else { self.verified };
+        let seals = archive.seals(from.saturating_mul(found.geometry.epoch_segments()))?;
+        let log_end = if is_new {
+            Some(find_log_end(store, archive, &seals)?)
+        } else {
+            None
+        };
+        let unlisted = match self.relist.filter(|_| !is_new) {
+            Some(blocks) => {
+                Some(archive.log_end(blocks.start)?..blocks.end).filter(|it| !it.is_empty())
+            }
+            None => None,
+        };
+        Ok(Probed::Ours {
+            id: found.bucket,
+            from,
+            seals,
+            log_end,
+            unlisted,
+        })
+    }
+}
+
+/// Lists the log from the newest seal on, or from this replica's floor if that is later.
+fn find_log_end(store: &Store, archive: &Archive, seals: &[SealedEpoch]) -> Result<LogEnd, Outage> {
+    let sealed = match seals.last().map(|seal| archive.read_seal(seal)) {
+        Some(Ok(seal)) => seal.head,
+        Some(Err(MetadataError::Unavailable(outage))) => return Err(outage),
+        _ => Head::GENESIS,
+    };
+    let blocks = archive.log_end(sealed.blocks.max(store.floor().blocks))?;
+    // These blocks are not verified, since they only label the result.
+    let own = |index| {
+        store
+            .survey(Address::Log(index), 1)
+            .remove(0)
+            .ok()
+            .and_then(LogBlock::parse)
+    };
+    let last = blocks
+        .checked_sub(1)
+        .and_then(own)
+        .map_or(sealed, |block| block.head());
+    let time = own(blocks).map_or(last.time, |block| block.stamp().time);
+    Ok(LogEnd {
+        blocks,
+        position: last.position,
+        time,
+    })
+}

@@ -1,0 +1,328 @@
+//! The steps of a [pass](super::pass). Each is one job, which handles at most one part's worth of
+//! blocks.
+//!
+//! Sealing, reading back and scrubbing are the same steps. A step learns the hashes that some
+//! blocks must have from this replica's own checkpoint, sees which of them the bucket lacks, and
+//! uploads those from the local disk or from the other bucket. Sealing goes by the bucket's
+//! listing. The other two download and check every block.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use mendlog_archive::{Archive, Outage, Reader, Seal};
+use mendlog_base::ReplicaId;
+use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
+use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store, Table};
+
+use super::Surroundings;
+
+/// What a pass is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Goal {
+    /// Upload all that a base checkpoint refers to, and then write its seal.
+    Seal,
+    /// Check all that a seal covers, and then say so in the bucket.
+    ReadBack,
+    /// Check it again, long afterwards.
+    Scrub,
+}
+
+/// One step.
+#[derive(Clone, Debug)]
+pub(super) struct Task {
+    /// The epoch whose history this is. `None` for the files of a base checkpoint, and for the log
+    /// that no seal covers yet.
+    pub epoch: Option<Epoch>,
+    pub work: Work,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Work {
+    /// Lists the tables of a base checkpoint, apart from those of an earlier one that has been
+    /// dealt with.
+    ListBase {
+        base: Checkpoint,
+        earlier: Option<Checkpoint>,
+    },
+    /// Lists an epoch's tables and log.
+    ListEpoch(Epoch),
+    /// Some blocks of a table.
+    Table(Table, Range<u64>),
+    /// Some of a segment's log.
+    Log(SegmentIndex, Range<u64>),
+    /// Some of the log after the newest checkpoint.
+    Tail(Vec<BlockRef>),
+    /// Writes the seal or the read-back statement, once every other step has succeeded.
+    Finish(Checkpoint, ReplicaId),
+}
+
+/// What a step did.
+#[derive(Default)]
+pub(super) struct Progress {
+    /// The steps that a listing step found.
+    pub tasks: Vec<Task>,
+    /// How many blocks it downloaded to check.
+    pub checked: u64,
+    /// How many blocks the bucket lacked and now has, and the first of them.
+    pub uploaded: u64,
+    pub first_uploaded: Option<Address>,
+}
+
+/// Why a job could not be completed.
+#[derive(Clone, Debug)]
+pub(super) enum Failure {
+    /// The bucket did not answer.
+    Outage(Outage),
+    /// A block could not be had. For a pass, that is from neither the local disk nor any bucket.
+    Damage(Damage),
+    /// Likewise, and entries are missing with it, so it cannot be computed again.
+    MissingEntries(Damage),
+}
+
+impl From<Outage> for Failure {
+    fn from(outage: Outage) -> Self {
+        Self::Outage(outage)
+    }
+}
+
+impl From<Damage> for Failure {
+    fn from(damage: Damage) -> Self {
+        Self::Damage(damage)
+    }
+}
+
+/// What a step works with.
+#[derive(Clone)]
+pub(super) struct Tools {
+    /// Reads from the local disk, and failing that from any bucket.
+    pub store: Store,
+    /// All the buckets.
+    pub reader: Arc<Reader>,
+    /// The bucket that the pass is for.
+    pub archive: Archive,
+}
+
+impl Task {
+    /// How many blocks it may move.
+    pub fn blocks(&self) -> u64 {
+        match &self.work {
+            Work::Table(_, blocks) | Work::Log(_, blocks) => blocks.end - blocks.start,
+            Work::Tail(names) => names.len() as u64,
+            _ => 1,
+        }
+    }
+
+    /// Whether it is about a base checkpoint's own files, which a later checkpoint can replace.
+    pub fn is_for_base(&self) -> bool {
+        self.epoch.is_none() && matches!(self.work, Work::ListBase { .. } | Work::Table(..))
+    }
+
+    /// Whether it deals with this block, or may lead to a step that does.
+    pub fn may_cover(&self, address: Address) -> bool {
+        match (&self.work, address) {
+            (Work::Table(table, blocks), Address::Table(name, index)) => {
+                table.name == name && blocks.contains(&index)
+            }
+            (Work::Log(_, blocks), Address::Log(index)) => blocks.contains(&index),
+            (Work::Table(..) | Work::Log(..), _) => false,
+            _ => true,
+        }
+    }
+
+    /// Does the step. It blocks on the disk and the buckets.
+    pub fn run(&self, goal: Goal, tools: &Tools, progress: &mut Progress) -> Result<(), Failure> {
+        match self.perform(goal, tools, progress) {
+            Err(Failure::Damage(damage)) if damage.flaw != Flaw::Unreachable => {
+                Err(self.classify(damage, tools))
+            }
+            other => other,
+        }
+    }
+
+    fn perform(&self, goal: Goal, tools: &Tools, progress: &mut Progress) -> Result<(), Failure> {
+        let Tools { store, archive, .. } = tools;
+        match &self.work {
+            &Work::ListBase { base, earlier } => progress.tasks = list_base(tools, base, earlier)?,
+            Work::ListEpoch(epoch) => progress.tasks = list_epoch(tools, epoch)?,
+            Work::Table(table, blocks) => {
+                fill(goal, tools, &table.names(store, blocks.clone())?, progress)?
+            }
+            Work::Log(segment, blocks) => fill(
+                goal,
+                tools,
+                &segment.log_blocks(store, blocks.clone())?,
+                progress,
+            )?,
+            Work::Tail(names) => fill(goal, tools, names, progress)?,
+            &Work::Finish(Checkpoint { head, manifest }, me) => {
+                // After a read-back or a scrub this repairs the seal, if it has been damaged.
+                archive.put_seal(Seal { head, manifest })?;
+                if goal == Goal::ReadBack {
+                    archive.put_read_back(Seal { head, manifest }, me)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells a lost table from lost entries. Without an epoch's tables its log cannot be checked by
+    /// hash, so this goes by whether any bucket still lists that log.
+    fn classify(&self, damage: Damage, tools: &Tools) -> Failure {
+        let Some(epoch) = self.epoch else {
+            return Failure::Damage(damage);
+        };
+        if let Address::Log(_) = damage.block.address {
+            return Failure::MissingEntries(damage);
+        }
+        let mut failure = Failure::MissingEntries(damage);
+        for archive in tools.reader.archives() {
+            match archive.log_end(epoch.start.blocks) {
+                Ok(end) if end >= epoch.end.blocks => return Failure::Damage(damage),
+                Ok(_) => {}
+                Err(_) => {
+                    failure = Failure::Damage(Damage {
+                        flaw: Flaw::Unreachable,
+                        ..damage
+                    })
+                }
+            }
+        }
+        failure
+    }
+}
+
+fn list_base(
+    tools: &Tools,
+    base: Checkpoint,
+    earlier: Option<Checkpoint>,
+) -> Result<Vec<Task>, Damage> {
+    let manifest = Manifest::read_listing(&tools.store, base)?;
+    let done = match earlier.map(|earlier| Manifest::read_listing(&tools.store, earlier)) {
+        Some(Ok(earlier)) => tables(&earlier)
+            .into_iter()
+            .map(|(table, _)| (table.name, table.root))
+            .collect(),
+        // Without it nothing can be left out, which is slower and no less safe.
+        _ => BTreeSet::new(),
+    };
+    let new = tables(&manifest)
+        .into_iter()
+        .filter(|(table, _)| !done.contains(&(table.name, table.root)));
+    Ok(new
+        .flat_map(|(table, epoch)| table_tasks(tools, table, epoch))
+        .collect())
+}
+
+/// The tables that a checkpoint refers to, other than those of its epochs' segments. An epoch's
+/// merged index run is made long after the epoch ends, so it is archived with the first base
+/// checkpoint that lists it.
+fn tables(manifest: &Manifest) -> Vec<(Table, Option<Epoch>)> {
+    let merged_runs = manifest
+        .epochs
+        .iter()
+        .filter_map(|epoch| Some((epoch.run?, Some(*epoch))));
+    let is_merged_run = |table: &Table| {
+        let epoch = manifest
+            .epochs
+            .partition_point(|epoch| epoch.span().end <= table.name.first);
+        manifest
+            .epochs
+            .get(epoch)
+            .is_some_and(|epoch| epoch.run == Some(*table))
+    };
+    let own = manifest.tables().filter(|table| !is_merged_run(table));
+    own.map(|table| (table, None)).chain(merged_runs).collect()
+}
+
+fn list_epoch(tools: &Tools, epoch: &Epoch) -> Result<Vec<Task>, Damage> {
+    let mut tasks: Vec<Task> = table_tasks(tools, epoch.table, Some(*epoch)).collect();
+    for segment in epoch.segments(&tools.store)? {
+        tasks.extend(table_tasks(tools, segment.table, Some(*epoch)));
+        let log = parts(
+            tools.archive.part_blocks(),
+            segment.start.blocks..segment.end.blocks,
+        );
+        tasks.extend(log.map(|blocks| Task {
+            epoch: Some(*epoch),
+            work: Work::Log(segment, blocks),
+        }));
+    }
+    Ok(tasks)
+}
+
+fn table_tasks(
+    tools: &Tools,
+    table: Table,
+    epoch: Option<Epoch>,
+) -> impl Iterator<Item = Task> + use<> {
+    parts(tools.archive.part_blocks(), 0..table.blocks()).map(move |blocks| Task {
+        epoch,
+        work: Work::Table(table, blocks),
+    })
+}
+
+/// The steps for a stretch of committed log that is on this replica's disk.
+pub(super) fn list_log(around: Surroundings, part_blocks: u64, blocks: Range<u64>) -> Vec<Task> {
+    let within = |start: u64, end: u64| {
+        let overlap = blocks.start.max(start)..blocks.end.min(end);
+        parts(part_blocks, overlap).filter(|part| !part.is_empty())
+    };
+    let history = around.checkpoints.history().iter().flat_map(|segment| {
+        within(segment.start.blocks, segment.end.blocks).map(|part| Work::Log(*segment, part))
+    });
+    let tail = around.log.tail();
+    let names = within(tail.base(), around.log.commit().blocks).map(|part| tail.names(part));
+    let tail = names.filter(|names| !names.is_empty()).map(Work::Tail);
+    history
+        .chain(tail)
+        .map(|work| Task { epoch: None, work })
+        .collect()
+}
+
+/// Cuts a range of blocks where parts end.
+fn parts(size: u64, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
+    let numbers = blocks.start / size..blocks.end.div_ceil(size);
+    numbers.map(move |part| blocks.start.max(part * size)..blocks.end.min((part + 1) * size))
+}
+
+/// Uploads those of some consecutive blocks that the bucket lacks. If some cannot be had, it still
+/// uploads the rest.
+fn fill(
+    goal: Goal,
+    tools: &Tools,
+    names: &[BlockRef],
+    progress: &mut Progress,
+) -> Result<(), Failure> {
+    let archive = &tools.archive;
+    let present = if goal == Goal::Seal {
+        archive.listed(names)?
+    } else {
+        progress.checked += names.len() as u64;
+        archive.intact(names)?
+    };
+    let lacking: Vec<BlockRef> = names
+        .iter()
+        .zip(present)
+        .filter(|(_, is)| !is)
+        .map(|(&name, _)| name)
+        .collect();
+    let mut blocks: Vec<Block> = Vec::new();
+    let mut damage: Option<Damage> = None;
+    for found in tools.store.read_each(&lacking) {
+        match found {
+            Ok(block) => blocks.push(block),
+            Err(other) => damage = damage.or(Some(other)),
+        }
+    }
+    for run in blocks.chunk_by(|a, b| a.address().index() + 1 == b.address().index()) {
+        if goal == Goal::Seal {
+            archive.put_blocks(run)?
+        } else {
+            archive.put_and_verify(run)?
+        }
+        progress.uploaded += run.len() as u64;
+        progress.first_uploaded.get_or_insert(run[0].address());
+    }
+    damage.map_or(Ok(()), |damage| Err(damage.into()))
+}

@@ -1,0 +1,99 @@
+//! How replicas share the archive's work without electing anyone.
+//!
+//! Each replica ranks those that say they are fit, in an order that rotates from turn to turn. The
+//! first does the work, and each later one steps in after a longer wait. Replicas may rank
+//! differently, since they hear different peers. That causes only a delay or a duplicate upload, so
+//! nothing that is safe depends on this gossip.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_archive::BucketId;
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_store::Address;
+
+use super::Surroundings;
+use super::log_upload::LogEnd;
+use crate::ArchiveConfig;
+use crate::context::Context;
+
+/// What a replica tells its peers about the archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ArchiveGossip {
+    /// How many buckets it has been given.
+    pub(super) configured: u8,
+    /// Those whose identity it knows.
+    pub(super) buckets: [Option<BucketGossip>; ArchiveConfig::MAX_BUCKETS],
+    /// How many epochs it sees as read back in all of them.
+    pub(super) verified_epochs: u32,
+    /// A block that it has deleted and cannot find in any bucket, with its epoch.
+    pub(super) missing: Option<(u32, Address)>,
+}
+
+/// What a replica says about one bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct BucketGossip {
+    pub id: BucketId,
+    /// How far it knows the bucket's log to go.
+    pub log_end: LogEnd,
+    /// Whether it can take its turn: it has the data, and its calls to the bucket succeed promptly.
+    pub is_fit: bool,
+    /// The seal that it is making progress towards writing, by its number of epochs.
+    pub sealing: Option<u32>,
+    /// Likewise the seal that it is reading back.
+    pub reading: Option<u32>,
+    /// How many seals and read-back statements it has written. A change tells its peers to list
+    /// them again.
+    pub markers: u32,
+}
+
+/// The other replicas that use one bucket, and this replica's place among them.
+pub(super) struct Team {
+    /// What each one that is in touch last said.
+    pub peers: Vec<(ReplicaId, BucketGossip)>,
+    me: ReplicaId,
+    fit: ReplicaSet,
+    primary: Option<ReplicaId>,
+}
+
+impl Team {
+    pub fn of(cx: &Context, around: Surroundings, id: BucketId, is_fit: bool) -> Self {
+        let peers = around.peers.gossip(cx).filter_map(|(peer, gossip)| {
+            Some((
+                peer,
+                gossip
+                    .archive
+                    .buckets
+                    .into_iter()
+                    .flatten()
+                    .find(|bucket| bucket.id == id)?,
+            ))
+        });
+        let peers: Vec<_> = peers.collect();
+        let fit_peers = peers
+            .iter()
+            .filter(|(_, gossip)| gossip.is_fit)
+            .map(|&(peer, _)| peer);
+        let fit = fit_peers.chain(is_fit.then_some(cx.me)).collect();
+        Self {
+            peers,
+            me: cx.me,
+            fit,
+            primary: around.primary,
+        }
+    }
+
+    /// How many replicas come before this one in a turn, leaving out the `excused`. Fit backups
+    /// come first, then the primary, which has the least time to spare, and then this replica if it
+    /// is not fit.
+    pub fn rank(&self, turn: u64, excused: ReplicaSet) -> u32 {
+        let fit = self.fit.minus(excused);
+        let backups = self.primary.map_or(fit, |primary| fit.without(primary));
+        let rank = match backups.iter().position(|backup| backup == self.me) {
+            Some(place) => {
+                (place + backups.len() - (turn % backups.len() as u64) as usize) % backups.len()
+            }
+            None if fit.contains(self.me) => backups.len(),
+            None => fit.len() + self.me.index(),
+        };
+        rank as u32
+    }
+}

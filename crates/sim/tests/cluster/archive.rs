@@ -1,0 +1,672 @@
+//! Uploading to the archive, reading it back, scrubbing it and repairing from it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mendlog_archive::OutageCause;
+use mendlog_base::{Position, ReplicaId};
+use mendlog_ledger::{Caller, Control, Operation};
+use mendlog_replica::{Call, Event, Rejection, StopReason};
+use mendlog_sim::{
+    BucketLie, Cluster, Harm, Messages, Paid, Setup, millis, replicas, seconds, transfer,
+};
+use mendlog_state::Query;
+use mendlog_store::BLOCK_SIZE;
+
+use crate::cast::*;
+
+/// The most that the archive may lack of a cluster that has a working bucket.
+const MAX_LAG: Duration = seconds(2);
+
+/// Six replicas led by A, with the server's sizes, so that no epoch ends.
+fn with_buckets(buckets: u8) -> Cluster {
+    Cluster::led_by(
+        A,
+        Setup {
+            buckets,
+            ..Setup::of(6)
+        },
+    )
+}
+
+/// The same, with an epoch every few payments.
+fn with_epochs(buckets: u8) -> Cluster {
+    Cluster::led_by(
+        A,
+        Setup {
+            buckets,
+            ..Setup::of(6).tiny()
+        },
+    )
+}
+
+/// Pays every 20 ms, and returns the longest that any payment was missing from the first bucket.
+fn pay_for(cluster: &mut Cluster, span: Duration) -> Duration {
+    let end = cluster.world.now() + span;
+    let mut waiting = Vec::new();
+    let mut worst = Duration::ZERO;
+    while cluster.world.now() < end {
+        cluster.commit(transfer(1, 2, 1));
+        waiting.push((
+            cluster.world.truth.committed().len() as u64,
+            cluster.world.now(),
+        ));
+        let archive = cluster.run_for(millis(20)).world.archive(0);
+        let uploaded = archive.map_or(0, |archive| archive.log_end(0).unwrap());
+        worst = worst.max(cluster.world.now() - waiting[0].1);
+        waiting.retain(|&(blocks, _)| blocks > uploaded);
+    }
+    worst
+}
+
+/// Who made each put of the log to the first bucket, in order.
+fn uploaders(cluster: &Cluster) -> Vec<u8> {
+    let bucket = cluster.bucket(0);
+    let service = bucket.service();
+    let puts = service
+        .puts
+        .iter()
+        .filter(|(_, key, _)| key.contains("/log/"));
+    puts.map(|(replica, ..)| replica.0).collect()
+}
+
+/// How many times over the log has been put in the first bucket.
+fn upload_ratio(cluster: &Cluster) -> f64 {
+    let bytes: usize = cluster
+        .bucket(0)
+        .service()
+        .puts
+        .iter()
+        .map(|put| put.2)
+        .sum();
+    bytes as f64 / (cluster.world.truth.committed().len() * BLOCK_SIZE) as f64
+}
+
+/// The time that 200 payments take, one after another.
+fn time_payments(cluster: &mut Cluster) -> Duration {
+    let mut total = Duration::ZERO;
+    for _ in 0..200 {
+        let began = cluster.run_for(millis(20)).world.now();
+        let token = cluster.submit(A, transfer(1, 2, 1));
+        assert!(cluster.response(token).is_ok());
+        total += cluster.world.now() - began;
+    }
+    total
+}
+
+fn run_until_health(cluster: &mut Cluster, label: &str) {
+    cluster.run_until(
+        &format!("every replica calls the bucket {label}"),
+        |cluster| {
+            ALL.iter()
+                .all(|&it| cluster.archive_status(it).buckets[0].health.label() == label)
+        },
+    );
+}
+
+fn pay_once(cluster: &mut Cluster) -> Result<(), Rejection> {
+    let token = cluster.submit(B, transfer(1, 2, 7));
+    cluster.response(token).map(drop)
+}
+
+#[test]
+fn backups_take_turns_to_upload_the_log_once() {
+    let mut cluster = with_buckets(1);
+
+    let lag = pay_for(&mut cluster, seconds(32));
+
+    assert!(lag < millis(600), "{lag:?}");
+    let uploaders: BTreeSet<u8> = uploaders(&cluster).into_iter().skip(2).collect();
+    assert!(
+        uploaders.len() >= 3 && !uploaders.contains(&A),
+        "{uploaders:?}"
+    );
+    assert!(upload_ratio(&cluster) < 1.05, "{}", upload_ratio(&cluster));
+    cluster.assert_archived();
+}
+
+#[test]
+fn an_uploader_that_dies_stalls_or_is_cut_off_is_covered_within_two_seconds() {
+    let faults: [fn(&mut Cluster, u8); 5] = [
+        |cluster, it| _ = cluster.crash([it]),
+        |cluster, it| _ = cluster.pause([it]),
+        |cluster, it| _ = cluster.lose(Messages::all().to([it])),
+        |cluster, it| cluster.bucket(0).service().hangs_for = replicas([it]),
+        // So do the two that would take over from it.
+        |cluster, it| {
+            cluster.bucket(0).service().hangs_for = replicas([it, it % 5 + 1, (it + 1) % 5 + 1])
+        },
+    ];
+    for (nth, fault) in faults.into_iter().enumerate() {
+        let mut cluster = with_buckets(1);
+        pay_for(&mut cluster, seconds(2));
+        let uploader = *uploaders(&cluster).last().unwrap();
+
+        fault(&mut cluster, uploader);
+
+        let lag = pay_for(&mut cluster, seconds(5));
+        assert!(lag < MAX_LAG, "fault {nth}: {lag:?}");
+    }
+}
+
+#[test]
+fn a_bucket_that_is_slow_for_everyone_is_not_sent_the_log_by_everyone() {
+    let mut cluster = with_buckets(1);
+    cluster.bucket(0).service().latency = millis(400);
+
+    pay_for(&mut cluster, seconds(20));
+
+    assert!(upload_ratio(&cluster) < 2.0, "{}", upload_ratio(&cluster));
+    cluster.assert_archived();
+}
+
+#[test]
+fn a_failing_bucket_delays_no_payment_and_no_start_and_then_catches_up() {
+    let usual = time_payments(&mut with_buckets(0));
+    for cause in [
+        OutageCause::Unreachable,
+        OutageCause::Refused,
+        OutageCause::Full,
+    ] {
+        let mut cluster = with_buckets(1);
+        match cause {
+            OutageCause::Unreachable => cluster.bucket(0).service().hangs_for = replicas(ALL),
+            _ => cluster.bucket(0).service().outage = Some(cause),
+        }
+
+        assert!(time_payments(&mut cluster) < usual.mul_f64(1.1));
+        run_until_health(&mut cluster, cause.label());
+        assert!(cluster.archive_status(C).lag > seconds(3));
+        let restarted = cluster.reboot(ALL).world.now();
+        assert!(cluster.assert_serves().world.now() < restarted + seconds(2));
+        run_until_health(&mut cluster, cause.label());
+        // A bucket that can be listed shows how far behind it was before the restart.
+        assert!(cause != OutageCause::Full || cluster.archive_status(C).lag > seconds(3));
+
+        cluster.bucket(0).heal();
+        cluster.assert_archived();
+        assert!(cluster.noted(|event| matches!(event, Event::BucketRecovered(_))));
+    }
+}
+
+#[test]
+fn a_hung_bucket_does_not_hold_back_the_other() {
+    let mut cluster = with_buckets(2);
+    cluster.bucket(1).service().hangs_for = replicas(ALL);
+
+    assert!(pay_for(&mut cluster, seconds(5)) < millis(600));
+}
+
+#[test]
+fn puts_that_are_lost_or_garbled_leave_no_hole_in_the_log() {
+    let mut cluster = with_buckets(1);
+    cluster.bucket(0).service().lies =
+        vec![(BucketLie::LostPut, 0.3), (BucketLie::GarbledPut, 0.3)];
+
+    pay_for(&mut cluster, seconds(10));
+
+    assert!(cluster.bucket(0).service().told.len() > 5);
+    cluster.assert_archived();
+}
+
+#[test]
+fn a_batch_that_is_not_committed_is_not_uploaded() {
+    let mut cluster = with_buckets(1);
+    cluster.assert_archived().bucket(0).service().hangs_for = replicas([C, D, E, F]);
+    let keys = cluster.bucket(0).keys("/log/");
+
+    cluster.strand(A, [B], transfer(1, 2, 7));
+    cluster.partition([A, B]);
+
+    assert_eq!(cluster.run_for(seconds(5)).bucket(0).keys("/log/"), keys);
+}
+
+#[test]
+fn nothing_is_written_to_another_ledgers_bucket() {
+    for identity_is_lost in [false, true] {
+        let mut other = Cluster::with(Setup {
+            seed: 99,
+            buckets: 1,
+            ..Setup::of(1)
+        });
+        let bucket = other.assert_archived().bucket(0);
+        if identity_is_lost {
+            bucket.remove("identity");
+        }
+        bucket.service().puts.clear();
+        let mut cluster = Cluster::formatted(Setup::of(6));
+        cluster.world.buckets = vec![bucket.clone()];
+
+        cluster.start(ALL).assert_serves();
+
+        run_until_health(&mut cluster, "foreign");
+        cluster.run_for(seconds(5));
+        assert_eq!(bucket.service().puts, []);
+    }
+}
+
+#[test]
+fn a_disk_of_another_ledger_does_not_claim_an_empty_bucket() {
+    let mut cluster = six();
+    let disks = cluster.rehearsal(3);
+
+    cluster
+        .crash(ALL)
+        .add_bucket()
+        .mount_foreign([F], &disks)
+        .start([F])
+        .run_for(seconds(5));
+
+    assert_eq!(cluster.bucket(0).keys(""), [""; 0]);
+}
+
+#[test]
+fn epochs_are_sealed_read_back_by_two_replicas_and_logged_as_archived() {
+    let mut cluster = with_epochs(2);
+    for _ in 0..4 {
+        cluster.pass_blocks(16).assert_archived();
+    }
+
+    assert!(cluster.archive_status(A).archived_epochs >= 4);
+    cluster.reboot(ALL).assert_archived().assert_promises_kept();
+}
+
+#[test]
+fn a_single_replica_archives_by_itself() {
+    let mut cluster = Cluster::with(Setup {
+        buckets: 1,
+        ..Setup::of(1).tiny()
+    });
+
+    cluster.pass_blocks(40).assert_archived();
+
+    assert!(cluster.archive_status(A).archived_epochs > 0);
+}
+
+#[test]
+fn nothing_is_archived_until_every_bucket_has_it() {
+    let mut cluster = with_epochs(2);
+    cluster.bucket(1).service().outage = Some(OutageCause::Full);
+
+    let status = cluster
+        .pass_blocks(40)
+        .run_for(seconds(10))
+        .archive_status(A);
+
+    assert_eq!(status.buckets[0].verified_epochs, status.ended_epochs);
+    assert_eq!(status.archived_epochs, 0);
+    cluster.bucket(1).heal();
+    cluster.assert_archived();
+}
+
+#[test]
+fn the_replica_that_uploaded_an_epoch_cannot_vouch_for_it_alone() {
+    let mut cluster = with_epochs(1);
+    cluster.bucket(0).service().hangs_for = replicas([A, C, D, E, F]);
+
+    let status = cluster
+        .pass_blocks(40)
+        .run_for(seconds(15))
+        .archive_status(B);
+
+    assert_eq!(status.buckets[0].sealed_epochs, status.ended_epochs);
+    assert_eq!(status.archived_epochs, 0);
+    // The primary need not be able to reach the bucket itself.
+    cluster.bucket(0).service().hangs_for = replicas([A, D, E, F]);
+    cluster.run_until("it is archived", |cluster| {
+        cluster.archive_status(A).archived_epochs > 0
+    });
+}
+
+#[test]
+fn the_read_back_repairs_what_was_damaged_after_it_was_uploaded() {
+    let mut cluster = with_epochs(1);
+    let bucket = cluster.bucket(0);
+    cluster.pass_blocks(18);
+    cluster.run_until("an epoch is sealed", |_| {
+        !bucket.keys("/epochs/").is_empty()
+    });
+    assert_eq!(bucket.keys("read-by"), [""; 0]);
+
+    assert!(bucket.corrupt("/tables/") > 0 && bucket.corrupt("/log/0000000000/000/") > 0);
+    // So that the `Archived` entry is checked against it.
+    bucket.service().is_harmed = false;
+
+    cluster.assert_archived();
+    assert!(cluster.noted(|event| matches!(event, Event::BucketRepaired { .. })));
+}
+
+#[test]
+fn an_archive_that_is_added_to_an_old_ledger_gets_all_its_history() {
+    let mut cluster = six_tiny();
+    cluster.pass_blocks(100).assert_converges().add_bucket();
+
+    for replica in ALL {
+        cluster.reboot([replica]).assert_converges();
+    }
+
+    cluster.pass_blocks(10).assert_archived();
+    assert!(cluster.archive_status(A).archived_epochs > 5);
+}
+
+#[test]
+fn a_bucket_that_is_emptied_is_filled_again() {
+    for pattern in ["", "0000000000000000/"] {
+        let mut cluster = with_epochs(2);
+        cluster.pass_blocks(40).assert_archived();
+
+        assert!(cluster.bucket(0).remove(pattern).len() > 20);
+
+        cluster.assert_archived();
+        assert!(cluster.noted(|event| matches!(event, Event::BucketEmptied(_))));
+    }
+}
+
+#[test]
+fn the_scrub_finds_and_repairs_damage_to_old_objects() {
+    let mut setup = Setup {
+        buckets: 2,
+        ..Setup::of(6).tiny()
+    };
+    setup.tuning.scrub_period = seconds(10);
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.pass_blocks(40).assert_archived();
+
+    assert!(cluster.bucket(0).corrupt("/log/0000000000/001/") > 0);
+    assert!(!cluster.bucket(1).remove("/tables/epoch/").is_empty());
+
+    cluster.assert_archived();
+    assert!(cluster.noted(|event| matches!(event, Event::BucketRepaired { .. })));
+}
+
+#[test]
+fn a_hole_in_the_log_since_the_last_seal_is_filled_without_waiting_for_the_epoch_to_end() {
+    let mut cluster = with_buckets(1);
+    pay_for(&mut cluster, seconds(2));
+    let keys = cluster
+        .assert_archived()
+        .run_for(seconds(70))
+        .bucket(0)
+        .keys("/log/");
+
+    cluster.bucket(0).remove(&keys[2]);
+    cluster.assert_archived();
+
+    // Only a scrub reads the objects themselves.
+    cluster.bucket(0).corrupt(&keys[3]);
+    cluster.scrub(C);
+    cluster.assert_archived();
+}
+
+#[test]
+fn an_entry_that_is_destroyed_on_all_six_is_repaired_from_the_archive() {
+    for mut cluster in [with_buckets(1), with_epochs(1)] {
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.pass_blocks(20).assert_converges().assert_archived();
+
+        cluster
+            .crash(ALL)
+            .damage_with(ALL, x.position, Harm::Zero)
+            .start(ALL);
+
+        cluster.assert_holds(x).assert_mends();
+        assert!(
+            ALL.iter()
+                .any(|&it| cluster.status(it).counters.blocks_from_archive > 0)
+        );
+        assert!(!cluster.noted(|event| matches!(event, Event::Lost(_))));
+    }
+}
+
+#[test]
+fn the_second_bucket_repairs_an_entry_while_the_first_hangs() {
+    let mut cluster = with_buckets(2);
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster
+        .pass_blocks(3)
+        .assert_archived()
+        .bucket(0)
+        .service()
+        .hangs_for = replicas(ALL);
+    let began = cluster.world.now();
+
+    cluster
+        .damage_with(ALL, x.position, Harm::Zero)
+        .assert_holds(x);
+
+    assert!(cluster.world.now() < began + seconds(3));
+}
+
+#[test]
+fn a_hung_bucket_does_not_keep_an_entry_from_being_spliced() {
+    let mut cluster = with_buckets(1);
+    let first = cluster
+        .commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); 2])
+        .first;
+    cluster.assert_converges().bucket(0).service().hangs_for = replicas(ALL);
+    let began = cluster.world.now();
+
+    cluster
+        .damage([A, B, C], first)
+        .damage([D, E, F], first + 1)
+        .assert_mends();
+
+    assert!(cluster.world.now() < began + seconds(3));
+}
+
+#[test]
+fn an_outage_is_not_a_loss_but_a_bucket_that_says_no_is() {
+    let outages: [fn(&Cluster); 3] = [
+        |cluster| cluster.bucket(0).service().outage = Some(OutageCause::Refused),
+        |cluster| cluster.bucket(0).service().hangs_for = replicas(ALL),
+        // As from a directory that is not mounted: not even the identity is there.
+        |cluster| cluster.bucket(0).service().lies = vec![(BucketLie::FalseNotFound, 1.0)],
+    ];
+    for outage in outages {
+        let mut cluster = with_buckets(1);
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.pass_blocks(3).assert_archived();
+        outage(&cluster);
+        cluster.damage_with(ALL, x.position, Harm::Zero).scrub(C);
+
+        let read = Call::Read(
+            Caller::Operator,
+            Query::Log {
+                after: Position(0),
+                limit: 100,
+            },
+        );
+        assert!(matches!(
+            cluster.ask(C, read),
+            Err(Rejection::Unavailable(_))
+        ));
+        assert_eq!(pay_once(&mut cluster), Ok(()));
+        assert!(
+            cluster
+                .status(C)
+                .trouble
+                .contains("the archive is not answering")
+        );
+
+        let objects = cluster.bucket(0).remove("/log/");
+        cluster.bucket(0).heal();
+        assert_eq!(
+            pay_once(cluster.run_for(seconds(12))),
+            Err(Rejection::DataLoss)
+        );
+
+        cluster
+            .bucket(0)
+            .objects
+            .with_objects(|all| all.extend(objects));
+        cluster.assert_serves().assert_holds(x);
+    }
+}
+
+/// Two buckets, and replicas that have all deleted the payment that is returned.
+fn pruned() -> (Cluster, Paid) {
+    let mut cluster = Cluster::led_by(
+        A,
+        Setup {
+            buckets: 2,
+            keep: Duration::ZERO,
+            ..Setup::of(6).tiny()
+        },
+    );
+    let x = cluster.pass_blocks(5).commit(transfer(1, 2, 100));
+    while ALL.iter().any(|&it| cluster.status(it).pruned_epochs < 2) {
+        cluster.pass_blocks(8).assert_archived();
+    }
+    cluster.run_for(seconds(1));
+    (cluster, x)
+}
+
+/// Removes the objects with a payment's block from one bucket.
+fn remove_block(cluster: &Cluster, nth: usize, paid: Paid) -> Vec<(String, Bytes)> {
+    let index = cluster
+        .world
+        .truth
+        .committed()
+        .partition_point(|block| block.last() < paid.position);
+    let part = index / cluster.world.setup.geometry.log_file_blocks as usize;
+    cluster
+        .bucket(nth)
+        .remove(&format!("/log/0000000000/{part:03}/"))
+}
+
+fn read_entry(cluster: &mut Cluster, paid: Paid) -> Result<(), Rejection> {
+    let token = cluster.look_up(C, paid.transfer.id);
+    cluster.response(token).map(drop)
+}
+
+#[test]
+fn pruned_history_is_copied_from_one_bucket_to_the_other() {
+    let (mut cluster, x) = pruned();
+
+    cluster.bucket(0).remove("");
+    cluster.assert_archived();
+    assert!(cluster.bucket(1).corrupt("/log/") > 0);
+    cluster.scrub(C);
+
+    cluster.assert_archived().assert_holds(x);
+}
+
+#[test]
+fn a_replica_that_kept_an_epoch_puts_back_what_both_buckets_lost() {
+    let mut cluster = Cluster::led_by(
+        A,
+        Setup {
+            buckets: 2,
+            ..Setup::of(6).tiny()
+        },
+    );
+    let x = cluster.pass_blocks(5).commit(transfer(1, 2, 100));
+    cluster.world.setup.keep = Duration::ZERO;
+    cluster.reboot([A, B, C, D, E]);
+    while cluster.status(C).pruned_epochs < 2 {
+        cluster.pass_blocks(8).assert_archived();
+    }
+    cluster.run_for(seconds(1));
+
+    remove_block(&cluster, 0, x);
+    remove_block(&cluster, 1, x);
+
+    cluster.assert_holds(x).assert_archived();
+    assert!(!cluster.noted(|event| matches!(event, Event::ArchivedEntriesLost(_))));
+}
+
+#[test]
+fn lost_archived_entries_stop_writes_until_they_are_put_back() {
+    let (mut cluster, x) = pruned();
+    let objects = remove_block(&cluster, 0, x);
+
+    // While the other bucket cannot answer, nothing is known to be lost.
+    cluster.bucket(1).service().outage = Some(OutageCause::Refused);
+    remove_block(&cluster, 1, x);
+    cluster.scrub(C);
+    assert_eq!(pay_once(cluster.run_for(seconds(15))), Ok(()));
+
+    cluster.bucket(1).heal();
+    assert_eq!(
+        pay_once(cluster.run_for(seconds(15))),
+        Err(Rejection::DataLoss)
+    );
+    assert!(cluster.status(C).trouble.contains("accept-loss --epochs 1"));
+    // The others have learned of it too.
+    assert_eq!(
+        pay_once(cluster.reboot([C]).run_for(seconds(2))),
+        Err(Rejection::DataLoss)
+    );
+
+    cluster
+        .bucket(0)
+        .objects
+        .with_objects(|all| all.extend(objects));
+    cluster.assert_serves().assert_holds(x).assert_archived();
+}
+
+#[test]
+fn the_operator_can_accept_the_loss_of_archived_entries() {
+    let losses: [fn(&Cluster, usize, Paid); 2] = [
+        |cluster, nth, x| _ = remove_block(cluster, nth, x),
+        |cluster, nth, _| _ = cluster.bucket(nth).remove(""),
+    ];
+    for lose in losses {
+        let (mut cluster, x) = pruned();
+        lose(&cluster, 0, x);
+        lose(&cluster, 1, x);
+        assert!(matches!(
+            read_entry(&mut cluster, x),
+            Err(Rejection::Unavailable(_))
+        ));
+        assert_eq!(
+            pay_once(cluster.run_for(seconds(20))),
+            Err(Rejection::DataLoss)
+        );
+
+        let archived = cluster.archive_status(A).archived_epochs;
+        cluster.commit_all([Operation::Control(Control::AcceptArchiveLoss {
+            epochs: archived,
+        })]);
+
+        cluster
+            .assert_serves()
+            .pass_blocks(20)
+            .run_until("archiving goes on", |cluster| {
+                cluster.archive_status(A).archived_epochs > archived
+            });
+        assert_eq!(read_entry(&mut cluster, x), Err(Rejection::DataLoss));
+        cluster.reboot(ALL).assert_serves().scrub(C);
+        assert_eq!(pay_once(cluster.run_for(seconds(20))), Ok(()));
+    }
+}
+
+#[test]
+fn a_lost_table_of_an_archived_epoch_does_not_stop_writes() {
+    let (mut cluster, _) = pruned();
+    for nth in 0..2 {
+        assert!(!cluster.bucket(nth).remove("-00000002-00000003/").is_empty());
+    }
+
+    cluster.scrub(C);
+
+    assert_eq!(pay_once(cluster.run_for(seconds(20))), Ok(()));
+    assert!(cluster.noted(|event| matches!(event, Event::ArchivedBlockGivenUp(_))));
+}
+
+#[test]
+fn a_cluster_stops_when_the_archive_says_that_it_has_been_restored_elsewhere() {
+    let mut cluster = with_buckets(2);
+    cluster.assert_archived();
+
+    cluster.world.archive(1).unwrap().supersede(7).unwrap();
+
+    cluster.run_for(seconds(4)).assert_refuses_writes();
+    for replica in ALL.map(ReplicaId) {
+        assert_eq!(
+            cluster.status(replica.0).stopped,
+            Some(StopReason::Superseded(7))
+        );
+    }
+}
