@@ -1,10 +1,10 @@
-//! Giving freed memory back to the system.
+//! Returns freed heap memory to the operating system, by calling `malloc_trim` when the process
+//! nears its memory budget.
 //!
-//! glibc keeps a heap for each thread, and each stays as large as it has ever been. Jobs move among
-//! some forty threads, so that came to a fifth of a busy replica's memory. But trimming locks each
-//! heap in turn, for some 50 ms in all, and what is trimmed must be faulted in again. So a replica
-//! that has room is left alone, and one that is near what `docs/sizing.md` allows it is trimmed
-//! often.
+//! glibc keeps an arena per thread, and each stays at its peak size. Jobs move among some forty
+//! threads, so unused arena space came to a fifth of a busy replica's memory. But trimming locks
+//! each arena in turn, for about 50 ms in all, and trimmed pages must be faulted in again. So a
+//! replica is trimmed only when it is near the budget in `docs/sizing.md`, and then often.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,23 +16,31 @@ use crate::Handle;
 use crate::rpc::Connections;
 use crate::threads::ThreadPriority;
 
-/// The allowance: so much, and more for each account or open hold, and for each entry.
+/// The fixed part of a replica's memory budget.
 const BASE_BYTES: u64 = 512 << 20;
+/// The memory budget for each account and each open hold.
 const RECORD_BYTES: u64 = 128;
+/// The memory budget for each log entry, which pays for the transfer ID index.
 const ENTRY_BYTES: u64 = 2;
-/// About what full batches can allocate in a calm period.
+/// Trimming starts this far below the memory budget. It is about what full batches can allocate
+/// between two checks.
 const MARGIN_BYTES: u64 = 180 << 20;
-/// Less growth than this since the last trim is not worth another.
+/// The heap is not trimmed again until it has grown by this much since the last trim.
 const SLACK_BYTES: u64 = 16 << 20;
 
+/// How often resident memory is checked while it is well below the budget.
 const CALM_PERIOD: Duration = Duration::from_millis(200);
+/// How often resident memory is checked while it is near the budget.
 const TIGHT_PERIOD: Duration = Duration::from_millis(5);
 
-/// The allowance grows by what banks have lately held. Their quota bounds that, and otherwise they
-/// could stall every thread by making the replica trim.
+/// Starts the thread that trims the heap.
+///
+/// Memory that banks have recently held is added to the budget. The memory quota bounds it already,
+/// and without this a bank could stall every thread by forcing trims.
 pub fn spawn_trimmer(replica: Handle, connections: Arc<Connections>) -> io::Result<()> {
     let watch = move || {
-        // Threads that payments wait for cannot allocate while this one holds their heap's lock.
+        // Run at a high priority, because threads on the commit path cannot allocate while this one
+        // holds their arena's lock.
         ThreadPriority::Live.declare();
         let mut memory_limit = MemoryLimit::default();
         let mut trimmed_to = 0;
@@ -58,24 +66,23 @@ pub fn spawn_trimmer(replica: Handle, connections: Arc<Connections>) -> io::Resu
         .map(drop)
 }
 
-/// The memory that a replica may use before it is trimmed.
+/// The memory budget: what a replica may use before its heap is trimmed.
 #[derive(Default)]
 struct MemoryLimit {
-    /// The table of holds reuses the slots of closed ones, but never frees them. If the allowance
-    /// fell as holds expired, the replica would be trimmed again and again for memory that trimming
-    /// cannot give back.
+    /// The peak number of open holds. The table of holds reuses slots but never frees them, so a
+    /// budget that fell as holds expired would cause repeated trims that free nothing.
     most_open_holds: u64,
 }
 
 impl MemoryLimit {
-    /// Takes the ledger's present size, and gives the allowance in bytes.
+    /// Takes the ledger's current size, and returns the budget in bytes.
     fn update(&mut self, accounts: u64, open_holds: u64, entries: u64) -> u64 {
         self.most_open_holds = self.most_open_holds.max(open_holds);
         BASE_BYTES + (accounts + self.most_open_holds) * RECORD_BYTES + entries * ENTRY_BYTES
     }
 }
 
-/// How much of this process is in memory.
+/// The resident set size of this process.
 pub fn resident_bytes() -> Option<u64> {
     let pages: u64 = fs::read_to_string("/proc/self/statm")
         .ok()?
@@ -88,7 +95,7 @@ pub fn resident_bytes() -> Option<u64> {
 
 fn trim() {
     #[cfg(target_env = "gnu")]
-    // SAFETY: It touches only memory that is free, under the allocator's own locks.
+    // SAFETY: `malloc_trim` touches only free memory, under the allocator's own locks.
     unsafe {
         libc::malloc_trim(0);
     }

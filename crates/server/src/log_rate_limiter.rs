@@ -1,13 +1,13 @@
-//! Keeps a flood of like events from becoming a flood of log lines.
+//! Rate limiting for log lines, so that a flood of similar events does not flood the log.
 
 use std::collections::HashMap;
 use std::hash::Hash;
 use std::time::{Duration, Instant};
 
-/// Beyond so many at a time, further kinds count as one.
+/// The most kinds of line that are tracked separately. Further kinds share one limit.
 const MOST_KINDS: usize = 256;
 
-/// Lets a burst of lines of each kind through, and then one to an interval.
+/// Allows a burst of lines of each kind, and then one line per interval.
 pub struct LogRateLimiter<Kind> {
     burst: u32,
     interval: Duration,

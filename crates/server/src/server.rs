@@ -1,4 +1,8 @@
-//! Puts the pieces together, in an order that lets a refused start change nothing.
+//! Starts a replica: binds its ports, opens its disk, and wires the driver to the API, the peer
+//! links and the monitor.
+//!
+//! The steps that can fail for a wrong configuration come first, so that a refused start changes
+//! nothing on the disk.
 
 use std::io;
 use std::net::SocketAddr;
@@ -21,50 +25,66 @@ use crate::threads::{
 };
 use crate::{DirectoryError, FileDisk, IoInUse, IoMode, Security, net::handshakes, observe, rpc};
 
-/// How long a replica that is told to stop waits for another to take over.
+/// How long a replica that is shutting down waits for another to become the primary.
 const HANDOVER: Duration = Duration::from_secs(1);
 
-/// Time for the last replies and messages to reach their sockets.
+/// How long a replica that is shutting down waits for its last replies and messages to reach their
+/// sockets.
 const LAST_WORDS: Duration = Duration::from_millis(20);
 
-/// How often to look whether the replica has stopped itself. It does nothing in the meantime, so
-/// there is no hurry.
+/// How often the process checks whether the replica has stopped itself. A stopped replica is inert,
+/// so this need not be quick.
 const STOP_CHECK: Duration = Duration::from_millis(500);
 
+/// Everything that is needed to start a replica.
 pub struct Options {
+    /// The configuration of the deterministic core.
     pub config: Config,
+    /// The data directory.
     pub data: PathBuf,
-    /// A `host:port` for each replica of the cluster, this one included.
+    /// The peer address of each replica, as `host:port` in order of replica number, including this
+    /// one.
     pub peers: Vec<String>,
+    /// The address on which to listen for peers.
     pub peer_listen: String,
+    /// The address on which to listen for clients.
     pub listen: String,
-    /// Where to serve metrics, probes and the console.
+    /// The address on which to serve metrics, probes and the console, if any.
     pub http: Option<String>,
+    /// How connections are authenticated.
     pub security: Security,
     /// How the log and the superblock are written.
     pub io: IoMode,
-    /// How many threads serve clients, if not as many as suit this machine.
+    /// The number of threads that serve clients. `None` chooses one to suit the machine.
     pub client_threads: Option<NonZero<u8>>,
 }
 
+/// Why a replica could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
+    /// A port could not be bound.
     #[error("cannot listen for {whom} on {address}: {source}")]
     Listen {
+        /// Whom the port is for: peers, clients or operators.
         whom: &'static str,
+        /// The address as it was given.
         address: String,
+        /// The operating system's error.
         source: io::Error,
     },
+    /// The data directory is in use, or is not mendlog's.
     #[error(transparent)]
     Directory(#[from] DirectoryError),
+    /// The data in the directory does not belong to this replica, or cannot be used.
     #[error(transparent)]
     Open(#[from] OpenError),
+    /// The operating system refused something else, such as a thread.
     #[error(transparent)]
     System(#[from] io::Error),
 }
 
-/// A running replica. Its threads run until the process ends: a replica must survive being killed
-/// at any moment, so there is nothing to put away.
+/// A running replica. Its threads run until the process ends. There is no orderly shutdown to
+/// perform, because a replica must survive being killed at any moment.
 pub struct Server {
     handle: Handle,
     address: SocketAddr,
@@ -73,6 +93,7 @@ pub struct Server {
 }
 
 impl Server {
+    /// Starts a replica on threads of its own.
     pub async fn start(options: Options) -> Result<Self, StartError> {
         let Options {
             config,
@@ -102,7 +123,8 @@ impl Server {
             None => None,
         };
 
-        let (disk, clock) = (Arc::new(FileDisk::open(&data)?), Clock::start());
+        let disk = Arc::new(FileDisk::open(&data)?);
+        let clock = Clock::start();
         let seed = getrandom::u64().map_err(io::Error::from)?;
         let replica = Replica::open(config.clone(), disk.clone(), seed, clock.now())?;
         let boot_id = replica.boot_id();
@@ -161,27 +183,28 @@ impl Server {
         })
     }
 
+    /// A handle for reading the replica's status.
     pub fn handle(&self) -> Handle {
         self.handle.clone()
     }
 
-    /// The random number that tells this start of the replica from every other.
+    /// The random number that distinguishes this start of the replica from all others.
     pub fn boot_id(&self) -> u64 {
         self.boot_id
     }
 
-    /// How it writes the log and the superblock.
+    /// How the replica writes its log and superblock.
     pub fn io(&self) -> &IoInUse {
         &self.io
     }
 
-    /// Where clients connect.
+    /// The address on which the replica listens for clients.
     pub fn address(&self) -> SocketAddr {
         self.address
     }
 
-    /// Ends if the replica stops itself, having found that its disk is not its cluster's. The
-    /// process should then exit.
+    /// Completes if the replica stops itself, for example because its disk belongs to another
+    /// cluster. The process should then exit.
     pub async fn stopped(&self) -> StopReason {
         loop {
             tokio::time::sleep(STOP_CHECK).await;
@@ -191,7 +214,7 @@ impl Server {
         }
     }
 
-    /// Hands over to another replica, if that can be done soon. The process should then exit.
+    /// Hands over to another primary, if that can be done quickly. The process should then exit.
     pub async fn retire(self) {
         tokio::time::timeout(HANDOVER, self.handle.retire())
             .await
@@ -200,7 +223,8 @@ impl Server {
     }
 }
 
-/// A socket belongs to the runtime on which it was made.
+/// Binds a listener on `runtime`, because Tokio registers a socket with the runtime that creates
+/// it.
 async fn bind(
     runtime: &runtime::Handle,
     whom: &'static str,
@@ -218,7 +242,8 @@ async fn bind(
     runtime.spawn(listen).await.map_err(io::Error::from)?
 }
 
-/// The usual limit of 1,024 is less than a connection for each bank. Gives the limit now in force.
+/// Raises the limit on open files to the maximum, and returns the new limit. The usual 1,024 is
+/// less than one connection per bank.
 fn raise_open_file_limit() -> u64 {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(

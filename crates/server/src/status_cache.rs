@@ -1,8 +1,8 @@
-//! Lets any number of callers ask for the replica's status at a bounded cost to the driver.
+//! Shares the replica's status among any number of callers, at a bounded cost to the driver.
 //!
-//! `GetStatus`, health checks and the probes all want the status, and the driver works it out on
-//! the thread that commits. So each thread that serves them has one task that asks the driver, and
-//! its callers share the answers.
+//! `GetStatus`, health checks and the probes all need the status, and the driver computes it on the
+//! commit path's thread. So each thread that serves them has one task that asks the driver, and
+//! concurrent callers share its answer.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,14 +13,14 @@ use tokio::sync::{Notify, watch};
 
 use crate::Handle;
 
-/// The least time between one thread's questions to the driver.
+/// The least time between two status requests from one thread to the driver.
 const PAUSE: Duration = Duration::from_millis(1);
 
 /// One thread's source of the replica's status. Clones share it.
 #[derive(Clone)]
 pub struct StatusCache {
     wanted: Arc<Notify>,
-    /// The newest status, and when it was asked for.
+    /// The newest status, and the time at which it was requested.
     latest: watch::Receiver<Option<(Instant, Arc<Status>)>>,
 }
 
@@ -44,12 +44,12 @@ impl StatusCache {
         cache
     }
 
-    /// A status that was worked out after this call began.
+    /// A status that was computed after this call began.
     pub async fn fresh(&self) -> Arc<Status> {
         self.no_older_than(Duration::ZERO).await
     }
 
-    /// A status that was worked out at most `age` before this call began.
+    /// A status that was computed at most `age` before this call began.
     pub async fn no_older_than(&self, age: Duration) -> Arc<Status> {
         let (began, mut latest) = (Instant::now(), self.latest.clone());
         loop {

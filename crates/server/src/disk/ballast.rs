@@ -1,10 +1,10 @@
-//! A little space that no other program can take, for the log.
+//! Ballast: disk space held in reserve so that the log can still be written when the disk fills.
 //!
-//! The reserve is only a threshold, and another program can cross it at a stroke. A batch that has
-//! by then reached some disks and not the rest can be neither committed nor left out of the next
-//! view, and reads wait for it. So some space is held in a file, and let go just as the log needs
-//! it. The disk goes on looking full, so no new writes are taken. The file has no name, and goes
-//! when the process does.
+//! The replica stops accepting writes when free space falls below a threshold (the reserve), but
+//! another program can use up the rest at once. A batch that has reached only some disks by then
+//! can neither commit nor be dropped by the next view change, and reads wait for it. So some space
+//! is held in a file, and released just as the log needs it. The disk still looks full, so no new
+//! writes are accepted. The file is unlinked, and disappears with the process.
 
 use std::fs::File;
 use std::io;
@@ -14,26 +14,27 @@ use rustix::fs::{FallocateFlags, OFlags};
 
 use super::directory::Directory;
 
-/// Of the reserve. At the usual size that is twice what may be uncommitted.
+/// The ballast is the reserve divided by this. With the default reserve, that is twice the most log
+/// that can be uncommitted.
 const SHARE: u64 = 16;
-/// What a write may need besides its own bytes: zeros ahead of it, and the file system's
-/// bookkeeping.
+/// Extra space to release for a write, which covers pre-zeroing and file system metadata.
 const MARGIN: u64 = 1 << 20;
 
-/// The file, once it has been made, and how long it is.
+/// The ballast file and its length. `None` until the file has been created.
 #[derive(Default)]
 pub struct Ballast(Mutex<Option<(File, u64)>>);
 
 impl Ballast {
-    /// Takes on what is lacking, if that leaves the reserve alone. Not every file system can do
-    /// this.
+    /// Grows the ballast to its full size, unless that would take free space below the reserve.
+    /// Fails on file systems without `O_TMPFILE` or `fallocate`.
     pub fn top_up(
         &self,
         directory: &Directory,
         free_bytes: u64,
         reserve_bytes: u64,
     ) -> io::Result<()> {
-        let (mut ballast, wanted) = (self.0.lock(), reserve_bytes / SHARE);
+        let mut ballast = self.0.lock();
+        let wanted = reserve_bytes / SHARE;
         let (file, length) = match &mut *ballast {
             Some(held) => held,
             none => none.insert((directory.open(".", OFlags::TMPFILE | OFlags::RDWR)?, 0)),
@@ -45,19 +46,21 @@ impl Ballast {
         Ok(())
     }
 
-    /// Makes a write of so many bytes, and if there is no room for it, makes some and tries once
-    /// more.
+    /// Runs a write of `bytes` bytes. If the disk is full, releases that much ballast and retries
+    /// once.
     pub fn make_way_for(&self, bytes: usize, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
-        match write() {
-            Err(error)
-                if error.kind() == io::ErrorKind::StorageFull && self.release(bytes as u64) =>
-            {
-                write()
-            }
-            result => result,
+        let result = write();
+        let is_full = result
+            .as_ref()
+            .is_err_and(|error| error.kind() == io::ErrorKind::StorageFull);
+        if !is_full {
+            return result;
         }
+        let has_released = self.release(bytes as u64);
+        if has_released { write() } else { result }
     }
 
+    /// Shrinks the ballast to make room for `bytes`. Returns false if there was none to release.
     fn release(&self, bytes: u64) -> bool {
         let mut ballast = self.0.lock();
         let Some((file, length @ 1..)) = &mut *ballast else {
@@ -93,7 +96,7 @@ mod tests {
                 * 512
                 / MIB
         };
-        // A disk whose only room is what is let go during the write.
+        // Simulates a full disk: the write succeeds only if ballast was released during it.
         let write = || {
             let before = held_mib();
             let attempt = || {

@@ -1,7 +1,8 @@
-//! The data directory itself: making it, locking it, and the names in it.
+//! Operations on the data directory itself: creating and locking it, and listing, opening, renaming
+//! and removing its files. [`FileDisk`](super::FileDisk) is built on these.
 //!
-//! The lock is on the directory and not on a file in it. So it goes with the process however that
-//! ends, no damage to a file can break it, and a start that is refused leaves nothing behind.
+//! The lock is taken on the directory rather than on a lock file. It is therefore released however
+//! the process ends, file corruption cannot break it, and a refused start leaves no file behind.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -12,30 +13,40 @@ use std::time::{Duration, Instant};
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, RenameFlags, ResolveFlags, StatxFlags};
 use rustix::io::Errno;
 
-/// How long to wait for a dead process's asynchronous writes. They end in milliseconds unless the
-/// disk is stalled.
+/// How long a start waits for the previous process's io_uring writes to end. They take milliseconds
+/// unless the disk is stalled.
 const ASYNC_WRITES_WAIT: Duration = Duration::from_secs(30);
+/// How often a start checks whether the previous process's io_uring writes have ended.
 const ASYNC_WRITES_POLL: Duration = Duration::from_millis(2);
 
+/// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum DirectoryError {
+    /// Another process holds the directory's lock.
     #[error("it is in use by another process")]
     InUse,
+    /// The directory holds this unrelated file and none of mendlog's, so the path is probably
+    /// wrong.
     #[error("it holds {0:?}, and none of mendlog's files")]
     Foreign(String),
+    /// The operating system reported an error.
     #[error(transparent)]
     Io(#[from] io::Error),
 }
 
+/// An open directory. Files are looked up relative to its descriptor, so renaming the directory
+/// does no harm.
 pub struct Directory(File);
 
 impl Directory {
+    /// Opens an existing directory.
     pub fn find(path: &Path) -> io::Result<Self> {
         let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
         Ok(Self(rustix::fs::open(path, flags, Mode::empty())?.into()))
     }
 
-    /// Finds it, or makes it and any absent parents so that they outlast a power cut.
+    /// Opens a directory, first creating it and any missing parents. New directories are flushed,
+    /// so they survive a power cut.
     pub fn make(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let absent = path.ancestors().take_while(|path| !path.exists()).count();
@@ -45,24 +56,26 @@ impl Directory {
         for parent in path.ancestors().skip(1).take(absent) {
             Self::find(parent)?.flush()?;
         }
-        // Whoever made it just before us may not have flushed. We may not be allowed to, and that
-        // is fine.
+        // Whoever created the directory may not have flushed its parent. Errors are ignored, since
+        // we may lack permission to read the parent.
         if let Some(parent) = path.parent().and_then(|parent| Self::find(parent).ok()) {
             parent.flush().ok();
         }
         Self::find(&path)
     }
 
+    /// Locks the directory for a running replica.
     pub fn lock_exclusive(self) -> Result<Self, DirectoryError> {
         self.lock(File::try_lock)
     }
 
+    /// Locks the directory for a reader, which keeps a replica from starting on it.
     pub fn lock_shared(self) -> Result<Self, DirectoryError> {
         self.lock(File::try_lock_shared)
     }
 
-    /// Waits a moment, since a process that was just killed holds its lock until its last write has
-    /// ended.
+    /// Takes the lock, retrying for half a second. A process that was just killed keeps its lock
+    /// until its last write has ended.
     fn lock(self, try_lock: fn(&File) -> Result<(), TryLockError>) -> Result<Self, DirectoryError> {
         for _ in 0..25 {
             match try_lock(&self.0) {
@@ -74,10 +87,10 @@ impl Directory {
         Err(DirectoryError::InUse)
     }
 
-    /// Takes a second lock, which lasts as long as the file that is returned is open anywhere.
+    /// Takes a second lock, which is held for as long as the returned file is open anywhere.
     ///
-    /// A write on an io_uring can outlive its process, and so the lock on the directory. If it
-    /// landed after the next process had started, it could undo a later write. So a ring holds this
+    /// An io_uring write can outlive its process, and therefore the directory lock. If it completed
+    /// after the next process had started, it could overwrite newer data. So each ring holds this
     /// lock, and the next process waits for it.
     pub fn lock_for_async_writes(&self) -> io::Result<File> {
         let file = self.open(".", OFlags::RDONLY | OFlags::DIRECTORY)?;
@@ -85,9 +98,11 @@ impl Directory {
         Ok(file)
     }
 
+    /// Waits until no ring holds the lock from [`Self::lock_for_async_writes`].
     fn wait_for_async_writes(self) -> Result<Self, DirectoryError> {
         let deadline = Instant::now() + ASYNC_WRITES_WAIT;
-        // Where this kind of lock does not work, nobody has had a ring.
+        // An error means that the file system lacks these locks. No ring can have been created
+        // there, so there is nothing to wait for.
         while superblock_lock(&self.0, libc::F_OFD_GETLK, libc::F_WRLCK)
             .is_ok_and(|held| held != libc::F_UNLCK)
         {
@@ -99,7 +114,7 @@ impl Directory {
         Ok(self)
     }
 
-    /// All that is in it, but for what an empty file system has.
+    /// Lists the directory, leaving out `.`, `..` and `lost+found`.
     pub fn names(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for entry in Dir::read_from(self)? {
@@ -109,8 +124,10 @@ impl Directory {
         Ok(names)
     }
 
+    /// The inode number of the file `name`, or `None` if there is no such file.
     pub fn inode(&self, name: &str) -> io::Result<Option<u64>> {
-        // Asking for the times too would make the kernel record a finer one at the next write.
+        // Request only the inode number. Reading the timestamps would make the kernel update them
+        // with finer precision at the next write, which slows that write.
         let found = match rustix::fs::statx(self, name, AtFlags::empty(), StatxFlags::INO) {
             Err(Errno::NOSYS) => {
                 rustix::fs::statat(self, name, AtFlags::empty()).map(|stat| stat.st_ino)
@@ -123,7 +140,7 @@ impl Directory {
         }
     }
 
-    /// Whether the kernel can look a name up without blocking.
+    /// Whether the kernel supports non-blocking name look-ups (`RESOLVE_CACHED`).
     pub fn has_cached_lookups(&self) -> bool {
         let flags = OFlags::PATH | OFlags::CLOEXEC;
         matches!(
@@ -132,8 +149,8 @@ impl Directory {
         )
     }
 
-    /// It never blocks. `None` if there is no such file, or if the kernel's caches do not have the
-    /// answer.
+    /// Looks up a file's inode number and length without blocking. `None` if there is no such file,
+    /// or if the answer is not in the kernel's caches.
     pub fn cached_inode_and_length(&self, name: &str) -> Option<(u64, u64)> {
         let flags = OFlags::PATH | OFlags::CLOEXEC;
         let file =
@@ -143,7 +160,7 @@ impl Directory {
         Some((stat.stx_ino, stat.stx_size))
     }
 
-    /// Whether a symbolic link has this name.
+    /// Whether `name` is a symbolic link.
     pub fn is_link(&self, name: &str) -> io::Result<bool> {
         match rustix::fs::statat(self, name, AtFlags::SYMLINK_NOFOLLOW) {
             Err(Errno::NOENT) => Ok(false),
@@ -151,12 +168,14 @@ impl Directory {
         }
     }
 
+    /// Opens a file in the directory. A new file is writable by its owner and readable by its
+    /// group.
     pub fn open(&self, name: &str, flags: OFlags) -> io::Result<File> {
         let mode = Mode::RUSR | Mode::WUSR | Mode::RGRP;
         Ok(rustix::fs::openat(self, name, flags | OFlags::CLOEXEC, mode)?.into())
     }
 
-    /// Fails if the new name is taken.
+    /// Renames a file. Fails if `new` exists.
     pub fn rename(&self, old: &str, new: &str) -> io::Result<()> {
         Ok(rustix::fs::renameat_with(
             self,
@@ -167,6 +186,7 @@ impl Directory {
         )?)
     }
 
+    /// Removes a file. A file that does not exist is not an error.
     pub fn unlink(&self, name: &str) -> io::Result<()> {
         match rustix::fs::unlinkat(self, name, AtFlags::empty()) {
             Err(Errno::NOENT) => Ok(()),
@@ -174,18 +194,20 @@ impl Directory {
         }
     }
 
+    /// Makes the creation, renaming and removal of files durable.
     pub fn flush(&self) -> io::Result<()> {
         self.0.sync_all()
     }
 
+    /// The free space on the file system that an unprivileged user may use.
     pub fn free_bytes(&self) -> io::Result<u64> {
         let space = rustix::fs::fstatvfs(self)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
     }
 }
 
-/// Takes or tests an `fcntl` lock on a whole file. A test gives the kind of lock that is in the
-/// way, or `F_UNLCK`.
+/// Takes or tests an `fcntl` lock on a whole file. A test returns the type of the conflicting lock,
+/// or `F_UNLCK` if there is none.
 fn superblock_lock(
     file: &File,
     command: libc::c_int,

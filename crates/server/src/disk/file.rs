@@ -1,4 +1,7 @@
-//! One open file, read and written in aligned blocks.
+//! One open data file, read and written in aligned blocks with direct I/O.
+//!
+//! [`FileDisk`](super::FileDisk) caches an [`OpenFile`] for each file in use. The io_uring writer
+//! has its own descriptor, a [`RingFile`].
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
@@ -18,57 +21,65 @@ use super::directory::Directory;
 use super::page_cache::BufferedFile;
 use super::prezero;
 
-/// Tables are written in pieces of this many blocks, so that a commit never queues behind more at
-/// the device.
+/// Tables are written in pieces of this many blocks, so that a log write never queues behind a
+/// larger write at the device.
 const TABLE_PIECE_BLOCKS: usize = 64;
 
+/// The mode in which a file is opened.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Access {
+    /// Read-only. The file must exist.
     Read,
+    /// Read and write. The file must exist.
     Write,
+    /// Read and write, creating the file if it does not exist.
     Create,
 }
 
-/// How a kind of file is best written.
+/// The write strategy, which depends on the kind of file.
 enum Pattern {
-    /// It grows a little at each commit; see [`runway`]. The length is as last seen.
+    /// A log file grows a little at each commit, so it is zero-filled ahead (see [`prezero`]).
+    /// `length` is its last known length.
     Log {
         length: Mutex<u64>,
     },
-    /// Two blocks far apart, and then a flush. Through the page cache, the flush sends both at
-    /// once. Reads still go to the medium.
+    /// A superblock update writes two distant blocks and then flushes. It goes through the page
+    /// cache, so that the flush sends both to the device at once. Reads still use direct I/O.
     Superblock {
         cached: File,
     },
     Table,
 }
 
+/// An open file of the data directory.
 pub struct OpenFile {
     file: File,
     pattern: Pattern,
     inode: u64,
     direct: bool,
     buffered: OnceLock<BufferedFile>,
-    /// Whether the directory has been flushed since this was opened. An earlier process may not
-    /// have.
+    /// Whether the directory has been flushed since this file was opened. The process that created
+    /// the file may have died before doing so.
     name_is_durable: AtomicBool,
     flushing: Mutex<()>,
 }
 
 impl OpenFile {
+    /// Opens a file, with direct I/O if the file system supports it. `None` if the file does not
+    /// exist.
     pub fn open(directory: &Directory, name: FileName, access: Access) -> io::Result<Option<Self>> {
         let flags = match access {
             Access::Read => OFlags::RDONLY,
             Access::Write => OFlags::RDWR,
             Access::Create => OFlags::RDWR | OFlags::CREATE,
         };
-        // Opening a pipe would otherwise wait for its other end. The flag does nothing to a regular
-        // file.
+        // Without `O_NONBLOCK`, opening a named pipe would hang. The flag has no effect on a
+        // regular file.
         let open = || directory.open(&name.to_string(), flags | OFlags::NONBLOCK);
         let file = match open() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                // A link to a disk that is not mounted gives the same error, and its file is not
-                // absent.
+                // A dangling symbolic link, such as one to an unmounted disk, also gives
+                // `NotFound`. That must not be mistaken for a missing file.
                 if directory.is_link(&name.to_string())? {
                     return Err(io::Error::other("it is a symbolic link that leads nowhere"));
                 }
@@ -107,11 +118,13 @@ impl OpenFile {
         }))
     }
 
+    /// The inode number that the file had when it was opened.
     pub fn inode(&self) -> u64 {
         self.inode
     }
 
-    /// The same file through the page cache, which is opened at the first call that is able to.
+    /// A second descriptor that reads this file through the page cache. It is opened on first use.
+    /// `None` if it cannot be opened, or if `name` now refers to another file.
     pub fn buffered(&self, directory: &Directory, name: FileName) -> Option<&BufferedFile> {
         if self.buffered.get().is_none() {
             let file = directory.open(&name.to_string(), OFlags::RDONLY).ok()?;
@@ -122,12 +135,13 @@ impl OpenFile {
         self.buffered.get()
     }
 
+    /// Reads up to `blocks` blocks from the device. The result is short if the file ends sooner.
     pub fn read(&self, first_block: u64, blocks: usize) -> io::Result<Bytes> {
         let (start, mut pages) = (offset(first_block)?, Pages::zeroed(blocks)?);
         let buffer = pages.0.as_mut_bytes();
         if !self.direct {
-            // The next best thing to going around the cache. It is only advice, so a refusal is no
-            // error.
+            // Without direct I/O, drop the cached pages so that the read reaches the device. This
+            // is only a hint, so failure is ignored.
             rustix::fs::fadvise(
                 &self.file,
                 start,
@@ -137,8 +151,8 @@ impl OpenFile {
             .ok();
         }
         let mut filled = 0;
-        // A piece of a block can only be the end of the file, and direct I/O could not go on from
-        // there.
+        // A partial block means the end of the file. Direct I/O cannot continue from an unaligned
+        // offset anyway.
         while filled < buffer.len() && filled.is_multiple_of(BLOCK_SIZE) {
             match self
                 .file
@@ -153,6 +167,7 @@ impl OpenFile {
         Ok(Bytes::from_owner(pages).slice(..filled))
     }
 
+    /// Writes consecutive blocks. They are not durable until [`Self::flush`].
     pub fn write(&self, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
         let start = offset(first_block)?;
         match &self.pattern {
@@ -168,7 +183,8 @@ impl OpenFile {
 
     fn append(&self, start: u64, blocks: &[Bytes], length: &Mutex<u64>) -> io::Result<()> {
         let bytes = (blocks.len() * BLOCK_SIZE) as u64;
-        // Writes past the end take turns, or one's zeros could land on another's blocks.
+        // Writes that extend the file hold this lock throughout. Otherwise the zeros after one
+        // write could overwrite the blocks of another.
         let mut length = length.lock();
         if start + bytes > *length {
             *length = (&self.file).seek(SeekFrom::End(0))?;
@@ -177,7 +193,7 @@ impl OpenFile {
             drop(length);
             return self.write_padded(start, blocks, 0);
         }
-        // Zeros that do not fit are no reason to fail.
+        // If the disk has no room for the zeros, write the blocks alone.
         self.write_padded(start, blocks, prezero::length_after(bytes))
             .or_else(|_| self.write_padded(start, blocks, 0))
     }
@@ -190,12 +206,14 @@ impl OpenFile {
         self.file.write_all_at(pages.as_ref(), start)
     }
 
-    /// The kernel tells only one of two simultaneous flushes about a failure, so they take turns.
+    /// Runs `flush` while no other thread is flushing this file. The kernel reports a write-back
+    /// error to only one of two concurrent flushes.
     pub fn with_flush_lock<T>(&self, flush: impl FnOnce() -> T) -> T {
         let _turn = self.flushing.lock();
         flush()
     }
 
+    /// Makes the file's data durable, and its directory entry too on the first call.
     pub fn flush(&self, directory: &Directory) -> io::Result<()> {
         self.file.sync_data()?;
         if !self.name_is_durable.load(Ordering::Acquire) {
@@ -206,10 +224,10 @@ impl OpenFile {
     }
 }
 
-/// A file that the [ring](super::ring) may write: its name is durable, and it is open for direct
-/// I/O.
+/// A file that the [ring](super::ring) may write: its directory entry is durable, and it is open
+/// for direct I/O.
 ///
-/// It has a descriptor of its own, because the kernel reports a failed write-back once to each.
+/// It has its own descriptor, because the kernel reports a write-back error once per descriptor.
 pub struct RingFile {
     file: File,
     name: FileName,
@@ -218,8 +236,8 @@ pub struct RingFile {
 }
 
 impl RingFile {
-    /// Opens `source` again, or brings `earlier` up to date if it is that file. `None` if the ring
-    /// may not write it.
+    /// Opens a new descriptor for `source`, or reuses that of `earlier` if it is the same file.
+    /// `None` if the ring may not write the file.
     pub fn open(
         directory: &Directory,
         name: FileName,
@@ -248,15 +266,16 @@ impl RingFile {
         })
     }
 
+    /// The name under which the file was opened.
     pub fn name(&self) -> FileName {
         self.name
     }
 
-    /// Whether it is certain that the file still has its name, and that these extents lie within
-    /// it. It never blocks.
+    /// Whether the file certainly still has its name, and `extents` lie within its length. This
+    /// never blocks.
     ///
-    /// Zeros are only written past the end of a file, so they cannot land on a write that passes
-    /// this test.
+    /// Pre-zeroing writes only past the end of a file, so it cannot overwrite an extent that passes
+    /// this check.
     pub fn holds(&self, directory: &Directory, extents: &[Extent]) -> bool {
         let Some((inode, length)) = directory.cached_inode_and_length(&self.path) else {
             return false;
@@ -286,7 +305,7 @@ fn offset(block: u64) -> io::Result<u64> {
     bytes.ok_or_else(|| io::ErrorKind::FileTooLarge.into())
 }
 
-/// Memory that is aligned as direct I/O requires.
+/// A buffer with the alignment that direct I/O requires.
 pub struct Pages(Vec<Page>);
 
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -294,6 +313,7 @@ pub struct Pages(Vec<Page>);
 struct Page([u8; BLOCK_SIZE]);
 
 impl Pages {
+    /// Allocates `count` zeroed pages of one block each.
     pub fn zeroed(count: usize) -> io::Result<Self> {
         Page::new_vec_zeroed(count)
             .map(Self)

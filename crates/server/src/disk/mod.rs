@@ -1,9 +1,9 @@
-//! A [`Disk`] that is a directory of real files.
+//! [`FileDisk`], the implementation of the store's [`Disk`] trait on a directory of real files.
 //!
-//! Reads and writes go around the page cache where the file system allows it, since a scrub that
-//! reads the cache checks nothing. Only [look-ups](page_cache) use it. Files may be deleted or
-//! replaced while the replica runs, by an accident or by an operator putting bytes back, so every
-//! call first makes sure that its handle still has the name.
+//! Reads and writes use direct I/O where the file system allows it, because a scrub that read the
+//! page cache would not check the device. Only [point look-ups](page_cache) use the cache. An
+//! accident or an operator may delete or replace a file while the replica runs, so every call first
+//! checks that the file's name still refers to the open descriptor.
 
 mod ballast;
 mod directory;
@@ -34,14 +34,15 @@ use unflushed::Unflushed;
 pub(crate) use writer::Writer;
 pub use writer::{IoInUse, IoMode};
 
-/// A full disk has tens of thousands of files, of which a few dozen are busy. Each takes up to two
-/// descriptors.
+/// The most data files that are kept open. A full disk has tens of thousands, of which a few dozen
+/// are in active use. Each takes up to two descriptors.
 const MAX_HANDLES: usize = 256;
 
+/// A replica's data directory, as a [`Disk`].
 pub struct FileDisk {
     directory: Directory,
     access: Access,
-    /// Each with the time of its last use.
+    /// The cache of open files, each with the time of its last use.
     handles: Mutex<BTreeMap<FileName, (Arc<OpenFile>, Instant)>>,
     unflushed: Unflushed,
     recycled: RecycledFiles,
@@ -49,7 +50,7 @@ pub struct FileDisk {
 }
 
 impl FileDisk {
-    /// Takes a directory for this process alone, making it if it is absent.
+    /// Opens a directory for writing and locks it exclusively. It is created if it does not exist.
     pub fn open(path: &Path) -> Result<Self, DirectoryError> {
         let mut disk = Self::new(Directory::make(path)?.lock_exclusive()?, Access::Write);
         disk.recycled = RecycledFiles::find(&disk.directory)?;
@@ -57,8 +58,8 @@ impl FileDisk {
         Ok(disk)
     }
 
-    /// Fails if the directory holds something, and none of mendlog's files. It is then probably the
-    /// wrong one.
+    /// Fails if the directory holds other files and none of mendlog's, since the path is then
+    /// probably wrong.
     pub fn refuse_foreign(&self) -> Result<(), DirectoryError> {
         if self.list()?.is_empty()
             && let Some(stranger) = self
@@ -72,7 +73,8 @@ impl FileDisk {
         Ok(())
     }
 
-    /// Reads a directory that no replica is using, and keeps any from starting on it meanwhile.
+    /// Opens a stopped replica's directory read-only, with a lock that keeps a replica from
+    /// starting on it.
     pub fn open_stopped(path: &Path) -> Result<Self, DirectoryError> {
         Ok(Self::new(
             Directory::find(path)?.lock_shared()?,
@@ -80,7 +82,7 @@ impl FileDisk {
         ))
     }
 
-    /// Reads a directory whether or not a replica is changing it.
+    /// Opens a directory read-only without locking it. A running replica may be changing it.
     pub fn peek(path: &Path) -> Result<Self, DirectoryError> {
         Ok(Self::new(Directory::find(path)?, Access::Read))
     }
@@ -96,13 +98,14 @@ impl FileDisk {
         }
     }
 
-    /// They are in no [`list`](Disk::list), but show that a replica has lived here.
+    /// Whether the directory holds recycled table files. [`list`](Disk::list) omits them, but they
+    /// show that a replica has used the directory.
     pub fn has_spent_files(&self) -> bool {
         !self.recycled.is_empty()
     }
 
-    /// Keeps the ballast whole, and gives back the space of spent files as far as the disk needs it
-    /// to keep well clear of its reserve.
+    /// Refills the ballast, and deletes recycled files if free space is getting close to
+    /// `reserve_bytes`.
     pub(crate) fn tend_space(&self, reserve_bytes: u64) {
         let Ok(free) = self.directory.free_bytes() else {
             return;
@@ -114,13 +117,13 @@ impl FileDisk {
             .shed(&self.directory, free.saturating_sub(reserve_bytes));
     }
 
-    /// Opens a file for the ring, if the ring may write it. `earlier` is used again if it is the
-    /// same file.
+    /// Opens a file for the io_uring writer, reusing `earlier` if it is the same file. `None` if
+    /// the ring may not write it.
     fn open_for_ring(&self, name: FileName, earlier: Option<RingFile>) -> Option<RingFile> {
         RingFile::open(&self.directory, name, &*self.find(name).ok()??, earlier)
     }
 
-    /// The file that has this name now, if any does.
+    /// The open file that `name` refers to now, or `None` if there is no such file.
     fn find(&self, name: FileName) -> io::Result<Option<Arc<OpenFile>>> {
         self.handle(name, self.access)
     }
@@ -142,12 +145,14 @@ impl FileDisk {
             let Some(file) = OpenFile::open(&self.directory, name, access)? else {
                 return Ok(None);
             };
-            // Another thread may have opened it too. Going round again makes both use one handle.
+            // Another thread may have opened the file too. Looping again makes both use the cached
+            // handle.
             self.remember(name, file);
         }
     }
 
-    /// Drops a handle whose file has lost its name, and with that whatever was written to it.
+    /// Drops the handle of a file that was deleted or replaced, and marks its unflushed writes as
+    /// lost.
     fn forget(&self, name: FileName, stale: &Arc<OpenFile>) {
         let mut handles = self.handles.lock();
         if handles
@@ -159,9 +164,12 @@ impl FileDisk {
         }
     }
 
+    /// Caches an open file. If the cache is full, closes the idle file that was used least
+    /// recently.
     fn remember(&self, name: FileName, file: OpenFile) {
         let mut handles = self.handles.lock();
-        // The kernel reports a failed write-back only to handles that were open at the time.
+        // Never close a file with unflushed writes: the kernel reports a write-back error only to
+        // descriptors that were open at the time.
         let idle = handles.iter().filter(|&(&name, (file, _))| {
             Arc::strong_count(file) == 1 && !self.unflushed.has(name)
         });
@@ -174,7 +182,7 @@ impl FileDisk {
         handles
             .entry(name)
             .or_insert_with(|| (Arc::new(file), Instant::now()));
-        // Closing a file can block.
+        // Release the lock before closing the evicted file, because closing can block.
         drop(handles);
         drop(evicted);
     }
@@ -183,8 +191,8 @@ impl FileDisk {
         let file = self
             .handle(name, Access::Create)?
             .ok_or(io::ErrorKind::NotFound)?;
-        // Before, so that a loss during the write counts against it. After, in case a flush came
-        // between.
+        // Record the write before it starts, so that a loss during the write is reported to this
+        // thread. Record it again afterwards, in case a concurrent flush cleared the first record.
         self.unflushed.note_write(name);
         file.write(first_block, blocks)?;
         self.unflushed.note_write(name);
@@ -207,7 +215,8 @@ impl Disk for FileDisk {
     }
 
     fn prefetch(&self, name: FileName, block: u64) {
-        // A stale handle only wastes a hint, so it is not worth a system call to check.
+        // Skip the usual check that the handle is current. A stale handle only wastes a hint, which
+        // is cheaper than the system call.
         let open = self.handles.lock().get(&name).map(|(file, _)| file.clone());
         if let Some(file) = open.or_else(|| self.find(name).ok()?)
             && let Some(buffered) = file.buffered(&self.directory, name)
@@ -225,8 +234,8 @@ impl Disk for FileDisk {
 
     fn write(&self, name: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
         self.check_writable()?;
-        // Only for a table that is written in order. One that is fetched has gaps, which should be
-        // blank.
+        // Reuse a recycled file only for a table that is written from its start. A table that is
+        // fetched from peers is written out of order, and its gaps must read as zeros.
         if let (FileName::Table(table), 0) = (name, first_block) {
             self.recycled.reuse(&self.directory, table);
         }
@@ -269,7 +278,8 @@ impl Disk for FileDisk {
         self.unflushed.forgive(name);
         match (recycled, Arc::into_inner(file)) {
             (Some(table), Some(_)) => self.recycled.keep(&self.directory, table),
-            // Whoever still has it open might write into the next table.
+            // Another thread still has the file open, and could write into whichever table reused
+            // it. Delete it instead.
             (Some(table), None) => recycled_files::discard(&self.directory, table)?,
             (None, _) => {}
         }

@@ -1,12 +1,12 @@
-//! Reading single blocks through the kernel's page cache, for queries and for the ID index.
+//! Reads single blocks through the kernel's page cache, for queries and for the transfer ID index.
 //!
-//! A statement needs two scattered blocks for each line, and a duplicate ID needs one on every
-//! replica. Most of those blocks are from the last few minutes, which is far more than a replica
-//! could keep in its own memory and far less than the machine has spare. The page cache uses that
-//! spare memory, and gives it up on demand.
+//! An account statement needs two scattered blocks per line, and a duplicate transfer ID needs one
+//! on every replica. Most of those blocks were written in the last few minutes. That is too much
+//! for the replica's own cache, but fits in the machine's spare memory, which the page cache uses
+//! and releases on demand.
 //!
-//! Nothing here is trusted. The store checks each block against the hash that it expects, and on
-//! any mismatch or failure reads the medium. Scrubs never come this way.
+//! The cache is not trusted. The store checks each block against its expected hash, and reads the
+//! device on any mismatch or error. Scrubs never use the cache.
 
 use std::fs::File;
 use std::num::NonZero;
@@ -18,15 +18,16 @@ use mendlog_store::BLOCK_SIZE;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 
-/// A miss in a busy file reads this many neighboring blocks, which costs a device about twice as
-/// much as one.
+/// On a cache miss in a busy file, this many neighboring blocks are read together. That costs a
+/// device about twice as much as one block.
 const CLUSTER_BLOCKS: u64 = 16;
-/// A file is busy while it gets one read for every `BLOCKS_PER_READ` of its blocks in each
-/// `BUSY_PERIOD`. At that rate each cluster is wanted every 80 seconds, so the neighbors are used
-/// before they are evicted.
+/// A file counts as busy while it gets one read per `BLOCKS_PER_READ` of its blocks in each
+/// `BUSY_PERIOD`. At that rate each cluster of blocks is needed every 80 seconds, so prefetched
+/// neighbors are used before they are evicted.
 const BLOCKS_PER_READ: u64 = 128;
 const BUSY_PERIOD: Duration = Duration::from_secs(10);
-/// The reads of one short statement must not make a small file busy.
+/// The fewest reads that make a file busy, so that one short statement does not make a small file
+/// busy.
 const MIN_BUSY_READS: u64 = 16;
 
 /// A read-only descriptor of one file, without `O_DIRECT`.
@@ -36,15 +37,17 @@ pub struct BufferedFile {
 }
 
 impl BufferedFile {
+    /// Wraps a descriptor that was opened without `O_DIRECT`.
     pub fn new(file: File) -> Self {
-        // The kernel's own read-ahead could run on into the part of the log that is being written.
+        // Turn off the kernel's read-ahead, which could reach the part of the log that is being
+        // written.
         fadvise(&file, 0, None, Advice::Random).ok();
         let demand = Mutex::new(Demand::new(Instant::now(), blocks_in(&file), false));
         Self { file, demand }
     }
 
-    /// Starts reading a block into the page cache, with its neighbors if the file is busy. It does
-    /// not wait.
+    /// Starts reading a block into the page cache, with its neighbors if the file is busy. Does not
+    /// wait for the read.
     pub fn prefetch(&self, block: u64) {
         let is_busy = self
             .demand
@@ -62,7 +65,7 @@ impl BufferedFile {
         }
     }
 
-    /// `None` unless the whole block could be read.
+    /// Reads one block. `None` on an error or a short read.
     pub fn read(&self, block: u64) -> Option<Bytes> {
         let mut bytes = vec![0; BLOCK_SIZE];
         self.file.read_exact_at(&mut bytes, offset(block)?).ok()?;
@@ -83,7 +86,7 @@ fn blocks_in(file: &File) -> u64 {
 struct Demand {
     since: Instant,
     reads_left: u64,
-    /// Whether the reads that ended at `since` took less than `BUSY_PERIOD`.
+    /// Whether the previous group of reads, which ended at `since`, took less than `BUSY_PERIOD`.
     was_busy: bool,
 }
 
@@ -96,7 +99,7 @@ impl Demand {
         }
     }
 
-    /// Counts one read, and says whether the file is busy.
+    /// Counts one read, and returns whether the file is busy.
     fn count_read(&mut self, now: Instant, file_blocks: impl FnOnce() -> u64) -> bool {
         let is_overdue = now.saturating_duration_since(self.since) >= BUSY_PERIOD;
         self.reads_left -= 1;

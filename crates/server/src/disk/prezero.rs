@@ -1,21 +1,23 @@
-//! Zeros written ahead of the log.
+//! Pre-zeroing: writing zeros ahead of the end of the log, to make commits cheaper.
 //!
-//! A write that makes a file longer needs the file system to find space, and its flush to save the
-//! inode and the bitmaps too: three more trips to the device, for every commit. So a small append
-//! that passes the end of a file takes a stretch of zeros with it, and the next few dozen only
-//! overwrite. Zeros are what space that was never written reads as anyway, so nothing above can
-//! tell.
+//! A write that extends a file must allocate space, and its flush must also save the inode and the
+//! allocation bitmaps. That is three more device writes per commit. So a small append that extends
+//! a log file is followed by a stretch of zeros, and the next few dozen appends only overwrite.
+//! Unwritten space reads as zeros anyway, so higher layers see no difference.
 
 use std::hash::{BuildHasher, RandomState};
 
 use mendlog_store::BLOCK_SIZE;
 
-/// An append this large spreads the cost well enough, and writing everything twice would slow it.
+/// Appends of at least this size get no zeros. They amortize the allocation already, and writing
+/// every byte twice would slow them.
 const LARGE: u64 = 32 * BLOCK_SIZE as u64;
+/// A stretch of zeros has between one and two times this many blocks.
 const SHORTEST_BLOCKS: u64 = 64;
 
-/// How many bytes of zeros should follow an append of this many. Each replica draws its own length,
-/// so that they pay at different batches and the other five commit meanwhile.
+/// How many bytes of zeros should follow an append of `bytes` bytes. The length is random, so that
+/// replicas extend their files at different batches, and a quorum can commit without the one that
+/// is slow.
 pub fn length_after(bytes: u64) -> usize {
     let blocks = SHORTEST_BLOCKS + RandomState::new().hash_one(bytes) % SHORTEST_BLOCKS;
     if bytes < LARGE {

@@ -1,11 +1,11 @@
-//! The space of spent tables, kept for the next of their size.
+//! File recycling: the file of a removed table is kept, and reused for the next table of a similar
+//! size.
 //!
-//! Many file systems tell the device at once about space that is freed, and a device may then do
-//! nothing else for a tenth of a second. But every merged run and old snapshot is followed by
-//! another like it. So a removed table is only renamed, and the next one is written over it, which
-//! spares the file system's bookkeeping too. The old bytes can mislead nobody, as every block is
-//! known by its hash. Spent files are given back when room gets short. A table that is shorter than
-//! the one before it keeps the rest of the file.
+//! Many file systems send freed space to the device at once (TRIM), which can stall it for a tenth
+//! of a second. Every compacted run and old snapshot is followed by a similar one, so a removed
+//! table is only renamed, and the next one overwrites it. Leftover bytes are harmless, because
+//! every block is verified by its hash. A table that is shorter than its predecessor keeps the
+//! longer file. Recycled files are deleted when free space runs low.
 
 use std::fs::File;
 use std::io;
@@ -17,21 +17,23 @@ use rustix::fs::OFlags;
 
 use super::directory::Directory;
 
-const PREFIX: &str = "spent-";
+/// What a table's file name is prefixed with while the file awaits reuse.
+const PREFIX: &str = "recycled-";
 
-/// Spent files may take up this part of the room that is left.
+/// Recycled files may take up the free space above the reserve divided by this.
 const SHARE: u64 = 8;
 
-/// How much of a file is given back to the file system at a time, and the rest between two steps.
+/// A recycled file is deleted by truncating this many bytes at a time, with a pause of up to
+/// `LONGEST_SHRINK_REST` between steps.
 const SHRINK_STEP: u64 = 1 << 20;
 const LONGEST_SHRINK_REST: Duration = Duration::from_millis(4);
 
-/// Each with its length, oldest first.
+/// The files that await reuse, oldest first: each one's former table and its length.
 #[derive(Default)]
 pub struct RecycledFiles(Mutex<Vec<(TableName, u64)>>);
 
 impl RecycledFiles {
-    /// Those that an earlier process left.
+    /// Finds the recycled files that an earlier process left in the directory.
     pub fn find(directory: &Directory) -> io::Result<Self> {
         let recycled = Self::default();
         for table in directory
@@ -44,16 +46,17 @@ impl RecycledFiles {
         Ok(recycled)
     }
 
+    /// Whether no file awaits reuse.
     pub fn is_empty(&self) -> bool {
         self.0.lock().is_empty()
     }
 
-    /// The name that a table's file has while it is spent.
+    /// The name of a removed table's file while it awaits reuse.
     pub fn name(table: TableName) -> String {
         format!("{PREFIX}{}", FileName::Table(table))
     }
 
-    /// The other way round.
+    /// The inverse of [`Self::name`]. `None` if `name` is not that of a recycled file.
     pub fn table(name: &str) -> Option<TableName> {
         let FileName::Table(table) = name.strip_prefix(PREFIX)?.parse().ok()? else {
             return None;
@@ -61,9 +64,9 @@ impl RecycledFiles {
         Some(table)
     }
 
-    /// Takes a file that has been given that name, and that nobody is using.
+    /// Adds a file to the pool. It must have been renamed to [`Self::name`], and be open nowhere.
     pub fn keep(&self, directory: &Directory, table: TableName) {
-        // One that cannot be opened is there all the same, and shows that the directory has been
+        // Keep a file that cannot be opened too, since it still shows that the directory has been
         // used.
         let metadata = open(directory, table).and_then(|file| file.metadata());
         self.0
@@ -71,7 +74,7 @@ impl RecycledFiles {
             .push((table, metadata.map_or(0, |metadata| metadata.len())));
     }
 
-    /// Makes the file of a table that has none from a spent one, if one suits.
+    /// If `table` has no file yet, gives it a recycled file of a similar size, if there is one.
     pub fn reuse(&self, directory: &Directory, table: TableName) {
         let name = FileName::Table(table).to_string();
         if !matches!(directory.inode(&name), Ok(None)) {
@@ -99,7 +102,7 @@ impl RecycledFiles {
         }
     }
 
-    /// Gives back what is too much for a disk with so many bytes to spare.
+    /// Deletes the oldest recycled files until the rest fit in their share of `room` free bytes.
     pub fn shed(&self, directory: &Directory, room: u64) {
         let total =
             |files: &[(TableName, u64)]| files.iter().map(|(_, length)| length).sum::<u64>();
@@ -119,7 +122,7 @@ impl RecycledFiles {
     }
 }
 
-/// Tables for which this is the same are about as long.
+/// The size class of a table. Tables of one class are about equally long.
 fn size(table: TableName) -> (TableKind, u32) {
     (
         table.kind,
@@ -135,13 +138,14 @@ fn open(directory: &Directory, table: TableName) -> io::Result<File> {
     directory.open(&RecycledFiles::name(table), OFlags::RDWR)
 }
 
-/// Somebody's hard link is somebody's backup, and must keep its bytes.
+/// Whether a file has another hard link. That is probably a backup, so its bytes must not be
+/// changed.
 fn is_backed_up(file: &File) -> io::Result<bool> {
     Ok(rustix::fs::fstat(file)?.st_nlink > 1)
 }
 
-/// Frees a spent file's space in steps, since even 16 MiB at once held every commit up for 10 ms or
-/// more.
+/// Deletes a recycled file by truncating it in steps. Freeing even 16 MiB at once delayed every
+/// commit by 10 ms or more.
 pub fn discard(directory: &Directory, table: TableName) -> io::Result<()> {
     let file = open(directory, table)?;
     let length = if is_backed_up(&file)? {

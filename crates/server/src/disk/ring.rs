@@ -1,9 +1,9 @@
-//! Durable writes through an io_uring, made from a thread that must never block.
+//! Durable writes through io_uring, submitted from the driver's thread, which must never block.
 //!
-//! Each extent is one direct write with `RWF_DSYNC`, so the kernel goes from the write to its flush
-//! without waking a thread of ours. The ring takes only the common case: a small write over
-//! existing space, in a file that is open and whose name is durable. It declines everything else,
-//! and the [writer](super::writer) then uses its thread.
+//! Each extent is one direct write with `RWF_DSYNC`, so the kernel flushes it without waking one of
+//! our threads. The ring handles only the common case: a small write over allocated space, in an
+//! open file whose directory entry is durable. It declines everything else, and the
+//! [writer](super::writer) then uses its blocking thread.
 
 use std::io;
 use std::mem::ManuallyDrop;
@@ -18,33 +18,34 @@ use tokio::io::unix::AsyncFd;
 use super::FileDisk;
 use super::file::{Pages, RingFile};
 
-/// The largest write that the ring takes. Its blocks are copied on the driver's thread, and a
-/// larger write gains too little from saving a wake-up to be worth that.
+/// The largest write that the ring accepts, in blocks. The blocks are copied on the driver's
+/// thread, and for a larger write that costs more than the saved wake-up.
 const MAX_BLOCKS: usize = 64;
-/// The superblock has two copies, and an append within one file has one extent.
+/// The most extents in one write. A superblock update has two, one for each copy, and an append
+/// within one file has one.
 const MAX_EXTENTS: u32 = 2;
 
-/// What became of a write that was offered to the ring.
+/// The result of offering a write to the ring.
 pub enum Outcome {
-    /// It is durable, or it has failed.
+    /// The write is durable, or has failed.
     Finished(io::Result<()>),
-    /// It must be made again, whole, by blocking calls. None of it is still in flight.
+    /// The whole write must be repeated with blocking calls. No part of it is still in flight.
     Declined,
-    /// Likewise, and the ring must not be used again.
+    /// Like `Declined`, and the ring must not be used again.
     Broken(io::Error),
 }
 
 /// An io_uring that makes one durable write at a time.
 pub struct Ring {
     ring: AsyncFd<IoUring>,
-    /// Never freed, so that the kernel cannot read freed memory even if a write's future is
-    /// dropped.
+    /// The data being written. It is never freed, so the kernel cannot read freed memory even if a
+    /// write's future is dropped.
     buffer: ManuallyDrop<Pages>,
 }
 
 impl Ring {
-    /// Fails if the kernel forbids io_uring or lacks something that is needed. The ring belongs to
-    /// the runtime on which it is made.
+    /// Creates a ring that is registered with the current Tokio runtime. Fails if the kernel
+    /// forbids io_uring or is too old.
     pub fn new(disk: &FileDisk) -> io::Result<Self> {
         let ring = IoUring::new(MAX_EXTENTS)?;
         let mut probe = Probe::new();
@@ -52,8 +53,8 @@ impl Ring {
         if !probe.is_supported(opcode::Write::CODE) || !disk.directory.has_cached_lookups() {
             return Err(io::Error::other("it needs Linux 5.12 or later"));
         }
-        // The kernel keeps a registered file open until the ring's last write has ended, even after
-        // a kill.
+        // Register the lock's file with the ring. The kernel then keeps it open, and so locked,
+        // until the ring's last write has ended, even if this process is killed.
         let lock = disk.directory.lock_for_async_writes()?;
         ring.submitter().register_files(&[lock.as_raw_fd()])?;
         // SAFETY: an `IoUring` keeps the same descriptor open until it is dropped, and nothing here
@@ -65,7 +66,7 @@ impl Ring {
         })
     }
 
-    /// Makes a write to `file`, if the ring can.
+    /// Writes durably to `file`, or declines if the write is not the common case.
     pub async fn write(
         &mut self,
         disk: &FileDisk,
@@ -92,14 +93,14 @@ impl Ring {
             match result {
                 Ok(bytes) => is_whole &= bytes == write.extents[extent].blocks.len() * BLOCK_SIZE,
                 Err(error) => {
-                    // The failure may have cost other threads their unflushed writes to this file.
+                    // The failure may also have lost other threads' unflushed writes to this file.
                     disk.unflushed.lose(file.name());
                     return Outcome::of_error(error);
                 }
             }
         }
-        // Likewise another thread's failed flush may have cost us ours. And a file may be deleted
-        // at any time.
+        // Another thread's failed flush may have lost this write, and the file may have been
+        // deleted meanwhile. In either case the write must be repeated.
         let is_undisturbed = disk.unflushed.failures() == failed_flushes;
         let is_in_place = file.holds(&disk.directory, &write.extents);
         if is_whole && is_undisturbed && is_in_place {
@@ -129,13 +130,14 @@ impl Ring {
             .build()
             .user_data(nth as u64);
             // SAFETY: the buffer is never freed, and is not touched again until this write has
-            // completed. The caller borrows the file for as long.
+            // completed. The caller keeps the file open until then.
             unsafe { self.ring.get_mut().submission().push(&entry) }
                 .expect("the last write has left the queue");
         }
     }
 
-    /// Gives how many of the queued entries the kernel took, and why it did not take the rest.
+    /// Submits the queued entries. Returns how many the kernel accepted, and the error if that was
+    /// not all.
     fn submit(&mut self, queued: usize) -> (usize, Option<io::Error>) {
         loop {
             let result = self.ring.get_ref().submit();
@@ -151,7 +153,7 @@ impl Ring {
         }
     }
 
-    /// The number of an extent, and how many of its bytes are durable.
+    /// Waits for a completion. Returns the index of its extent, and how many bytes were written.
     async fn next_completion(&mut self) -> (usize, io::Result<usize>) {
         loop {
             if let Some(entry) = self.ring.get_mut().completion().next() {
@@ -171,11 +173,11 @@ impl Ring {
 impl Outcome {
     fn of_error(error: io::Error) -> Self {
         match error.kind() {
-            // The blocking path can release ballast, and can wait.
+            // Leave these to the blocking path, which can release ballast and can wait.
             io::ErrorKind::StorageFull | io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted => {
                 Self::Declined
             }
-            // The file system does not take this kind of write.
+            // The file system does not support direct, synchronous writes through a ring.
             io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported => Self::Broken(error),
             _ => Self::Finished(Err(error)),
         }
@@ -201,7 +203,7 @@ mod tests {
         vec![byte; BLOCK_SIZE].into()
     }
 
-    /// A write of one block at each of these places, filled with the place's number.
+    /// A write of one block at each of these block numbers, filled with that number.
     fn write_at(places: &[u8]) -> DurableWrite {
         let extent = |&place: &u8| Extent {
             file: FILE,
@@ -213,8 +215,7 @@ mod tests {
         }
     }
 
-    /// A disk on which `FILE` has four blocks. `None` where io_uring or direct I/O is not to be
-    /// had.
+    /// A disk on which `FILE` has four blocks. `None` if io_uring or direct I/O is unavailable.
     fn disk_with_ring() -> Option<(TempDir, FileDisk, Ring, RingFile)> {
         let directory = TempDir::new().unwrap();
         let disk = FileDisk::open(directory.path()).unwrap();
@@ -232,8 +233,8 @@ mod tests {
             return;
         };
 
-        // Any write may be declined, such as when a mount elsewhere on the machine disturbs the
-        // kernel's caches.
+        // Retry, because the ring may decline any write, for example when a mount elsewhere on the
+        // machine invalidates the kernel's name cache.
         let mut attempts = 0;
         while !matches!(
             ring.write(&disk, &file, &write_at(&[2, 1])).await,
@@ -270,9 +271,11 @@ mod tests {
         assert_eq!(fs::read(old).unwrap(), [0, 0, 0, 3].map(block).concat());
     }
 
-    /// Runs `disturb` while a write is in flight, and checks that the write is not called durable.
+    /// Runs `disturb` while a write is in flight, and checks that the ring does not report the
+    /// write as durable.
     async fn assert_declined_after(disturb: impl Fn(&TempDir, &FileDisk)) {
-        // A file system in memory may finish a write at once, and then there is nothing to test.
+        // An in-memory file system may complete a write immediately, so try until one is caught in
+        // flight.
         for _ in 0..100 {
             let Some((directory, disk, mut ring, file)) = disk_with_ring() else {
                 return;

@@ -1,3 +1,6 @@
+//! Tests of [`FileDisk`] on a real file system: replaced files, locking, pre-zeroing and file
+//! recycling.
+
 use std::fs;
 
 use mendlog_store::{BLOCK_SIZE, TableKind, TableName};
@@ -189,7 +192,8 @@ const NEXT: FileName = FileName::Table(TableName {
     end: 2,
 });
 
-/// A disk on which `TABLE` had two blocks, and has been removed.
+/// A disk on which `TABLE` was written with two blocks and then removed, which leaves a recycled
+/// file.
 fn disk_with_a_spent_table(before_removal: impl FnOnce(&Path)) -> (TempDir, FileDisk) {
     let (directory, disk) = disk();
     disk.write(TABLE, 0, &[block(1), block(2)]).unwrap();
@@ -227,7 +231,7 @@ fn a_spent_tables_space_goes_to_the_next_of_its_size_even_after_a_restart() {
 #[test]
 fn a_spent_file_may_be_deleted_by_hand() {
     let (directory, disk) = disk_with_a_spent_table(|_| {});
-    fs::remove_file(directory.path().join(format!("spent-{TABLE}"))).unwrap();
+    fs::remove_file(directory.path().join(format!("recycled-{TABLE}"))).unwrap();
 
     disk.write(NEXT, 0, &[block(4)]).unwrap();
     disk.flush(NEXT).unwrap();

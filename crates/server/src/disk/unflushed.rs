@@ -1,9 +1,10 @@
-//! Who has written what since the last flush, so that all of them hear when it is lost.
+//! Tracks which threads have unflushed writes to each file, so that all of them learn when those
+//! writes are lost.
 //!
-//! A flush that fails loses the writes of every job that was using the file, but the kernel says so
-//! once: the next flush succeeds, with nothing left to write. If a repair's flush took the blame
-//! for an append, the append would be acknowledged. So a loss is told to the next flush, and to
-//! each thread that wrote.
+//! A failed flush loses the writes of every thread that was using the file, but the kernel reports
+//! it only once: the next flush succeeds, with nothing left to write. If a repair's flush received
+//! the error for a log append, the lost append would be acknowledged. So a loss is reported to the
+//! next flush, and also to the next flush of each thread that wrote.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,18 +15,20 @@ use std::thread::{self, ThreadId};
 use mendlog_store::FileName;
 use parking_lot::Mutex;
 
+/// The unflushed and lost writes of all files.
 #[derive(Default)]
 pub struct Unflushed {
     files: Mutex<BTreeMap<FileName, Writers>>,
     failures: AtomicU64,
 }
 
+/// The threads that have written to one file since its last flush.
 #[derive(Default, PartialEq)]
 struct Writers {
     waiting: Vec<ThreadId>,
-    /// Their writes are lost, and they have yet to hear of it.
+    /// Threads whose writes were lost, and whose next flush must fail.
     let_down: Vec<ThreadId>,
-    /// There was a loss that no flush has reported.
+    /// Whether there has been a loss that no flush has reported yet.
     untold: bool,
 }
 
@@ -45,6 +48,7 @@ fn insert(threads: &mut Vec<ThreadId>, thread: ThreadId) {
 }
 
 impl Unflushed {
+    /// Records that the calling thread has written to `file`.
     pub fn note_write(&self, file: FileName) {
         insert(
             &mut self.files.lock().entry(file).or_default().waiting,
@@ -52,6 +56,7 @@ impl Unflushed {
         );
     }
 
+    /// Whether `file` has unflushed writes.
     pub fn has(&self, file: FileName) -> bool {
         self.files
             .lock()
@@ -59,23 +64,24 @@ impl Unflushed {
             .is_some_and(|writers| !writers.waiting.is_empty())
     }
 
-    /// How many flushes have failed, of any file.
+    /// How many flushes have failed so far, over all files.
     pub fn failures(&self) -> u64 {
         self.failures.load(Ordering::SeqCst)
     }
 
-    /// The file was deleted or replaced by someone else, or a flush that was not made here has
-    /// failed.
+    /// Marks all unflushed writes to `file` as lost. Used when the file was deleted or replaced
+    /// from outside, or when an io_uring write to it failed.
     pub fn lose(&self, file: FileName) {
         self.files.lock().entry(file).and_modify(Writers::lose);
     }
 
-    /// The file was removed on purpose.
+    /// Forgets the unflushed writes to `file`, because the replica has removed it on purpose.
     pub fn forgive(&self, file: FileName) {
         self.files.lock().remove(&file);
     }
 
-    /// Runs a flush, and fails if it does or if the caller's writes were lost earlier.
+    /// Runs `flush`. Fails if that fails, or if the calling thread's earlier writes to `file` were
+    /// lost.
     pub fn flush(&self, file: FileName, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let covered = self
             .files

@@ -1,10 +1,9 @@
-//! Carries out the replica's durable writes: appends to the log, and the superblocks that follow
-//! them.
+//! Performs the replica's durable writes: log appends, and the superblock updates that follow them.
 //!
-//! The writer is a task on the driver's thread, and makes one write at a time. It offers each to
-//! the [ring](super::ring), if there is one. Whatever the ring declines goes to one thread, which
-//! makes ordinary blocking calls to the [`FileDisk`]. So every rare case, such as a new file or a
-//! full disk, has only one implementation.
+//! The writer is a task on the driver's thread, and makes one write at a time. It offers each write
+//! to the [io_uring](super::ring), if there is one. Whatever the ring declines goes to a dedicated
+//! thread, which makes blocking calls to the [`FileDisk`]. Rare cases, such as a new file or a full
+//! disk, therefore have only one implementation.
 
 use std::sync::{Arc, mpsc};
 use std::{fmt, io, thread};
@@ -19,23 +18,25 @@ use super::file::RingFile;
 use super::ring::{Outcome, Ring};
 use crate::threads::ThreadPriority;
 
-/// How the log and the superblock are to be written.
+/// The `--io` setting: how the log and the superblock are to be written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IoMode {
-    /// Through io_uring if the kernel allows it, and otherwise on a thread.
+    /// Use io_uring if the kernel allows it, and otherwise blocking calls on a thread.
     Auto,
-    /// Through io_uring. The start fails if the kernel does not allow it.
+    /// Use io_uring, and fail to start if the kernel does not allow it.
     Uring,
-    /// On a thread.
+    /// Use blocking calls on a thread.
     Thread,
 }
 
-/// What an [`IoMode`] came to on this machine.
+/// The write path that an [`IoMode`] resulted in on this machine.
 #[derive(Debug)]
 pub enum IoInUse {
+    /// Writes go through io_uring.
     Uring,
+    /// Writes are blocking calls on a thread, as was requested.
     Thread,
-    /// A thread, because io_uring could not be set up.
+    /// Writes are blocking calls on a thread, because setting up io_uring failed with this error.
     Fallback(io::Error),
 }
 
@@ -49,11 +50,12 @@ impl fmt::Display for IoInUse {
     }
 }
 
-/// The driver's handle on the writer. The task and its thread end when this is dropped.
+/// The driver's handle to the writer. The writer's task and thread end when this is dropped.
 pub struct Writer(async_mpsc::UnboundedSender<Write>);
 
 impl Writer {
-    /// Starts the task on `runtime`. It calls `on_done` there, once for each write.
+    /// Starts the writer's task on `runtime`. The task calls `on_done` once for each finished
+    /// write.
     pub fn start(
         disk: Arc<FileDisk>,
         mode: IoMode,
@@ -87,7 +89,7 @@ impl Writer {
         Ok((Self(sender), in_use))
     }
 
-    /// Queues a write. It never blocks.
+    /// Queues a write, without blocking.
     pub fn submit(&self, write: Write) {
         self.0
             .send(write)
@@ -102,15 +104,16 @@ struct Task {
     thread: mpsc::Sender<BlockingWrite>,
 }
 
-/// The files that the ring may write. Opening and closing can block, so only the thread changes
-/// these.
+/// The files that the ring may write. Opening and closing a file can block, so only the blocking
+/// thread changes them.
 #[derive(Default)]
 struct RingFiles {
     log: Option<RingFile>,
     superblock: Option<RingFile>,
 }
 
-/// A write for the thread, which borrows the ring's files meanwhile if there is a ring.
+/// A write for the blocking thread. If there is a ring, its files travel with the write so that the
+/// thread can update them.
 struct BlockingWrite {
     write: Write,
     files: Option<RingFiles>,
@@ -158,7 +161,8 @@ impl RingFiles {
     }
 }
 
-/// The file that the next write of this kind will most likely go to.
+/// The file of a write's last extent. The next write of the same kind will most likely go there
+/// too.
 fn last_file(write: &Write) -> FileName {
     write
         .data()

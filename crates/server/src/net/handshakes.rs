@@ -1,15 +1,14 @@
-//! Accepts connections, and runs their handshakes where they cannot harm authenticated traffic.
+//! Accepts connections, and runs their handshakes so that they cannot slow authenticated traffic.
 //!
-//! Anyone who can reach a port can open sockets and start TLS handshakes. A [`HandshakeQueue`]
-//! bounds what that costs, and shares it so that a flood mostly delays itself:
+//! Anyone who can reach a port can open sockets and start TLS handshakes. Each port has a
+//! [`HandshakeQueue`], which bounds that cost and shares it so that a flood mostly delays itself:
 //!
-//! - Handshakes run on a thread that serves nobody who has authenticated, and take at most half of
-//!   its time.
-//! - That time goes in turn to each port, to sources that have authenticated before and those that
-//!   have not, and within those to each source address.
-//! - The queue has a fixed size. When it is full, a newcomer evicts the oldest connection of the
-//!   largest group that has one source and one [`Stage`]. So silent sockets evict only silent
-//!   sockets, even behind one NAT.
+//! - Handshakes run on a dedicated thread, and use at most half of its processor time.
+//! - That time is shared round-robin at three levels: among ports, between source addresses that
+//!   have authenticated before and those that have not, and among addresses.
+//! - The queue has a fixed size. When it is full, a new connection evicts the oldest one of the
+//!   largest group with the same source and [`Stage`]. So silent sockets evict only silent sockets,
+//!   even behind one NAT.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -31,33 +30,36 @@ use tokio::time::Instant;
 use crate::log_rate_limiter::LogRateLimiter;
 use crate::observe::CallerMetrics;
 
-/// How long a connection has to authenticate.
+/// How long a new connection has to authenticate before it is closed.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Handshakes may use one part in this many of their thread's time.
+/// Handshakes may use their thread's processor time divided by this.
 const TIME_SHARE: u32 = 2;
 
-/// Unused time is saved for this long, which lets all the banks of a failed replica connect at full
-/// speed.
+/// How much unused handshake time can accumulate. This burst lets all the banks of a failed replica
+/// connect at full speed.
 const TIME_SAVED: Duration = Duration::from_secs(1);
 
-/// More than all banks' machines together. Beyond it the sources are forgotten, and learned again.
+/// The most source addresses that are remembered as having authenticated. It exceeds all the banks'
+/// machines together. When it is reached, the set is cleared and learned again.
 const MAX_KNOWN_SOURCES: usize = 1 << 16;
 
-/// So many handshakes at once from one address are ordinary, and count against it no more than one
-/// would.
+/// When a full handshake queue picks a group to evict from, group sizes are rounded down to a
+/// multiple of this. A few concurrent handshakes from one address are normal.
 const USUAL_GROUP: usize = 4;
+/// The same rounding for a source address that has authenticated before.
 const USUAL_KNOWN_GROUP: usize = 16;
 
-/// Enough for every bank to come at once from a replica that has died.
+/// The kernel's backlog of unaccepted connections. It is enough for every bank to reconnect at once
+/// after a replica fails.
 const BACKLOG: u32 = 4096;
 
-/// Where packets may be huge, as on loopback and in tunnels, a young connection's window can be
-/// smaller than one of them. A sender with a backlog then waits 200 ms for room that never comes
-/// (`journal/packets.md`).
+/// The TCP maximum segment size on the client port. With a very large MTU, as on loopback and in
+/// tunnels, a new connection's window can be smaller than one segment, and a sender with a backlog
+/// then stalls for 200 ms (`journal/packets.md`).
 const LARGEST_SEGMENT: u32 = 16 << 10;
 
-/// Listens on the first of a name's addresses that will have it.
+/// Resolves `address`, and listens on the first result that can be bound.
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let bind = |address: SocketAddr| {
         let socket = if address.is_ipv4() {
@@ -76,16 +78,17 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
     result
 }
 
-/// Asks those who connect for segments of at most [`LARGEST_SEGMENT`]. Clients need it, because
-/// after a fail-over they open a connection with a backlog to send. Peers' connections last, and
-/// small segments only slow them down.
+/// Advertises a maximum segment size of [`LARGEST_SEGMENT`] on a listener. Clients need this,
+/// because after a fail-over they open a connection with a backlog to send. Peers do not: their
+/// connections are long-lived, and small segments would slow them down.
 pub fn limit_segment_size(listener: &TcpListener) {
-    // Only speed depends on it.
+    // Ignore failure, since this affects only speed.
     SockRef::from(listener).set_tcp_mss(LARGEST_SEGMENT).ok();
 }
 
 thread_local! {
-    /// When the thread's handshakes so far will have been paid for. All its queues share this.
+    /// The time before which no handshake may run on this thread, because earlier ones have used up
+    /// their share of processor time. All the thread's queues share it.
     static PAID_UNTIL: Arc<FifoMutex<Option<Instant>>> = Arc::default();
 }
 
@@ -94,7 +97,7 @@ pub struct HandshakeQueue {
     listener: TcpListener,
     capacity: usize,
     shared: Arc<Shared>,
-    /// A connection that is evicted holds its descriptor until its task has run.
+    /// Bounds the open sockets. An evicted connection keeps its descriptor until its task has run.
     descriptors: Arc<Semaphore>,
     accepted: usize,
     complaints: LogRateLimiter<()>,
@@ -102,12 +105,14 @@ pub struct HandshakeQueue {
 
 struct Shared {
     pending: Mutex<Pending>,
-    /// The turns of unknown sources, and of known ones.
+    /// Round-robin locks: one for unknown source addresses, and one for those that have
+    /// authenticated before.
     lanes: [FifoMutex<()>; 2],
     paid_until: Arc<FifoMutex<Option<Instant>>>,
     metrics: Arc<CallerMetrics>,
 }
 
+/// The connections in a queue, grouped by source address and stage.
 #[derive(Default)]
 struct Pending {
     groups: HashMap<GroupKey, Group>,
@@ -123,24 +128,25 @@ struct GroupKey {
     stage: Stage,
 }
 
+/// How far a connection's handshake has progressed.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Stage {
-    /// It has sent nothing.
+    /// The connection has sent nothing.
     Silent,
-    /// It has sent something, and waits for its first turn.
+    /// The connection has sent something, and is waiting for its handshake to be polled.
     Queued,
-    /// It has had a turn.
+    /// The handshake has been polled at least once.
     Started,
 }
 
 #[derive(Default)]
 struct Group {
-    /// Oldest first, each with the signal that evicts it.
+    /// The group's connections, oldest first, each with the signal that evicts it.
     members: BTreeMap<u64, Arc<Notify>>,
     turn: Arc<FifoMutex<()>>,
 }
 
-/// A connection's place in the queue, which is given up when this is dropped.
+/// A connection's entry in a [`HandshakeQueue`]. Dropping it removes the entry.
 pub struct HandshakePermit {
     shared: Arc<Shared>,
     key: GroupKey,
@@ -150,9 +156,9 @@ pub struct HandshakePermit {
 }
 
 impl HandshakeQueue {
-    /// Must be called on the thread that will run the handshakes. The capacity is reduced if it
-    /// could use up the descriptors that the disk needs. Evictions and timeouts are counted in
-    /// `metrics`.
+    /// Creates a queue for `listener`. It must be called on the thread that will run the
+    /// handshakes. `capacity` is reduced if it could use up the descriptors that the disk needs.
+    /// Evictions and timeouts are counted in `metrics`.
     pub fn new(listener: TcpListener, capacity: usize, metrics: Arc<CallerMetrics>) -> Self {
         let open_files = getrlimit(Resource::Nofile).current;
         let capacity = open_files.map_or(capacity, |limit| capacity.min(limit as usize / 8));
@@ -172,7 +178,8 @@ impl HandshakeQueue {
         }
     }
 
-    /// The next connection. Spawn a task on this thread that passes it to [`HandshakePermit::run`].
+    /// Accepts the next connection. The caller must spawn a task on this thread that passes the
+    /// socket to [`HandshakePermit::run`].
     pub async fn accept(&mut self) -> (TcpStream, SocketAddr, HandshakePermit) {
         loop {
             match self.listener.accept().await {
@@ -193,8 +200,8 @@ impl HandshakeQueue {
     async fn permit(&mut self, address: IpAddr) -> HandshakePermit {
         self.accepted += 1;
         if self.accepted.is_multiple_of(batch_size(self.capacity)) {
-            // Let those that have spoken leave the silent stage, and those that were evicted close
-            // their sockets.
+            // Yield, so that connections which have sent data leave the silent stage, and evicted
+            // ones close their sockets.
             tokio::task::yield_now().await;
         }
         {
@@ -228,13 +235,14 @@ impl HandshakeQueue {
     }
 }
 
-/// How many connections are accepted between handshakes. Under a flood, accepting must be the
-/// faster of the two, or honest callers would wait behind the flood in the kernel's backlog.
+/// How many connections are accepted before handshakes get to run. Under a flood, accepting must be
+/// faster than handshaking, or honest callers would wait behind the flood in the kernel's backlog.
 fn batch_size(capacity: usize) -> usize {
     capacity.div_ceil(8)
 }
 
-/// One IPv6 host can use a whole /64.
+/// The source that an address counts as. IPv6 addresses are grouped by /64, because one host can
+/// use a whole /64.
 fn source_of(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
@@ -264,6 +272,8 @@ impl Pending {
         Some(evicted)
     }
 
+    /// Evicts the oldest connection of the largest group. Ties go against sources that have never
+    /// authenticated.
     fn evict(&mut self) {
         let candidates = self.groups.iter().filter_map(|(&key, group)| {
             let size = group.members.len()
@@ -283,8 +293,8 @@ impl Pending {
 }
 
 impl HandshakePermit {
-    /// Runs a handshake once the socket has something to read. `None` if it takes too long or is
-    /// evicted. If it succeeds, its source is known from then on.
+    /// Runs `handshake` once the socket has data to read. Returns `None` if it times out or is
+    /// evicted. On success the source address is remembered as having authenticated.
     pub async fn run<T, E, Handshake: Future<Output = Result<T, E>>>(
         mut self,
         socket: TcpStream,
@@ -293,13 +303,14 @@ impl HandshakePermit {
         let (shared, evicted, source) =
             (self.shared.clone(), self.evicted.clone(), self.key.source);
         let work = async {
-            // A load balancer's probe connects and closes, which is not worth a turn.
+            // A load balancer's probe connects and closes without sending, so do not schedule a
+            // handshake for it.
             socket
                 .peek(&mut [0])
                 .await
                 .ok()
                 .filter(|&bytes| bytes > 0)?;
-            // Boxed, so that a silent socket's task is small.
+            // Box the handshake's future, to keep the task of a silent socket small.
             self.take_turns(Box::pin(handshake(socket))).await
         };
         let outcome = tokio::select! {
@@ -319,14 +330,15 @@ impl HandshakePermit {
         outcome
     }
 
-    /// Polls a handshake whenever it is woken and its turn has come.
+    /// Drives `handshake`, polling it only when the round-robin schedule and the thread's time
+    /// budget allow.
     async fn take_turns<T>(&mut self, handshake: impl Future<Output = T>) -> Option<T> {
         let mut handshake = pin!(handshake);
         let mut group = self.move_to(Stage::Queued)?;
         loop {
             {
-                // Only the first in line at each lock waits at the next, which makes this a round
-                // robin.
+                // Only the holder of each lock queues for the next one, which makes the schedule
+                // round-robin at every level.
                 let _group = group.lock().await;
                 let _lane = self.shared.lanes[usize::from(self.key.is_known)]
                     .lock()
@@ -335,8 +347,8 @@ impl HandshakePermit {
                 if let Some(time) = paid_until.filter(|&time| time > Instant::now()) {
                     tokio::time::sleep_until(time).await;
                 } else {
-                    // Let the other handshakes line up. Without this they would run in the order of
-                    // their arrival, and a flood would be ahead of everyone.
+                    // Yield, so that other handshakes can queue for the locks. Otherwise they would
+                    // run in order of arrival, and a flood would be ahead of everyone.
                     tokio::task::yield_now().await;
                 }
                 let before = thread_time();
@@ -356,8 +368,8 @@ impl HandshakePermit {
         }
     }
 
-    /// Joins another group as its newest member, and gives that group's lock. `None` if it has been
-    /// evicted.
+    /// Moves this connection to the group for `stage`, and returns that group's lock. `None` if the
+    /// connection has been evicted.
     fn move_to(&mut self, stage: Stage) -> Option<Arc<FifoMutex<()>>> {
         let mut pending = self.shared.pending.lock();
         let evicted = pending.remove(self.key, self.id)?;
@@ -399,7 +411,7 @@ mod tests {
         )
     }
 
-    /// Admits a connection, and drops any that it evicts.
+    /// Admits a connection from `source`, and drops any of `others` that it evicts.
     async fn admit(
         queue: &mut HandshakeQueue,
         source: [u8; 4],

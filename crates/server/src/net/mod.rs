@@ -1,4 +1,5 @@
-//! Sockets: accepting and authenticating connections, and the links between replicas.
+//! Networking below the API: accepting connections ([`handshakes`]), authenticating them
+//! ([`security`]), and the links between replicas ([`peers`]).
 
 pub(crate) mod handshakes;
 pub(crate) mod peers;

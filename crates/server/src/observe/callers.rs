@@ -1,9 +1,9 @@
-//! Counts what each caller does, and every refusal, so that an operator can tell which bank is
-//! doing harm.
+//! Per-caller metrics, including every refusal, so that an operator can tell which bank is causing
+//! trouble.
 //!
-//! A connection looks up its caller's [`CallerMetrics`] once, and from then on pays only for atomic
-//! additions. Whatever turns a connection or a call away reports it to [`CallerMetrics::refused`],
-//! which is the only source of `mendlog_refusals_total` and of the log's `Refused` lines.
+//! A connection looks up its caller's [`CallerMetrics`] once, and then pays only for atomic
+//! additions. Every rule that rejects a connection or a call reports to [`CallerMetrics::refused`],
+//! which is the only source of `mendlog_refusals_total` and of `Refused` log lines.
 //! `docs/operations.md` lists the reasons.
 
 use std::collections::{BTreeMap, HashMap};
@@ -17,14 +17,15 @@ use parking_lot::Mutex;
 
 use crate::log_rate_limiter::LogRateLimiter;
 
-/// Further banks share the label `other`, which bounds the size of a scrape whatever the CA signs.
+/// The most banks that get their own `bank` label. Further banks share the label `other`, which
+/// bounds the size of a scrape however many certificates exist.
 const MAX_LABELLED_BANKS: usize = 2048;
 
-/// A caller gets one log line for each reason in this time.
+/// Each caller gets at most one `Refused` log line per reason in this interval.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
-/// In an outage every bank is refused for the same reason. So each reason gets 20 lines, and then
-/// one a second.
+/// A limit on `Refused` lines over all callers: 20 per reason, and then one a second. During an
+/// outage every bank is refused for the same reason.
 static LINES: LazyLock<Mutex<LogRateLimiter<&'static str>>> =
     LazyLock::new(|| Mutex::new(LogRateLimiter::new(20, Duration::from_secs(1))));
 
@@ -32,7 +33,7 @@ static LINES: LazyLock<Mutex<LogRateLimiter<&'static str>>> =
 pub struct Callers {
     known: Mutex<HashMap<Caller, Arc<CallerMetrics>>>,
     other: Arc<CallerMetrics>,
-    /// For connections that have shown no valid certificate.
+    /// The metrics of connections that have not presented a valid certificate.
     pub anonymous: Arc<CallerMetrics>,
 }
 
@@ -41,19 +42,20 @@ pub struct Callers {
 pub struct CallerMetrics {
     /// The value of the `bank` label.
     pub label: String,
-    /// Connections on which it has authenticated, whether or not they were then admitted.
+    /// Connections on which the caller has authenticated, whether or not they were then admitted.
     pub handshakes: AtomicU64,
-    /// Requests, reads and pages of the log that the replica has answered.
+    /// Writes, reads and log pages that the replica has answered for the caller.
     pub answers: AtomicU64,
-    /// Entries in those answers that the ledger accepted.
+    /// Entries in the caller's writes that the ledger accepted.
     pub accepted_entries: AtomicU64,
-    /// Entries that were logged with any other outcome.
+    /// Entries in the caller's writes that were logged with any other outcome.
     pub refused_entries: AtomicU64,
-    /// Bytes read from its connections, after decryption.
+    /// Bytes read from the caller's connections, after decryption.
     pub received_bytes: AtomicU64,
-    /// Bytes written to its connections, before encryption.
+    /// Bytes written to the caller's connections, before encryption.
     pub sent_bytes: AtomicU64,
-    /// Time that the client threads have spent on its connections. It is measured for banks only.
+    /// Time that the client threads have spent on the caller's connections. It is measured for
+    /// banks only.
     pub busy_nanoseconds: AtomicU64,
     refusals: Mutex<BTreeMap<&'static str, Refusals>>,
 }
@@ -77,7 +79,7 @@ impl Default for Callers {
 }
 
 impl Callers {
-    /// The metrics of a caller. This takes a lock, so keep the result.
+    /// The metrics of a caller. This takes a lock, so callers should keep the result.
     pub fn of(&self, caller: Caller) -> Arc<CallerMetrics> {
         let mut known = self.known.lock();
         let label = match caller {
@@ -95,7 +97,7 @@ impl Callers {
             .clone()
     }
 
-    /// All that have a label, in no particular order.
+    /// The metrics of every authenticated caller, in no particular order.
     pub(super) fn all(&self) -> Vec<Arc<CallerMetrics>> {
         let mut all: Vec<_> = self.known.lock().values().cloned().collect();
         if all.len() >= MAX_LABELLED_BANKS {
@@ -106,7 +108,7 @@ impl Callers {
 }
 
 impl CallerMetrics {
-    /// Counters at zero.
+    /// Zeroed counters with the given `bank` label.
     pub fn new(label: impl Into<String>) -> Arc<Self> {
         Arc::new(Self {
             label: label.into(),
@@ -114,7 +116,7 @@ impl CallerMetrics {
         })
     }
 
-    /// Counts a reply of the replica, and the entries in it.
+    /// Counts a successful reply, and the entries in it if it answers a write.
     pub fn answered(&self, reply: &Reply) {
         self.answers.fetch_add(1, Relaxed);
         if let Reply::Written(receipt) = reply {
@@ -134,17 +136,16 @@ impl CallerMetrics {
         }
     }
 
-    /// Counts a refusal, and logs it unless this caller has lately had a line for the same reason.
+    /// Counts a refusal, and logs it unless this caller recently had a line for the same reason.
     ///
-    /// `reason` is a label in `snake_case` that names the rule which refused. Each rule has its
-    /// own.
+    /// `reason` is a `snake_case` label that names the rule which refused. Each rule has its own.
     pub fn refused(&self, reason: &'static str) {
         if let Some(count) = self.count_refusal(reason, Instant::now()) {
             tracing::warn!(event = "Refused", bank = %self.label, %reason, count, "refused a caller");
         }
     }
 
-    /// If a log line is due, gives the number of refusals since the last one.
+    /// Counts a refusal. If a log line is due, returns the number of refusals since the last line.
     fn count_refusal(&self, reason: &'static str, now: Instant) -> Option<u64> {
         let mut refusals = self.refusals.lock();
         let refusals = refusals.entry(reason).or_default();
@@ -160,7 +161,7 @@ impl CallerMetrics {
         Some(refusals.count - std::mem::replace(&mut refusals.count_at_last_line, refusals.count))
     }
 
-    /// How often it has been refused, by reason.
+    /// How often the caller has been refused, by reason.
     pub fn refusals(&self) -> Vec<(&'static str, u64)> {
         self.refusals
             .lock()

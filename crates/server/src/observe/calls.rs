@@ -1,4 +1,5 @@
-//! Counts and times the calls that this replica answers, from their decoding to their replies.
+//! Metrics of the calls that this replica answers: their latency from decoding to reply, their
+//! failures, and the entries that they acknowledge.
 
 use std::time::Duration;
 
@@ -11,36 +12,40 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
-/// In seconds.
+/// The bucket bounds of the call latency histogram, in seconds.
 const BUCKETS: [f64; 14] = [
     0.0005, 0.001, 0.002, 0.003, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.3, 0.5, 1.0, 5.0,
 ];
 
 type Label = [(&'static str, &'static str); 1];
 
+/// The `kind` label of a call's latency.
 #[derive(Clone, Copy, Debug)]
 pub enum CallKind {
+    /// A request that adds entries to the log.
     Write,
+    /// A query of accounts, transfers, statements or limits.
     Read,
-    /// A page of the log, or a wait for one.
+    /// A read of a page of the log, or a wait for new entries.
     Feed,
-    /// A scrub or a state hash.
+    /// A scrub, or a request for the state hash.
     Upkeep,
 }
 
+/// The metrics of all calls.
 pub struct Calls {
     durations: Family<Label, Histogram>,
     failures: Family<Label, Counter>,
     entries: Family<Label, Counter>,
-    /// Members of those families, found ahead of time.
+    /// The members of `durations`, indexed by [`CallKind`], so that a call needs no label look-up.
     by_kind: [Histogram; 4],
     accepted: Counter,
     refused: Counter,
-    /// For each entry acknowledged since the console last looked, in microseconds.
+    /// The latency of each entry acknowledged since the last console sample, in microseconds.
     waits: Mutex<Waits<u64>>,
 }
 
-/// Microseconds up to a minute, to within a sixteenth.
+/// An empty latency histogram, for microseconds up to a minute with a precision of one sixteenth.
 pub fn no_waits() -> Waits<u64> {
     Waits::new_with_max(60_000_000, 1).expect("the bounds are in order")
 }
@@ -53,11 +58,11 @@ impl Default for Calls {
             Family::<Label, Counter>::default(),
             Family::<Label, Counter>::default(),
         );
-        let by_kind = ["write", "read", "feed", "upkeep"]
+        let by_kind = ["write", "read", "feed", "admin"]
             .map(|kind| durations.get_or_create_owned(&[("kind", kind)]));
         let [accepted, refused] =
             ["accepted", "refused"].map(|it| entries.get_or_create_owned(&[("outcome", it)]));
-        // A rate sees nothing of a series' first value, so each starts at 0.
+        // Create each series at 0, because Prometheus's `rate` ignores a series' first value.
         for refusal in Rejection::ALL {
             failures.get_or_create_owned(&label(refusal));
         }
@@ -74,7 +79,7 @@ impl Default for Calls {
 }
 
 impl Calls {
-    /// Runs on the thread that serves the call.
+    /// Records the reply to a call. It runs on the thread that serves the call.
     pub fn answered(&self, kind: CallKind, latency: Duration, reply: &Result<Reply, Rejection>) {
         self.by_kind[kind as usize].observe(latency.as_secs_f64());
         match reply {
@@ -96,7 +101,8 @@ impl Calls {
         }
     }
 
-    /// Each wait since the last time, and how many entries had it.
+    /// Takes the latencies recorded since the last call, as pairs of microseconds and a count of
+    /// entries.
     pub(super) fn take_waits(&self) -> Vec<(u64, u64)> {
         let fresh = no_waits();
         let waits = std::mem::replace(&mut *self.waits.lock(), fresh);
@@ -106,6 +112,7 @@ impl Calls {
             .collect()
     }
 
+    /// Adds these metrics to `registry`.
     pub(super) fn register(&self, registry: &mut Registry) {
         registry.register(
             "call_duration_seconds",

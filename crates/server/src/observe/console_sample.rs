@@ -1,43 +1,60 @@
-//! What one replica tells the others' consoles about itself, once a second.
+//! The status summary that each replica sends to its peers once a second, for the web console.
 //!
-//! Each replica sees only the calls that came to it, and an operator should not need six tabs.
-//! Vitals go beside the protocol and not through it: nothing is decided by them, so they are JSON,
-//! and a version that knows other fields does no harm.
+//! It lets any replica's console show the whole cluster. Samples travel on the peer links but are
+//! not part of the replication protocol, and nothing is decided from them. They are therefore JSON,
+//! and unknown or missing fields are tolerated.
 
 use std::time::{Duration, Instant};
 
 use mendlog_replica::{Role, Status};
 use serde::{Deserialize, Serialize};
 
-/// Days of disk are reckoned from the growth over about this long.
+/// The time constant of the moving average from which the time until the disk fills is estimated.
 const HORIZON: Duration = Duration::from_secs(3600);
 
+/// One replica's status at one moment, as the console shows it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ConsoleSample {
+    /// The replica's role, as in the `role` metric.
     pub role: String,
+    /// Whether `/readyz` would succeed.
     pub ready: bool,
+    /// The replica's view number.
     pub view: u64,
+    /// The last position that the replica knows to be committed.
     pub commit: u64,
-    /// Committed entries that it knows of and has not applied.
+    /// Committed entries that the replica knows of and has not applied.
     pub lag: u64,
+    /// What is wrong with the replica, in words. Empty if nothing is.
     pub trouble: String,
+    /// Blocks that failed verification and are not yet repaired.
     pub damaged_blocks: u64,
+    /// Blocks found damaged since the replica started.
     pub found_blocks: u64,
+    /// Damaged blocks repaired since the replica started.
     pub mended_blocks: u64,
+    /// Blocks that the replica has yet to fetch in order to catch up.
     pub missing_blocks: u64,
+    /// The fraction of a catch-up that is done. `None` if none is running.
     pub catch_up_progress: Option<f64>,
+    /// The estimated time until the catch-up ends.
     pub catch_up_seconds_left: Option<u64>,
+    /// The fraction of the current scrub cycle that is done.
     pub scrub_progress: f64,
+    /// Bytes stored in the data directory.
     pub stored_bytes: u64,
+    /// Bytes free on the disk.
     pub free_bytes: u64,
+    /// The estimated time until the disk is full. `None` if the data is not growing.
     pub disk_seconds_left: Option<f64>,
-    /// For the entries that it acknowledged in the last second: a wait in microseconds, and how
-    /// many had it.
+    /// The latencies of the entries acknowledged in the last second, as pairs of microseconds and a
+    /// count.
     pub waits: Vec<(u64, u64)>,
 }
 
 impl ConsoleSample {
+    /// Summarizes the core's `status`, with two figures that the server measures.
     pub fn new(status: &Status, disk_seconds_left: Option<f64>, waits: Vec<(u64, u64)>) -> Self {
         Self {
             role: role_name(status.role).into(),
@@ -64,6 +81,7 @@ impl ConsoleSample {
     }
 }
 
+/// The name of a role in metrics and on the console.
 pub fn role_name(role: Role) -> &'static str {
     match role {
         Role::Primary => "primary",
@@ -73,6 +91,8 @@ pub fn role_name(role: Role) -> &'static str {
     }
 }
 
+/// How many entries the replica has yet to apply, judging by its own commit position and its peers'
+/// applied positions.
 pub fn lag(status: &Status) -> u64 {
     let furthest = status
         .peers
@@ -82,7 +102,7 @@ pub fn lag(status: &Status) -> u64 {
     furthest.0.saturating_sub(status.applied.0)
 }
 
-/// How fast a replica's data grows, as an average in which the past fades.
+/// The growth rate of a replica's data, as an exponentially weighted moving average.
 #[derive(Default)]
 pub struct Growth {
     last: Option<(Instant, u64)>,
@@ -91,8 +111,8 @@ pub struct Growth {
 }
 
 impl Growth {
-    /// `stored` is `None` while the replica catches up, which says nothing of how fast the log
-    /// grows.
+    /// Records the stored bytes. `stored` is `None` while the replica catches up, since that growth
+    /// does not reflect the rate of new entries.
     pub fn observe(&mut self, now: Instant, stored: Option<u64>) {
         if let (Some((then, before)), Some(stored)) = (self.last, stored) {
             let passed = now - then;
@@ -103,7 +123,8 @@ impl Growth {
         self.last = stored.map(|stored| (now, stored));
     }
 
-    /// `None` if it is not growing.
+    /// The seconds until `room` bytes are used at the current rate. `None` if the data is not
+    /// growing.
     pub fn seconds_to_fill(&self, room: u64) -> Option<f64> {
         (self.bytes >= 1.0).then(|| room as f64 * self.seconds / self.bytes)
     }

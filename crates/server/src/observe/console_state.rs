@@ -1,5 +1,5 @@
-//! What the console shows: each replica's latest vitals, and ten minutes of the whole cluster's
-//! traffic.
+//! The data behind the web console: each replica's latest [`ConsoleSample`], and ten minutes of the
+//! cluster's throughput and latency.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -12,18 +12,21 @@ use serde_json::json;
 use super::calls::no_waits;
 use super::console_sample::ConsoleSample;
 
-/// One to a second. Longer memories are for Prometheus.
+/// How many points of history the console keeps, at one per second. Longer history belongs in
+/// Prometheus.
 const POINTS: usize = 600;
 
-/// Vitals older than this are of a second that has been counted already.
+/// A console sample older than this is left out of a new point, because the previous point counted
+/// it.
 const FRESH: Duration = Duration::from_millis(1250);
 
+/// The latest sample from each replica, and the history that is plotted from them.
 pub struct ConsoleState {
     latest: Vec<Option<(Instant, ConsoleSample)>>,
     history: VecDeque<Point>,
 }
 
-/// One second, over all the replicas in touch. Waits are in microseconds.
+/// One second of traffic, over all replicas that sent a sample. Latencies are in microseconds.
 #[derive(Debug, PartialEq, Serialize)]
 struct Point {
     time: u64,
@@ -33,6 +36,7 @@ struct Point {
 }
 
 impl ConsoleState {
+    /// An empty state for a cluster of `replicas` replicas.
     pub fn new(replicas: u8) -> Self {
         Self {
             latest: vec![None; replicas.into()],
@@ -40,13 +44,14 @@ impl ConsoleState {
         }
     }
 
+    /// Stores the latest sample of `replica`.
     pub fn post(&mut self, now: Instant, replica: ReplicaId, console_sample: ConsoleSample) {
         if let Some(latest) = self.latest.get_mut(replica.index()) {
             *latest = Some((now, console_sample));
         }
     }
 
-    /// Adds a point for `time`, in seconds since 1970.
+    /// Combines the latest samples into a point for `time`, in seconds since 1970.
     pub fn plot(&mut self, now: Instant, time: u64) {
         let mut waits = no_waits();
         for (_, console_sample) in self
@@ -55,7 +60,7 @@ impl ConsoleState {
             .flatten()
             .filter(|(heard, _)| now - *heard < FRESH)
         {
-            // Bounded, since they come from a socket and are to be added up.
+            // Cap the counts, which come from the network, so that their sum cannot overflow.
             console_sample
                 .waits
                 .iter()
@@ -79,8 +84,9 @@ impl ConsoleState {
         });
     }
 
+    /// The body of `/console.json`.
     pub fn to_json(&self, now: Instant, config: &Config, tls: bool) -> String {
-        let replica = |(heard, console_sample): &(Instant, ConsoleSample)| json!({"silent_seconds": (now - *heard).as_secs_f64(), "vitals": console_sample});
+        let replica = |(heard, console_sample): &(Instant, ConsoleSample)| json!({"silent_seconds": (now - *heard).as_secs_f64(), "sample": console_sample});
         json!({
             "cluster": config.cluster.name,
             "replica": config.me.0,

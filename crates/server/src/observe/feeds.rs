@@ -1,5 +1,5 @@
-//! Metrics and log lines about `ReadLog`: who follows, how late their entries are, and why a feed
-//! was ended.
+//! Metrics and log lines for feeds (`ReadLog` calls): how many follow the log, how late their
+//! entries are, and why a feed was ended.
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -15,30 +15,33 @@ use prometheus_client::registry::Registry;
 
 use crate::log_rate_limiter::LogRateLimiter;
 
-/// In seconds.
+/// The bucket bounds of the feed lag histogram, in seconds.
 const LAG_BUCKETS: [f64; 10] = [0.005, 0.01, 0.02, 0.03, 0.04, 0.05, 0.1, 0.2, 0.5, 1.0];
 
 type Counters = Family<[(&'static str, &'static str); 1], Counter>;
 
-/// Where a page was read from.
+/// Where a page of a feed was read from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum PageSource {
+    /// The shared in-memory tail of the log.
     Tail,
+    /// An ordinary query of the stored log.
     History,
 }
 
 /// The metrics of all of a replica's feeds.
 pub struct FeedMetrics {
-    /// Open calls with `follow`.
+    /// The number of open `ReadLog` calls with `follow` set.
     pub followers: Gauge,
-    /// The memory of the shared tail.
+    /// The bytes that the shared in-memory tail of the log uses.
     pub tail_bytes: Gauge,
     lag: Histogram,
     fallbacks: Counter,
     cut_offs: Counters,
     pages: Counters,
     entries: Counters,
-    /// The members of `pages` and `entries` for each source, found ahead of time.
+    /// The members of `pages` and `entries`, indexed by [`PageSource`], so that a page needs no
+    /// label look-up.
     by_source: [(Counter, Counter); 2],
     log_limiter: Mutex<LogRateLimiter<&'static str>>,
 }
@@ -46,7 +49,7 @@ pub struct FeedMetrics {
 impl Default for FeedMetrics {
     fn default() -> Self {
         let [cut_offs, pages, entries] = <[Counters; 3]>::default();
-        // A rate sees nothing of a series' first value, so each starts at 0.
+        // Create each series at 0, because Prometheus's `rate` ignores a series' first value.
         for refusal in Rejection::ALL {
             if matches!(
                 refusal,
@@ -77,8 +80,8 @@ impl Default for FeedMetrics {
 }
 
 impl FeedMetrics {
-    /// Counts a page that is about to be sent. `previous` is the source of the same feed's page
-    /// before.
+    /// Counts a page that is about to be sent. `previous` is the source of the same feed's previous
+    /// page.
     pub fn sent(&self, page: &Page, source: PageSource, previous: PageSource) {
         let (pages, entries) = &self.by_source[source as usize];
         pages.inc();
@@ -117,6 +120,7 @@ impl FeedMetrics {
         }
     }
 
+    /// Adds these metrics to `registry`.
     pub(super) fn register(&self, registry: &mut Registry) {
         registry.register(
             "feed_followers",

@@ -1,7 +1,8 @@
-//! The port of `--http`. It changes nothing, shows no account's data, and asks for no certificate.
+//! The HTTP server on the `--http` port: metrics, health probes and the web console. It is
+//! read-only, shows no account data, and needs no certificate.
 //!
-//! As nobody here says who they are, a connection stays in its [`HandshakeQueue`], with that
-//! queue's bounds on time and number. It gets one answer, and is closed.
+//! Because callers never authenticate, each connection stays in the port's [`HandshakeQueue`],
+//! which bounds their number and lifetime. A connection gets one response and is then closed.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -22,20 +23,25 @@ use super::{Monitor, metrics, readiness};
 use crate::net::handshakes::HandshakeQueue;
 use crate::status_cache::StatusCache;
 
-/// A probe needs one. The rest is room for a flood, so that it takes long to evict the probe.
+/// The most open connections on the `--http` port. A health probe needs one. The rest absorbs a
+/// flood, so that probes are not evicted before they are answered.
 const OPEN_CONNECTIONS: usize = 1024;
+/// The most bytes in the head of a request on the `--http` port.
 const MAX_HEAD: usize = 16 << 10;
 
-/// With hundreds of banks the metrics come to most of a megabyte. Scrapes then share a page for a
-/// second, or scrapers that do not read could each hold a copy.
+/// A metrics page larger than this is cached and shared between scrapes. With hundreds of banks it
+/// is nearly a megabyte, and scrapers that do not read could otherwise each hold a copy.
 const LARGE_METRICS: usize = 64 << 10;
+/// How long a large metrics page is cached.
 const LARGE_METRICS_KEPT: Duration = Duration::from_secs(1);
 
-/// The driver never waits for anything, so one that is silent for this long is stuck.
+/// How long `/livez` and the other pages wait for the driver's status. The driver never blocks, so
+/// one that takes this long is stuck.
 const DRIVER_PATIENCE: Duration = Duration::from_secs(3);
 
 const TEXT: &str = "text/plain; charset=utf-8";
 
+/// The console's static files: path, content type and body.
 const CONSOLE: [(&str, &str, &str); 4] = [
     (
         "/",
@@ -63,10 +69,11 @@ const CONSOLE: [(&str, &str, &str); 4] = [
 struct Site {
     monitor: Arc<Monitor>,
     status: StatusCache,
-    /// The last page of metrics if it was large, and when it was made.
+    /// The last metrics page and when it was rendered, if it was large enough to cache.
     large_metrics: Mutex<Option<(Instant, Bytes)>>,
 }
 
+/// Serves HTTP on `listener`. Never returns.
 pub async fn serve(monitor: Arc<Monitor>, listener: TcpListener) {
     let mut queue = HandshakeQueue::new(
         listener,

@@ -1,4 +1,8 @@
-//! `/metrics`. All but the counts of calls are read from the replica at the moment of the scrape.
+//! Renders the `/metrics` page.
+//!
+//! The counters in [`crate::metrics`] are updated as things happen. Everything else is read from
+//! the replica's status at the time of the scrape. The help texts here also appear in
+//! `docs/reference.md`.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
@@ -15,11 +19,12 @@ use super::console_sample::{lag, role_name};
 use super::{CallerMetrics, Monitor, QueueName, readiness};
 use crate::rpc::Usage;
 
+/// The content type of the metrics page.
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Labels<const N: usize> = [(&'static str, String); N];
 
-/// A histogram that the core has filled.
+/// Adapts a histogram from the deterministic core to the Prometheus library.
 #[derive(Debug)]
 struct CoreHistogram(DurationHistogram);
 
@@ -42,6 +47,7 @@ impl EncodeMetric for CoreHistogram {
     }
 }
 
+/// The registry for one scrape, with shorthands for adding metrics to it.
 struct Page(Registry);
 
 impl Page {
@@ -62,6 +68,7 @@ impl Page {
         self.0.register(name, help, ConstGauge::new(value));
     }
 
+    /// Adds a gauge with an integer or boolean value.
     fn level(&mut self, name: &str, help: &str, value: impl Into<u64>) {
         self.0.register(name, help, ConstGauge::new(value.into()));
     }
@@ -80,6 +87,8 @@ impl Page {
         self.0.register(name, help, family);
     }
 
+    /// Adds a state set: a gauge with one series per value of the label `name`, which is 1 for the
+    /// current value.
     fn labelled<'a>(
         &mut self,
         name: &str,
@@ -96,8 +105,9 @@ impl Page {
     }
 }
 
+/// Renders all metrics in the OpenMetrics text format.
 pub fn scrape(monitor: &Monitor, status: &Status) -> String {
-    // The library writes a label's value as it is given.
+    // Escape the cluster's name, because the library does not escape label values.
     let cluster = monitor
         .config
         .cluster
@@ -209,10 +219,8 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
         "Views that this replica has joined",
         status.counters.views,
     );
-    let (resignations, abandoned) = (
-        &status.counters.resignations,
-        &status.counters.abandoned_candidacies,
-    );
+    let resignations = &status.counters.resignations;
+    let abandoned = &status.counters.abandoned_candidacies;
     page.counter_by_reason(
         "resignations",
         "Views that this replica has stopped leading",
@@ -220,10 +228,11 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
     );
     page.counter_by_reason(
         "abandoned_candidacies",
-        "Views that it stood for and never led",
+        "View changes in which this replica was the candidate and did not become primary",
         abandoned,
     );
-    let early = "Writes answered from this replica's own books, before a far primary could";
+    let early =
+        "Writes that this backup answered from its own state, sooner than a distant primary could";
     page.counter("early_answers", early, status.counters.early_answers);
     page.counter(
         "batches",
@@ -232,7 +241,7 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
     );
     page.counter(
         "pushed_blocks",
-        "Copies of new blocks sent or passed on",
+        "Copies of new log blocks sent or relayed to backups",
         status.counters.pushed_blocks,
     );
     page.counter(
@@ -249,12 +258,12 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
     );
     page.level(
         "damaged_blocks",
-        "Blocks that failed verification and are not yet mended",
+        "Blocks that failed verification and are not yet repaired",
         status.damaged_blocks,
     );
     page.level(
         "missing_blocks",
-        "Blocks yet to be fetched: a gap, not damage",
+        "Blocks that this replica has yet to fetch in order to catch up",
         status.missing_blocks,
     );
     page.counter(
@@ -264,12 +273,12 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
     );
     page.counter(
         "repaired_blocks",
-        "Damaged blocks mended",
+        "Damaged blocks repaired",
         counters.repaired_blocks,
     );
     page.counter(
         "repair_bytes",
-        "Bytes fetched to mend damage",
+        "Bytes fetched to repair damage",
         counters.repair_bytes,
     );
     page.counter(
@@ -289,7 +298,7 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
     );
     page.gauge(
         "scrub_progress_ratio",
-        "How far the scrubber is through its round",
+        "How far the scrubber is through its current cycle",
         status.scrub_progress,
     );
     let (foreign, diverged) = (
@@ -298,7 +307,7 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
     );
     page.level(
         "foreign_peers",
-        "Peers that are ignored for having a disk of another founding",
+        "Peers that are ignored because their disks belong to another ledger or incarnation",
         foreign,
     );
     page.level(
@@ -316,8 +325,8 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
         appends,
     );
     page.0.register(
-        "record_flush_seconds",
-        "Time to write and flush a new record",
+        "superblock_flush_seconds",
+        "Time to write and flush the superblock",
         flushes,
     );
     page.level("accounts", "Accounts in the ledger", status.accounts);
@@ -334,19 +343,19 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
     page.level("free_bytes", "Bytes free on the disk", status.free_bytes);
     page.level(
         "reserve_bytes",
-        "The disk counts as full with fewer free",
+        "The free space below which the disk counts as full",
         monitor.config.tuning.reserve_bytes,
     );
     if let Some(left) = monitor.disk_seconds_left(status) {
         page.gauge(
             "disk_left_seconds",
-            "Until the disk is full, at about the last hour's growth",
+            "Time until the disk is full, at about the last hour's rate of growth",
             left,
         );
     }
 }
 
-/// The present limit of each controller.
+/// Adds the current limit of each flow controller.
 fn flow_control(page: &mut Page, status: &Status) {
     let flow = &status.flow;
     page.level(
@@ -528,15 +537,15 @@ fn connections(page: &mut Page, monitor: &Monitor) {
             cert_stats.files_usable,
         );
         page.level(
-            "shut_out_lines",
-            "Holders and certificates that are shut out",
+            "deny_list_entries",
+            "Holders and certificates on the deny list",
             cert_stats.deny_list as u64,
         );
     }
 }
 
-/// Each caller's traffic and refusals. These are counts: anyone can read them, so no account or
-/// amount belongs here.
+/// Adds each caller's traffic and refusals. The page needs no authentication, so only counts belong
+/// here, never accounts or amounts.
 fn callers(page: &mut Page, monitor: &Monitor) {
     let usage = monitor.connections.usage();
     let mut gauge = |name: &str, help: &str, value: fn(&Usage) -> usize| {
@@ -626,7 +635,8 @@ fn callers(page: &mut Page, monitor: &Monitor) {
     );
 }
 
-/// Unlike the other metrics by bank, this is of the whole ledger, and so the same on every replica.
+/// Adds each bank's open holds. Unlike the other per-bank metrics, this comes from the ledger, and
+/// is the same on every replica.
 fn holds_by_bank(page: &mut Page, status: &Status) {
     let family = Family::<[(&str, u32); 1], Gauge>::default();
     for &(bank, count) in status.holds_by_bank.iter() {

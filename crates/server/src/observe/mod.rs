@@ -1,7 +1,7 @@
-//! What an operator can see of a replica: metrics, probes and the console.
+//! Observability: the metrics page, health probes and the web console.
 //!
-//! It all runs on one thread of its own. A call pays for a few additions in [`calls`], and the
-//! driver for one status a second and one for each scrape.
+//! All of it runs on the `monitor` thread, and reads what other modules record in
+//! [`crate::metrics`]. The driver pays for one status report a second, and one per scrape.
 
 mod callers;
 mod calls;
@@ -40,11 +40,12 @@ pub use queues::{QueueMeter, QueueName, Queues};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-/// A restarted replica follows the primary at once, but its reads wait until it has replayed its
-/// log. This is more entries than are ever in flight, and a fraction of a second's replay.
+/// A backup that has more unapplied entries than this is not ready. A restarted replica follows the
+/// primary at once, but its reads wait until it has replayed its log. This exceeds the entries that
+/// are ever in flight, and takes a fraction of a second to replay.
 const MAX_LAG: u64 = 250_000;
 
-/// Real vitals are a few thousand bytes at most.
+/// The largest console sample that is accepted from a peer. Real ones have a few thousand bytes.
 const MAX_CONSOLE_SAMPLE: usize = 64 << 10;
 
 pub struct Monitor {
@@ -62,7 +63,7 @@ pub struct Monitor {
     console_state: Mutex<ConsoleState>,
 }
 
-/// Whether clients should be sent to a replica, and if not, why not.
+/// Whether clients should be sent to this replica. The error says why not.
 pub fn readiness(status: &Status) -> Result<(), String> {
     match status.role {
         _ if !status.trouble.is_empty() => Err(status.trouble.clone()),
@@ -73,7 +74,8 @@ pub fn readiness(status: &Status) -> Result<(), String> {
     }
 }
 
-/// Whoever has only the log to go by should learn from it too why writes are refused.
+/// Logs each change in the status's `trouble` text, so that the log too says why writes are
+/// refused. `logged` is the text that was logged last.
 fn log_change(logged: &mut String, trouble: &str) {
     match trouble {
         _ if trouble == logged => return,
@@ -83,7 +85,8 @@ fn log_change(logged: &mut String, trouble: &str) {
     trouble.clone_into(logged);
 }
 
-/// An error's words without its numbers, such as the time at which a certificate was found expired.
+/// An error's message without its digits, so that errors which differ only in a timestamp share one
+/// log rate limit.
 fn gist(error: &std::io::Error) -> String {
     error.to_string().replace(|c: char| c.is_ascii_digit(), "")
 }
@@ -111,8 +114,8 @@ impl Monitor {
         })
     }
 
-    /// Takes this replica's vitals on each whole second and tells its peers. Theirs are taken at
-    /// about the same moment, so half a second later all have come, and the second can be plotted.
+    /// Takes a console sample on each whole second, and sends it to the peers. Peers do the same,
+    /// so half a second later all samples have arrived and that second is plotted. Never returns.
     pub async fn keep_watch(self: Arc<Self>, tell_peers: impl Fn(&[u8])) {
         let mut trouble = String::new();
         loop {
@@ -140,7 +143,7 @@ impl Monitor {
         }
     }
 
-    /// Takes a peer's vitals.
+    /// Stores a console sample from `peer`. An oversized or invalid one is ignored.
     pub fn hear(&self, peer: ReplicaId, bytes: &[u8]) {
         if let Some(Ok(console_sample)) =
             (bytes.len() <= MAX_CONSOLE_SAMPLE).then(|| serde_json::from_slice(bytes))
@@ -151,18 +154,20 @@ impl Monitor {
         }
     }
 
+    /// Counts a connection to the peer port that was refused.
     pub fn peer_refused(&self) {
         self.callers.anonymous.refused("peer_handshake");
         self.refused_connections.fetch_add(1, Relaxed);
     }
 
-    /// A handshake that merely broke off, as a load balancer's probe does, is not a refusal.
+    /// Counts and logs a refused handshake on the client port. One that merely broke off, like a
+    /// load balancer's probe, is ignored.
     pub fn client_handshake_failed(&self, address: SocketAddr, error: &std::io::Error) {
         if error.kind() == ErrorKind::InvalidData {
             self.callers.anonymous.refused("client_handshake");
             self.refused_connections.fetch_add(1, Relaxed);
-            // One client that keeps knocking should not hide the others, nor many of them fill the
-            // log.
+            // Limit the lines for each kind of error, so that one retrying client neither fills the
+            // log nor hides other errors.
             if let Some(skipped) = self.complaints.lock().admit(gist(error), Instant::now()) {
                 tracing::warn!(event = "ClientRefused", %address, skipped, "refused a client: {error}");
             }

@@ -1,8 +1,8 @@
-//! The depth and delay of the server's own queues, measured as the core measures those of flow
-//! control.
+//! Depth and delay metrics for the server's own queues, measured in the same way as the core's flow
+//! control queues.
 //!
-//! A queue's owner gets a [`QueueMeter`] from [`Queues`] and tells it what enters and leaves. A
-//! scrape reads them all.
+//! A queue's owner gets a [`QueueMeter`] from [`Queues`], and reports what enters and leaves. A
+//! scrape reads all the meters.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,9 +16,9 @@ use parking_lot::Mutex;
 /// Which queue a meter belongs to.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum QueueName {
-    /// One of jobs or of feeds, by its `queue` label.
+    /// A queue of jobs or of feeds, named by its `queue` label.
     Local(&'static str),
-    /// The frames for a peer, by the link's label. Its items are bytes.
+    /// The outbox of a link to a peer, named by its `link` label. Its depth is in bytes.
     Outbox(ReplicaId, &'static str),
 }
 
@@ -27,11 +27,13 @@ pub enum QueueName {
 pub struct Queues(Mutex<BTreeMap<QueueName, Arc<QueueMeter>>>);
 
 impl Queues {
-    /// The meter of a queue. This takes a lock, so keep the result.
+    /// The meter of a queue, which is created on first use. This takes a lock, so callers should
+    /// keep the result.
     pub fn meter(&self, name: QueueName) -> Arc<QueueMeter> {
         self.0.lock().entry(name).or_default().clone()
     }
 
+    /// Every meter, in order of name.
     pub(super) fn all(&self) -> Vec<(QueueName, Arc<QueueMeter>)> {
         self.0
             .lock()
@@ -41,7 +43,7 @@ impl Queues {
     }
 }
 
-/// How much is in one queue, and how long what left it had waited.
+/// The depth of one queue, and how long the items that left it had waited.
 pub struct QueueMeter {
     depth: AtomicU64,
     dropped: AtomicU64,
@@ -66,10 +68,10 @@ impl QueueMeter {
         self.depth.fetch_add(items as u64, Relaxed);
     }
 
-    /// Counts items that have left it, the first of which had `waited` so long.
+    /// Counts items that have left the queue. The oldest of them had waited for `waited`.
     pub fn leave(&self, items: usize, waited: Duration) {
         self.depth.fetch_sub(items as u64, Relaxed);
-        // The clock is read under the lock, since `PeakDelay` needs times that never go back.
+        // Read the clock under the lock, because `PeakDelay` needs monotonic times.
         let mut delay = self.delay.lock();
         delay.observe(self.now(), waited);
     }
@@ -80,8 +82,8 @@ impl QueueMeter {
         self.dropped.fetch_add(items as u64, Relaxed);
     }
 
-    /// Counts one item as waiting until the result is dropped, which also covers a wait that is
-    /// cancelled.
+    /// Counts one item as waiting until the returned guard is dropped, so a cancelled wait is
+    /// counted too.
     pub fn wait(&self) -> Waiting<'_> {
         self.enter(1);
         Waiting {
@@ -109,7 +111,7 @@ impl QueueMeter {
     }
 }
 
-/// One item's stay in a queue.
+/// A guard that counts one item as being in a queue.
 pub struct Waiting<'a> {
     meter: &'a QueueMeter,
     since: Instant,

@@ -1,26 +1,27 @@
-//! Interrupt coalescing for a client thread.
+//! Interrupt coalescing for a client thread: under load, it polls its sockets less often and
+//! handles several requests per wake-up.
 //!
-//! At the peak a request reaches each client thread every 80 µs. Sleeping and being woken for it
-//! costs more than serving it, and the thread then wakes the driver too. So while calls are that
-//! frequent, the thread looks at its sockets at most once in a [`GAP`], and takes several requests
-//! in each turn. Replies never wait for that. `journal/wake-ups.md` has the measurements.
+//! At peak load a request reaches each client thread every 80 µs. Sleeping and waking for each one
+//! costs more than serving it, and wakes the driver too. So while calls are that frequent, the
+//! thread polls its sockets at most once per [`GAP`]. Replies from the driver are never delayed.
+//! `journal/wake-ups.md` has the measurements.
 
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-/// From the start of one turn to the start of the next. On average a request waits for less than
-/// half of it.
+/// The least time between two polls of a busy client thread's sockets. A request is delayed by less
+/// than half of it on average.
 const GAP: Duration = Duration::from_micros(250);
 
-/// The rate of calls is measured over this time.
+/// The period over which a client thread measures its rate of calls, to decide whether to coalesce.
 const PERIOD: Duration = Duration::from_millis(10);
 
-/// With fewer calls than this in a period, a gap would seldom gather two, and would only add a
-/// wake-up of its own.
+/// The fewest calls per period for which a client thread coalesces. With fewer, a pause would
+/// seldom collect two requests, and would only add a wake-up.
 const MIN_CALLS: usize = 50;
 
-/// Decides when one client thread rests.
+/// Decides when one client thread pauses before polling its sockets.
 pub struct Coalescer {
     state: Mutex<State>,
     interrupted: Condvar,
@@ -71,7 +72,7 @@ impl Default for Coalescer {
 }
 
 impl Coalescer {
-    /// For the client thread, when it has looked at its sockets.
+    /// Called by the client thread when it has polled its sockets.
     pub fn begin_turn(&self) {
         self.state.lock().begin_turn(Instant::now());
     }
@@ -81,8 +82,8 @@ impl Coalescer {
         self.state.lock().calls += calls;
     }
 
-    /// For the client thread, when it has run out of tasks. Blocks for what is left of the gap, if
-    /// any.
+    /// Called by the client thread when it has run out of tasks. If it is coalescing, blocks until
+    /// its next poll is due.
     pub fn end_turn(&self) {
         let mut state = self.state.lock();
         if let Some(until) = state.rests_until().filter(|&until| until > Instant::now()) {
@@ -90,7 +91,7 @@ impl Coalescer {
         }
     }
 
-    /// Ends the thread's rest, or prevents its next one, because there are replies for it.
+    /// Ends the thread's pause, or prevents its next one, because the driver has replies for it.
     pub fn interrupt(&self) {
         self.state.lock().has_replies = true;
         self.interrupted.notify_one();

@@ -1,10 +1,10 @@
 //! Connection limits: how many connections and open calls each bank may have, and how fast it may
-//! connect and send control frames.
+//! connect and send HTTP/2 control frames.
 //!
 //! [`Connections`] registers every authenticated connection, and keeps what a bank's connections
-//! share: its [`MemoryQuota`] and its [`BankLimits`]. That state outlives the connections, so
-//! reconnecting gains a bank nothing. The operator is trusted, and is bound only by the replica's
-//! total.
+//! share: its [`MemoryQuota`] and its [`BankLimits`]. That state outlives the connections, so a
+//! bank cannot reset it by reconnecting. The operator is trusted, and is subject only to the
+//! replica's total number of connections.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -25,55 +25,60 @@ use super::quota::{
 use super::{CallerContext, MAX_HEADER_BYTES, encode};
 use crate::observe::CallerMetrics;
 
-/// For all callers together.
+/// The most client connections, over all callers.
 const MAX_CONNECTIONS: u64 = 16_384;
 
-/// One connection carries a bank's whole traffic, so this allows for 64 of its machines at one
-/// replica.
+/// The most connections of one bank. One connection can carry a bank's whole traffic, so this
+/// allows 64 of its machines per replica.
 const MAX_BANK_CONNECTIONS: usize = 64;
 
-/// A bank's first few connections are charged for what their TLS and HTTP buffers usually take, so
-/// that all the banks fit. Any more are charged for the most that those can take.
+/// How many of a bank's connections are charged for their typical buffers rather than their
+/// largest, so that all banks fit in the pool.
 const USUAL_CONNECTIONS: usize = 6;
+/// The memory that a connection's TLS and HTTP buffers typically use.
 const USUAL_CONNECTION_BYTES: usize = 64 << 10;
+/// The most memory that a connection's TLS and HTTP buffers can use.
 const FULL_CONNECTION_BYTES: usize = 192 << 10;
 
-/// A bank can open all its connections four times at once, and then 50 a second.
+/// The rate at which a bank may connect: four times its connection limit in a burst, and then 50 a
+/// second.
 const HANDSHAKES: Rate = Rate {
     per_second: 50,
     burst: 4 * MAX_BANK_CONNECTIONS as u32,
 };
 
-/// Over all of a bank's connections. A stream is one call, however many requests it carries.
+/// The most open calls over all of a bank's connections. A stream is one call, however many
+/// requests it carries.
 const MAX_BANK_CALLS: usize = 2048;
 
-/// A call's task and its state in the libraries, with the first
-/// [`FREE_BYTES`](super::quota::FREE_BYTES) of its body.
+/// The fixed memory charge for a bank's call. It covers the call's task, its state in the
+/// libraries, and the first [`FREE_BYTES`] of its body.
 const CALL_BYTES: usize = 12 << 10;
 
-/// The memory that decoded headers take, as a multiple of their size by HTTP/2's rule (32 bytes
-/// more for each).
+/// The memory that decoded headers use, as a multiple of their size by HTTP/2's rule (name, value
+/// and 32 bytes each).
 const HEADER_COST: usize = 6;
 
-/// Pings, resets, window updates and the like, over all of a bank's connections. gRPC clients send
-/// up to two for each round trip. Beyond this rate its connections are not read for a while.
+/// The rate of HTTP/2 control frames (pings, resets, window updates and so on) over all of a bank's
+/// connections. gRPC clients send up to two per round trip. Beyond this rate, reading from the bank
+/// pauses.
 const CONTROL_FRAMES: Rate = Rate {
     per_second: 20_000,
     burst: 2 * MAX_BANK_CALLS as u32,
 };
 
-/// A refused call counts as this many control frames, so a bank that keeps being refused is read
-/// more slowly.
+/// A refused call counts as this many control frames, so that a bank which keeps being refused is
+/// read more slowly.
 const REFUSED_CALL_FRAMES: u32 = 10;
 
-/// A bank that is disconnected for its use of memory cannot connect for this long, or it would
-/// start again at once.
+/// How long a bank cannot connect after it has been disconnected for using too much memory. Without
+/// a delay it would refill its quota at once.
 const COOLING_OFF: Duration = Duration::from_secs(2);
 
-/// How often to look whether the banks' pool needs memory back.
+/// How often the banks' memory pool is checked for being nearly full.
 const RECLAIM_PERIOD: Duration = Duration::from_millis(50);
 
-/// The register of authenticated connections.
+/// The registry of authenticated client connections.
 pub struct Connections {
     capacity: usize,
     banks_pool: Arc<MemoryPool>,
@@ -89,46 +94,48 @@ struct Register {
     next_id: u64,
 }
 
-/// One caller's connections, and what they share.
+/// One caller's connections, and the state that they share.
 struct CallerConnections {
     metrics: Arc<CallerMetrics>,
-    /// Unused for the operator, whose connections have one each.
+    /// A bank's memory quota. It is unused for the operator, who has one per connection.
     quota: Arc<MemoryQuota>,
     limits: Arc<BankLimits>,
-    /// Oldest first. Dropping a sender closes its connection.
+    /// The open connections, oldest first. Dropping a connection's sender closes it.
     open: BTreeMap<u64, oneshot::Sender<()>>,
 }
 
-/// The counts and rates that span a bank's connections.
+/// The call count and rate limits that all of a bank's connections share.
 pub struct BankLimits {
     open_calls: AtomicUsize,
     handshakes: Mutex<TokenBucket>,
     control_frames: Mutex<TokenBucket>,
 }
 
-/// A connection's entry in the register, which is removed when this is dropped.
+/// A connection's entry in the registry. Dropping it removes the entry.
 pub(super) struct ConnectionSlot {
     connections: Arc<Connections>,
     id: u64,
     evicted: oneshot::Receiver<()>,
     _buffers: Option<Reservation>,
+    /// The caller on this connection, and its limits.
     pub caller_context: CallerContext,
 }
 
-/// What one caller holds at the moment.
+/// The resources that one caller is using, for the metrics.
 pub struct Usage {
     /// The value of the `bank` label.
     pub label: String,
-    /// Authenticated connections.
+    /// The caller's open connections.
     pub connections: usize,
-    /// Calls that have begun and not ended. A stream is one call.
+    /// The caller's open calls. A stream is one call.
     pub open_calls: usize,
-    /// Bytes charged to its memory quota.
+    /// Bytes charged to the caller's memory quota.
     pub memory: usize,
 }
 
 impl Connections {
-    /// However many clients come, there must be descriptors left for the disk and the peers.
+    /// An empty registry for a process that may have `open_files` descriptors. Clients get at most
+    /// a third, which leaves enough for the disk and the peers.
     pub fn within(open_files: u64) -> Arc<Self> {
         Arc::new(Self {
             capacity: MAX_CONNECTIONS.min(open_files / 3) as usize,
@@ -139,17 +146,18 @@ impl Connections {
         })
     }
 
-    /// How many are open.
+    /// The number of open connections.
     pub fn count(&self) -> usize {
         self.register.lock().count
     }
 
-    /// The most that the banks have lately held together. It halves in about half a minute.
+    /// The recent peak of the memory that all banks hold together. The peak decays with a half-life
+    /// of about half a minute.
     pub fn recent_bank_memory(&self) -> usize {
         self.recent_bank_memory.load(Relaxed)
     }
 
-    /// What each caller that has ever connected holds now.
+    /// The current usage of every caller that has ever connected.
     pub fn usage(&self) -> Vec<Usage> {
         let usage = |(caller, it): (&Caller, &CallerConnections)| Usage {
             label: it.metrics.label.clone(),
@@ -164,10 +172,10 @@ impl Connections {
         self.register.lock().callers.iter().map(usage).collect()
     }
 
-    /// Admits a connection, or counts its refusal.
+    /// Admits a connection, or counts its refusal and returns `None`.
     ///
-    /// At a limit on their number it is the oldest connection that goes, since a machine that has
-    /// crashed leaves connections behind which look open.
+    /// At a limit on the number of connections, the oldest is closed rather than the new one
+    /// refused. A crashed machine leaves connections behind that still look open.
     pub(super) fn register(
         self: &Arc<Self>,
         caller: Caller,
@@ -212,7 +220,8 @@ impl Connections {
             register.close_oldest(most, "replica_connections");
         }
 
-        let (id, (keep_open, evicted)) = (register.next_id, oneshot::channel());
+        let id = register.next_id;
+        let (keep_open, evicted) = oneshot::channel();
         register.next_id += 1;
         register.count += 1;
         register
@@ -230,12 +239,13 @@ impl Connections {
         })
     }
 
-    /// Closes all of a caller's connections.
+    /// Closes all of a caller's connections, and counts a refusal for `reason`.
     pub(super) fn disconnect(&self, caller: Caller, reason: &'static str) {
         self.register.lock().close_all(caller, reason);
     }
 
-    /// Reclaims memory whenever that is needed, for as long as the process lives.
+    /// Checks the banks' memory pool periodically, and reclaims memory when it is nearly full.
+    /// Never returns.
     pub async fn keep_reclaiming(self: Arc<Self>) {
         loop {
             tokio::time::sleep(RECLAIM_PERIOD).await;
@@ -246,10 +256,10 @@ impl Connections {
         }
     }
 
-    /// While the banks' pool is nearly full, disconnects the bank that holds most of it.
+    /// While the banks' pool is nearly full, disconnects the bank that holds the most.
     ///
-    /// Refusing new charges is not enough: banks that took their memory early could keep it for
-    /// ever.
+    /// Refusing new charges is not enough, because banks that took their memory early could keep it
+    /// for ever.
     fn reclaim(&self) {
         if !self.banks_pool.needs_reclaiming(0) {
             return;
@@ -299,7 +309,7 @@ impl Register {
 }
 
 impl ConnectionSlot {
-    /// Ends when the connection must be closed to make room.
+    /// Completes when the registry wants this connection closed.
     pub async fn evicted(&mut self) {
         (&mut self.evicted).await.ok();
     }
@@ -320,7 +330,7 @@ impl Drop for ConnectionSlot {
 }
 
 impl BankLimits {
-    /// Nothing open, and every burst available.
+    /// Limits with no open calls and full token buckets.
     pub fn new(now: Instant) -> Self {
         Self {
             open_calls: 0.into(),
@@ -329,22 +339,23 @@ impl BankLimits {
         }
     }
 
-    /// Counts control frames that have been read. If they are too many, gives the time until which
-    /// to stop reading.
+    /// Counts control frames that have been read. If the bank is over its rate, returns the time
+    /// until which reading must pause.
     pub fn spend_control_frames(&self, frames: u32, now: Instant) -> Option<Instant> {
         self.control_frames.lock().borrow(frames, now)
     }
 }
 
-/// One call's place among its caller's open calls, which is given up when this is dropped.
+/// A guard that counts one call among its caller's open calls, and holds the call's fixed memory
+/// charge.
 pub(super) struct OpenCall {
     limits: Arc<BankLimits>,
     charge: Reservation,
 }
 
 impl OpenCall {
-    /// Counts a call that has arrived. A bank's is charged for, and may have to be refused. Even
-    /// then it stays counted until the refusal has been sent.
+    /// Counts a new call. A bank's call is also charged to its quota, and may be refused. A refused
+    /// call stays counted until the refusal has been sent.
     pub fn begin<B>(
         caller_context: &CallerContext,
         request: &Request<B>,

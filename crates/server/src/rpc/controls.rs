@@ -1,10 +1,11 @@
-//! Controls and limits, to and from the API's messages. The calls that use them are in `ledger.rs`.
+//! Converts controls (the operator's log entries, such as setting a bank's limit) and limits
+//! between the ledger's types and the API's messages. The calls that use them are in `ledger.rs`.
 
 use mendlog_api as api;
 use mendlog_ledger::{BankId, Control, Limit, Operation, SetLimit};
 use mendlog_state::BankLimits;
 
-/// An error begins with the rest of the field's name, as in `decode.rs`.
+/// Decodes one control. An error starts with the rest of the field's path, as in `decode.rs`.
 pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
     let control = match control
         .kind
@@ -37,6 +38,7 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
     Ok(Operation::Control(control))
 }
 
+/// Encodes a control that was read from the log.
 pub fn encode(control: Control) -> api::Control {
     let kind = match control {
         Control::SetLimit(SetLimit { bank, limit, value }) => api::SetLimit {
@@ -75,6 +77,7 @@ pub fn encode(control: Control) -> api::Control {
     }
 }
 
+/// Encodes one bank's limits, or the defaults, for `GetLimits`.
 pub fn encode_limits(
     BankLimits {
         bank,

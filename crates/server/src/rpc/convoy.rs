@@ -1,10 +1,11 @@
-//! Keeps banks that are catching up on their feeds together, so that they share their reads of the
-//! log.
+//! Synchronized scans: keeps banks that are catching up on their feeds close together in the log,
+//! so that they share disk reads.
 //!
-//! A log block holds entries of dozens of banks. If they read it at about the same time, it is read
-//! from the disk once and is then in the cache. But after an outage they reconnect at different
-//! moments, and would stay that far apart. So a bank that is a little ahead of a crowd lets the
-//! crowd catch up. This changes only when a page is read.
+//! A log block holds entries of dozens of banks. If they read it at about the same time, it comes
+//! from the disk once and then from the cache. After an outage banks reconnect at different
+//! moments, and would stay that far apart. So a bank that is slightly ahead of a group waits for
+//! the group. This affects only when a page is read, never its content. Distances are measured in
+//! windows of [`WINDOW_POSITIONS`] positions.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -18,37 +19,38 @@ use tokio::time::{Instant, sleep};
 
 use crate::observe::QueueMeter;
 
-/// How many banks make a crowd. Fewer share few blocks, and one bank cannot hold up another however
-/// many feeds it opens.
+/// The fewest banks that a catching-up feed waits for. Fewer would share few blocks. Banks are
+/// counted, not feeds, so one bank cannot delay another by opening many.
 const CROWD_BANKS: usize = 8;
 
-/// A crowd that is more windows behind than this is not waited for. It is half a minute of the log
-/// at the peak.
+/// A catching-up feed does not wait for banks that are more windows behind than this. It is half a
+/// minute of the log at peak load.
 const MAX_LEAD_WINDOWS: u64 = 64;
 
-/// The longest that one page is held back.
+/// The longest that one page of a catching-up feed is delayed for other banks.
 const MAX_WAIT: Duration = Duration::from_secs(1);
 
-/// How often a bank that is waiting looks again. A crowd needs several times this for a window.
+/// How often a delayed feed checks whether the banks behind it have caught up. They need several
+/// times this long per window.
 const POLL_PERIOD: Duration = Duration::from_millis(10);
 
-/// The pages of banks' history that are being read at this moment. A slow consumer is rarely among
-/// them, and so holds up nobody.
+/// The reads of old feed pages that are in progress. A slow consumer rarely has one in progress, so
+/// it delays nobody.
 #[derive(Default)]
 pub struct Convoy {
-    /// How many reads there are, by window of the log and by bank.
+    /// The number of reads in progress, by window of the log and by bank.
     reads: Mutex<BTreeMap<(u64, BankId), usize>>,
     meter: Arc<QueueMeter>,
 }
 
-/// Counts a read as under way, until it is dropped.
+/// A guard that counts a read as being in progress.
 pub struct ConvoyRead<'a> {
     convoy: &'a Convoy,
     key: (u64, BankId),
 }
 
 impl Convoy {
-    /// Reports the banks that are held back to `meter`.
+    /// Creates a scan that reports the number of delayed feeds to `meter`.
     pub fn new(meter: Arc<QueueMeter>) -> Self {
         Self {
             meter,
@@ -56,7 +58,8 @@ impl Convoy {
         }
     }
 
-    /// Waits until a bank should read the page after `after`.
+    /// Waits, if a group of banks is slightly behind, until `bank` should read the page that
+    /// follows position `after`.
     pub async fn begin_read(&self, bank: BankId, after: Position) -> ConvoyRead<'_> {
         let window = after.0.saturating_add(1) / WINDOW_POSITIONS;
         let deadline = Instant::now() + MAX_WAIT;

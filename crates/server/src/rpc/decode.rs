@@ -1,8 +1,8 @@
-//! From the API's messages to the ledger's types.
+//! Converts the API's request messages to the ledger's types.
 //!
-//! This checks only what the ledger's types cannot express, such as an ID that is no UUID or a
-//! timeout on something that is not a hold. The rest of the rules of form are [`Request::new`]'s.
-//! Every error begins with the name of its field.
+//! This checks only what the ledger's types cannot represent, such as an ID that is not a UUID or a
+//! timeout on a transfer that is not a hold. [`Request::new`] does the rest of the validation.
+//! Every error message starts with the name of the offending field.
 
 use connectrpc::ConnectError;
 use mendlog_api as api;
@@ -13,23 +13,28 @@ use mendlog_ledger::{
 };
 use mendlog_state::Query;
 
+/// The number of entries in a statement when the request gives no limit.
 const DEFAULT_STATEMENT: usize = 100;
 
 type Result<T> = std::result::Result<T, ConnectError>;
 
-/// What is wrong with an item, in words that begin with the field's name.
+/// What is wrong with one item of a list. The text continues the item's path, as in
+/// `.id must be a UUID`.
 type Flaw = &'static str;
 
+/// Decodes a `CreateAccounts` request.
 pub fn accounts(caller: Caller, request: &api::CreateAccountsRequestView) -> Result<Request> {
     let id = request_id(caller, request.client_id, request.request_number)?;
     write(id, &list("accounts", &request.accounts, account)?)
 }
 
+/// Decodes a `CreateTransfers` request, or one message of `StreamTransfers`.
 pub fn transfers(caller: Caller, request: &api::CreateTransfersRequestView) -> Result<Request> {
     let id = request_id(caller, request.client_id, request.request_number)?;
     write(id, &list("transfers", &request.transfers, transfer)?)
 }
 
+/// Decodes an `ApplyControls` request.
 pub fn controls(caller: Caller, request: &api::ApplyControlsRequestView) -> Result<Request> {
     let id = request_id(caller, request.client_id, request.request_number)?;
     write(
@@ -38,6 +43,7 @@ pub fn controls(caller: Caller, request: &api::ApplyControlsRequestView) -> Resu
     )
 }
 
+/// Decodes a `GetLimits` request. A bank may ask only about itself.
 pub fn limits(caller: Caller, request: &api::GetLimitsRequestView) -> Result<Query> {
     match (caller, request.bank.map(BankId)) {
         (_, Some(BankId(0))) => Err(ConnectError::invalid_argument("bank must not be 0")),
@@ -48,10 +54,12 @@ pub fn limits(caller: Caller, request: &api::GetLimitsRequestView) -> Result<Que
     }
 }
 
+/// Decodes a `GetAccounts` request.
 pub fn account_ids(request: &api::GetAccountsRequestView) -> Result<Query> {
     list("ids", &request.ids, |&id| Ok(AccountId(id))).map(Query::Accounts)
 }
 
+/// Decodes a `GetTransfers` request.
 pub fn transfer_ids(caller: Caller, request: &api::GetTransfersRequestView) -> Result<Query> {
     let id = |text: &&str| {
         api::id::parse(text)
@@ -70,6 +78,7 @@ pub fn transfer_ids(caller: Caller, request: &api::GetTransfersRequestView) -> R
     }
 }
 
+/// Decodes a `GetStatement` request.
 pub fn statement(request: &api::GetStatementRequestView) -> Result<Query> {
     let limit = match request.limit as usize {
         0 => DEFAULT_STATEMENT,

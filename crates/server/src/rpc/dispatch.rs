@@ -1,9 +1,9 @@
-//! Where a client thread's calls leave for the driver, and its replies come back.
+//! Passes a client thread's calls to the driver, and the driver's replies back.
 //!
-//! Waking another thread costs a system call on one side and a trip through the scheduler on the
-//! other. So calls gather until the thread has run out of ready connections, and a turn's replies
-//! come back as one list. Every call passes here once each way, which makes it the place to charge
-//! and to time them.
+//! Waking another thread is expensive, so both directions are batched: calls accumulate until the
+//! client thread has no ready connections left, and the replies from one poll of the replica return
+//! as one list. Every call passes through here, so this is also where calls are charged to the
+//! memory quota and timed.
 
 use std::mem::swap;
 use std::sync::Arc;
@@ -21,33 +21,40 @@ use super::quota::Reservation;
 use super::{CallerContext, Shared};
 use crate::observe::CallKind;
 
-/// Roughly what a call holds besides its items, here and in the replica.
+/// The memory that a call uses besides its items, in the server and in the replica. This is an
+/// estimate.
 const OVERHEAD: usize = 512;
 
-/// The buffers that carry calls and replies between threads keep room for this many. What a burst
-/// adds is given back.
+/// The capacity that the buffers for calls and replies between threads keep. After a burst they
+/// shrink back to it.
 pub const BUFFERED_CALLS: usize = 4096;
 
-/// A call that has been charged for, and whose clock has started.
+/// A call that has been charged to its caller's quota, and is ready to submit.
 pub struct Accepted {
     call: Call,
     kind: CallKind,
     since: Instant,
+    /// The memory reserved for the call and its reply.
     pub charge: Reservation,
 }
 
-/// A reply, which stays charged to its caller until its connection's task has taken it.
+/// A reply, which stays charged to its caller until the connection's task has taken it.
 pub struct Answered {
+    /// The replica's reply.
     pub reply: Result<Reply, Rejection>,
+    /// The reservation that was made for the call.
     pub charge: Reservation,
 }
 
+/// Where the reply to a call is delivered.
 pub enum ReplyTo {
+    /// To the task of a unary call.
     Call(oneshot::Sender<Answered>),
+    /// To a `StreamTransfers` stream, tagged with the request's ID.
     Stream(RequestId, mpsc::UnboundedSender<(RequestId, Answered)>),
 }
 
-/// What the driver keeps of a call until the replica has replied.
+/// What the driver keeps for a call until the replica replies.
 pub struct Waiter {
     thread: usize,
     to: ReplyTo,
@@ -57,24 +64,27 @@ pub struct Waiter {
 }
 
 impl Waiter {
-    /// Whether the call was a single one, and its caller has reset it or hung up.
+    /// Whether this is a unary call that its caller has cancelled or disconnected from.
     pub fn is_abandoned(&self) -> bool {
         matches!(&self.to, ReplyTo::Call(call) if call.is_closed())
     }
 }
 
+/// The replies for one client thread from one poll of the replica.
 type Turn = Vec<(Waiter, Result<Reply, Rejection>)>;
 
-/// The driver's end of the dispatchers. For each thread, it gathers a turn's replies and hands them
-/// over at once.
+/// The driver's side of the dispatchers. It collects the replies for each client thread, and hands
+/// them over in one step.
 #[derive(Default)]
 pub struct Replies(Vec<(Turn, Arc<Dispatcher>)>);
 
 impl Replies {
+    /// Queues the reply to a call. Nothing is delivered until [`Self::flush`].
     pub fn push(&mut self, waiter: Waiter, reply: Result<Reply, Rejection>) {
         self.0[waiter.thread].0.push((waiter, reply));
     }
 
+    /// Hands the queued replies to their client threads, and wakes those.
     pub fn flush(&mut self) {
         for (turn, dispatcher) in self.0.iter_mut().filter(|(turn, _)| !turn.is_empty()) {
             dispatcher.replies.lock().append(turn);
@@ -85,8 +95,10 @@ impl Replies {
     }
 }
 
-/// The buffers on both sides are used again in each turn. Allocating them on one thread and freeing
-/// them on another is the allocator's slowest case.
+/// One client thread's channel to and from the driver.
+///
+/// Its buffers are reused, because allocating on one thread and freeing on another is the
+/// allocator's slowest case.
 pub struct Dispatcher {
     thread: usize,
     shared: Arc<Shared>,
@@ -98,7 +110,8 @@ pub struct Dispatcher {
 }
 
 impl Dispatcher {
-    /// `coalescer` is that of the runtime's thread.
+    /// Starts a dispatcher on `runtime`, and registers it with `replies`. `coalescer` must belong
+    /// to that runtime's thread.
     pub(super) fn open(
         shared: &Arc<Shared>,
         runtime: &runtime::Handle,
@@ -120,11 +133,12 @@ impl Dispatcher {
         dispatcher
     }
 
-    /// How long the replica lets a call wait before it refuses it.
+    /// How long the replica lets a call wait before rejecting it.
     pub(super) fn call_deadline(&self) -> Duration {
         self.shared.config.tuning.patience
     }
 
+    /// Makes one call to the replica, and waits for its reply.
     pub(super) async fn call(
         &self,
         caller_context: &CallerContext,
@@ -138,6 +152,7 @@ impl Dispatcher {
             .reply
     }
 
+    /// Charges a call to its caller's memory quota, or rejects it if there is no room.
     pub(super) fn accept(
         &self,
         caller_context: &CallerContext,
@@ -160,6 +175,7 @@ impl Dispatcher {
         })
     }
 
+    /// Queues an accepted call for the driver.
     pub(super) fn submit(
         &self,
         Accepted {
@@ -183,7 +199,8 @@ impl Dispatcher {
         self.called.notify_one();
     }
 
-    /// A woken task joins the back of its thread's queue, so this runs after all that were ready.
+    /// The task that moves queued calls to the driver's inbox. A woken task goes to the back of its
+    /// thread's run queue, so all ready connections add their calls first.
     async fn send_calls(self: Arc<Self>) {
         loop {
             self.called.notified().await;
@@ -196,6 +213,8 @@ impl Dispatcher {
         }
     }
 
+    /// The task that counts the driver's replies, and passes each to the task that is waiting for
+    /// it.
     async fn deliver_replies(self: Arc<Self>) {
         let mut turn = Turn::new();
         loop {
@@ -222,7 +241,7 @@ impl Dispatcher {
                     Ok(reply) => charge.metrics().answered(reply),
                     Err(refusal) => charge.metrics().refused(refusal.reason()),
                 }
-                // The caller may have gone.
+                // Ignore send errors: the caller may have disconnected.
                 match to {
                     ReplyTo::Call(call) => drop(call.send(Answered { reply, charge })),
                     ReplyTo::Stream(id, stream) => {
@@ -234,7 +253,7 @@ impl Dispatcher {
     }
 }
 
-/// A write holds its items, and a read will hold its answer.
+/// The kind of a call, and the memory that it needs: a write's items, or a read's future answer.
 fn size_up(call: &Call) -> (CallKind, usize) {
     let entries = |count: usize| count * size_of::<Entry>();
     match call {

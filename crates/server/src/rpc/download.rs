@@ -1,10 +1,10 @@
-//! Charges an answer to the memory quota until it has left for the socket, and counts the errors in
-//! answers.
+//! Charges a response body to the memory quota until it has been written to the socket, and counts
+//! error responses.
 //!
-//! HTTP keeps an answer for as long as its caller leaves no room for it. Unmetered, one connection
-//! could ask for a thousand of the largest, read none, and hold a gigabyte. An answer that has been
-//! made is never refused: it is the caller's next calls that are, until it has read what it asked
-//! for.
+//! The HTTP library buffers a response for as long as the caller does not read it. Without a
+//! charge, one connection could request a thousand large responses, read none, and hold a gigabyte.
+//! A response that already exists is never refused. Instead the caller's next calls are, until it
+//! has read what it asked for.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -17,18 +17,19 @@ use hyper::{HeaderMap, Response, StatusCode};
 use super::connections::OpenCall;
 use super::quota::{MemoryQuota, Reservation};
 
-/// What HTTP/2 takes to queue a frame, and to keep its stream after the call has ended.
+/// The memory that HTTP/2 needs to queue a response frame, and to keep its stream after the call
+/// has ended.
 const FRAME_OVERHEAD: usize = 1 << 10;
 
-/// The body of an answer. Its call counts as open for as long as this lives.
+/// A response body that charges each of its frames. The call counts as open until this is dropped.
 pub(super) struct Download<B> {
     body: B,
     quota: Arc<MemoryQuota>,
     _call: OpenCall,
 }
 
-/// Part of an answer. The charge goes with the bytes, since HTTP holds them for longer than it
-/// holds the body.
+/// A chunk of a response, with its memory reservation. The two travel together, because the HTTP
+/// library keeps chunks after it has dropped the body.
 #[derive(Default)]
 pub struct Unsent {
     bytes: Bytes,
@@ -36,7 +37,7 @@ pub struct Unsent {
 }
 
 impl<B> Download<B> {
-    /// Wraps the body of a response.
+    /// Wraps the body of `response`, and counts the response if it is a client error.
     pub fn of(response: Response<B>, quota: Arc<MemoryQuota>, call: OpenCall) -> Response<Self> {
         if let Some(reason) =
             http_error(response.status()).or_else(|| grpc_error(response.headers()))
@@ -51,8 +52,8 @@ impl<B> Download<B> {
     }
 }
 
-/// The errors that say that a call was wrong in itself. The others are counted where they are
-/// decided.
+/// The refusal reason for a gRPC status that means that the call itself was invalid. Other errors
+/// are counted where they are decided.
 fn grpc_error(headers: &HeaderMap) -> Option<&'static str> {
     match headers.get("grpc-status")?.as_bytes() {
         b"3" => Some("invalid_argument"),
@@ -63,7 +64,7 @@ fn grpc_error(headers: &HeaderMap) -> Option<&'static str> {
     }
 }
 
-/// The same errors, as the Connect protocol gives them.
+/// Like [`grpc_error`], for the HTTP status codes of the Connect protocol.
 fn http_error(status: StatusCode) -> Option<&'static str> {
     match status.as_u16() {
         400 => Some("invalid_argument"),

@@ -1,4 +1,4 @@
-//! From the ledger's types to the API's messages.
+//! Converts the ledger's types and the replica's replies to the API's messages.
 
 use buffa::EnumValue;
 use connectrpc::{ConnectError, ErrorCode};
@@ -10,6 +10,7 @@ use mendlog_ledger::{
 use mendlog_replica::{Rejection, Reply};
 use mendlog_state::Entry;
 
+/// The gRPC error for a call that the replica rejected.
 pub fn refusal(refusal: Rejection) -> ConnectError {
     let code = match refusal {
         Rejection::NumberUsed => ErrorCode::AlreadyExists,
@@ -24,11 +25,12 @@ pub fn refusal(refusal: Rejection) -> ConnectError {
     ConnectError::new(code, refusal.to_string())
 }
 
-/// For a reply that is not of its call's kind, which would be a bug in the replica.
+/// The error for a reply whose kind does not match its call, which would be a bug in the replica.
 pub fn mismatch() -> ConnectError {
     ConnectError::internal("the replica's reply does not fit the call")
 }
 
+/// The response to the write request `id`.
 pub fn written(
     id: RequestId,
     reply: Result<Reply, Rejection>,
@@ -45,6 +47,7 @@ pub fn written(
     })
 }
 
+/// Encodes an account with its balance.
 pub fn account_state(state: AccountState) -> api::AccountState {
     let AccountState { balance, held, .. } = state;
     api::AccountState {
@@ -55,6 +58,7 @@ pub fn account_state(state: AccountState) -> api::AccountState {
     }
 }
 
+/// Encodes log entries.
 pub fn entries(entries: Vec<Entry>) -> Vec<api::Entry> {
     entries.into_iter().map(entry).collect()
 }
@@ -66,7 +70,7 @@ fn entry(entry: Entry) -> api::Entry {
         ..Default::default()
     };
     if let Some(request) = entry.request {
-        // It is nil if it was redacted.
+        // The client ID is nil if it was redacted because another bank sent the entry.
         if request.client.0 != 0 {
             message.client_id = api::id::format(request.client.0);
         }

@@ -1,9 +1,9 @@
-//! `ReadLog`: one consumer's stream of pages.
+//! Serves a feed: one `ReadLog` call, which is a stream of pages of log entries.
 //!
-//! A [`Cursor`] decides what comes next. This module fetches it, from the shared tail of
-//! [`Followers`] or with an ordinary query, and waits when there is nothing. A page is made only
-//! when HTTP/2 has room for it, and only a position is kept between pages. So a stalled consumer
-//! holds one page, charged to its quota, and delays nobody.
+//! A [`Cursor`] decides which page comes next. This module fetches it, from the in-memory tail that
+//! [`Subscribers`] share or with an ordinary query, and waits when there are no new entries. A page
+//! is fetched only when HTTP/2 can send it, and only a position is kept between pages. So a stalled
+//! consumer holds one page, which is charged to its quota, and delays nobody.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,11 +24,11 @@ use super::quota::Reservation;
 use super::{CallerContext, encode};
 use crate::observe::PageSource;
 
-/// How long a feed waits before it tries again for a page that found no room in a quota or a queue.
+/// How long a feed waits before retrying a page that was rejected for overload.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
 
-/// A feed that has found no room for this long is ended, so that its consumer can try another
-/// replica. Ending it sooner would only add reconnections to a short overload.
+/// A feed whose page has been rejected for overload for this long is ended, so that its consumer
+/// can try another replica. Ending it sooner would only add reconnections to a brief overload.
 const OVERLOAD_LIMIT: Duration = Duration::from_secs(4);
 
 /// The state of one `ReadLog` call.
@@ -39,14 +39,15 @@ pub struct Feed {
     cursor: Cursor,
     /// The incarnation of the log that the consumer has read up to the cursor.
     incarnation: u64,
-    /// `None` without `follow`.
+    /// The feed's subscription to new entries. `None` unless the call set `follow`.
     subscription: Option<Subscription>,
     last_source: PageSource,
-    /// For the page that the consumer has yet to take.
+    /// The memory reserved for the page that the consumer has not yet taken.
     charge: Option<Reservation>,
 }
 
 impl Feed {
+    /// Checks that the caller may read the requested feed, and subscribes to it if `follow` is set.
     pub(super) fn open(
         dispatcher: Arc<Dispatcher>,
         followers: &Arc<Followers>,
@@ -98,6 +99,7 @@ impl Feed {
         })
     }
 
+    /// The stream of responses.
     pub fn into_stream(self) -> impl Stream<Item = Result<api::ReadLogResponse, ConnectError>> {
         stream::try_unfold(self, |mut feed| async {
             feed.check_cursor().await?;
@@ -109,8 +111,8 @@ impl Feed {
                         .cut_off(feed.caller_context.caller, refusal);
                     encode::refusal(refusal)
                 })?;
-                // The whole log has an entry at every position, so an empty page would tell its
-                // reader nothing.
+                // Skip empty pages of the whole log. A bank's empty page reports progress past
+                // other banks' entries, but the whole log has an entry at every position.
                 if !page.entries.is_empty() || feed.cursor.feed() != Caller::Operator {
                     let entries = encode::entries(page.entries);
                     let through_position = page.through.0;
@@ -186,7 +188,8 @@ impl Feed {
         }
     }
 
-    /// The cursor moves only if the page is returned, so a failed attempt can be repeated.
+    /// Reads the next page. The cursor advances only on success, so a failed attempt can be
+    /// retried.
     async fn read_page(&mut self) -> Result<Page, Rejection> {
         let mut cursor = self.cursor.clone();
         let (page, source) = match self

@@ -1,10 +1,10 @@
-//! What all of a replica's followers share: the decoded [`Tail`] of the log, their wake-ups, and a
-//! health check.
+//! State shared by a replica's subscribers, which are the `ReadLog` calls with `follow` set: the
+//! decoded [`Tail`] of the log, their wake-ups, and a health check.
 //!
-//! While anyone follows, one task reads each new stretch of the log into the tail, and wakes the
-//! feeds that have entries in it, at the pace of the [`WakeQueue`]. It never waits for a follower,
-//! or keeps anything for one: each takes its own pages from the tail. With no followers the task
-//! sleeps, and the tail is freed.
+//! While there are subscribers, one task reads newly applied entries into the tail, and wakes the
+//! feeds that have entries among them, paced by the [`WakeQueue`]. The task never waits for a
+//! subscriber or buffers anything for one: each reads its own pages from the tail. With no
+//! subscribers the task sleeps, and the tail is freed.
 
 use std::collections::HashMap;
 use std::pin::pin;
@@ -29,26 +29,27 @@ use super::quota::{MemoryPool, OPERATOR_POOL_BYTES};
 use super::wake_queue::{TICK, WakeQueue};
 use crate::observe::{Monitor, QueueName};
 
-/// Every follower costs a client thread a write for each page, so one bank may not have any number
-/// of them.
+/// The most `ReadLog` calls with `follow` that one bank may have open. Each costs a client thread
+/// one write per page.
 pub const MAX_FOLLOWERS_PER_BANK: usize = 32;
 
-/// How often the replica is asked to show that it is in touch with a quorum. An idle bank is told
-/// its position after every second check, which is before the clients' own check of a silent
-/// replica, at 500 ms.
+/// How often the replica proves, for its feeds, that it can reach a quorum. An idle feed is sent
+/// its position after every second check, which is sooner than the 500 ms after which clients
+/// suspect a silent replica.
 const HEALTH_CHECK_PERIOD: Duration = Duration::from_millis(200);
 
-/// How long to wait after the tail could not be read. Followers read history meanwhile.
+/// How long to wait after a failed read of the log's tail. Feeds read the stored log meanwhile.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-/// A feed with no entries is woken once the tail has moved this far, or its position would drop out
-/// of the tail.
+/// A feed with no new entries is woken once the tail has advanced this far. Otherwise its position
+/// would fall out of the tail.
 const MAX_UNSEEN_POSITIONS: u64 = Tail::CAPACITY as u64 / 2;
 
-/// The followers of one replica.
+/// The shared state of all subscribers on one replica.
 pub struct Followers {
+    /// Where feeds are counted.
     pub monitor: Arc<Monitor>,
-    /// For those that are reading history.
+    /// Synchronizes the feeds that are reading the stored log to catch up.
     pub convoy: Convoy,
     /// What cursors are checked against. A running cluster never logs a restore, so one read of it
     /// lasts.
@@ -62,21 +63,23 @@ pub struct Followers {
 struct Feeds {
     followed: HashMap<Caller, FollowedFeed>,
     queue: WakeQueue<Caller>,
-    /// By the bank that is calling. The operator's followers of a bank's feed do not count.
+    /// Limits the subscriptions of each calling bank. The operator's subscriptions to a bank's feed
+    /// do not count.
     permits: HashMap<BankId, Arc<Semaphore>>,
 }
 
-/// A bank's feed or the whole log, with at least one follower.
+/// A feed (one bank's, or the whole log) that has at least one subscriber.
 struct FollowedFeed {
-    /// Each change wakes the followers. It holds a refusal once they must leave this replica.
+    /// Each change wakes the subscribers. It holds a rejection once they must move to another
+    /// replica.
     signal: watch::Sender<Option<Rejection>>,
-    /// The end of the tail when it was last put in the queue.
+    /// The end of the tail when this feed was last put in the wake queue.
     queued_at: Position,
-    /// Whether it has been put in the queue for anything since the last health check.
+    /// Whether this feed has been queued for a wake-up since the last health check.
     active: bool,
 }
 
-/// One follower's access to the tail and to its feed's wake-ups.
+/// One subscriber's access to the tail and to its feed's wake-ups.
 pub struct Subscription {
     followers: Arc<Followers>,
     signal: watch::Receiver<Option<Rejection>>,
@@ -84,7 +87,7 @@ pub struct Subscription {
 }
 
 impl Followers {
-    /// Starts the task on `runtime`, to which `dispatcher` belongs.
+    /// Starts the task that reads the tail on `runtime`, to which `dispatcher` must belong.
     pub fn start(
         monitor: Arc<Monitor>,
         dispatcher: Arc<Dispatcher>,
@@ -107,7 +110,7 @@ impl Followers {
         followers
     }
 
-    /// Makes `caller` a follower of `feed`. `None` if it has too many already.
+    /// Subscribes `caller` to `feed`. `None` if the caller has too many subscriptions.
     pub fn subscribe(self: &Arc<Self>, caller: Caller, feed: Caller) -> Option<Subscription> {
         let mut feeds = self.feeds.lock();
         let permit = match caller {
@@ -141,7 +144,7 @@ impl Followers {
     }
 
     async fn run(self: Arc<Self>, dispatcher: Arc<Dispatcher>) {
-        // A quota of its own, so that no caller's use of memory can stop the tail.
+        // Use a separate memory pool, so that no caller's use of memory can stop the tail.
         let quota =
             MemoryPool::new(OPERATOR_POOL_BYTES).quota(self.monitor.callers.of(Caller::Operator));
         let limits = Arc::new(BankLimits::new(std::time::Instant::now()));
@@ -193,7 +196,7 @@ impl Followers {
         }
     }
 
-    /// Goes on emptying the queue while waiting for something else.
+    /// Awaits `other`, and meanwhile keeps waking the queued feeds on each tick.
     async fn keep_waking<T>(&self, other: impl Future<Output = T>) -> T {
         let mut other = pin!(other);
         while !self.feeds.lock().queue.is_empty() {
@@ -205,10 +208,11 @@ impl Followers {
         other.await
     }
 
+    /// Appends new entries to the tail, and queues a wake-up for each feed that needs one.
     fn add(&self, chunk: TailChunk) {
         let through = chunk.through();
         let banks: Vec<BankId> = chunk.banks().collect();
-        // The chunk must be in the tail before anyone is woken for it.
+        // Add the chunk before queuing wake-ups, so that a woken feed finds it.
         let follows = self.tail.write().push(chunk);
 
         let Feeds {
@@ -231,8 +235,8 @@ impl Followers {
         }
     }
 
-    /// Makes a linearizable read now and then, on behalf of all followers, since a replica that is
-    /// cut off would otherwise look like a quiet log. Returns when nobody follows any more, or all
+    /// Makes a periodic linearizable read on behalf of all subscribers, because a partitioned
+    /// replica would otherwise look like an idle log. Returns when no subscribers are left, or all
     /// have been told to leave.
     async fn check_health(&self, dispatcher: &Dispatcher, caller_context: &CallerContext) {
         loop {
@@ -248,7 +252,7 @@ impl Followers {
             feeds.followed.retain(|_, feed| !feed.signal.is_closed());
             match result {
                 Ok(_) => feeds.wake_idle(),
-                // This says nothing about the replica's health.
+                // Overload does not mean that the replica has lost its quorum.
                 Err(Rejection::Overloaded(_)) => {}
                 Err(refusal) => feeds.end_all(refusal),
             }
@@ -268,7 +272,7 @@ impl Feeds {
         }
     }
 
-    /// Wakes the feeds that have had nothing since the last health check, so that they report their
+    /// Wakes the feeds that have been idle since the last health check, so that they report their
     /// position.
     fn wake_idle(&mut self) {
         for feed in self.followed.values_mut() {
@@ -287,16 +291,18 @@ impl Feeds {
 }
 
 impl Subscription {
-    /// Waits until there may be more than there was when this or [`skip_wait`](Self::skip_wait)
-    /// last returned, or it is time to report the position. Fails if the follower must leave this
+    /// Waits until the feed may have new entries since this or [`skip_wait`](Self::skip_wait) last
+    /// returned, or should report its position. Fails if the subscriber must move to another
     /// replica.
     pub async fn wait(&mut self) -> Result<(), Rejection> {
-        // The channel closes only after a refusal has been put in it.
+        // Ignore a closed channel: it closes only after a rejection has been stored, which
+        // `skip_wait` returns.
         self.signal.changed().await.ok();
         self.skip_wait()
     }
 
-    /// For a follower that is behind, and so is about to read in any case.
+    /// Consumes any pending wake-up without waiting, for a subscriber that is behind and will read
+    /// anyway. Fails like [`Self::wait`].
     pub fn skip_wait(&mut self) -> Result<(), Rejection> {
         self.signal.borrow_and_update().map_or(Ok(()), Err)
     }

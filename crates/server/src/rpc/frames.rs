@@ -1,8 +1,10 @@
-//! Reads the outline of a bank's HTTP/2 frames, to count what the library does not report.
+//! Scans the frame headers of a bank's HTTP/2 connection, to count control frames and header table
+//! entries, which the `h2` library does not report.
 //!
-//! It only observes. The library still parses every frame, and rejects those that are malformed.
+//! [`Metered`](super::metered::Metered) feeds it the bytes as they are read. It only observes: the
+//! library still parses every frame, and rejects malformed ones.
 
-/// What a client sends before its first frame.
+/// The length of the connection preface, which a client sends before its first frame.
 const PREFACE_BYTES: usize = 24;
 const FRAME_HEAD_BYTES: usize = 9;
 
@@ -17,54 +19,55 @@ const END_HEADERS: u8 = 0x4;
 const PADDED: u8 = 0x8;
 const PRIORITY: u8 = 0x20;
 
-/// The most that one call's headers may take on the wire: twice what they may be once decoded.
+/// The most bytes that one call's encoded headers may have: twice the limit on decoded headers.
 const MAX_HEADER_BLOCK: usize = 2 * super::MAX_HEADER_BYTES;
 
-/// What a slice of one of the connection's read buffers can keep alive. The library keeps a
-/// pseudo-header such as `:path` as such a slice, even in HPACK's table, where it counts as 40
-/// bytes.
+/// The size of a connection's read buffer, all of which stays allocated while any slice of it
+/// lives. The `h2` library keeps a pseudo-header such as `:path` as a slice, even in the HPACK
+/// table, where it counts as only 40 bytes.
 pub const PINNED_BUFFER_BYTES: usize = 32 << 10;
 
-/// One byte can be a whole header, which takes as long to decode as a ping. So each of a call's
-/// headers beyond this number counts as a control frame.
+/// Each of a call's headers beyond this number counts as a control frame. One byte can encode a
+/// whole header, which takes as long to decode as a ping.
 const USUAL_HEADERS: usize = 32;
 
-/// An honest client has its authority and a few paths in the table. The connection's fixed charge
-/// covers those.
+/// The pseudo-headers in a connection's HPACK table that its fixed memory charge covers. An honest
+/// client has its authority and a few paths there.
 const USUAL_PSEUDO_HEADERS: u32 = 8;
 
-/// HPACK's static table has the pseudo-headers first. The dynamic table follows it, newest entry
-/// first.
+/// HPACK's static table starts with the pseudo-headers, up to this index.
 const LAST_STATIC_PSEUDO_HEADER: usize = 14;
+/// The index of the newest entry of HPACK's dynamic table, which follows the static table.
 const FIRST_DYNAMIC_INDEX: usize = 62;
 
-/// Follows one connection's incoming bytes.
+/// An incremental parser of the frame headers on one connection.
 pub struct FrameScanner {
-    /// What is left of the preface, or of the present frame's payload.
+    /// The bytes left of the preface, or of the current frame's payload.
     remaining: usize,
-    /// As much of the next frame's head as has arrived.
+    /// The bytes of the next frame's header that have arrived so far.
     head: Vec<u8>,
-    /// The present frame, if it is part of a header block.
+    /// The current frame, if it is part of a header block.
     fragment: Option<Fragment>,
     block: Vec<u8>,
-    /// For each of the last 128 entries of the dynamic table, which is all that it can hold:
-    /// whether that is a pseudo-header. The newest is the lowest bit.
+    /// A bitmap of which entries of the HPACK dynamic table are pseudo-headers, with the newest
+    /// entry in the lowest bit. The table holds at most 128 entries.
     pseudo_headers: u128,
 }
 
 struct Fragment {
     flags: u8,
-    /// Where it starts in the block.
+    /// Where this frame's payload starts in the header block.
     offset: usize,
 }
 
-/// What some bytes held.
+/// What one call to [`FrameScanner::scan`] found.
 #[derive(Debug, Default, PartialEq)]
 pub struct Seen {
-    /// Frames that carry no part of a request: pings, resets, settings, window updates, empty or
-    /// unknown ones.
+    /// The number of frames that carry no part of a request: pings, resets, settings, window
+    /// updates, and empty or unknown frames.
     pub control_frames: u32,
-    /// The reason to give if they are too many, which is named after the last of them.
+    /// The refusal reason to report if these frames exceed the bank's rate. It is named after the
+    /// last of them.
     pub control_reason: &'static str,
 }
 
@@ -81,7 +84,8 @@ impl Default for FrameScanner {
 }
 
 impl FrameScanner {
-    /// Takes the connection's next bytes. An error is the reason for which it must be closed.
+    /// Scans the connection's next bytes. An error is the refusal reason for which the connection
+    /// must be closed.
     pub fn scan(&mut self, mut bytes: &[u8]) -> Result<Seen, &'static str> {
         let mut seen = Seen::default();
         loop {
@@ -107,7 +111,8 @@ impl FrameScanner {
         }
     }
 
-    /// The memory that HPACK's table may be keeping alive, beyond the usual.
+    /// The memory that the HPACK table may be keeping allocated, beyond what the connection's fixed
+    /// charge covers.
     pub fn header_table_bytes(&self) -> usize {
         self.pseudo_headers
             .count_ones()
@@ -166,7 +171,8 @@ impl FrameScanner {
         }
     }
 
-    /// Steps over one field of a header block (RFC 7541, section 6). `None` at the block's end.
+    /// Skips one field of a header block (RFC 7541, section 6), and tracks its effect on the
+    /// dynamic table. `None` at the end of the block.
     fn read_field(&mut self, bytes: &mut &[u8]) -> Option<()> {
         let (index_bits, is_added_to_table) = match bytes.first()? {
             0x80.. => return read_integer(bytes, 7).map(drop),
@@ -209,7 +215,7 @@ fn read_integer(bytes: &mut &[u8], prefix_bits: u32) -> Option<usize> {
     None
 }
 
-/// Steps over a string, and says whether it begins with a colon.
+/// Skips an HPACK string, and returns whether it starts with a colon.
 fn read_string(bytes: &mut &[u8]) -> Option<bool> {
     const HUFFMAN_COLON: u8 = 0b101_1100;
     let is_huffman = bytes.first()? & 0x80 != 0;

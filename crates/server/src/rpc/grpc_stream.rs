@@ -1,10 +1,11 @@
-//! `StreamTransfers` over plain gRPC, framed here rather than by the RPC library.
+//! A fast path for `StreamTransfers` over plain gRPC, which does its own message framing instead of
+//! using the RPC library.
 //!
-//! The library hands a stream's messages from one task to another one at a time, so each waits for
-//! every other connection of its thread to have a turn. That caps the busiest bank, and only when
-//! the thread is busy, which is where the tail of latency is made (`journal/rpc.md`). Here all that
-//! has arrived is taken at once. Streams in any other protocol or encoding go through the library,
-//! to the same [`TransferStream`].
+//! The library passes a stream's messages between tasks one at a time, so each message waits for
+//! every other connection on the thread. On a busy thread that caps the busiest bank's throughput
+//! and causes most of the tail latency (`journal/rpc.md`). This module takes all messages that have
+//! arrived at once. Other protocols and encodings go through the library, and use the same
+//! [`TransferStream`].
 
 use std::convert::Infallible;
 use std::pin::Pin;
@@ -33,15 +34,18 @@ use super::{CallerContext, MAX_DECODED_BYTES, MAX_MESSAGE, decode, encode};
 
 const PATH: &str = "/mendlog.v1.LedgerService/StreamTransfers";
 
-/// Before each message: a byte that says whether it is compressed, and its length in four.
+/// The length of gRPC's message prefix: a compression flag byte and a four-byte length.
 const PREFIX: usize = 5;
 
-/// Answers share a buffer of this size, and a frame is sent once it holds as much.
+/// Responses are collected in a buffer of this size, which is sent as one frame when it is full or
+/// no more are ready.
 const ANSWER_BYTES: usize = 4096;
 
-/// What gRPC escapes in the text of an error, besides all that is not ASCII.
+/// The ASCII characters that gRPC percent-encodes in an error message. All non-ASCII characters are
+/// encoded too.
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
 
+/// Whether this fast path can serve `request`.
 pub fn takes<B>(request: &hyper::Request<B>) -> bool {
     let header = |name| request.headers().get(name).map(HeaderValue::as_bytes);
     request.uri().path() == PATH
@@ -53,6 +57,7 @@ pub fn takes<B>(request: &hyper::Request<B>) -> bool {
         && matches!(header("grpc-encoding"), None | Some(b"identity"))
 }
 
+/// Serves a `StreamTransfers` call with this request body.
 pub(super) fn serve<B: Body<Data = Bytes> + Unpin>(
     dispatcher: Arc<Dispatcher>,
     offload_thread: OffloadThread,
@@ -75,18 +80,21 @@ pub(super) fn serve<B: Body<Data = Bytes> + Unpin>(
     response
 }
 
+/// Splits a request body into gRPC messages, and decodes them.
 struct Requests<B> {
     body: B,
     caller_context: CallerContext,
-    /// What is left of the last frame.
+    /// The unconsumed part of the last frame.
     frame: Bytes,
-    /// The start of a message that spans frames.
+    /// The start of a message that spans several frames.
     gathered: Vec<u8>,
     charge: Option<Reservation>,
-    /// For the connection's buffer, which `frame` keeps alive until it is used up.
+    /// The reservation for the connection's read buffer, which `frame` keeps allocated until it is
+    /// consumed.
     frame_charge: Reservation,
     offload_thread: OffloadThread,
-    /// A bulky message, which those behind it wait for.
+    /// A large message that the offload thread is decoding. Later messages wait for it, to keep
+    /// their order.
     decoding: Option<RemoteHandle<Result<Request, ConnectError>>>,
 }
 
@@ -104,7 +112,8 @@ impl<B> Requests<B> {
         }
     }
 
-    /// The next message with its prefix, or `None` if the frame is used up before its end.
+    /// Takes the next message, with its prefix. `None` if the current frame ends before the message
+    /// does.
     fn take_message(&mut self) -> Result<Option<Bytes>, ConnectError> {
         if self.gathered.is_empty()
             && let Some(size) = self
@@ -133,7 +142,8 @@ impl<B> Requests<B> {
         Ok(Some(std::mem::take(&mut self.gathered).into()))
     }
 
-    /// With its prefix. `None` if the prefix is not all there.
+    /// The size, including the prefix, of the message that `bytes` starts with. `None` if the
+    /// prefix is incomplete.
     fn size_of_message(&self, bytes: &[u8]) -> Result<Option<usize>, ConnectError> {
         let Some([compressed, length @ ..]) = bytes.first_chunk::<PREFIX>() else {
             return Ok(None);
@@ -155,6 +165,8 @@ impl<B> Requests<B> {
         }
     }
 
+    /// Moves bytes from the current frame to `gathered`, until that has `size` bytes or the frame
+    /// is empty.
     fn gather(&mut self, size: usize) {
         let wanted = size.saturating_sub(self.gathered.len());
         self.gathered.reserve_exact(wanted);
@@ -215,6 +227,7 @@ impl<B: Body<Data = Bytes> + Unpin> Stream for Requests<B> {
     }
 }
 
+/// The response body of a stream: framed responses, and then the gRPC trailers.
 pub struct Answers<B> {
     pipeline: TransferStream<Requests<B>>,
     buffer: BytesMut,
@@ -326,7 +339,8 @@ mod tests {
         .concat()
     }
 
-    /// The numbers and sizes of the requests in these bytes, when they come in frames of one size.
+    /// Decodes `bytes` in frames of `frame` bytes. Returns each request's number and its count of
+    /// transfers.
     fn read(
         bytes: &[u8],
         frame: usize,

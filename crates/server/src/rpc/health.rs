@@ -1,7 +1,7 @@
 //! The standard gRPC health service, for load balancers.
 //!
-//! The ledger is serving here whenever `/readyz` would succeed.
-//! `ReplicaService` always is.
+//! `LedgerService` is reported as serving whenever `/readyz` would succeed. `ReplicaService` is
+//! always serving.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +15,10 @@ use mendlog_api::{LEDGER_SERVICE_SERVICE_NAME, REPLICA_SERVICE_SERVICE_NAME};
 use crate::observe::readiness;
 use crate::status_cache::StatusCache;
 
+/// How often a gRPC health `Watch` call checks for a change.
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 
+/// Adds the health service to `router`.
 pub fn install(router: Router, status: StatusCache) -> Router {
     apply_request_limits(
         router.add_service(Arc::new(HealthService::new(Health(status)))),

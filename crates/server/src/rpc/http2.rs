@@ -1,9 +1,10 @@
-//! Serves an HTTP/2 connection, with every buffer in view of the memory quota.
+//! Serves one HTTP/2 connection, so that every buffered request byte is charged to the memory
+//! quota.
 //!
-//! This uses the `h2` library directly. Under `hyper`, data that a call has not read yet waits out
-//! of sight, up to the whole window, and each frame of it keeps alive the buffer that it arrived
-//! in. Here a call's task takes its frames as they come. What the call does not read at once is
-//! copied and charged, and the sender gets its window back only when the call reads it, so
+//! This uses the `h2` library directly. With `hyper`, request data that a call has not read yet is
+//! buffered invisibly, up to the whole flow control window, and each frame keeps its read buffer
+//! allocated. Here a call's task takes its frames as they arrive, and copies and charges what the
+//! call does not read at once. The window is released only when the call reads the data, so
 //! back-pressure works as usual.
 
 use std::collections::VecDeque;
@@ -28,26 +29,31 @@ use super::metered::Metered;
 use super::quota::{MemoryQuota, Reservation};
 use super::{MAX_HEADER_BYTES, SILENCE, Session};
 
-/// Windows in which the largest request crosses in one round trip.
+/// The HTTP/2 receive window of a stream. The largest request fits in it, and so needs one round
+/// trip.
 const STREAM_WINDOW: u32 = 2 << 20;
+/// The HTTP/2 receive window of a connection.
 const CONNECTION_WINDOW: u32 = 8 << 20;
 
-/// The library buffers a whole frame. A bank gets the protocol's default, which is also the size of
-/// a TLS record.
+/// The largest HTTP/2 frame from a bank. The library buffers whole frames, so this is the
+/// protocol's minimum, which is also the size of a TLS record.
 const BANK_MAX_FRAME: u32 = 16 << 10;
+/// The largest HTTP/2 frame from the operator.
 const OPERATOR_MAX_FRAME: u32 = 256 << 10;
 
-/// Calls at once on one connection. gRPC clients queue any more by themselves.
+/// The most concurrent calls on one connection of a bank. gRPC clients queue further calls
+/// themselves.
 const BANK_MAX_STREAMS: u32 = 256;
+/// The most concurrent calls on one connection of the operator.
 const OPERATOR_MAX_STREAMS: u32 = 1024;
 
-/// What it takes to keep a chunk of a body, besides its bytes.
+/// The memory needed to keep a chunk of a body, besides its bytes.
 const CHUNK_OVERHEAD: usize = 128;
 
-/// A call keeps room for this many chunks, which its fixed charge covers.
+/// The capacity for chunks that a call's queue keeps. The call's fixed memory charge covers it.
 const USUAL_CHUNKS: usize = 64;
 
-/// Runs until the connection ends.
+/// Serves HTTP/2 on a connection until it closes, with one task per call.
 pub(super) async fn serve(session: &Arc<Session>, wire: Metered) -> Result<(), h2::Error> {
     let (heard, is_bank) = (wire.heard.clone(), session.caller_context.is_bank());
     let handshake = h2::server::Builder::new()
@@ -63,8 +69,8 @@ pub(super) async fn serve(session: &Arc<Session>, wire: Metered) -> Result<(), h
         } else {
             OPERATOR_MAX_STREAMS
         })
-        // The library answers for itself beyond this. Leave room for our own limit, whose refusals
-        // are counted.
+        // The library rejects larger headers without telling us. Set its limit above ours, so that
+        // refusals are normally counted.
         .max_header_list_size(2 * MAX_HEADER_BYTES as u32)
         .handshake(wire);
     let Ok(connection) = timeout(SILENCE, handshake).await else {
@@ -96,7 +102,8 @@ pub(super) async fn serve(session: &Arc<Session>, wire: Metered) -> Result<(), h
     }
 }
 
-/// Ends when the other end has been silent, and stays silent after a ping.
+/// Pings the other end when it has been silent, and returns if it then stays silent. `heard` is set
+/// by every read.
 async fn keep_alive(mut pings: PingPong, heard: &AtomicBool) {
     loop {
         sleep(SILENCE).await;
@@ -111,7 +118,7 @@ async fn keep_alive(mut pings: PingPong, heard: &AtomicBool) {
     }
 }
 
-/// Sends a call's answer. The call is dropped as soon as its caller cancels it.
+/// Runs a call and sends its response. The call is dropped as soon as the caller cancels it.
 async fn answer<B: Body<Data = Unsent> + Unpin>(
     mut respond: SendResponse<Unsent>,
     response: impl Future<Output = Response<B>>,
@@ -150,8 +157,8 @@ async fn answer<B: Body<Data = Unsent> + Unpin>(
     Ok(())
 }
 
-/// Claiming a single byte leaves the connection's window to the other streams. `send_data` claims
-/// the rest.
+/// Waits until the stream may send. Reserving one byte leaves the connection's window to other
+/// streams meanwhile, and `send_data` reserves the rest.
 async fn wait_for_window(stream: &mut SendStream<Unsent>) -> Result<(), h2::Error> {
     stream.reserve_capacity(1);
     while stream.capacity() == 0 {
@@ -162,13 +169,14 @@ async fn wait_for_window(stream: &mut SendStream<Unsent>) -> Result<(), h2::Erro
     Ok(())
 }
 
-/// What has arrived of a request's body and has not been read.
+/// The part of a request body that has arrived and has not been read by its call.
 struct Received {
     chunks: VecDeque<Bytes>,
-    /// How many of the first chunks are copies, and what those take.
+    /// How many chunks at the front of `chunks` are copies. `copied_bytes` is the memory that they
+    /// use.
     copies: usize,
     copied_bytes: usize,
-    /// For the copies, and for the chunk that was read last.
+    /// The reservation for the copies, and for the chunk that was read last.
     charge: Reservation,
     end: Option<End>,
     reader: Option<Waker>,
@@ -180,14 +188,14 @@ enum End {
     Broken,
 }
 
-/// The end of a request's body that takes frames from the connection.
+/// The producing half of a request body, which takes frames from the connection.
 struct Receiver {
     stream: RecvStream,
     received: Arc<Mutex<Received>>,
     is_bank: bool,
 }
 
-/// The end of a request's body that the call reads, perhaps on another task or thread.
+/// The consuming half of a request body, which the call reads, possibly on another task or thread.
 pub struct RequestBody {
     window: FlowControl,
     received: Arc<Mutex<Received>>,
@@ -210,7 +218,7 @@ impl Receiver {
         )
     }
 
-    /// Runs a call, and receives its body meanwhile.
+    /// Runs `call`, and receives its request body meanwhile.
     async fn feed<Call: Future>(&mut self, mut call: Pin<&mut Call>) -> Call::Output {
         poll_fn(|context| {
             self.receive(context);
@@ -233,7 +241,8 @@ impl Receiver {
                 Some(Ok(chunk)) => received.chunks.push_back(chunk),
                 Some(Err(_)) => received.end = Some(End::Broken),
                 None => {
-                    // No call has a use for trailers, and they would stay in the library's buffer.
+                    // Discard request trailers. No call uses them, and they would stay in the
+                    // library's buffer.
                     drop(self.stream.poll_trailers(context));
                     received.end = Some(End::Complete);
                 }
@@ -270,7 +279,8 @@ impl Received {
         }
     }
 
-    /// Replaces the new chunks by one copy, which lets go of the connection's buffers.
+    /// Replaces the newly arrived chunks with one charged copy, which frees the connection's read
+    /// buffers.
     fn copy_unread(&mut self) {
         if self.chunks.len() > self.copies {
             let copy = Vec::from(self.chunks.split_off(self.copies)).concat();
@@ -285,7 +295,8 @@ impl Received {
     }
 
     fn poll_chunk(&mut self, context: &mut Context) -> Poll<Option<io::Result<Bytes>>> {
-        // The reader is done with the last chunk, or has charged for it itself.
+        // Release the charge for the previous chunk. The reader has finished with it, or has
+        // charged for it itself.
         self.charge.set(self.copied_bytes);
         if let Some(chunk) = self.chunks.pop_front() {
             if self.copies > 0 {

@@ -1,4 +1,5 @@
-//! `LedgerService`: each call is decoded, put to the replica, and encoded.
+//! The handlers of the API's `LedgerService`. Each decodes its request, calls the replica through
+//! the [`Dispatcher`], and encodes the reply.
 
 #![allow(
     refining_impl_trait,
@@ -25,8 +26,11 @@ use super::pipeline::TransferStream;
 use super::upload::BodyAccount;
 use super::{CallerContext, controls, decode, encode};
 
+/// One client thread's instance of `LedgerService`.
 pub struct Ledger {
+    /// The thread's channel to the driver.
     pub dispatcher: Arc<Dispatcher>,
+    /// The state that `ReadLog` calls share.
     pub followers: Arc<Followers>,
 }
 

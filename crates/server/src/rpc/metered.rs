@@ -1,10 +1,10 @@
-//! What stands between a client's socket and HTTP: it counts bytes, and applies a bank's connection
-//! limits.
+//! The layer between a client's socket and HTTP, which counts bytes and enforces a bank's
+//! connection limits.
 //!
-//! The HTTP/2 library handles pings, resets and the like without telling us, and reads for as long
-//! as there is something to read. So for a bank, [`Metered`] looks at the frames as they pass (see
-//! [`frames`](super::frames)), and slows its reading down. It also closes a connection whose peer
-//! has stopped reading (see [`stall`](super::stall)).
+//! The HTTP/2 library handles pings, resets and other control frames internally, and reads for as
+//! long as there is input. So for a bank, [`Metered`] scans the frames as they pass (see
+//! [`frames`](super::frames)), and pauses reading when there are too many. It also closes a
+//! connection whose peer has stopped reading (see [`stall`](super::stall)).
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -23,30 +23,30 @@ use super::stall::WriteStall;
 use super::turns::TURN;
 use crate::net::security::Wire;
 
-/// How every HTTP/2 connection begins, and no HTTP/1 request.
+/// The first bytes of every HTTP/2 connection. No HTTP/1 request starts with them.
 const HTTP2_START: [u8; 4] = *b"PRI ";
 
-/// A client's connection, with its use accounted for.
+/// A client's connection, wrapped to count and limit its traffic.
 pub struct Metered {
     wire: Box<dyn Wire>,
     caller_context: CallerContext,
-    /// The first bytes, which were read to tell the protocol, and have yet to be passed on.
+    /// The first bytes, which were read to detect the protocol and must still be passed to HTTP.
     start: Vec<u8>,
-    /// Set whenever something is read. The keep-alive clears it.
+    /// Set whenever something is read, and cleared by the HTTP/2 keep-alive.
     pub heard: Arc<AtomicBool>,
-    /// For a bank that speaks HTTP/2.
+    /// The frame scanner. `None` unless the caller is a bank that speaks HTTP/2.
     scanner: Option<FrameScanner>,
-    /// For a bank: when the present run of reads began.
+    /// When a bank's current uninterrupted run of reads began.
     reading_since: Option<Instant>,
-    /// Until the bank may send control frames again.
+    /// Pauses reading until the bank is back within its rate of control frames.
     pause: Option<Pin<Box<Sleep>>>,
     header_table: Reservation,
-    /// For a bank, while its socket accepts no more bytes.
+    /// Set while a bank's socket accepts no more bytes.
     stall: Option<WriteStall>,
 }
 
 impl Metered {
-    /// Waits for the first bytes. Also says whether they are HTTP/2.
+    /// Waits for the connection's first bytes. Also returns whether the protocol is HTTP/2.
     pub(super) async fn open(
         mut wire: Box<dyn Wire>,
         caller_context: CallerContext,
@@ -68,8 +68,8 @@ impl Metered {
         Ok((metered, is_http2))
     }
 
-    /// A bank's connection lets other tasks run once it has read for a turn, and waits while the
-    /// bank is beyond its rate of control frames.
+    /// Ready when the connection may read. A bank's connection yields after reading for one time
+    /// slice, and pauses while the bank is over its rate of control frames.
     fn poll_may_read(&mut self, context: &mut Context) -> Poll<()> {
         while self.caller_context.is_bank() {
             if let Some(pause) = &mut self.pause {

@@ -1,11 +1,12 @@
-//! The API: gRPC, and JSON for `curl`, on one port.
+//! The client API: gRPC, and JSON for `curl`, on one port.
 //!
-//! Connections are dealt out among a few client threads. Each does all the work of its connections,
-//! from HTTP to checking each transfer, and reaches the driver through its [`Dispatcher`]. Only
-//! what would keep the others waiting goes to its [`OffloadThread`].
+//! Connections are assigned round-robin to a few client threads. Each thread does all the work for
+//! its connections, from HTTP to validating transfers, and reaches the driver through its
+//! [`Dispatcher`]. Large messages, which would delay the other connections, go to its
+//! [`OffloadThread`].
 //!
 //! Two mechanisms keep one bank from harming the others here: connection limits ([`connections`])
-//! and the memory quota ([`quota`]). `docs/design/caller-limits.md` explains both.
+//! and the memory quota ([`crate::quota`]). `docs/design/caller-limits.md` explains both.
 
 mod coalesce;
 mod connections;
@@ -66,23 +67,28 @@ use quota::MemoryQuota;
 use session::Session;
 use turns::Turns;
 
-/// The largest request is 10,000 transfers: 1.6 MB, or about twice that as JSON.
+/// The largest request message. A request of 10,000 transfers has 1.6 MB, or about twice that as
+/// JSON.
 const MAX_MESSAGE: usize = 4 << 20;
 
-/// For a message's lists once they are decoded. Two bytes on the wire make a whole empty transfer.
+/// The most memory that a message's repeated fields may use once decoded. This needs its own limit,
+/// because two encoded bytes decode to a whole empty transfer.
 const MAX_DECODED_BYTES: usize = 2 * MAX_ITEMS * size_of::<mendlog_api::TransferView>();
 
-/// For a bank's call, counting 32 bytes more for each header. It is gRPC's usual limit.
+/// The most header bytes in a bank's call, counting 32 extra bytes per header. This is gRPC's usual
+/// limit.
 const MAX_HEADER_BYTES: usize = 8 << 10;
 
-/// A connection that is this silent is asked whether it is still there, and has as long again to
-/// answer.
+/// How long a client connection may be silent. An HTTP/2 connection is then pinged and has as long
+/// again to answer. An HTTP/1 connection is closed.
 const SILENCE: Duration = Duration::from_secs(20);
 
-/// Enough for every bank to come at once from a replica that has died.
+/// The size of the client port's handshake queue. It is enough for every bank to reconnect at once
+/// after a replica fails.
 const PENDING_HANDSHAKES: usize = 2048;
 
-/// No task runs for longer than this at a time on a client thread, unless the thread is preempted.
+/// The longest that one poll of a task takes on a client thread. A longer poll is put down to
+/// preemption, and only this much is charged to the bank's time slice.
 const LONGEST_STEP: Duration = Duration::from_millis(2);
 
 /// What all the client threads share.
@@ -95,6 +101,7 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// Bundles what the client threads need.
     pub fn new(
         config: Config,
         replica: Handle,
@@ -112,7 +119,7 @@ impl Shared {
     }
 }
 
-/// Who is on a connection, and how much it may have under way.
+/// The authenticated caller on a connection, with its memory quota and its limits.
 #[derive(Clone)]
 struct CallerContext {
     caller: Caller,
@@ -121,6 +128,7 @@ struct CallerContext {
 }
 
 impl CallerContext {
+    /// The caller of an RPC.
     fn of(context: &RequestContext) -> Result<&Self, ConnectError> {
         context
             .extensions()
@@ -128,12 +136,12 @@ impl CallerContext {
             .ok_or_else(|| ConnectError::unauthenticated("the caller is unknown"))
     }
 
-    /// Banks have limits. The operator is trusted.
+    /// Whether the caller is a bank, and so subject to limits. The operator is trusted.
     fn is_bank(&self) -> bool {
         self.caller != Caller::Operator
     }
 
-    /// A caller who shares nothing with any other.
+    /// A caller with its own memory pool and limits, for tests.
     #[cfg(test)]
     fn alone(caller: Caller) -> Self {
         Self {
@@ -143,8 +151,8 @@ impl CallerContext {
         }
     }
 
-    /// For a call that no bank may make. What a bank may do with the others is for the ledger to
-    /// say.
+    /// The caller of an RPC that only the operator may make, or a permission error that names the
+    /// action `to`. The ledger authorizes all other calls.
     fn operator<'a>(context: &'a RequestContext, to: &str) -> Result<&'a Self, ConnectError> {
         Some(Self::of(context)?)
             .filter(|caller_context| caller_context.caller == Caller::Operator)
@@ -152,18 +160,19 @@ impl CallerContext {
     }
 }
 
+/// One thread that serves client connections.
 struct ClientThread {
     shared: Arc<Shared>,
     runtime: runtime::Handle,
     service: ConnectRpcService,
     dispatcher: Arc<Dispatcher>,
     offload_thread: OffloadThread,
-    /// Each bank's turns on this thread, and its handle to the offload thread.
+    /// Each bank's time slicer for this thread, and its handle to the offload thread.
     banks: Mutex<HashMap<Caller, (Arc<Turns>, OffloadThread)>>,
 }
 
-/// Starts the client threads, and accepts and authenticates their connections on the runtime that
-/// `listener` belongs to.
+/// Starts `count` client threads. Their connections are accepted and authenticated on `acceptor`,
+/// to which `listener` must belong. Returns the driver's handle for replying to calls.
 pub fn start(
     shared: Arc<Shared>,
     count: usize,
@@ -187,10 +196,8 @@ pub fn start(
         )?;
         let dispatcher = Dispatcher::open(&shared, &runtime, coalescer, &mut replies);
         let status = StatusCache::start(shared.replica.clone(), &runtime);
-        let (service, offload_thread) = (
-            service(&shared, dispatcher.clone(), status, followers.clone()),
-            OffloadThread::open(number)?,
-        );
+        let service = service(&shared, dispatcher.clone(), status, followers.clone());
+        let offload_thread = OffloadThread::open(number)?;
         Ok(Arc::new(ClientThread {
             shared: shared.clone(),
             runtime,
@@ -238,15 +245,17 @@ fn service(
         .with_max_message_size(MAX_MESSAGE)
         .with_max_request_body_size(MAX_MESSAGE)
         .with_element_memory_limit(MAX_DECODED_BYTES);
-    // The library's default is every compression that any crate in the build has turned on. A
-    // message would then take a thousand times the memory that it is charged for.
+    // Turn compression off. The library enables every algorithm that any crate in the build has
+    // compiled in, and a compressed message could use a thousand times the memory that it is
+    // charged for.
     ConnectRpcService::new(router)
         .with_limits(limits)
         .with_compression(CompressionRegistry::new())
 }
 
 impl ClientThread {
-    /// Runs on the handshake thread, and hands the connection to this one only if it is admitted.
+    /// Authenticates a connection on the handshake thread. If it is admitted, spawns its session on
+    /// this client thread.
     async fn authenticate(
         self: Arc<Self>,
         socket: TcpStream,

@@ -1,9 +1,9 @@
-//! Where a client thread has its bulky work done.
+//! The offload thread, on which a client thread has its large messages decoded and encoded.
 //!
-//! Decoding 10,000 transfers takes a millisecond and encoding as many entries several, in which the
-//! thread's other connections would get no turn. So each has a second thread, where bulky calls
-//! wait for one another instead. Nothing says how large a call is until it has arrived, so every
-//! call begins on the first.
+//! Decoding 10,000 transfers takes a millisecond, and encoding as many entries takes several. That
+//! would delay all the client thread's other connections. So each client thread has a second
+//! thread, where large calls wait only for each other. A call's size is unknown until it has
+//! arrived, so every call starts on the client thread.
 
 use std::future::poll_fn;
 use std::io;
@@ -20,24 +20,28 @@ use super::turns::Turns;
 use crate::observe::CallerMetrics;
 use crate::threads;
 
-/// A message of more bytes than this is bulky, and so is an answer of more items.
+/// A request with more bytes than this is decoded on the offload thread.
 pub const BULKY_BYTES: usize = 16 << 10;
+/// A response with more items than this is encoded on the offload thread.
 pub const BULKY_ITEMS: usize = 256;
 
-/// About what it takes to decode the largest message.
+/// The longest that one poll of a task takes on an offload thread, which is about the time to
+/// decode the largest message.
 const LONGEST_STEP: Duration = Duration::from_millis(30);
 
+/// A handle to one offload thread.
 #[derive(Clone)]
 pub struct OffloadThread {
     runtime: runtime::Handle,
-    /// Set if this handle is a bank's.
+    /// The bank's time slicer for this thread, if the handle belongs to a bank.
     turns: Option<Arc<Turns>>,
 }
 
 impl OffloadThread {
+    /// Starts the offload thread of client thread `number`.
     pub fn open(number: usize) -> io::Result<Self> {
         let runtime = threads::spawn_runtime(
-            format!("back-room-{number}"),
+            format!("offload-{number}"),
             threads::ThreadPriority::Background,
         )?;
         Ok(Self {
@@ -46,7 +50,8 @@ impl OffloadThread {
         })
     }
 
-    /// A handle to the same thread, whose work takes turns with that of other banks.
+    /// A handle to the same thread for one bank, whose work is time-sliced with that of other
+    /// banks.
     pub fn for_bank(&self, metrics: Arc<CallerMetrics>) -> Self {
         Self {
             runtime: self.runtime.clone(),
@@ -54,7 +59,7 @@ impl OffloadThread {
         }
     }
 
-    /// The work is dropped if its handle is.
+    /// Runs `work` on the offload thread. Dropping the returned handle cancels it.
     pub fn run<T: Send + 'static>(
         &self,
         work: impl Future<Output = T> + Send + 'static,
@@ -69,7 +74,8 @@ impl OffloadThread {
         handle
     }
 
-    /// Runs a call on this thread, until it pauses and has turned out to be bulky.
+    /// Runs `call` on the current thread. If `is_large` holds when the call is pending, moves it to
+    /// the offload thread.
     pub async fn run_if<Call>(&self, is_bulky: impl Fn() -> bool, mut call: Call) -> Call::Output
     where
         Call: Future<Output: Send> + Send + Unpin + 'static,

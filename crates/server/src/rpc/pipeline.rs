@@ -1,11 +1,12 @@
-//! `StreamTransfers`: many requests under way at once, each answered as soon as it can be.
+//! Serves `StreamTransfers`: many requests are in flight on one stream, and each is answered as
+//! soon as its reply arrives.
 //!
-//! Each request goes straight to the replica, whose admission stage treats it like any single call.
-//! A stream that has its fill under way is not read, so HTTP/2 holds its sender back.
+//! Each request goes straight to the replica, whose admission control treats it like a unary call.
+//! A stream with too much in flight is not read, so HTTP/2 flow control slows its sender.
 //!
-//! An error ends the stream, but first the other requests get a moment to be answered: each one
-//! that is not will be sent again. Under overload they get as long as they need, since copies of
-//! them are the last thing that the cluster needs.
+//! An error ends the stream, but the other requests first get a grace period to be answered, since
+//! the client resends any that are not. The grace is longer under overload, when resends would do
+//! most harm.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -23,29 +24,35 @@ use tokio::time::Sleep;
 use super::dispatch::{Answered, Dispatcher, ReplyTo};
 use super::{CallerContext, encode};
 
-/// In the quota's bytes: about 15,000 single transfers, or 16 full requests.
+/// The most that one `StreamTransfers` call may have in flight, in bytes of memory quota. It is
+/// about 15,000 single transfers, or 16 full requests.
 const MAX_UNDER_WAY: usize = 8 << 20;
 
-/// After taking this much, a stream lets the other connections of its thread have a turn.
+/// A `StreamTransfers` call yields to its thread's other connections after taking this many bytes
+/// of requests.
 const TURN: usize = 128 << 10;
 
+/// After an error, how long a stream's other requests have to be answered before the stream ends.
 const GRACE: Duration = Duration::from_millis(100);
+/// The same grace period when the error is overload.
 const LONG_GRACE: Duration = Duration::from_secs(2);
 
+/// The state of one `StreamTransfers` call. It is a stream of responses.
 pub struct TransferStream<Requests> {
     dispatcher: Arc<Dispatcher>,
     caller_context: CallerContext,
-    /// `None` once no more will be read.
+    /// The incoming requests. `None` once no more will be read.
     requests: Option<Requests>,
-    /// The bytes of the requests that have not been answered.
+    /// The quota bytes of the requests that have not been answered.
     under_way: usize,
     sender: mpsc::UnboundedSender<(RequestId, Answered)>,
     answers: mpsc::UnboundedReceiver<(RequestId, Answered)>,
-    /// The first error, and the end of the others' grace.
+    /// The first error, and the timer for the other requests' grace period.
     failure: Option<(ConnectError, Pin<Box<Sleep>>)>,
 }
 
 impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> TransferStream<Requests> {
+    /// Starts serving `requests`.
     pub(super) fn new(
         dispatcher: Arc<Dispatcher>,
         caller_context: CallerContext,
@@ -129,7 +136,8 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream
     }
 }
 
-/// Says which of a stream's requests an error is about.
+/// Adds the request's number to an error's message, so that the client knows which of the stream's
+/// requests failed.
 fn naming(id: RequestId, mut error: ConnectError) -> ConnectError {
     error.message = error
         .message

@@ -1,46 +1,51 @@
 //! The memory quota: a bound on the bytes that each caller can make this replica hold.
 //!
 //! A bank has one [`MemoryQuota`] for all its connections, and the banks' quotas draw on one
-//! [`MemoryPool`]. The operator has a pool of its own and a quota for each connection, because
-//! without TLS everyone is the operator.
+//! [`MemoryPool`]. The operator has a separate pool, with a quota per connection, because without
+//! TLS every client is the operator.
 //!
-//! Memory is charged in two ways. [`MemoryQuota::charge`] comes before the memory is used, and may
-//! refuse. [`MemoryQuota::overdraw`] is for bytes that exist already, such as an answer. A bank
-//! that is overdrawn too far loses the connection. As the pool fills, each quota shrinks, so that
-//! the last of the pool goes to those who hold little. `docs/design/caller-limits.md` lists all
-//! that is charged.
+//! Memory is charged in two ways. [`MemoryQuota::charge`] is called before memory is allocated, and
+//! may refuse. [`MemoryQuota::overdraw`] is for bytes that exist already, such as a response, and a
+//! bank that overdraws too far is disconnected. Each quota shrinks as the pool fills, so that the
+//! last of the pool goes to callers that hold little. `docs/design/caller-limits.md` lists
+//! everything that is charged.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::observe::CallerMetrics;
 
-/// For all banks together. Three connections and a feed for each of 900 banks take about half.
+/// The memory pool of all banks together. Three connections and a feed for each of 900 banks use
+/// about half of it.
 pub const BANKS_POOL_BYTES: usize = 512 << 20;
 
-/// For all the operator's connections together.
+/// The memory pool of all the operator's connections together.
 pub const OPERATOR_POOL_BYTES: usize = 256 << 20;
 
-/// What a caller may hold while the pool has room: about 100,000 single transfers in flight.
+/// A caller's memory quota while the pool has room. It holds about 100,000 single transfers in
+/// flight.
 const FULL_QUOTA: usize = 64 << 20;
 
-/// What a caller may hold once five eighths of the pool are in use: enough for the largest request.
+/// A caller's memory quota once five eighths of the pool are in use. It holds the largest request.
 const REDUCED_QUOTA: usize = 12 << 20;
 
-/// What a caller may hold of the last eighth: a few connections, and a thousand single transfers.
+/// A caller's memory quota once seven eighths of the pool are in use. It holds a few connections
+/// and a thousand single transfers.
 const MINIMUM_QUOTA: usize = 1 << 20;
 
-/// A bank that holds no more than this is never disconnected because others have filled the pool.
+/// A bank that holds no more memory than this is never disconnected because other banks have filled
+/// the pool.
 pub const NEVER_RECLAIMED: usize = 4 << 20;
 
-/// Beyond this a bank is disconnected. An honest bank reads its answers, and stays well below it.
+/// A bank that holds more memory than this is disconnected. A bank that reads its responses stays
+/// well below it.
 const OVERDRAFT_LIMIT: usize = FULL_QUOTA / 2 * 3;
 
-/// Charges up to this size may use the last quarter of a quota, so that huge calls cannot shut
-/// small ones out.
+/// Only reservations up to this size may use the last quarter of a memory quota, so that large
+/// calls cannot starve small ones.
 const SMALL: usize = 16 << 10;
 
-/// This much of a request is covered by the fixed charge for its call.
+/// The part of a request body that the call's fixed memory charge covers.
 pub const FREE_BYTES: usize = 4 << 10;
 
 /// The memory that a group of callers shares.
@@ -53,14 +58,14 @@ pub struct MemoryPool {
 pub struct MemoryQuota {
     pool: Arc<MemoryPool>,
     used: AtomicUsize,
-    /// The part of `used` that is requests which have arrived and have not been read.
+    /// The part of `used` that is request data which has arrived but has not been read.
     unread: AtomicUsize,
     /// How many charges have been refused.
     refusals: AtomicUsize,
     metrics: Arc<CallerMetrics>,
 }
 
-/// Bytes taken from a quota, and given back when this is dropped.
+/// Bytes charged to a quota. Dropping the reservation releases them.
 pub struct Reservation {
     quota: Arc<MemoryQuota>,
     bytes: usize,
@@ -87,17 +92,18 @@ impl MemoryPool {
         })
     }
 
-    /// The bytes that all its quotas hold.
+    /// The bytes that all the pool's quotas hold.
     pub fn used(&self) -> usize {
         self.used.load(Relaxed)
     }
 
-    /// Whether memory must be taken back, if newcomers are to go on getting [`REDUCED_QUOTA`].
+    /// Whether the pool is over three quarters full, not counting `being_freed` bytes. Memory must
+    /// then be reclaimed, so that new callers still get [`REDUCED_QUOTA`].
     pub fn needs_reclaiming(&self, being_freed: usize) -> bool {
         self.used().saturating_sub(being_freed) > self.size / 4 * 3
     }
 
-    /// What each caller may hold when the pool has `used` bytes in use.
+    /// Each caller's quota when `used` bytes of the pool are in use.
     fn quota_at(&self, used: usize) -> usize {
         match used / (self.size / 8) {
             0..5 => FULL_QUOTA,
@@ -109,13 +115,13 @@ impl MemoryPool {
 }
 
 impl MemoryQuota {
-    /// Takes `bytes` if they fit. If not, the refusal is counted and logged here.
+    /// Reserves `bytes` if they fit. Otherwise counts and logs a refusal, and returns `None`.
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Option<Reservation> {
         let mut charge = self.overdraw(0);
         charge.grow(bytes).then_some(charge)
     }
 
-    /// For memory that is in use already, and so is charged whether or not it fits.
+    /// Reserves `bytes` whether or not they fit, for memory that is already in use.
     pub fn overdraw(self: &Arc<Self>, bytes: usize) -> Reservation {
         let mut charge = Reservation {
             quota: self.clone(),
@@ -126,7 +132,8 @@ impl MemoryQuota {
         charge
     }
 
-    /// An empty charge, for requests that wait in HTTP/2's window.
+    /// An empty reservation for request data that has arrived but has not been read.
+    /// [`Self::has_room`] treats such data specially.
     pub fn unread(self: &Arc<Self>) -> Reservation {
         Reservation {
             quota: self.clone(),
@@ -135,19 +142,19 @@ impl MemoryQuota {
         }
     }
 
-    /// Whether a request of any size would probably fit. A stream that has requests under way
-    /// should wait for their answers rather than read another while this is false.
+    /// Whether a request of any size would probably fit. While this is false, a stream with
+    /// requests in flight should wait for their replies instead of reading more.
     pub fn has_room(&self) -> bool {
         let (used, pool_used) = (self.used(), self.pool.used());
         let quota = self.pool.quota_at(pool_used);
-        // Unread requests hardly count here, since only reading them makes them fewer. And streams
-        // slow down before the pool's last eighth, in which they would be refused.
+        // Unread request data is mostly left out, because only reading it can free it. The last
+        // condition slows streams down before the pool's last eighth, where they would be refused.
         used.saturating_sub(self.unread.load(Relaxed)) < quota / 2
             && used + SMALL < quota
             && pool_used < self.pool.size / 16 * 13
     }
 
-    /// Whether so much has been overdrawn that the only remedy is to close a connection.
+    /// Whether the quota is overdrawn so far that the caller must be disconnected.
     pub fn is_overdrawn(&self) -> bool {
         let used = self.used();
         used > OVERDRAFT_LIMIT || used > NEVER_RECLAIMED && self.pool.used() > self.pool.size
@@ -158,19 +165,19 @@ impl MemoryQuota {
         self.refusals.load(Relaxed)
     }
 
-    /// The bytes that it holds.
+    /// The bytes that the caller holds.
     pub fn used(&self) -> usize {
         self.used.load(Relaxed)
     }
 
-    /// The metrics of its owner.
+    /// The metrics of the caller that owns this quota.
     pub fn metrics(&self) -> &CallerMetrics {
         &self.metrics
     }
 }
 
 impl Reservation {
-    /// Its size.
+    /// The number of bytes reserved.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -180,12 +187,12 @@ impl Reservation {
         &self.quota.metrics
     }
 
-    /// Adds `bytes` if they fit, like [`MemoryQuota::charge`].
+    /// Adds `bytes` to the reservation if they fit. Otherwise counts a refusal and returns false.
     pub fn grow(&mut self, bytes: usize) -> bool {
         let (quota, total) = (&self.quota, self.bytes + bytes);
         let usable = |limit: usize| if total <= SMALL { limit } else { limit / 4 * 3 };
-        // Threads may pass this test together, which overdraws the quota by one charge each at
-        // most.
+        // Two threads may pass this check together, which overdraws the quota by at most one charge
+        // each.
         let used = quota.used() + bytes;
         if used > usable(quota.pool.quota_at(quota.pool.used() + bytes)) {
             quota.refusals.fetch_add(1, Relaxed);
@@ -200,10 +207,10 @@ impl Reservation {
         true
     }
 
-    /// Changes its size whether or not that fits, like [`MemoryQuota::overdraw`].
+    /// Resizes the reservation whether or not the new size fits, like [`MemoryQuota::overdraw`].
     pub fn set(&mut self, bytes: usize) {
         if bytes != self.bytes {
-            // Adding the wrapped difference subtracts, when the charge shrinks.
+            // When the reservation shrinks, the difference wraps around, and adding it subtracts.
             let difference = bytes.wrapping_sub(self.bytes);
             self.quota.used.fetch_add(difference, Relaxed);
             self.quota.pool.used.fetch_add(difference, Relaxed);
@@ -223,7 +230,7 @@ impl Drop for Reservation {
 
 #[cfg(test)]
 impl MemoryQuota {
-    /// The only quota in a pool of its own.
+    /// A quota with a pool of its own, for tests.
     pub fn alone() -> Arc<Self> {
         MemoryPool::new(BANKS_POOL_BYTES).quota(Arc::default())
     }

@@ -1,4 +1,5 @@
-//! `ReplicaService`: one replica's own condition.
+//! The handlers of the API's `ReplicaService`: this replica's status, its state hash, and scrubbing
+//! on demand.
 
 #![allow(
     refining_impl_trait,
@@ -15,9 +16,13 @@ use super::dispatch::Dispatcher;
 use super::{CallerContext, Shared, encode};
 use crate::status_cache::StatusCache;
 
+/// One client thread's instance of `ReplicaService`.
 pub struct Replica {
+    /// The replica's configuration, among other things.
     pub shared: Arc<Shared>,
+    /// The thread's channel to the driver.
     pub dispatcher: Arc<Dispatcher>,
+    /// The thread's source of the replica's status.
     pub status: StatusCache,
 }
 

@@ -1,4 +1,4 @@
-//! One authenticated connection: serves its HTTP, admits each call, and routes it to the code that
+//! The state of one authenticated connection. It admits each call, and routes it to the code that
 //! answers it.
 
 use std::convert::Infallible;
@@ -27,23 +27,26 @@ use super::upload::BodyAccount;
 use super::{CallerContext, ClientThread, MAX_HEADER_BYTES, SILENCE, grpc_stream, http2};
 use crate::net::security::Wire;
 
-/// What HTTP/1 buffers in each direction. A request's head must fit.
+/// The size of an HTTP/1 connection's buffer in each direction. A request's head must fit in it.
 const HTTP1_BUFFER: usize = 4 * MAX_HEADER_BYTES;
 
 /// What the tasks of one connection share.
 pub(super) struct Session {
+    /// The client thread that serves the connection.
     pub thread: Arc<ClientThread>,
+    /// The caller, and its limits.
     pub caller_context: CallerContext,
-    /// `None` for the operator.
+    /// The bank's time slicer for this thread. `None` for the operator.
     pub turns: Option<Arc<Turns>>,
+    /// Where the connection's large messages are decoded and encoded.
     pub offload_thread: OffloadThread,
 }
 
-/// A call that has been counted, and whether it may go on.
+/// A call's guard, and whether the call was admitted or must be refused.
 pub(super) type Admission = (OpenCall, Result<(), ConnectError>);
 
 impl Session {
-    /// Runs until the connection ends.
+    /// Serves a connection with HTTP/2 or HTTP/1, as its first bytes indicate, until it closes.
     pub async fn serve(self: &Arc<Self>, wire: Box<dyn Wire>) {
         let Ok(Ok((wire, is_http2))) =
             tokio::time::timeout(SILENCE, Metered::open(wire, self.caller_context.clone())).await
@@ -85,8 +88,8 @@ impl Session {
         http.serve_connection(TokioIo::new(wire), route).await
     }
 
-    /// Runs one of the connection's tasks. A bank's take turns, and it is disconnected if one
-    /// overdraws its quota.
+    /// Runs one of the connection's tasks. A bank's tasks are time-sliced, and the bank is
+    /// disconnected if a task overdraws its memory quota.
     pub async fn run<Task: Future>(&self, task: Pin<&mut Task>) -> Task::Output {
         let Some(turns) = &self.turns else {
             return task.await;
@@ -102,11 +105,11 @@ impl Session {
         turns.run(task, check_quota).await
     }
 
-    /// Counts a call as soon as its head has arrived.
+    /// Counts a call against its caller's limits. This is done as soon as its headers have arrived.
     pub fn admit<B>(&self, request: &mut Request<B>) -> Admission {
         if self.caller_context.is_bank() {
-            // The original is a slice of one of the connection's buffers, and would keep all of
-            // that alive.
+            // Copy the URI. The original is a slice of one of the connection's read buffers, and
+            // would keep the whole buffer allocated.
             let copy = request
                 .uri()
                 .path_and_query()
@@ -116,7 +119,8 @@ impl Session {
         OpenCall::begin(&self.caller_context, request)
     }
 
-    /// Answers a call.
+    /// Answers a call: with its refusal, through the `StreamTransfers` fast path, or through the
+    /// RPC library.
     pub async fn route<B>(
         &self,
         (call, admitted): Admission,
@@ -160,13 +164,13 @@ impl Session {
         request.extensions_mut().insert(meter.clone());
         let call = self.thread.service.clone().call(request);
         let Ok(mut response) = self.offload_thread.run_if(|| meter.is_bulky(), call).await;
-        // The library calls any body that fails an internal error, which a client would not send
-        // again.
+        // Report why the body was cut off. The library would report an internal error, which
+        // clients do not retry.
         if let Some(failure) = meter.failure() {
             let protocol = HeaderMap::from_iter(content_type.map(|value| (CONTENT_TYPE, value)));
             response = failure.into_http_response(&protocol);
         }
-        // The library gives no body for this one, and `curl` then shows nothing at all.
+        // The library sends no body with this status, so `curl` would show nothing.
         if response.status() == StatusCode::UNSUPPORTED_MEDIA_TYPE {
             let why = "content-type must be application/grpc or, for a call that is no stream, application/json";
             *response.body_mut() = explanation(ConnectError::invalid_argument(why));
@@ -178,7 +182,7 @@ impl Session {
     }
 }
 
-/// An error as JSON, for a person who has called in the wrong way.
+/// An error as a JSON body, for a person who has made the wrong kind of request.
 fn explanation(error: ConnectError) -> ConnectRpcBody {
     error.into_http_response(&HeaderMap::new()).into_body()
 }

@@ -17,19 +17,20 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use super::quota::{MemoryQuota, Reservation};
 
-/// What can wait in TLS, in HTTP/2 and in the kernel while a bank does not read, besides the bodies
-/// of answers: mostly the headers of a full connection's finished calls.
+/// The memory charged for a bank's connection whose socket is not being read. It covers what TLS,
+/// HTTP/2 and the kernel queue besides response bodies, which is mostly the headers of finished
+/// calls.
 const STALLED_BYTES: usize = 512 << 10;
 
-/// How long a socket may accept nothing while its bank is short of memory. This outlasts a garbage
-/// collection or a few TCP retransmissions.
+/// How long a bank's socket may accept no bytes while the bank is short of memory. This outlasts a
+/// garbage collection pause or a few TCP retransmissions.
 const WRITE_TIMEOUT_UNDER_PRESSURE: Duration = Duration::from_secs(5);
 
-/// How long a socket may accept nothing in any case. The keep-alive closes a silent connection no
-/// later than this.
+/// How long a bank's socket may accept no bytes in any case. The keep-alive closes a silent
+/// connection no later than this.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// How often a stalled connection checks the two timeouts.
+/// How often a stalled connection checks the two write timeouts.
 const STALL_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// The state of a connection whose writes are blocked.

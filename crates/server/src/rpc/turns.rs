@@ -1,9 +1,9 @@
-//! Shares a thread's time equally among banks, however many connections and calls each has.
+//! Time slicing: shares a thread equally among banks, however many connections and calls each has.
 //!
-//! Tokio shares a thread among tasks, and a bank can have thousands. So all of a bank's tasks on
-//! one thread pass through one [`Turns`]. When they have run for [`TURN`] together, they all wait
-//! until the thread's other tasks have run. Nothing is refused, and a bank that is alone on a
-//! thread still gets all of it.
+//! Tokio is fair among tasks, but a bank can have thousands of tasks. So all of a bank's tasks on
+//! one thread run through one [`TimeSlicer`]. When they have together run for [`TURN`], they all
+//! yield to the thread's other tasks. Nothing is refused, and a bank that is alone on a thread
+//! still gets all of it.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -15,22 +15,22 @@ use tokio::sync::Mutex as FifoMutex;
 
 use crate::observe::CallerMetrics;
 
-/// Each busy bank delays another's call by about this much, at each of the few steps that the call
-/// takes.
+/// How long a bank's tasks may run on a client thread before they yield. Each busy bank delays
+/// another's call by about this much at each of the call's few steps.
 pub const TURN: Duration = Duration::from_micros(200);
 
-/// One bank's use of one thread.
+/// Accounts for one bank's time on one thread.
 pub struct Turns {
-    /// The time that its tasks have run for, less a [`TURN`] for each time that they have let
-    /// others run.
+    /// The time that the bank's tasks have run, minus one [`TURN`] for each time that they have
+    /// yielded.
     used: FifoMutex<Duration>,
     longest_step: Duration,
     metrics: Arc<CallerMetrics>,
 }
 
 impl Turns {
-    /// A step that takes more than `longest_step` counts as that long. It was probably preempted,
-    /// which is not the bank's fault.
+    /// A poll that takes more than `longest_step` is charged as only that long. The thread was
+    /// probably preempted, which is not the bank's fault.
     pub fn new(longest_step: Duration, metrics: Arc<CallerMetrics>) -> Arc<Self> {
         Arc::new(Self {
             used: FifoMutex::default(),
@@ -39,7 +39,7 @@ impl Turns {
         })
     }
 
-    /// Runs one of the bank's tasks, and calls `after_step` each time that it has been polled.
+    /// Runs one of the bank's tasks, and calls `after_step` after each poll of it.
     pub async fn run<Task: Future>(
         &self,
         mut task: Pin<&mut Task>,

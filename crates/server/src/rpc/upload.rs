@@ -1,9 +1,9 @@
-//! Charges a call's body to the memory quota as it arrives.
+//! Charges a request body to the memory quota as it arrives.
 //!
-//! The RPC library gathers and decodes a whole request before any of our code sees it. Unmetered,
-//! one connection could begin a thousand of the largest, finish none, and hold gigabytes. So
-//! [`Upload`] follows the outline of the messages as they pass, charges for what the library will
-//! make of them, and cuts short a body that is too dear.
+//! The RPC library buffers and decodes a whole request before our handlers see it. Without a
+//! charge, one connection could start a thousand large requests, finish none, and hold gigabytes.
+//! So [`ChargedRequestBody`] tracks message boundaries as the bytes pass, charges for their decoded
+//! size, and fails a body that exceeds the quota or a size limit.
 
 use std::io;
 use std::pin::Pin;
@@ -21,27 +21,30 @@ use super::offload_thread::BULKY_BYTES;
 use super::quota::{FREE_BYTES, Reservation};
 use super::{CallerContext, MAX_MESSAGE, encode};
 
-/// A bank's message is charged at a multiple of its size, since it is held in decoded form too.
-/// Protobuf is the denser of the two encodings, and its unknown fields are kept.
+/// A bank's JSON request is charged at this multiple of its size, because it is also held in
+/// decoded form.
 const JSON_COST: usize = 2;
+/// The same multiple for protobuf, which is denser than JSON and whose unknown fields are kept.
 const PROTOBUF_COST: usize = 4;
 
-/// What it takes to keep a chunk of a body, besides its bytes.
+/// The memory needed to keep a chunk of a body, besides its bytes.
 const CHUNK_OVERHEAD: usize = 64;
 
-/// The library reads two messages of a stream ahead, and keeps a buffer that is large enough for a
-/// third.
+/// How many messages of a stream the library holds: it reads two ahead, and keeps a buffer large
+/// enough for a third.
 const MESSAGES_HELD: usize = 3;
 
-/// Three bytes of JSON, `{},`, decode to a transfer of some 200. No valid request comes near these
-/// counts.
+/// The most objects and arrays in one JSON message. Three bytes, `{},`, decode to a transfer of
+/// about 200 bytes. No valid request comes near this limit.
 const MAX_JSON_OBJECTS: usize = 2 * MAX_ITEMS;
+/// The most values in one JSON message. No valid request comes near this limit.
 const MAX_JSON_VALUES: usize = 20 * MAX_ITEMS;
 
-/// Before each message of gRPC and of Connect's streams: a byte of flags, and the length in four.
+/// The length of the message prefix in gRPC and in Connect's streams: a flags byte and a four-byte
+/// length.
 const PREFIX: usize = 5;
 
-/// What one body has been charged. It is given back when the last clone goes.
+/// The memory charged for one request body. It is released when the last clone is dropped.
 #[derive(Clone)]
 pub struct BodyAccount(Arc<Mutex<Reading>>);
 
@@ -49,7 +52,7 @@ struct Reading {
     charge: Reservation,
     cost: usize,
     outline: Outline,
-    /// With [`CHUNK_OVERHEAD`] for each chunk.
+    /// The bytes that have arrived, plus [`CHUNK_OVERHEAD`] for each chunk.
     arrived: usize,
     largest_chunk: usize,
     is_stream: bool,
@@ -57,12 +60,13 @@ struct Reading {
     failure: Option<ConnectError>,
 }
 
-/// Where the messages of a body begin and end, and how many values are in those that are JSON.
+/// Tracks the message boundaries in a body, and counts the values in JSON messages.
 #[derive(Default)]
 struct Outline {
     is_json: bool,
     prefix: Vec<u8>,
-    /// What is left of the present message. A body without prefixes is one message that never ends.
+    /// The bytes left of the current message. A body without prefixes is treated as one endless
+    /// message.
     remaining: usize,
     message: Message,
     largest_message: usize,
@@ -77,7 +81,7 @@ struct Message {
     escaped: bool,
 }
 
-/// A request's body on its way to the RPC library.
+/// A request body that is charged to a [`BodyAccount`] as the RPC library reads it.
 pub struct Upload<B> {
     body: B,
     meter: BodyAccount,
@@ -85,7 +89,7 @@ pub struct Upload<B> {
 }
 
 impl BodyAccount {
-    /// For a call with this `content-type`.
+    /// An empty account for a call with this `content-type`.
     pub(super) fn new(caller_context: &CallerContext, content_type: &[u8]) -> Self {
         let is_json = content_type.windows(4).any(|word| word == b"json");
         let media_type = content_type.trim_ascii_start();
@@ -111,6 +115,7 @@ impl BodyAccount {
         })))
     }
 
+    /// Wraps `body`, so that reading it charges this account.
     pub(super) fn watch<B>(&self, body: B, caller_context: &CallerContext) -> Upload<B> {
         Upload {
             body,
@@ -119,29 +124,32 @@ impl BodyAccount {
         }
     }
 
-    /// Why the body was cut short, if it was.
+    /// The error for which the body was cut off, if it was.
     pub fn failure(&self) -> Option<ConnectError> {
         self.0.lock().failure.clone()
     }
 
+    /// Whether the request or its response is large enough for the offload thread.
     pub fn is_bulky(&self) -> bool {
         self.0.lock().bulky
     }
 
-    /// For a small call that will have a large answer.
+    /// Marks a small request whose response will be large.
     pub fn expect_bulk(&self) {
         self.0.lock().bulky = true;
     }
 
-    /// For a call whose messages are let go one by one, so that only the last few are held.
+    /// Marks a streaming call. Its messages are freed one by one, so only the last few are charged.
     pub fn expect_stream(&self) {
         self.0.lock().is_stream = true;
     }
 
-    /// True once, when so much has arrived that the call is bulky.
+    /// Marks the call as large if enough of its body has arrived. Returns true only the first time.
     fn turns_bulky(&self) -> bool {
         let mut reading = self.0.lock();
-        reading.arrived > BULKY_BYTES && !std::mem::replace(&mut reading.bulky, true)
+        let has_become_large = !reading.bulky && reading.arrived > BULKY_BYTES;
+        reading.bulky |= has_become_large;
+        has_become_large
     }
 
     fn count(&self, chunk: &[u8]) -> io::Result<()> {
@@ -194,7 +202,8 @@ impl Outline {
                     self.prefix.clear();
                     self.remaining = u32::from_be_bytes([a, b, c, d]) as usize;
                     self.message = Message::default();
-                    // The library reserves room for the whole message at once.
+                    // Count the announced length, because the library allocates room for the whole
+                    // message at once.
                     self.largest_message = self.largest_message.max(self.remaining);
                 }
                 continue;
@@ -217,7 +226,7 @@ impl Message {
                 _ if self.escaped => self.escaped = false,
                 b'"' => self.in_string = !self.in_string,
                 b'\\' => self.escaped = self.in_string,
-                // A struct can be written as an array, too.
+                // Count arrays too, because the JSON decoder accepts a struct written as an array.
                 b'{' | b'[' if !self.in_string => self.objects += 1,
                 b',' if !self.in_string => self.values += 1,
                 _ => {}
@@ -244,8 +253,8 @@ where
         context: &mut Context,
     ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         if self.meter.turns_bulky() {
-            // A call can change threads only while it is paused, and all of its body may be here
-            // already.
+            // Yield once, so that the call can move to the offload thread. It can move only while
+            // it is pending, and its whole body may have arrived already.
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
@@ -256,7 +265,8 @@ where
                 .into_data()
                 .unwrap_or_default();
             self.meter.count(&chunk)?;
-            // A chunk of one byte could otherwise keep a whole buffer of the connection alive.
+            // Copy a bank's chunk. Otherwise a one-byte chunk could keep a whole read buffer
+            // allocated.
             Ok(Frame::data(if self.is_bank {
                 Bytes::copy_from_slice(&chunk)
             } else {
@@ -338,7 +348,8 @@ mod tests {
         let honest = r#"{"reference": "\"{,{,{,{,{,{,{,{,{,{,{,{,{,{,{,\\"},"#
             .repeat(MAX_ITEMS)
             .into_bytes();
-        // Its length is a quotation mark.
+        // A message whose length byte is a quotation mark, which must not be taken for the start of
+        // a JSON string.
         let decoy = prefixed(&[b' '; b'"' as usize]);
 
         assert_eq!(outcome("application/json", &bomb), invalid);

@@ -1,9 +1,9 @@
-//! Decides when each feed with new entries is woken.
+//! Paces the wake-ups of feeds that have new entries.
 //!
-//! A page costs a wake-up, a TLS record and a system call, however few entries it has. So only a
-//! few feeds are woken on each tick, in the order in which their entries came, and the others
-//! gather more meanwhile. When the log is quiet nobody waits, and when it is busy the writes are
-//! spread evenly between the payments' own.
+//! Sending a page costs a wake-up, a TLS record and a system call, however few entries it has. So
+//! only a few feeds are woken per tick, in the order in which their entries arrived, and the others
+//! accumulate entries meanwhile. When the log is quiet no feed waits. When it is busy, the feeds'
+//! writes are spread evenly between the responses to payments.
 
 use std::collections::{HashSet, VecDeque};
 use std::hash::Hash;
@@ -14,18 +14,19 @@ use tokio::time::Instant;
 
 use crate::observe::QueueMeter;
 
-/// The least time between two reads of the tail, and two rounds of wake-ups. The timer adds up to a
-/// millisecond.
+/// The least time between two reads of the log's tail, and so between two rounds of waking feeds.
+/// Timer granularity adds up to a millisecond.
 pub const TICK: Duration = Duration::from_millis(3);
 
-/// About 6,000 pages a second, which takes a tenth of a core.
+/// How many feeds are woken per tick. That is about 6,000 pages a second, which takes a tenth of a
+/// core.
 const WAKES_PER_TICK: usize = 24;
 
-/// A feed that has waited this long is woken at the next tick, however many are. With the commit
-/// and two ticks, this keeps well within the 50 ms in which an entry should reach its bank.
+/// A feed that has waited this long is woken at the next tick, however many are due. With the
+/// commit and two ticks, this stays well within the 50 ms in which an entry should reach its bank.
 const MAX_DELAY: Duration = Duration::from_millis(20);
 
-/// Feeds that have entries which their followers have not been told of.
+/// The feeds that have new entries and have not yet been woken, oldest first.
 pub struct WakeQueue<Feed> {
     waiting: VecDeque<(Feed, Instant)>,
     members: HashSet<Feed>,
@@ -50,11 +51,12 @@ impl<Feed> WakeQueue<Feed> {
 }
 
 impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
+    /// Whether no feed is waiting.
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
 
-    /// Adds a feed. One that is waiting already keeps its place.
+    /// Adds a feed. A feed that is already queued keeps its place.
     pub fn push(&mut self, feed: Feed, now: Instant) {
         if self.members.insert(feed) {
             self.waiting.push_back((feed, now));
@@ -62,7 +64,7 @@ impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
         }
     }
 
-    /// Removes the feeds that are to be woken on this tick.
+    /// Removes and returns the feeds to wake on this tick.
     pub fn take_due(&mut self, now: Instant) -> Vec<Feed> {
         let overdue = self
             .waiting
@@ -83,8 +85,8 @@ impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
 mod tests {
     use super::*;
 
-    /// With entries for all of `feeds` on every tick: the longest delay, and the wake-ups for each
-    /// tick.
+    /// Simulates `feeds` feeds that all get entries on every tick. Returns the longest delay, and
+    /// the wake-ups per tick.
     fn run(feeds: usize) -> (Duration, usize) {
         const TICKS: u32 = 1000;
         let mut queue = WakeQueue::default();

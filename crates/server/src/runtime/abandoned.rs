@@ -1,8 +1,9 @@
-//! Finds the reads whose callers have gone, so that the replica does not run them.
+//! Cancels reads whose callers have disconnected or given up, so that the replica does not run
+//! them.
 //!
-//! A client that gives up on a slow read usually sends it again. If the first were still run, a
-//! backlog would be made of reads that nobody wants, and every new one would wait behind it and be
-//! given up on too.
+//! A client that gives up on a slow read usually retries it. If the first attempt still ran, a
+//! backlog would fill with reads that nobody wants, and every new read would wait behind them and
+//! time out too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,10 +14,11 @@ use mendlog_replica::{Call, CallToken, Replica};
 use super::waiters::Waiters;
 use crate::rpc::Waiter;
 
-/// How often open reads are looked at. It is a small part of any client's timeout.
+/// How often open reads are checked for having been cancelled. It is small compared with any
+/// client's timeout.
 const CHECK_PERIOD: Duration = Duration::from_millis(20);
 
-/// The reads that have not yet been seen to be answered or abandoned.
+/// The reads that were still open at the last check, or have arrived since.
 #[derive(Default)]
 pub struct OpenReads {
     tokens: Vec<CallToken>,
@@ -24,14 +26,14 @@ pub struct OpenReads {
 }
 
 impl OpenReads {
-    /// Starts watching a call, if it is a read.
+    /// Starts tracking a call, if it is a read.
     pub fn track(&mut self, token: CallToken, call: &Call) {
         if matches!(call, Call::Read(..)) {
             self.tokens.push(token);
         }
     }
 
-    /// Tells the replica of the reads that have been abandoned, if a check is due.
+    /// If a check is due, tells the replica to cancel the reads that their callers have abandoned.
     pub fn cancel_abandoned(
         &mut self,
         now: Instant,

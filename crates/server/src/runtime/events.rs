@@ -1,4 +1,5 @@
-//! Turns the replica's notes into log lines: none in good health, and not too many in bad.
+//! Writes the replica's [`Event`]s to the log, with a rate limit for each kind. A healthy replica
+//! logs almost nothing.
 
 use std::mem::{Discriminant, discriminant};
 use std::time::{Duration, Instant};
@@ -7,6 +8,7 @@ use mendlog_replica::Event;
 
 use crate::log_rate_limiter::LogRateLimiter;
 
+/// The log of the replica's events.
 pub struct EventLog(LogRateLimiter<Discriminant<Event>>);
 
 impl Default for EventLog {
@@ -16,6 +18,7 @@ impl Default for EventLog {
 }
 
 impl EventLog {
+    /// Logs an event, unless too many of its kind have been logged recently.
     pub fn log(&mut self, replica_event: &Event) {
         let Some(skipped) = self.0.admit(discriminant(replica_event), Instant::now()) else {
             return;

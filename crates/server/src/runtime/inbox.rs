@@ -1,7 +1,7 @@
-//! The driver's one queue.
+//! The driver's inbox: the one queue through which every other thread reaches the replica.
 //!
-//! It has no bound of its own, because each sender has one: calls are charged to a quota, a peer's
-//! messages to its connection's room, and jobs are as many as the replica asked for.
+//! It is unbounded, because each sender is bounded: calls by the memory quota, a peer's messages by
+//! a limit per connection, and job results by the number of jobs that the replica has started.
 
 use std::sync::Arc;
 
@@ -12,23 +12,29 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
 use crate::rpc::Waiter;
 
+/// An input for the replica, other than a client's call.
 #[allow(
     clippy::large_enum_variant,
     reason = "the large ones are the common ones"
 )]
 pub(crate) enum Input {
+    /// A message from a peer. `room` counts it against its connection's limit until it is dropped.
     Message {
         from: ReplicaId,
         message: Message,
         room: OwnedSemaphorePermit,
     },
+    /// The result of a job or a write.
     Done(Done),
+    /// The last live connection from this peer has closed.
     Disconnected(ReplicaId),
+    /// A request for the replica's status.
     Status(oneshot::Sender<Status>),
+    /// A request to hand over before shutting down. The sender is signaled when that is done.
     Retire(oneshot::Sender<()>),
 }
 
-/// A way to reach the running replica from any thread. Clones are cheap.
+/// A handle for reaching the running replica from any thread. Clones are cheap.
 #[derive(Clone, Default)]
 pub struct Handle(Arc<Inbox>);
 
@@ -45,15 +51,15 @@ struct Queue {
     sleep: Sleep,
 }
 
-/// What the driver must be woken for.
+/// Whether the driver is asleep, and which inputs must wake it.
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Sleep {
-    /// Nothing, since it will look here before it sleeps.
+    /// The driver is awake, and will check the inbox before it sleeps.
     #[default]
     Awake,
-    /// Anything but calls.
+    /// The driver will wake soon anyway, so new calls do not wake it. Other inputs do.
     Short,
-    /// Anything.
+    /// Any input wakes the driver.
     Long,
 }
 
@@ -64,12 +70,13 @@ impl Queue {
 }
 
 impl Handle {
-    /// The replica's own account of itself. It needs neither the disk nor a quorum.
+    /// The replica's current status. This needs neither the disk nor a quorum.
     pub async fn status(&self) -> Status {
         self.ask(Input::Status).await
     }
 
-    /// Ends once another replica leads and no call is waiting here, which may be never.
+    /// Asks the replica to hand over. Completes once another replica is the primary and no call is
+    /// waiting here, which may never happen.
     pub(crate) async fn retire(&self) {
         self.ask(Input::Retire).await;
     }
@@ -82,11 +89,12 @@ impl Handle {
             .expect("the driver runs for as long as the process")
     }
 
+    /// Queues an input for the driver.
     pub(crate) fn send(&self, input: Input) {
         self.add(|queue| queue.inputs.push(input));
     }
 
-    /// Moves calls out of a buffer, which can then be used again.
+    /// Queues calls for the driver. `calls` is left empty, and keeps its capacity.
     pub(crate) fn send_calls(&self, calls: &mut Vec<(Call, Waiter)>) {
         self.add(|queue| queue.calls.append(calls));
     }
@@ -101,12 +109,12 @@ impl Handle {
         }
     }
 
-    /// Whether there is something to collect. Calls do not count if the driver `defers_calls`.
+    /// Whether there is input to collect. Calls are ignored if `defers_calls` is set.
     pub(super) fn is_ready(&self, defers_calls: bool) -> bool {
         self.0.queue.lock().is_ready(defers_calls)
     }
 
-    /// Ends once it [is ready](Self::is_ready).
+    /// Waits until the inbox [is ready](Self::is_ready).
     pub(super) async fn arrival(&self, defers_calls: bool) {
         loop {
             {
@@ -124,7 +132,7 @@ impl Handle {
         }
     }
 
-    /// Swaps the inputs and the calls for empty lists.
+    /// Takes the queued inputs and calls, by swapping them with these empty vectors.
     pub(super) fn collect(&self, inputs: &mut Vec<Input>, calls: &mut Vec<(Call, Waiter)>) {
         let mut queue = self.0.queue.lock();
         queue.sleep = Sleep::Awake;

@@ -1,11 +1,11 @@
-//! Runs small jobs on the driver's own thread, when that pays.
+//! Runs small jobs directly on the driver's thread, when that is faster than using a thread pool.
 //!
-//! A job that runs here saves two wake-ups. But everything that a commit waits for queues behind
-//! it, and this is the one thread that cannot be given help. So jobs go to their pools when the
-//! thread is busy, and when recent attempts have failed, as they do if most batches have an old ID
-//! that must be read from the disk.
+//! Running a job inline saves two wake-ups. But everything on the commit path queues behind it, and
+//! the driver's work cannot be spread over more threads. So jobs go to their pools when the driver
+//! is busy, and when recent inline attempts would have blocked. That happens when most batches have
+//! an old transfer ID that must be read from the disk.
 //!
-//! The result of a job is the same wherever it runs. The simulator draws the choice at random.
+//! A job's result is the same wherever it runs. The simulator makes the choice at random.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,19 +14,20 @@ use mendlog_base::Instant;
 use mendlog_replica::{Done, Job, Lane};
 use rustix::time::{ClockId, clock_gettime};
 
-/// Long enough to span many batches, and short enough to react to a burst before a backlog forms.
+/// The period over which the driver's processor utilization is measured. It spans many batches, and
+/// is short enough to react to a burst before a backlog forms.
 const PERIOD: Duration = Duration::from_millis(10);
 
-/// Above this share of a core, messages wait for the thread for longer than it takes to wake
-/// another.
+/// Jobs are not run inline while the driver uses more than this share of a core. Messages would
+/// then wait longer for the driver than it takes to wake a pool thread.
 const MAX_UTILIZATION: f64 = 0.7;
 
-/// The most jobs that are not attempted after a failure. If all attempts fail, 3% of the work is
-/// done twice.
+/// The most jobs that skip the inline attempt after a failed one. If every attempt fails, 3% of the
+/// work is done twice.
 const MAX_SKIPS: u32 = 31;
 
-/// The jobs that are to be attempted on the driver's thread. It must always be used from that
-/// thread.
+/// The jobs that will be attempted on the driver's thread. Use it only from that thread, whose
+/// processor time it measures.
 #[derive(Default)]
 pub struct InlineJobs {
     queued: Vec<Job>,
@@ -35,7 +36,7 @@ pub struct InlineJobs {
 }
 
 impl InlineJobs {
-    /// Keeps a job for [`run`](Self::run), or gives it back if it should go to its pool.
+    /// Keeps `job` for [`run`](Self::run), or returns it if it should go to its pool.
     pub fn offer(&mut self, now: Instant, job: Job) -> Option<Job> {
         if !job.may_run_inline() {
             return Some(job);
@@ -45,20 +46,23 @@ impl InlineJobs {
                 .try_into()
                 .unwrap_or_default()
         });
-        if self.load.is_busy || !self.backoffs.entry(job.lane()).or_default().take_attempt() {
+        if self.load.is_busy {
+            return Some(job);
+        }
+        let should_attempt = self.backoffs.entry(job.lane()).or_default().take_attempt();
+        if !should_attempt {
             return Some(job);
         }
         self.queued.push(job);
         None
     }
 
-    /// Whether there is nothing to run.
+    /// Whether no job is queued.
     pub fn is_empty(&self) -> bool {
         self.queued.is_empty()
     }
 
-    /// Attempts each job that was kept, and gives its result, or the job itself if it would have
-    /// blocked.
+    /// Attempts each queued job. Yields its result, or the job itself if it would have blocked.
     pub fn run(&mut self) -> impl Iterator<Item = Result<Done, Job>> {
         self.queued.drain(..).map(|job| {
             let backoff = self.backoffs.entry(job.lane()).or_default();
@@ -78,7 +82,7 @@ struct Backoff {
 }
 
 impl Backoff {
-    /// Counts a job, and says whether to attempt it.
+    /// Counts a job, and returns whether to attempt it inline.
     fn take_attempt(&mut self) -> bool {
         let attempts = self.skips == 0;
         self.skips = self.skips.saturating_sub(1);
@@ -95,7 +99,7 @@ impl Backoff {
     }
 }
 
-/// The share of a core that one thread used in the last period.
+/// Measures whether one thread used most of a core in the last period.
 #[derive(Default)]
 struct Load {
     period_began: Instant,

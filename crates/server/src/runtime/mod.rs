@@ -1,10 +1,11 @@
-//! The one task that owns the replica.
+//! The driver: the task that owns the deterministic [`Replica`], and connects it to real clocks,
+//! disks and sockets.
 //!
-//! It takes all the inputs that have gathered, polls once, hands the effects to those that will
-//! carry them out, and sleeps until there is more or the replica's deadline comes. It never waits
-//! for a disk or a socket. The busier the machine, the more each turn finds waiting, so batches
-//! grow by themselves. While it has time to spare, it also runs the jobs that are small and need
-//! not block.
+//! In each iteration the driver passes the replica all queued inputs, polls it once, hands the
+//! effects to the components that perform them, and sleeps until there is more input or the
+//! replica's deadline arrives. It never blocks on a disk or a socket. On a busier machine each
+//! iteration finds more input, so batches grow by themselves. When it has time to spare, the driver
+//! also runs small non-blocking jobs [inline].
 
 mod abandoned;
 mod events;
@@ -34,18 +35,21 @@ use pool::Pools;
 use timer::Timer;
 use waiters::Waiters;
 
-/// A call does not wake the driver if it will wake this soon anyway. A frontend that has just
-/// forwarded writes would only hold the next ones until then.
+/// A new call does not wake the driver if the driver will wake within this time anyway. A replica
+/// that has just forwarded writes to the primary would only hold the next ones until then.
 const MAX_CALL_DELAY: Duration = Duration::from_micros(500);
 
+/// Converts between the system's clocks and the replica's time, which starts at zero.
 #[derive(Clone, Copy)]
 pub struct Clock(std::time::Instant);
 
 impl Clock {
+    /// A clock whose monotonic time starts now.
     pub fn start() -> Self {
         Self(std::time::Instant::now())
     }
 
+    /// The current monotonic and wall-clock time.
     pub fn now(self) -> Now {
         let wall = SystemTime::now()
             .duration_since(SystemTime::UNIX_EPOCH)
@@ -61,6 +65,7 @@ impl Clock {
     }
 }
 
+/// The replica, and everything that performs its effects.
 pub struct Driver {
     replica: Replica,
     clock: Clock,
@@ -77,6 +82,7 @@ pub struct Driver {
 }
 
 impl Driver {
+    /// Assembles a driver. Nothing runs until [`Self::spawn`].
     pub fn new(
         replica: Replica,
         clock: Clock,
@@ -101,6 +107,7 @@ impl Driver {
         }
     }
 
+    /// Starts the driver on `runtime`, where it runs until the process ends.
     pub fn spawn(self, runtime: &runtime::Handle) -> io::Result<()> {
         let _inside = runtime.enter();
         runtime.spawn(self.run(Timer::new()?));
@@ -126,7 +133,8 @@ impl Driver {
             let wait = deadline.max(now.instant) - now.instant;
             let defers_calls = wait <= MAX_CALL_DELAY;
             if wait.is_zero() || !self.inline_jobs.is_empty() || self.inbox.is_ready(defers_calls) {
-                // However much is waiting, the links get their turn to send and receive.
+                // Yield even when input is waiting, so that the peer links on this thread can send
+                // and receive.
                 tokio::task::yield_now().await;
                 self.run_inline_jobs();
             } else {

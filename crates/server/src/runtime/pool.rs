@@ -1,8 +1,9 @@
-//! Threads for jobs: a pool for each lane, so that an append never waits behind a scrub.
+//! Thread pools that run the replica's jobs. Each [`Lane`] has its own pool, so that a log append
+//! never waits behind a scrub.
 //!
-//! Jobs mostly wait for the disk, so a pool is as wide as its lane, whatever the number of cores.
-//! Threads are made when first needed, and the one that rested last is woken first: a few stay
-//! warm, and the stacks and heaps of the rest are never touched.
+//! Jobs mostly wait for the disk, so a pool's size matches its lane's concurrency rather than the
+//! number of cores. Threads start on demand, and the most recently idle one is woken first. A few
+//! threads therefore stay hot, and the stacks and heaps of the rest stay untouched.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -16,10 +17,10 @@ use super::{Handle, Input};
 use crate::observe::{QueueMeter, QueueName, Queues};
 use crate::threads::ThreadPriority;
 
-/// Each lane, and the `queue` label of its waiting jobs.
+/// Each lane, with the `queue` label under which its waiting jobs are reported.
 const LANES: [(Lane, &str); 8] = [
     (Lane::Log, "log_jobs"),
-    (Lane::Superblock, "record_jobs"),
+    (Lane::Superblock, "superblock_jobs"),
     (Lane::Apply, "apply_jobs"),
     (Lane::Resolve, "resolve_jobs"),
     (Lane::Read, "read_jobs"),
@@ -28,6 +29,7 @@ const LANES: [(Lane, &str); 8] = [
     (Lane::OldRead, "old_read_jobs"),
 ];
 
+/// The most threads in a lane's pool.
 fn width(lane: Lane) -> usize {
     match lane {
         Lane::Log | Lane::Superblock | Lane::Apply => 1,
@@ -46,6 +48,7 @@ fn priority(lane: Lane) -> ThreadPriority {
     }
 }
 
+/// One thread pool for each lane.
 pub struct Pools {
     inbox: Handle,
     lanes: BTreeMap<Lane, Pool>,
@@ -65,6 +68,7 @@ struct Queue {
 }
 
 impl Pools {
+    /// Creates the pools, without threads. Results will be sent to `inbox`.
     pub fn new(inbox: &Handle, queues: &Queues) -> Self {
         let pool = |name| Pool {
             meter: queues.meter(QueueName::Local(name)),
@@ -76,6 +80,7 @@ impl Pools {
         }
     }
 
+    /// Queues a job, and wakes or starts a thread for it.
     pub fn run(&mut self, job: Job) {
         let lane = job.lane();
         let pool = self.lanes.entry(lane).or_default();
@@ -105,6 +110,7 @@ impl Pools {
     }
 }
 
+/// The loop of one pool thread.
 fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
     priority(lane).declare();
     let me = thread::current();
@@ -113,15 +119,15 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
         let job = {
             let mut queue = queue.lock();
             let job = queue.jobs.pop_front();
-            // A park can end for no reason, and leave this thread on the list.
+            // Remove this thread from the idle list, where a spurious wake-up may have left it.
             queue.resting.retain(|thread| thread.id() != me.id());
             if job.is_none() {
                 queue.resting.push(me.clone());
             }
             job
         };
-        // Only now, so that a job which follows from the last finds this thread and does not make
-        // another.
+        // Report the last result only after rejoining the idle list, so that a follow-up job reuses
+        // this thread instead of starting another.
         if let Some(done) = done.take() {
             inbox.send(Input::Done(done));
         }

@@ -1,7 +1,7 @@
-//! Wakes the driver at the replica's deadline.
+//! A high-resolution timer that wakes the driver at the replica's deadline.
 //!
-//! Tokio's timers round up to a millisecond, which is longer than the wait for a batch. A timer of
-//! the kernel's is good to a few microseconds, and can be waited for along with the sockets.
+//! Tokio's timers round up to a millisecond, which is longer than the batching delay. A kernel
+//! `timerfd` is accurate to a few microseconds, and can be polled along with the sockets.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -14,22 +14,24 @@ use rustix::time::{
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-/// Ringing early is harmless, and this keeps any deadline within what the kernel takes.
+/// The longest time for which the timer is set, which keeps any deadline within the kernel's range.
+/// Firing early is harmless.
 const LONGEST: Duration = Duration::from_secs(1);
 
+/// A one-shot `timerfd`.
 pub struct Timer {
     timer: AsyncFd<OwnedFd>,
     set_for: Option<Instant>,
 }
 
 impl Timer {
-    /// It belongs to the runtime on which it is made.
+    /// Creates a timer that is registered with the current Tokio runtime.
     pub fn new() -> io::Result<Self> {
         let timer = timerfd_create(
             TimerfdClockId::Monotonic,
             TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC,
         )?;
-        // SAFETY: an `OwnedFd` stays open, and the same, until it is dropped, and nothing here
+        // SAFETY: an `OwnedFd` keeps the same descriptor open until it is dropped, and nothing here
         // replaces it.
         let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
         Ok(Self {
@@ -38,11 +40,11 @@ impl Timer {
         })
     }
 
-    /// Ends at the deadline, or before: setting a timer costs, so one that is set for sooner is
-    /// left alone.
+    /// Waits until `deadline` at the latest. Setting the timer costs a system call, so one that is
+    /// already set for an earlier time is left alone.
     pub async fn ring_by(&mut self, deadline: Instant) {
         if self.set_for.is_none_or(|set_for| deadline < set_for) {
-            // Zero would turn it off.
+            // Wait at least a nanosecond, because zero would disarm the timer.
             let wait = deadline
                 .saturating_duration_since(Instant::now())
                 .clamp(Duration::from_nanos(1), LONGEST);
@@ -55,7 +57,7 @@ impl Timer {
                 .expect("the timer is ours");
             self.set_for = Some(deadline);
         }
-        // Setting it again empties it, so it need not be read.
+        // The timer's descriptor need not be read, because setting it again clears its count.
         self.timer
             .readable()
             .await

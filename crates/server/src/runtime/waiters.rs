@@ -1,12 +1,13 @@
-//! The calls that the replica has yet to answer, by ticket.
+//! The table of calls that the replica has yet to answer, indexed by [`CallToken`].
 
 use mendlog_replica::CallToken;
 
-/// The low bits of a ticket are its slot. Memory quotas allow far fewer calls than this at once.
+/// The number of low bits of a token that hold its slot index. Memory quotas allow far fewer open
+/// calls than these can count.
 const SLOT_BITS: u32 = 26;
 
-/// A table that needs no hashing. The slot that was freed last is used first, so it is usually in
-/// the cache. Tickets rise, and one is not used again until 2^38 more calls have come.
+/// A slab of open calls. The most recently freed slot is reused first, so it is usually in the
+/// processor's cache. A token's high bits are a serial number, so no token repeats for 2^38 calls.
 pub struct Waiters<T> {
     slots: Vec<Option<(CallToken, T)>>,
     free: Vec<usize>,
@@ -24,7 +25,7 @@ impl<T> Default for Waiters<T> {
 }
 
 impl<T> Waiters<T> {
-    /// Keeps a waiter, and gives the ticket for its call.
+    /// Stores a waiter, and returns the token for its call.
     pub fn insert(&mut self, waiter: T) -> CallToken {
         let slot = self.free.pop().unwrap_or_else(|| {
             self.slots.push(None);
@@ -37,13 +38,13 @@ impl<T> Waiters<T> {
         token
     }
 
-    /// `None` if the call has been answered.
+    /// The waiter for `token`. `None` if its call has been answered.
     pub fn get(&self, token: CallToken) -> Option<&T> {
         let (owner, waiter) = self.slots.get(slot_of(token))?.as_ref()?;
         (*owner == token).then_some(waiter)
     }
 
-    /// `None` if the call has been answered already.
+    /// Removes the waiter for `token`. `None` if its call has been answered already.
     pub fn remove(&mut self, token: CallToken) -> Option<T> {
         let slot = slot_of(token);
         let (_, waiter) = self

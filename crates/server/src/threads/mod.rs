@@ -1,8 +1,8 @@
-//! Starting the threads that live as long as the process. [`priority`] says how soon they run.
+//! Starts the server's long-lived threads. [`priority`] sets their scheduling priority.
 //!
-//! A socket thread runs a runtime of its own rather than sharing one that steals work. The tasks of
-//! one connection then wake each other without leaving the thread, and a batch from the driver
-//! costs one wake-up.
+//! Each thread that serves sockets runs its own single-threaded runtime, instead of sharing a
+//! work-stealing one. A connection's tasks then wake each other without crossing threads, and a
+//! batch of replies from the driver costs one wake-up.
 
 mod priority;
 
@@ -15,12 +15,12 @@ use tokio::runtime::{Builder, Handle};
 use crate::FileDisk;
 pub use priority::ThreadPriority;
 
-/// Starts a thread that runs whatever is spawned on it, for as long as the process lives.
+/// Starts a thread with a single-threaded Tokio runtime, which runs until the process ends.
 pub fn spawn_runtime(name: String, priority: ThreadPriority) -> io::Result<Handle> {
     spawn_runtime_with(name, priority, |_| {})
 }
 
-/// [`spawn_runtime`], with more settings.
+/// Like [`spawn_runtime`], and lets `configure` adjust the runtime's builder.
 pub fn spawn_runtime_with(
     name: String,
     priority: ThreadPriority,
@@ -37,8 +37,8 @@ pub fn spawn_runtime_with(
     Ok(handle)
 }
 
-/// How many threads serve clients, unless told. Two carry a replica's share of the peak; with more,
-/// each is woken for less, and waking is most of the cost.
+/// The default number of client threads. Two can carry a replica's share of the peak load. With
+/// more, each is woken for less work, and wake-ups are most of the cost.
 pub fn usual_client_threads() -> usize {
     thread::available_parallelism()
         .map_or(1, usize::from)
@@ -46,28 +46,27 @@ pub fn usual_client_threads() -> usize {
         .min(2)
 }
 
-/// Starts the threads that fault in memory for the table of accounts, ahead of its loading or
-/// growth.
+/// Starts the threads that prefault memory for the account table, before it is loaded or grows.
 pub fn spawn_warmers() -> io::Result<()> {
     for number in 0..2 {
         thread::Builder::new()
-            .name(format!("warmer-{number}"))
+            .name(format!("prefault-{number}"))
             .spawn(mendlog_base::memory::warm_forever)?;
     }
     Ok(())
 }
 
-/// Starts the thread that sees to it that spent files never fill the disk, and that the ballast is
-/// whole.
+/// Starts the thread that keeps the ballast full, and deletes recycled files before they can fill
+/// the disk.
 pub fn spawn_space_keeper(disk: Arc<FileDisk>, reserve_bytes: u64) -> io::Result<()> {
-    let sweep = move || {
+    let keep_space = move || {
         loop {
             disk.tend_space(reserve_bytes);
             thread::sleep(Duration::from_millis(250));
         }
     };
     thread::Builder::new()
-        .name("janitor".into())
-        .spawn(sweep)
+        .name("space-keeper".into())
+        .spawn(keep_space)
         .map(drop)
 }

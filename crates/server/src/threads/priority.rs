@@ -1,33 +1,38 @@
-//! Telling the scheduler which threads a payment waits for.
+//! Scheduling priorities for the threads on a payment's critical path.
 //!
-//! A payment wakes a thread some twenty times, and on a busy machine each of those may wait behind
-//! other work. So its threads take a higher priority if they may, and in any case ask for short
-//! turns, which has Linux run them sooner when they wake (since 6.12).
+//! A payment causes about twenty thread wake-ups, and on a busy machine each may wait behind other
+//! work. So these threads lower their nice value if they have permission. In any case they request
+//! a short time slice, which makes Linux (since 6.12) run them sooner after they wake.
 
 use rustix::process::{getpid, getpriority_process};
 
+/// The scheduler time slice that latency-sensitive threads request, in nanoseconds.
 const SHORT_TURN_NANOS: u64 = 300_000;
-/// How much less nice than the process's other threads.
+/// How far the nice value of latency-sensitive threads is below that of the process's other
+/// threads.
 const PRECEDENCE: i32 = 10;
 /// How much nicer the archive's threads are. They then get a quarter of a contended core, so
 /// uploads never starve.
 const ARCHIVE_NICENESS: i32 = 5;
 
+/// How urgent a thread's work is.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ThreadPriority {
-    /// Every payment waits for it, and there are only one or two of its kind.
+    /// Every payment waits for this thread.
     Commit,
-    /// Some calls wait for it.
+    /// Some calls wait for this thread.
     Live,
+    /// No call normally waits for this thread.
     Background,
     /// Only the archive waits for it.
     Archive,
 }
 
 impl ThreadPriority {
-    /// For the calling thread.
+    /// Applies this priority to the calling thread.
     pub fn declare(self) {
-        // The main thread's, since a new thread begins with that of the one that made it.
+        // Start from the main thread's nice value. This thread's own was inherited from its
+        // creator, and may be lowered already.
         let Ok(usual) = getpriority_process(Some(getpid())) else {
             return;
         };
@@ -41,7 +46,8 @@ impl ThreadPriority {
     }
 }
 
-/// False if it was refused, which changes nothing.
+/// Sets the calling thread's nice value and time slice. Returns false, having changed nothing, if
+/// the kernel refuses.
 fn schedule(nice: i32, turn_nanos: u64) -> bool {
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
@@ -53,6 +59,6 @@ fn schedule(nice: i32, turn_nanos: u64) -> bool {
         sched_deadline: 0,
         sched_period: 0,
     };
-    // SAFETY: The kernel only reads the structure, whose size it is told.
+    // SAFETY: the kernel only reads `attributes`, which holds its own size.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) == 0 }
 }

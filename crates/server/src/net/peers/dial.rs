@@ -1,4 +1,5 @@
-//! The sending end of a link: dial, greet, write until the connection breaks, and dial again.
+//! The sending end of a link to a peer. A task connects, exchanges the [`hello`], writes the link's
+//! [`Outbox`] until the connection breaks, and reconnects with exponential back-off.
 
 use std::io;
 use std::sync::Arc;
@@ -16,26 +17,33 @@ use super::{Class, DEAD_AFTER, Mesh, watch_for_death};
 use crate::net::security::{ConnectionGrant, Wire};
 use crate::observe::QueueMeter;
 
+/// The initial delay before redialing a peer. It doubles after each failure.
 const FIRST_REST: Duration = Duration::from_millis(10);
+/// The longest delay before redialing a peer.
 const LONGEST_REST: Duration = Duration::from_millis(320);
 
-/// For each of a name's addresses. It is when TCP would send its first packet again anyway.
+/// The timeout for connecting to each of a peer's addresses. TCP would retransmit its SYN after
+/// this long anyway.
 const CONNECT_WITHIN: Duration = Duration::from_secs(1);
 
-/// Peers start and restart at different moments, which is not worth a warning.
+/// How long a peer must be unreachable before a warning is logged. Peers start and restart at
+/// different moments, which is not worth a warning.
 const COMPLAIN_AFTER: Duration = Duration::from_secs(3);
 
-/// Frames smaller than this share a write.
+/// The size of the write buffer on a link to a peer. Smaller frames are combined into one write.
 const WRITE_BUFFER: usize = 32 << 10;
 
+/// The state of the outgoing link of one class to one peer.
 pub struct Link {
     address: String,
+    /// The frames that are waiting to be sent.
     pub outbox: Outbox,
-    /// The peer has just dialled us, so there is no point in resting before dialling it.
+    /// Signaled when the peer connects to us. It is then up, so the dialer skips its back-off.
     pub seen: Notify,
 }
 
 impl Link {
+    /// A link to `address` whose outbox reports to `meter`.
     pub fn new(address: &str, meter: Arc<QueueMeter>) -> Self {
         Self {
             address: address.into(),
@@ -45,13 +53,14 @@ impl Link {
     }
 }
 
+/// Keeps the link of `class` to `peer` connected, and sends its frames. Never returns.
 pub async fn keep_up(mesh: Arc<Mesh>, peer: ReplicaId, class: Class) {
     let link = &mesh.links[&(peer, class)];
-    let (mut rest, mut down_since, mut complaint) = (FIRST_REST, Instant::now(), None);
+    let (mut rest, mut down_since, mut logged_as_outage) = (FIRST_REST, Instant::now(), None);
     loop {
         match dial(&mesh, &link.address, peer, class).await {
             Ok((wire, pass)) => {
-                if complaint.take().is_some() {
+                if logged_as_outage.take().is_some() {
                     tracing::info!(%peer, address = link.address, "reached a peer again");
                 }
                 let error = tokio::select! {
@@ -65,12 +74,12 @@ pub async fn keep_up(mesh: Arc<Mesh>, peer: ReplicaId, class: Class) {
             }
             Err(error) => {
                 link.outbox.clear();
-                let (brief, error) = (matches!(error, Mismatch::Io(_)), error.to_string());
-                let excused =
-                    class == Class::Bulk || brief && down_since.elapsed() < COMPLAIN_AFTER;
-                // One line for an outage, and another if it turns out to be a mistake in the
-                // set-up.
-                if !excused && complaint.replace(brief) != Some(brief) {
+                let is_outage = matches!(error, Mismatch::Io(_));
+                let is_brief = is_outage && down_since.elapsed() < COMPLAIN_AFTER;
+                // Log once for an outage, and once more if the cause turns out to be a
+                // configuration error. The bulk link would only repeat the live link's warning.
+                if class == Class::Live && !is_brief && logged_as_outage != Some(is_outage) {
+                    logged_as_outage = Some(is_outage);
                     tracing::warn!(%peer, address = link.address, "cannot reach a peer: {error}");
                 }
             }
@@ -97,7 +106,8 @@ async fn dial(
     timeout(DEAD_AFTER, greet).await.map_err(io::Error::from)?
 }
 
-/// Looks the name up afresh, since a replaced machine keeps its name and not its address.
+/// Connects to `address`. The name is resolved on every attempt, because a replaced machine keeps
+/// its name but not its IP address.
 async fn connect(address: &str) -> io::Result<TcpStream> {
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
     for address in tokio::net::lookup_host(address).await? {
@@ -119,7 +129,8 @@ async fn send(wire: impl Wire, outbox: &Outbox) -> io::Result<()> {
         wire.flush().await?;
         tokio::select! {
             () = outbox.filled() => {}
-            // The listener says nothing after its hello, so this is the connection's end.
+            // The listener sends nothing after its hello, so a completed read means that the
+            // connection has closed.
             ended = wire.read_u8() => return ended.map(drop),
         }
     }

@@ -1,9 +1,10 @@
-//! The first bytes on a link, which settle who is speaking to whom.
+//! The hello: the first bytes on a connection between replicas, which identify the two ends, the
+//! cluster and the protocol version.
 //!
-//! The dialler sends a hello and the listener answers with its own, even one that it is about to
-//! refuse, so that both logs can say what is wrong. The dialler then sends one byte to show that it
-//! is still there. Without that, a hello that was held up in a partition could displace a newer
-//! connection.
+//! The dialer sends a hello and the listener answers with its own. The listener answers even a
+//! hello that it will refuse, so that both can log what is wrong. The dialer then sends one byte to
+//! show that it is still there. Without that byte, a hello that was delayed by a partition could
+//! displace a newer connection.
 
 use std::io;
 
@@ -16,7 +17,8 @@ use super::Class;
 use crate::net::security::Wire;
 
 const MAGIC: [u8; 7] = *b"mendlog";
-/// Goes up whenever the layout of a frame or of any message changes. That of the hello must not.
+/// The peer protocol's version. Increase it whenever the layout of a frame or a message changes.
+/// The layout of the hello itself must never change.
 const VERSION: u8 = 7;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -30,22 +32,29 @@ struct Hello {
     class: u8,
 }
 
+/// Why a connection between replicas could not be set up, or was closed.
 #[derive(Debug, thiserror::Error)]
 pub enum Mismatch {
+    /// The other end sent something that is not a hello.
     #[error("it does not speak mendlog's peer protocol; is this the right port?")]
     Garbage,
+    /// The other end speaks this version of the peer protocol.
     #[error(
         "it speaks version {0} of the peer protocol, and this replica {VERSION}; run the same mendlog on every replica"
     )]
     Version(u8),
+    /// The other end has a different cluster ID.
     #[error("it is of another cluster, or disagrees about this one's name or number of replicas")]
     Cluster,
+    /// The dialer reached a different replica than it wanted.
     #[error(
         "replica {reached} is at the address given for replica {wanted}; check the order of --peers"
     )]
     Address { wanted: u8, reached: u8 },
+    /// The other end claims a replica number that its certificate or the cluster's size rules out.
     #[error("it claims to be replica {0}, which it cannot be")]
     Impostor(u8),
+    /// The connection or its TLS handshake failed.
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -73,7 +82,8 @@ impl Hello {
         Ok(hello)
     }
 
-    /// Whether this hello and its answer are about the same link.
+    /// Checks that this hello and its `answer` agree on the version, the cluster and the listener's
+    /// replica number.
     fn check(self, answer: Self) -> Result<(), Mismatch> {
         if let Some(other) = [self.version, answer.version]
             .into_iter()
@@ -98,7 +108,7 @@ async fn say(wire: &mut impl Wire, bytes: &[u8]) -> io::Result<()> {
     wire.flush().await
 }
 
-/// The dialler's side.
+/// Performs the dialer's side of the exchange.
 pub async fn offer(
     wire: &mut impl Wire,
     cluster: ClusterId,
@@ -112,7 +122,8 @@ pub async fn offer(
     Ok(say(wire, &[0]).await?)
 }
 
-/// The listener's side. It gives who the dialler says it is.
+/// Performs the listener's side of the exchange. Returns the replica number that the dialer claims,
+/// and the link's class.
 pub async fn answer(
     wire: &mut impl Wire,
     cluster: ClusterId,
@@ -135,7 +146,8 @@ mod tests {
 
     const OURS: ClusterId = ClusterId(7);
 
-    /// Replica 1 of some cluster dials for a replica, and reaches replica 2 of ours.
+    /// Runs both sides: replica 1 of `cluster` dials replica `to`, and reaches replica 2 of cluster
+    /// `OURS`.
     async fn dial(
         cluster: ClusterId,
         to: u8,

@@ -1,5 +1,5 @@
-//! The receiving end of the links: find out who has dialled, and check their messages for the
-//! driver.
+//! The receiving end of the links between replicas. It accepts connections on the peer port,
+//! identifies the sender, decodes its messages, and passes them to the driver's inbox.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -23,25 +23,29 @@ use crate::net::handshakes::{HandshakePermit, HandshakeQueue};
 use crate::net::security::{ConnectionGrant, Wire};
 use crate::runtime::{Handle, Input};
 
-/// Peers need two each. The rest is room for a flood, so that it takes long to evict them.
+/// The size of the peer port's handshake queue. Each peer needs two entries. The rest absorbs a
+/// flood, so that peers are not evicted before they authenticate.
 const PENDING_HANDSHAKES: usize = 512;
+/// The initial size of the read buffer on a connection from a peer.
 const READ_BUFFER: usize = 128 << 10;
 
-/// The bytes of one connection that may wait for the driver. Beyond that, TCP holds the sender
-/// back.
+/// The most bytes from one peer connection that may wait for the driver. Beyond that the socket is
+/// not read, so TCP slows the sender.
 const ROOM: usize = 2 * Message::MAX_SIZE;
 
-/// The most connections that are kept open for one link. A replica of another founding passes the
-/// hello, and only the core can tell it from the real one with the same number, so a new connection
-/// must not displace an old one.
+/// The most incoming connections that stay open for one peer and class. A replica of a separately
+/// formatted cluster with the same name passes the hello, and only the core can tell it from the
+/// real peer. So a new connection must not displace the old one.
 const CONNECTIONS_PER_LINK: usize = 3;
 
-/// The open connections of one link, oldest first. Dropping one's sender closes it.
+/// The open incoming connections of one link, oldest first. Dropping a connection's sender closes
+/// it.
 #[derive(Default)]
 struct Connections(VecDeque<oneshot::Sender<()>>);
 
 impl Connections {
-    /// Adds one. The result ends if it is displaced, and must be dropped when the connection ends.
+    /// Adds a connection. The returned receiver completes if the connection is displaced, and must
+    /// be dropped when the connection ends.
     fn add(&mut self) -> oneshot::Receiver<()> {
         self.0.retain(|connection| !connection.is_closed());
         if self.0.len() == CONNECTIONS_PER_LINK {
@@ -65,6 +69,7 @@ struct Listener {
     complaints: Mutex<LogRateLimiter<Discriminant<Mismatch>>>,
 }
 
+/// Accepts and serves peers' connections on `socket`. Never returns.
 pub async fn accept(mesh: Arc<Mesh>, socket: TcpListener, runtimes: Runtimes, inbox: Handle) {
     let complaints = Mutex::new(LogRateLimiter::new(2, Duration::from_secs(30)));
     let listener = Arc::new(Listener {
@@ -172,7 +177,8 @@ impl Listener {
         Ok(())
     }
 
-    /// Logs bad bytes. A connection that merely breaks is the dialler's to report.
+    /// Counts and logs a connection that sent invalid data. A connection that merely broke is
+    /// logged by its dialer instead.
     fn complain(&self, address: SocketAddr, mismatch: &Mismatch) {
         if matches!(mismatch, Mismatch::Io(error) if error.kind() != io::ErrorKind::InvalidData) {
             return;

@@ -1,14 +1,13 @@
-//! The links between replicas.
+//! The TCP links between replicas, which carry the replication protocol's messages.
 //!
-//! Each replica dials every other, and sends only on the connections that it dialled. So an address
-//! is just a way to reach someone, and who is speaking is settled by the [`hello`]. There are two
-//! connections to each peer, on two threads, so that a megabyte of catch-up is never ahead of an
-//! acknowledgment.
+//! Each replica dials every other, and sends only on the connections that it dialed. An address is
+//! only a way to reach a peer: the [`hello`] establishes identity. There are two connections to
+//! each peer, on separate threads, so that a megabyte of state transfer is never queued ahead of a
+//! `PrepareOk`.
 //!
-//! The protocol repeats whatever matters, which lets a link be simple: when a queue is full or a
-//! peer is down, messages are dropped. After the hello, a connection carries frames: a length of
-//! four bytes, big end first, and then a byte for what follows, which is a message or a replica's
-//! vitals for the console.
+//! The protocol retransmits whatever matters, so a link simply drops messages when its queue is
+//! full or its peer is down. After the hello, a connection carries frames: a four-byte big-endian
+//! length, a one-byte kind, and then a protocol message or a status sample for the web console.
 
 mod dial;
 mod hello;
@@ -35,19 +34,22 @@ use crate::observe::{Monitor, QueueName};
 use crate::runtime::Handle;
 use dial::Link;
 
-/// How many of the driver's turns may be waiting to be encoded.
+/// How many lists of outgoing messages, one from each poll of the replica, may wait to be encoded.
+/// Further ones are dropped.
 const TURNS: usize = 4096;
 
-/// A connection is given up when its bytes go unacknowledged for this long. TCP alone would back
-/// off for minutes, and stay silent long after a partition had healed.
+/// A connection to a peer is closed when sent bytes stay unacknowledged for this long. TCP's own
+/// back-off would otherwise keep it silent for minutes after a partition has healed.
 const DEAD_AFTER: Duration = Duration::from_secs(2);
 
 const LENGTH_SIZE: usize = 4;
 
-/// What a frame holds. One of an unknown kind is skipped.
+/// The kinds of frame. A frame of an unknown kind is skipped.
 const MESSAGE: u8 = 0;
 const CONSOLE_SAMPLE: u8 = 1;
 
+/// Which of the two links to a peer: `Live` for latency-sensitive messages, and `Bulk` for repair,
+/// state transfer and console samples.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Class {
     Live = 0,
@@ -63,11 +65,13 @@ struct Mesh {
     links: BTreeMap<(ReplicaId, Class), Link>,
 }
 
-/// The threads that the two classes of link run on, and the one that runs a connection until it has
-/// authenticated.
+/// The single-threaded runtimes on which peers' connections run.
 pub struct Runtimes {
+    /// Runs the live links. The driver shares this thread.
     pub live: runtime::Handle,
+    /// Runs the bulk links.
     pub bulk: runtime::Handle,
+    /// Runs each incoming connection until it has authenticated.
     pub handshakes: runtime::Handle,
 }
 
@@ -81,17 +85,19 @@ impl Runtimes {
     }
 }
 
+/// The messages from one poll of the replica, each with its recipients.
 type Turn = Vec<(ReplicaSet, Message)>;
 
-/// The driver's end of the links. For each class, it gathers a turn's messages and hands them over
-/// at once.
+/// The driver's handle for sending to peers. It collects the messages from one poll of the replica,
+/// and hands them to each class's thread in one step.
 pub struct Links {
     mesh: Arc<Mesh>,
     turns: [(Turn, mpsc::Sender<Turn>); 2],
 }
 
 impl Links {
-    /// `listener` must belong to the handshake runtime.
+    /// Starts dialing every peer, and accepting on `listener`, which must belong to the handshake
+    /// runtime.
     pub fn start(
         config: &Config,
         addresses: &[String],
@@ -140,7 +146,7 @@ impl Links {
         &self.mesh.monitor
     }
 
-    /// A way to send this replica's vitals to all the others.
+    /// Returns a function that sends this replica's console sample to all its peers.
     pub fn broadcast_status(&self) -> impl Fn(&[u8]) + use<> {
         let mesh = self.mesh.clone();
         move |console_sample| {
@@ -157,6 +163,7 @@ impl Links {
         }
     }
 
+    /// Queues a message for the replicas in `to`. Nothing is sent until [`Self::flush`].
     pub fn push(&mut self, to: ReplicaSet, message: Message) {
         let class = if message.is_bulk() {
             Class::Bulk
@@ -166,6 +173,7 @@ impl Links {
         self.turns[class as usize].0.push((to, message));
     }
 
+    /// Hands the queued messages to the links' threads, or drops them if those are too far behind.
     pub fn flush(&mut self) {
         for (turn, sender) in self.turns.iter_mut().filter(|(turn, _)| !turn.is_empty()) {
             sender.try_send(take(turn)).ok();
@@ -173,7 +181,7 @@ impl Links {
     }
 }
 
-/// Makes each message into a frame, once however many peers it is for.
+/// Encodes each message into a frame once, and pushes that to the outbox of every recipient.
 async fn encode(mesh: Arc<Mesh>, class: Class, mut turns: mpsc::Receiver<Turn>) {
     let mut buffer = Vec::new();
     while let Some(turn) = turns.recv().await {
@@ -198,7 +206,8 @@ fn frame(buffer: &mut Vec<u8>, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) -> Byt
     Bytes::copy_from_slice(buffer)
 }
 
-/// Has the kernel notice when the other end has vanished, even while there is nothing to say.
+/// Sets TCP keep-alive and a user timeout, so that the kernel detects a vanished peer even on an
+/// idle connection.
 fn watch_for_death(socket: &TcpStream) -> io::Result<()> {
     sockopt::set_tcp_user_timeout(socket, DEAD_AFTER.as_millis() as u32)?;
     sockopt::set_socket_keepalive(socket, true)?;

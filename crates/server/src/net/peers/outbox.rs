@@ -1,4 +1,4 @@
-//! The frames that are waiting for one connection.
+//! The queue of encoded frames that are waiting to be written to one peer connection.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,12 +12,15 @@ use tokio::time::Instant;
 
 use crate::observe::QueueMeter;
 
+/// The most bytes that may wait in the outbox of one link to a peer.
 const MAX_BYTES: usize = 4 * Message::MAX_SIZE;
 
-/// The protocol has said anything this old again, or no longer means it.
+/// A frame that has waited this long in an outbox is dropped. By then the protocol has
+/// retransmitted it, or it is out of date.
 const MAX_AGE: Duration = Duration::from_secs(1);
 
-/// Bounded in bytes and in age. The oldest go first, since the newest say most about the present.
+/// A queue of frames that is bounded in bytes and in age. The oldest frames are dropped first,
+/// since the newest reflect the sender's current state.
 #[derive(Default)]
 pub struct Outbox {
     queue: Mutex<Queue>,
@@ -40,6 +43,7 @@ impl Queue {
 }
 
 impl Outbox {
+    /// An empty outbox that reports its depth and delay to `meter`.
     pub fn new(meter: Arc<QueueMeter>) -> Self {
         Self {
             meter,
@@ -47,6 +51,7 @@ impl Outbox {
         }
     }
 
+    /// Adds a frame, and drops the oldest ones that exceed either bound.
     pub fn push(&self, frame: Bytes) {
         let (mut queue, now) = (self.queue.lock(), Instant::now());
         queue.bytes += frame.len();
@@ -59,18 +64,20 @@ impl Outbox {
         self.filled.notify_one();
     }
 
+    /// Removes the oldest frame, for sending.
     pub fn pop(&self) -> Option<Bytes> {
         let (since, frame) = self.queue.lock().pop()?;
         self.meter.leave(frame.len(), since.elapsed());
         Some(frame)
     }
 
+    /// Drops all frames, because the peer is unreachable.
     pub fn clear(&self) {
         self.meter
             .discard(std::mem::take(&mut *self.queue.lock()).bytes);
     }
 
-    /// Ends when something has been pushed since it last did.
+    /// Waits until a frame has been pushed since the last call.
     pub async fn filled(&self) {
         self.filled.notified().await;
     }

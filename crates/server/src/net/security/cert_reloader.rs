@@ -1,10 +1,12 @@
-//! Keeps trust up to date, for connections that are open as well as for new ones.
+//! Reloads the TLS files and the deny list, and applies changes to open connections as well as new
+//! ones.
 //!
-//! A bank's connection may last for months, so a handshake cannot be the last word. Once a second a
-//! thread reads the files again, and then withdraws the [`ConnectionGrant`] of each connection
-//! whose certificate has expired, been shut out, or lost its CA. Files that cannot be used change
-//! nothing, so a renewal that is half copied does no harm, and a broken certificate does not stand
-//! in the way of shutting someone out.
+//! A bank's connection may last for months, so checking only at the handshake is not enough. Once a
+//! second a thread rereads the files, and then withdraws the [`ConnectionGrant`] of each connection
+//! whose certificate has expired, is on the deny list, or is from a CA that is no longer trusted.
+//!
+//! Unusable files are ignored, so a half-copied renewal does no harm. The deny list is reloaded
+//! separately, so a broken certificate cannot delay a change to it.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -21,13 +23,16 @@ use super::identity::{Claim, Identity};
 use super::trust::{Keys, Trust};
 use super::{TlsError, TlsFiles};
 
+/// How often the TLS files and the deny list are reread.
 const ROUND: Duration = Duration::from_secs(1);
 
-/// A connection's leave to stay open. The default is never withdrawn.
+/// A connection's permission to stay open. The default, which is used without TLS, is never
+/// withdrawn.
 #[derive(Default)]
 pub struct ConnectionGrant(Option<oneshot::Receiver<()>>);
 
 impl ConnectionGrant {
+    /// Completes when the permission is withdrawn. The connection must then be closed.
     pub async fn withdrawn(self) {
         match self.0 {
             Some(pass) => drop(pass.await),
@@ -36,7 +41,8 @@ impl ConnectionGrant {
     }
 }
 
-/// The certificate reloader's half of a pass. Dropping it withdraws the pass.
+/// The reloader's record of one open connection. Dropping it withdraws the connection's
+/// [`ConnectionGrant`].
 struct GrantEntry {
     claim: Claim,
     chain: Vec<CertificateDer<'static>>,
@@ -44,29 +50,33 @@ struct GrantEntry {
     pass: oneshot::Sender<()>,
 }
 
-/// For the metrics.
+/// The state of the TLS files, for the metrics.
 #[derive(Clone, Copy)]
 pub struct CertStats {
+    /// When this replica's own certificate expires.
     pub expires: SystemTime,
+    /// False while a changed file is being ignored because it is invalid.
     pub files_usable: bool,
+    /// The number of entries in the deny list.
     pub deny_list: usize,
 }
 
+/// Holds the current [`Trust`], and a record of every open TLS connection.
 pub struct CertReloader {
     current: Mutex<(Arc<Trust>, CertStats)>,
     stubs: Mutex<Vec<GrantEntry>>,
 }
 
 impl CertReloader {
+    /// Reads the files, and starts the thread that rereads them. Fails if they are unusable, or if
+    /// the certificate is not replica `me`'s.
     pub fn start(files: TlsFiles, cluster: &str, me: ReplicaId) -> Result<Arc<Self>, TlsError> {
-        let (reader, mut deny_list) = (
-            Reader {
-                files,
-                cluster: cluster.into(),
-                me,
-            },
-            DenyList::default(),
-        );
+        let reader = Reader {
+            files,
+            cluster: cluster.into(),
+            me,
+        };
+        let mut deny_list = DenyList::default();
         reader.deny_list(&mut deny_list)?;
         let pems = reader.pems()?;
         let (keys, mine) = reader.keys(&pems)?;
@@ -81,23 +91,27 @@ impl CertReloader {
             stubs: Mutex::default(),
         });
 
-        let (path, patrolling) = (reader.files.cert.clone(), cert_reloader.clone());
-        let patrol = thread::Builder::new()
-            .name("warden".into())
-            .spawn(move || patrolling.patrol(&reader, pems));
-        patrol.map_err(TlsError::about(&path))?;
+        let path = reader.files.cert.clone();
+        let reloader = cert_reloader.clone();
+        thread::Builder::new()
+            .name("cert-reloader".into())
+            .spawn(move || reloader.patrol(&reader, pems))
+            .map_err(TlsError::about(&path))?;
         Ok(cert_reloader)
     }
 
+    /// The TLS configuration from the last successful reading of the files.
     pub fn trust(&self) -> Arc<Trust> {
         self.current.lock().0.clone()
     }
 
+    /// The current state of the TLS files.
     pub fn cert_stats(&self) -> CertStats {
         self.current.lock().1
     }
 
-    /// For a connection whose handshake was made with `trust`, and showed `chain`.
+    /// Registers a connection whose handshake used `trust` and presented `chain`. Returns its
+    /// identity and its permission to stay open.
     pub fn issue(
         &self,
         trust: &Trust,
@@ -123,7 +137,8 @@ impl CertReloader {
                 .reread_deny_list(reader)
                 .and(self.reread_keys(reader, &mut pems));
             failures = if result.is_ok() { 0 } else { failures + 1 };
-            // One failure may only mean that a certificate has been copied, and its key not yet.
+            // Tolerate one failure, which may only mean that a new certificate has been copied and
+            // its key has not yet.
             self.current.lock().1.files_usable = failures < 2;
             if let (Err(error), 2) = (result, failures % 600) {
                 tracing::error!(
@@ -148,9 +163,9 @@ impl CertReloader {
             current.0 = Arc::new(trust);
             current.1.deny_list = lines;
             tracing::info!(
-                event = "ShutOutChanged",
+                event = "DenyListChanged",
                 lines,
-                "the shut-out list has changed"
+                "the deny list has changed"
             );
         }
         result
@@ -174,29 +189,34 @@ impl CertReloader {
         Ok(())
     }
 
+    /// Withdraws the grant of each open connection whose certificate is no longer acceptable.
     fn check_passes(&self) {
-        // Verifying a chain takes a while, and handshakes must not wait for that.
+        // Take the entries out of the lock, because verifying chains is slow and new handshakes
+        // must not wait for it.
         let (trust, mut stubs) = (self.trust(), mem::take(&mut *self.stubs.lock()));
         let mut closed = std::collections::BTreeSet::new();
         stubs.retain(|grant_entry| !grant_entry.pass.is_closed());
         stubs.retain_mut(|grant_entry| {
-            grant_entry
-                .objection(&trust)
-                .inspect(|&why| _ = closed.insert((grant_entry.claim.identity, why)))
-                .is_none()
+            let Some(why) = grant_entry.objection(&trust) else {
+                return true;
+            };
+            closed.insert((grant_entry.claim.identity, why));
+            false
         });
         self.stubs.lock().append(&mut stubs);
         for (holder, why) in closed {
-            tracing::warn!(event = "PassWithdrawn", %holder, "closed connections whose certificate {why}");
+            tracing::warn!(event = "CertificateWithdrawn", %holder, "closed connections whose certificate {why}");
         }
     }
 }
 
 impl GrantEntry {
+    /// Checks the certificate against `trust`, and returns why the connection must be closed, if it
+    /// must. The chain is verified again only when the keys have changed.
     fn objection(&mut self, trust: &Trust) -> Option<&'static str> {
         let verified_by = mem::replace(&mut self.verified_by, trust.keys.clone());
         if trust.deny_list.covers(&self.claim) {
-            Some("is shut out")
+            Some("is on the deny list")
         } else if self.claim.expires < SystemTime::now() {
             Some("has expired")
         } else if !Arc::ptr_eq(&verified_by, &trust.keys) && trust.keys.verify(&self.chain).is_err()
@@ -208,6 +228,7 @@ impl GrantEntry {
     }
 }
 
+/// Reads and validates the TLS files of one replica.
 struct Reader {
     files: TlsFiles,
     cluster: String,

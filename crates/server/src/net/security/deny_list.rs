@@ -1,8 +1,8 @@
-//! The list of those who are refused although their certificates are good.
+//! The deny list (`--deny-list`): callers that are refused although their certificates are valid.
 //!
-//! A line names a holder, which covers all its certificates, or one certificate by its serial
-//! number. It is not by fingerprint, because whoever holds an ECDSA certificate can make a twin
-//! with another.
+//! Each line names either a holder, which covers all its certificates, or one certificate by its
+//! serial number. Fingerprints are not used, because ECDSA signatures are malleable: the holder of
+//! a certificate can make a valid copy with a different fingerprint.
 
 use std::collections::BTreeSet;
 
@@ -14,12 +14,14 @@ enum Line {
     Certificate(Serial),
 }
 
+/// The parsed entries of the deny list.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DenyList(BTreeSet<Line>);
 
 impl DenyList {
-    /// Takes a new text for the list. A mistake in it may be the mangled name of someone who is
-    /// shut out now, so then the good lines are added and nobody is let back in.
+    /// Replaces the list with the entries in `text`. If a line is invalid, the valid lines are
+    /// added and nothing is removed, because the invalid line may be a mistyped entry that should
+    /// still apply.
     pub fn update(&mut self, text: &str) -> Result<(), String> {
         let (mut lines, mut result) = (BTreeSet::new(), Ok(()));
         for (line, number) in text.lines().zip(1..) {
@@ -41,11 +43,13 @@ impl DenyList {
         result
     }
 
+    /// Whether the certificate or its holder is on the list.
     pub fn covers(&self, claim: &Claim) -> bool {
         self.0.contains(&Line::Holder(claim.identity))
             || self.0.contains(&Line::Certificate(claim.serial.clone()))
     }
 
+    /// The number of entries.
     pub fn len(&self) -> usize {
         self.0.len()
     }

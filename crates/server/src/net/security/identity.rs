@@ -1,8 +1,9 @@
-//! What a certificate says of its holder.
+//! The identity in a certificate: which replica or bank it belongs to, or that it is the
+//! operator's.
 //!
-//! It is one URI among the subject's alternative names, such as `urn:mendlog:harrowgate:bank-17`.
-//! Any CA can write that, and the subject's name stays free for whatever else the CA's owner wants
-//! there.
+//! The identity is one URI among the subject alternative names, such as
+//! `urn:mendlog:harrowgate:bank-17`. Any CA can issue that, and the subject name stays free for the
+//! CA's owner to use.
 
 use std::fmt;
 use std::str::FromStr;
@@ -20,17 +21,20 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
     .remove(b'_')
     .remove(b'~');
 
-/// Spelled `replica-3`, `bank-17` or `operator`: in certificates, their files' names, and the
-/// shut-out list.
+/// The holder of a certificate. It is written `replica-3`, `bank-17` or `operator` in certificates,
+/// in their file names and in the deny list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Identity {
+    /// A replica, which may connect only to the peer port.
     Replica(ReplicaId),
+    /// A bank, which may act on its own accounts.
     Bank(BankId),
+    /// The cluster's operator, who may make any call.
     Operator,
 }
 
 impl Identity {
-    /// What a certificate carries to say that its holder is this one, in a cluster.
+    /// The URI that a certificate must carry to have this identity in `cluster`.
     pub fn uri(self, cluster: &str) -> String {
         format!("{PREFIX}{}:{self}", utf8_percent_encode(cluster, ESCAPED))
     }
@@ -65,8 +69,8 @@ impl FromStr for Identity {
                 .map(Self::Bank),
             _ => Some(Self::Operator),
         };
-        // Each has one spelling, so a CA that has vetted `bank-017` has not been tricked into
-        // `bank-17`.
+        // Accept only the canonical spelling, so that a certificate issued for `bank-017` cannot
+        // act as `bank-17`.
         identity
             .filter(|identity| identity.to_string() == text)
             .ok_or_else(|| {
@@ -82,7 +86,7 @@ pub struct Serial(String);
 impl FromStr for Serial {
     type Err = String;
 
-    /// Takes either case, and colons between the bytes.
+    /// Parses hex digits in either case, with optional colons between bytes.
     fn from_str(text: &str) -> Result<Self, String> {
         let digits = text.replace(':', "").to_ascii_uppercase();
         if digits.is_empty() || !digits.bytes().all(|digit| digit.is_ascii_hexdigit()) {
@@ -98,15 +102,20 @@ impl fmt::Display for Serial {
     }
 }
 
-/// What a certificate claims. Whether to believe it is another matter.
+/// What a certificate states about its holder. Reading a claim does not verify the certificate.
 #[derive(Clone, Debug)]
 pub struct Claim {
+    /// The certificate's holder.
     pub identity: Identity,
+    /// The certificate's serial number.
     pub serial: Serial,
+    /// The end of the certificate's validity.
     pub expires: SystemTime,
 }
 
 impl Claim {
+    /// Parses a DER certificate. Fails unless it has exactly one identity, and that is in
+    /// `cluster`.
     pub fn read(certificate: &[u8], cluster: &str) -> Result<Self, String> {
         let (_, certificate) =
             X509Certificate::from_der(certificate).map_err(|error| error.to_string())?;

@@ -1,10 +1,9 @@
-//! Who is at the other end of a connection. Every socket passes through here before a byte of it is
-//! believed.
+//! Mutual TLS: authenticates every connection, from clients and from peers, before any of its data
+//! is used.
 //!
-//! A certificate names its holder ([`identity`]). The handshake decides whether to believe it
-//! ([`trust`]), and the [`cert_reloader`] goes on deciding for as long as the connection is open.
-//! What a caller may then do is for the API and the ledger to say. `docs/security.md` has the whole
-//! picture.
+//! A certificate names its holder ([`identity`]). The handshake verifies it ([`trust`]), and the
+//! [`cert_reloader`] checks it again for as long as the connection is open. Authorization is left
+//! to the API and the ledger. `docs/security.md` describes the whole model.
 
 mod cert_reloader;
 mod deny_list;
@@ -31,29 +30,36 @@ pub use identity::{Claim, Identity};
 use socket::Socket;
 use trust::Trust;
 
-/// Left to itself, rustls makes a system call for each 4 KiB that it reads.
+/// The read buffer under TLS on a peer's or the operator's connection. Without one, rustls makes a
+/// system call for every 4 KiB.
 const READ_BUFFER: usize = 64 << 10;
 
-/// Smaller, because a bank's buffers count against its memory quota.
+/// The read buffer under TLS on a bank's connection. It is smaller because it counts against the
+/// bank's memory quota.
 const BANK_READ_BUFFER: usize = 24 << 10;
 
-/// The most that the kernel keeps for a bank that does not read, besides what is in flight.
+/// The most unsent bytes that the kernel buffers for a bank's connection (`TCP_NOTSENT_LOWAT`).
 const BANK_UNSENT_BYTES: u32 = 128 << 10;
 
-/// A connection, after whatever handshake it needs.
+/// An established connection: a TLS stream, or a plain socket with `--insecure`.
 pub trait Wire: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Wire for T {}
 
-/// All of them are read again every second.
+/// The paths of a replica's TLS files. All of them are reread every second.
 #[derive(Clone, Debug)]
 pub struct TlsFiles {
+    /// The PEM certificates of the trusted CAs.
     pub ca: PathBuf,
+    /// This replica's PEM certificate chain.
     pub cert: PathBuf,
+    /// This replica's PEM private key.
     pub key: PathBuf,
+    /// The deny list, if there is one.
     pub deny_list: Option<PathBuf>,
 }
 
+/// A TLS file that is missing or invalid, and the reason.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {}: {why}", path.display())]
 pub struct TlsError {
@@ -70,21 +76,26 @@ impl TlsError {
     }
 }
 
+/// How a replica authenticates connections: by mutual TLS, or not at all. Clones share their state.
 #[derive(Clone)]
 pub struct Security(Option<Arc<CertReloader>>);
 
 impl Security {
-    /// No TLS. Every client is the operator, and a peer is who it says it is.
+    /// No TLS. Every client is treated as the operator, and a peer's claimed replica number is
+    /// believed.
     pub const INSECURE: Self = Self(None);
 
+    /// Mutual TLS as replica `me` of `cluster`. Fails if the files are unusable.
     pub fn tls(files: TlsFiles, cluster: &str, me: ReplicaId) -> Result<Self, TlsError> {
         Ok(Self(Some(CertReloader::start(files, cluster, me)?)))
     }
 
+    /// The state of the TLS files, or `None` without TLS.
     pub(crate) fn cert_stats(&self) -> Option<CertStats> {
         self.0.as_deref().map(CertReloader::cert_stats)
     }
 
+    /// Performs the handshake on a connection to the client port, and returns who is calling.
     pub(crate) async fn accept_client(
         &self,
         socket: TcpStream,
@@ -97,7 +108,8 @@ impl Security {
         }
     }
 
-    /// Also gives the replica that the other end has proved itself to be, if it had to.
+    /// Performs the handshake on a connection to the peer port. Returns the replica number in the
+    /// peer's certificate, or `None` without TLS.
     pub(crate) async fn accept_peer(
         &self,
         socket: TcpStream,
@@ -110,6 +122,8 @@ impl Security {
         }
     }
 
+    /// Performs the dialer's handshake, and checks that the certificate at the other end is that of
+    /// replica `to`.
     pub(crate) async fn connect_peer(
         &self,
         socket: TcpStream,
@@ -143,8 +157,8 @@ impl Security {
         let Some(cert_reloader) = &self.0 else {
             return Ok((Box::new(socket), None, ConnectionGrant::default()));
         };
-        // Every read bypasses a buffer of one byte. A connection gets a real one once it has
-        // authenticated.
+        // A one-byte buffer is bypassed by every read, and costs no memory. It is replaced by a
+        // real one after authentication.
         let (trust, socket) = (cert_reloader.trust(), BufReader::with_capacity(1, socket));
         match TlsAcceptor::from(config(&trust).clone())
             .accept(socket)
@@ -171,8 +185,8 @@ impl Security {
     }
 }
 
-/// Closing a socket with bytes unread resets it, and the other end might then never see the alert
-/// that says why it was refused.
+/// Reads and discards input for a moment before closing. Closing with unread bytes resets the
+/// connection, and the other end might then miss the TLS alert that says why it was refused.
 async fn hear_out(mut socket: Socket) {
     const AT_MOST: std::time::Duration = std::time::Duration::from_millis(500);
     socket.shutdown().await.ok();
@@ -184,12 +198,14 @@ async fn hear_out(mut socket: Socket) {
     .ok();
 }
 
-/// Of the same kind as rustls's own refusals, and unlike a connection that merely broke.
+/// An error for a refused handshake. It has the same kind as rustls's refusals, which distinguishes
+/// it from a broken connection.
 fn refusal(why: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why)
 }
 
-/// rustls would show our own reasons as their debugging form.
+/// Rewords handshake errors for the log. rustls would print our own rejection reasons in their
+/// `Debug` form.
 fn explain(error: io::Error) -> io::Error {
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         Some(rustls::Error::InvalidCertificate(CertificateError::Other(why))) => {

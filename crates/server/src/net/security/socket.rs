@@ -11,12 +11,12 @@ use std::thread::{self, ThreadId};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-/// A TCP stream that registers itself again, once, when another thread first uses it. The default
-/// is closed.
+/// A TCP stream that re-registers itself with the runtime of the first other thread that uses it.
+/// The default value is a closed socket.
 #[derive(Default)]
 pub struct Socket {
     stream: Option<TcpStream>,
-    /// The thread that accepted it, until it has moved.
+    /// The thread that accepted the socket. `None` once the socket has moved to another thread.
     accepted_by: Option<ThreadId>,
 }
 
@@ -29,7 +29,7 @@ impl Socket {
         }
     }
 
-    /// Has writes wait while the kernel holds this many bytes that it has not sent.
+    /// Makes writes block while the kernel holds `bytes` unsent bytes.
     pub fn limit_unsent(&mut self, bytes: u32) -> io::Result<()> {
         socket2::SockRef::from(&*self.stream()?).set_tcp_notsent_lowat(bytes)
     }

@@ -1,8 +1,9 @@
-//! Whom a replica believes, and how it proves who it is itself, as of one reading of its files.
+//! Certificate verification and the rustls configurations, built from one reading of the TLS files.
 //!
-//! One function, [`CertVerifier::vet`], decides about every certificate: a client's, a peer's in
-//! either direction, the replica's own, and that of a connection which is open when the files
-//! change. A peer's host name plays no part, since addresses are not identity.
+//! One function, [`CertVerifier::check`], decides every handshake: a client's, and a peer's in
+//! either direction. It rests on [`Keys::verify`], which also checks the replica's own certificate
+//! and rechecks open connections. Host names are not checked, because a peer's address is not its
+//! identity.
 
 use std::sync::Arc;
 
@@ -24,29 +25,35 @@ use super::deny_list::DenyList;
 use super::identity::{Claim, Identity};
 use super::{TlsError, TlsFiles};
 
-/// A chain is kept for as long as its connection, and each certificate in it can cost a signature
-/// check.
+/// The most certificates in a chain. A chain is kept for the life of its connection, and each
+/// certificate can cost a signature check.
 const MAX_CHAIN_CERTIFICATES: usize = 6;
+/// The most bytes in a certificate chain.
 const MAX_CHAIN_BYTES: usize = 12 << 10;
 
-/// Why a certificate is not believed.
+/// Why a certificate is rejected.
 #[derive(Debug, thiserror::Error)]
 pub enum CertRejection {
+    /// The chain is not valid, or not from a trusted CA.
     #[error(transparent)]
     Chain(#[from] rustls::Error),
+    /// The chain exceeds the limits on its size.
     #[error(
         "its chain has more than {MAX_CHAIN_CERTIFICATES} certificates or {MAX_CHAIN_BYTES} bytes"
     )]
     LongChain,
+    /// The certificate has no valid identity in this cluster.
     #[error("{0}")]
     Claim(String),
-    #[error("{} ({}) is shut out", .0.identity, .0.serial)]
+    /// The certificate or its holder is on the deny list.
+    #[error("{} ({}) is on the deny list", .0.identity, .0.serial)]
     DenyList(Claim),
-    #[error("it is {0}'s, which has no business on this port")]
+    /// A client's certificate was presented on the peer port, or a replica's on the client port.
+    #[error("it is {0}'s, which is not allowed on this port")]
     WrongPort(Identity),
 }
 
-/// The contents of the three PEM files, checked against each other.
+/// The parsed CA certificates, and this replica's certificate chain with its matching key.
 #[derive(Debug)]
 pub struct Keys {
     cluster: String,
@@ -55,6 +62,7 @@ pub struct Keys {
 }
 
 impl Keys {
+    /// Parses the contents of the three PEM files. `files` is used only for error messages.
     pub fn parse(
         files: &TlsFiles,
         [ca, cert, key]: &[Vec<u8>; 3],
@@ -73,11 +81,12 @@ impl Keys {
         })
     }
 
-    /// What this replica's own certificate says, if its peers would believe it.
+    /// Verifies this replica's own certificate as its peers would, and returns its claim.
     pub fn own_claim(&self) -> Result<Claim, CertRejection> {
         self.verify(&self.mine.cert)
     }
 
+    /// Verifies `chain` against the trusted CAs, and returns the claim of its leaf certificate.
     pub fn verify(&self, chain: &[CertificateDer]) -> Result<Claim, CertRejection> {
         let (leaf, rest) = chain
             .split_first()
@@ -91,7 +100,8 @@ impl Keys {
         Claim::read(leaf, &self.cluster).map_err(CertRejection::Claim)
     }
 
-    /// For a chain that the handshake has just verified.
+    /// Reads the claim of a chain without verifying it. Use this only for a chain that a handshake
+    /// has just verified.
     pub fn claim(&self, chain: &[CertificateDer]) -> Option<Claim> {
         Claim::read(chain.first()?, &self.cluster).ok()
     }
@@ -118,25 +128,32 @@ fn provider() -> Arc<CryptoProvider> {
         reason = "ring has no post-quantum key exchange, but builds anywhere"
     )]
     let mut provider = ring::default_provider();
-    // Where both sides have P-384, rustls insists on it, even at the cost of another round trip. It
-    // is most of a handshake's work, and a sixth of the banks dial at once when a replica dies.
+    // Drop P-384: when both sides support it, rustls insists on it even at the cost of an extra
+    // round trip. It would be most of a handshake's work, and a sixth of the banks reconnect at
+    // once when a replica fails.
     provider
         .kx_groups
         .retain(|group| group.name() != rustls::NamedGroup::secp384r1);
     Arc::new(provider)
 }
 
+/// The TLS configuration for new connections. It is replaced as a whole when a file changes.
 pub struct Trust {
+    /// The CAs and this replica's own key.
     pub keys: Arc<Keys>,
+    /// The callers to refuse.
     pub deny_list: Arc<DenyList>,
+    /// For accepting connections on the client port.
     pub for_clients: Arc<ServerConfig>,
+    /// For accepting connections on the peer port.
     pub for_peers: Arc<ServerConfig>,
+    /// For connecting to peers.
     pub for_dialling: Arc<ClientConfig>,
 }
 
 impl Trust {
-    /// No session is ever resumed, so that each connection shows its certificate and is judged
-    /// afresh.
+    /// Builds the configurations. Session resumption is off, so that every connection presents its
+    /// certificate and is verified again.
     pub fn new(keys: Arc<Keys>, deny_list: Arc<DenyList>) -> Self {
         let judge = |port| {
             Arc::new(CertVerifier {
@@ -184,7 +201,7 @@ enum Port {
     Peers,
 }
 
-/// It judges inside the handshake, so that whoever is refused is told so by a TLS alert.
+/// Checks certificates during the handshake, so that a refused caller receives a TLS alert.
 #[derive(Debug)]
 struct CertVerifier {
     keys: Arc<Keys>,
@@ -216,7 +233,8 @@ impl From<CertRejection> for rustls::Error {
     }
 }
 
-/// Both of rustls's verifiers have these methods, which prove that the other end holds the key.
+/// Implements the signature checks that both of rustls's verifier traits require, by delegating to
+/// the standard verifier. They prove that the other end holds the certificate's key.
 macro_rules! leave_signatures_to_the_authority {
     ($($method:ident),*) => {
         $(fn $method(
