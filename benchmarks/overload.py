@@ -146,9 +146,9 @@ def pester(addresses, method, bodies, deadline):
 
 
 def slow_disk(replica, delay_ms):
-    """Delays each flush of the log and the record, until the process that this gives is ended."""
+    """Delays each flush of the log and the superblock, until the process that this gives is ended."""
     threads = Path(f"/proc/{replica.process.pid}/task").iterdir()
-    flushers = [it.name for it in threads if (it / "comm").read_text().startswith(("log-", "record-"))]
+    flushers = [it.name for it in threads if (it / "comm").read_text().startswith(("log-", "superblock-"))]
     calls = "fdatasync,pwrite64,pwritev2"
     flags = ["-qq", "-o", "/dev/null", f"--trace={calls}", f"--inject={calls}:delay_exit={delay_ms * 500}"]
     return subprocess.Popen(["strace", *flags, "-p", ",".join(flushers)])

@@ -208,9 +208,9 @@ tests:
       - {series: 'mendlog_log_append_seconds_bucket{cluster="h",replica="0",le="0.05"}', values: 0+50x30}
       - {series: 'mendlog_log_append_seconds_bucket{cluster="h",replica="0",le="0.1"}', values: 0+100x30}
       - {series: 'mendlog_log_append_seconds_bucket{cluster="h",replica="0",le="+Inf"}', values: 0+100x30}
-      - {series: 'mendlog_record_flush_seconds_bucket{cluster="h",replica="1",le="0.05"}', values: 0+50x30}
-      - {series: 'mendlog_record_flush_seconds_bucket{cluster="h",replica="1",le="0.1"}', values: 0+100x30}
-      - {series: 'mendlog_record_flush_seconds_bucket{cluster="h",replica="1",le="+Inf"}', values: 0+100x30}
+      - {series: 'mendlog_superblock_flush_seconds_bucket{cluster="h",replica="1",le="0.05"}', values: 0+50x30}
+      - {series: 'mendlog_superblock_flush_seconds_bucket{cluster="h",replica="1",le="0.1"}', values: 0+100x30}
+      - {series: 'mendlog_superblock_flush_seconds_bucket{cluster="h",replica="1",le="+Inf"}', values: 0+100x30}
       - {series: 'mendlog_log_append_seconds_bucket{cluster="h",replica="2",le="0.05"}', values: 0+98x30}
       - {series: 'mendlog_log_append_seconds_bucket{cluster="h",replica="2",le="0.1"}', values: 0+100x30}
       - {series: 'mendlog_log_append_seconds_bucket{cluster="h",replica="2",le="+Inf"}', values: 0+100x30}

@@ -132,7 +132,7 @@ groups:
       - alert: MendlogDiskSlow
         expr: >
           histogram_quantile(0.9, sum by (cluster, replica, le) (rate(mendlog_log_append_seconds_bucket[5m]))) > 0.05
-          or histogram_quantile(0.9, sum by (cluster, replica, le) (rate(mendlog_record_flush_seconds_bucket[5m]))) > 0.05
+          or histogram_quantile(0.9, sum by (cluster, replica, le) (rate(mendlog_superblock_flush_seconds_bucket[5m]))) > 0.05
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -166,6 +166,10 @@ impl Member {
     }
 }
 
+/// The advice for a directory that an older version wrote.
+const NO_UPGRADE: &str = "there is no upgrade between formats: run the older mendlog that wrote it. \
+    If it was only a trial, delete the whole cluster's data and begin again";
+
 pub fn unusable(data: &Path, error: DirectoryError) -> Error {
     let failure = Error::new(format!("cannot use {}: {error}", data.display()));
     failure.help(match error {
@@ -175,6 +179,7 @@ pub fn unusable(data: &Path, error: DirectoryError) -> Error {
         DirectoryError::Foreign(_) => {
             "give --data one replica's own directory, or one that is empty or absent"
         }
+        DirectoryError::OldFormat => NO_UPGRADE,
         DirectoryError::Io(error) if error.kind() == ErrorKind::PermissionDenied => {
             "run mendlog as the user who owns the directory"
         }
@@ -195,10 +200,7 @@ pub fn unreadable(data: &Path, error: OpenError) -> Error {
             "a replica is formatted only once; to run this one, use `mendlog start`. To replace its disk, \
              start it on an empty directory, and it rebuilds from its peers"
         }
-        OpenError::Version(..FORMAT_VERSION) => {
-            "there is no upgrade between formats: run the older mendlog that wrote it. If it was only a trial, \
-             delete the whole cluster's data and begin again"
-        }
+        OpenError::Version(..FORMAT_VERSION) => NO_UPGRADE,
         OpenError::Version(_) => "run the version of mendlog that wrote it, or a newer one",
         OpenError::NoSuperblock => {
             "check that --data is one replica's own directory; if it is, start the replica, and it will rebuild \

@@ -124,7 +124,7 @@ impl LocalCluster {
             &self.ports[replica].http.to_string(),
         ]);
         // These may be set for some real cluster.
-        for name in ["CONFIG", "TLS_CA", "TLS_CERT", "TLS_KEY", "SHUT_OUT"] {
+        for name in ["CONFIG", "TLS_CA", "TLS_CERT", "TLS_KEY", "DENY_LIST"] {
             command.env_remove(format!("MENDLOG_{name}"));
         }
         // In a group of its own, it does not hear the Ctrl-C that is meant for us.

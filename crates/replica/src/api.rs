@@ -222,40 +222,42 @@ pub enum Effect {
 /// Something that an operator would want in a log, and a test may want to have seen.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Event {
-    #[error("leading view {view}, from position {}", start.position)]
+    #[error("became the primary of view {view}, from position {}", start.position)]
     Leading {
         view: View,
         start: Head,
         cold_start: bool,
     },
-    #[error("following replica {primary} in view {view}")]
+    #[error("became a backup of replica {primary} in view {view}")]
     Following { view: View, primary: ReplicaId },
-    #[error("no longer leading view {view}: {reason}")]
+    #[error("no longer the primary of view {view}: {reason}")]
     Resigned { view: View, reason: Reason },
-    #[error("gave up standing for view {view}: {reason}")]
+    #[error("abandoned the view change to view {view}: {reason}")]
     Withdrew { view: View, reason: Reason },
-    #[error("confirmed in view {0}: this replica now counts")]
+    #[error("confirmed in view {0}: this replica now counts in quorums")]
     Confirmed(View),
-    #[error("set aside replica {0}'s report, as no intact copy of its log could be had")]
+    #[error(
+        "ignored the DoViewChange of replica {0}, as no intact copy of its log could be fetched"
+    )]
     SetAside(ReplicaId),
     #[error("dropped the uncommitted entries after position {0}")]
     Truncated(Position),
     #[error("{0}")]
     Damaged(Damage),
-    #[error("mended {0} from a peer")]
+    #[error("repaired {0} from a peer")]
     Mended(Address),
-    #[error("mended {0} by splicing entries from damaged copies")]
+    #[error("repaired {0} by splicing entries from damaged copies")]
     Spliced(Address),
     #[error("no replica in reach has an intact copy of {0}")]
     Lost(Address),
-    #[error("block {1} of {0} is damaged, and is being written anew")]
+    #[error("block {1} of {0} is damaged, and is being rewritten")]
     SuperblockDamaged(FileName, u64),
-    #[error("the newest record was lost, and has been rebuilt from the log")]
+    #[error("the newest superblock was lost, and has been rebuilt from the log")]
     SuperblockRebuilt,
     #[error("waiting to read this replica's disk, and changing nothing: {0}")]
     Unreadable(String),
     #[error(
-        "this disk is empty or cannot vouch for itself, and will not count until it has caught up"
+        "this disk is empty or has lost its superblock, and will not count in quorums until it has caught up"
     )]
     Empty,
     #[error("made a checkpoint at position {0}")]
@@ -266,9 +268,9 @@ pub enum Event {
         epochs: u32,
         reason: crate::PruneReason,
     },
-    #[error("taking the peers' checkpoint at position {0}")]
+    #[error("starting state transfer of the checkpoint at position {0}")]
     Adopting(Position),
-    #[error("recomputing the books from position {0}")]
+    #[error("rebuilding the state by replaying the log from position {0}")]
     Recomputing(Position),
     #[error("writing {0} again, from the accounts in memory")]
     Rewriting(FileName),
@@ -282,9 +284,9 @@ pub enum Event {
         "holds are refused, as the clocks in reach disagree about the time; set them right, or bring back another replica"
     )]
     TimeInDoubt,
-    #[error("machines or links keep stalling, so a silent primary is given longer")]
+    #[error("machines or links keep stalling, so the timeout for a silent primary has been raised")]
     Unsteady,
-    #[error("the stalls have stopped, and the timeout is as it was")]
+    #[error("the stalls have stopped, and the timeout is back to normal")]
     Steady,
     #[error("the disk is nearly full")]
     DiskFull,

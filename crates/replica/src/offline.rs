@@ -107,7 +107,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
         found.damage.push(Finding {
             file,
             offset: block * BLOCK_SIZE as u64,
-            what: "a copy of the record is damaged".into(),
+            what: "a copy of the superblock is damaged".into(),
         });
     }
     let base = critical

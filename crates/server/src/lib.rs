@@ -22,6 +22,7 @@
 
 mod archive;
 mod disk;
+pub mod event_names;
 mod heap;
 mod log_rate_limiter;
 mod net;

@@ -37,11 +37,11 @@ impl TableKind {
 
     fn word(self) -> &'static str {
         match self {
-            Self::SegmentIndex => "chapter",
+            Self::SegmentIndex => "segment",
             Self::Run => "run",
             Self::Snapshot => "snapshot",
             Self::Manifest => "manifest",
-            Self::AccountTable => "roster",
+            Self::AccountTable => "account_table",
             Self::Epoch => "epoch",
         }
     }
@@ -121,8 +121,8 @@ pub enum FileName {
 impl fmt::Display for FileName {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Superblock => write!(f, "record"),
-            Self::SpareSuperblock => write!(f, "record-spare"),
+            Self::Superblock => write!(f, "superblock"),
+            Self::SpareSuperblock => write!(f, "superblock-spare"),
             Self::Repair { first, blocks } => write!(f, "repair-{first:016x}-{blocks}"),
             Self::LogFile(number) => write!(f, "log-{number:08}"),
             Self::Recovery(incarnation) => write!(f, "recovery-{incarnation:x}"),
@@ -143,8 +143,8 @@ impl FromStr for FileName {
 
     fn from_str(text: &str) -> Result<Self, ForeignName> {
         let parse = || match *text.split('-').collect::<Vec<_>>() {
-            ["record"] => Some(Self::Superblock),
-            ["record", "spare"] => Some(Self::SpareSuperblock),
+            ["superblock"] => Some(Self::Superblock),
+            ["superblock", "spare"] => Some(Self::SpareSuperblock),
             ["repair", first, blocks] => Some(Self::Repair {
                 first: u64::from_str_radix(first, 16).ok()?,
                 blocks: blocks.parse().ok()?,

@@ -13,7 +13,7 @@ use mendlog_base::Hash;
 use crate::{Address, LedgerId, TableKind, TableName};
 
 /// The version of the on-disk format, stored in every block and superblock.
-pub const FORMAT_VERSION: u8 = 3;
+pub const FORMAT_VERSION: u8 = 4;
 /// The size of a block in bytes.
 pub const BLOCK_SIZE: usize = 4096;
 /// The bytes of a block that are available for its body.

@@ -67,8 +67,8 @@ struct SecurityFlags {
     tls_key: Option<PathBuf>,
     /// Who is refused despite a good certificate, one to a line: bank-17, or serial=HEX for one
     /// certificate
-    #[arg(long, value_name = "FILE", env = "MENDLOG_SHUT_OUT")]
-    shut_out: Option<PathBuf>,
+    #[arg(long, value_name = "FILE", env = "MENDLOG_DENY_LIST")]
+    deny_list: Option<PathBuf>,
     /// Turn TLS and authorization off: anyone who can reach a port can move anyone's money
     #[arg(long, env = "MENDLOG_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     insecure: bool,
@@ -148,20 +148,20 @@ impl SecurityFlags {
             tls_ca,
             tls_cert,
             tls_key,
-            shut_out,
+            deny_list,
             insecure,
         } = self.clone();
         let error = match (tls_ca, tls_cert, tls_key, insecure) {
             (Some(ca), Some(cert), Some(key), false) => {
-                let files = TlsFiles { ca, cert, key, deny_list: shut_out };
+                let files = TlsFiles { ca, cert, key, deny_list };
                 return Security::tls(files, &member.cluster, member.id()).map_err(|error| {
                     Error::new(&error)
                         .hint(&error.to_string())
                         .help("`mendlog certs` issues certificates; docs/security.md has the rules")
                 });
             }
-            (None, None, None, true) if shut_out.is_none() => return Ok(Security::INSECURE),
-            (.., true) => Error::new("--insecure cannot go with certificates or --shut-out")
+            (None, None, None, true) if deny_list.is_none() => return Ok(Security::INSECURE),
+            (.., true) => Error::new("--insecure cannot go with certificates or --deny-list")
                 .help("drop one or the other; they may be coming from the environment or from --config"),
             (.., false) => Error::new("--tls-ca, --tls-cert and --tls-key are all needed")
                 .help("`mendlog certs` makes them")

@@ -117,8 +117,8 @@ fn pose_as_peer(cluster: &Cluster, holder: &str, claim: u8) {
 #[tokio::test]
 async fn only_a_replicas_own_certificate_lets_anyone_speak_as_it() {
     let refusals = [
-        ("certs/bank-1", "bank-1's, which has no business"),
-        ("certs/operator", "operator's, which has no business"),
+        ("certs/bank-1", "bank-1's, which is not allowed"),
+        ("certs/operator", "operator's, which is not allowed"),
         ("certs/replica-2", "claims to be replica 1"),
         ("foreign/replica-1", "UnknownIssuer"),
     ];
@@ -181,7 +181,7 @@ fn a_replica_says_nothing_to_an_impostor_at_its_peers_address() {
 }
 
 #[tokio::test]
-async fn a_bank_is_shut_out_and_let_back_in_while_the_others_stay_connected() {
+async fn a_bank_is_denied_and_let_back_in_while_the_others_stay_connected() {
     let cluster = Cluster::secure(3).await;
     let [suspect, other] = ["certs/bank-1", "certs/bank-2"].map(|bank| cluster.client_as(bank));
     let [mut open, mut bystander] =
@@ -191,11 +191,11 @@ async fn a_bank_is_shut_out_and_let_back_in_while_the_others_stay_connected() {
     let mut feed = suspect.read_log(0).follow();
     feed.next().await.unwrap();
 
-    cluster.shut_out("bank-1 # suspended\n");
+    cluster.set_deny_list("bank-1 # suspended\n");
     for replica in cluster.all() {
-        assert_logs(&cluster, replica, "ShutOutChanged").await;
+        assert_logs(&cluster, replica, "DenyListChanged").await;
     }
-    assert_logs(&cluster, 0, "whose certificate is shut out").await;
+    assert_logs(&cluster, 0, "whose certificate is on the deny list").await;
     assert_closed(open);
     assert!(matches!(feed.next().await, Err(Error::Denied(_))));
     assert!(matches!(
@@ -205,7 +205,7 @@ async fn a_bank_is_shut_out_and_let_back_in_while_the_others_stay_connected() {
     assert_served(&mut bystander);
     pay(&other, 2).await.unwrap();
 
-    cluster.shut_out("");
+    cluster.set_deny_list("");
     eventually(async || pay(&suspect, 1).await.map_err(|error| error.to_string())).await;
 }
 
@@ -232,8 +232,8 @@ async fn a_botched_renewal_changes_nothing_and_does_not_delay_shutting_out() {
     let mut wire = dial(&cluster, "certs/bank-2", &cluster.address(0));
     assert_served(&mut wire);
 
-    cluster.shut_out("bank-2");
-    assert_logs(&cluster, 0, "whose certificate is shut out").await;
+    cluster.set_deny_list("bank-2");
+    assert_logs(&cluster, 0, "whose certificate is on the deny list").await;
     assert_closed(wire);
 }
 

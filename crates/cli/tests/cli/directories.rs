@@ -55,7 +55,7 @@ async fn replicas_that_cannot_open_their_files_at_a_start_wait_and_lose_nothing(
     open_accounts(&cluster.client()).await;
     let payment = pay(&cluster).await;
     cluster.kill(cluster.all());
-    let files = ["record", "record-spare", "log-00000000"];
+    let files = ["superblock", "superblock-spare", "log-00000000"];
     let unmounted = cluster.root().join("unmounted/file");
     let looped = files.map(|file| Hidden::new(&cluster, 0, file));
     let dangling = files.map(|file| Hidden::behind_link(&cluster, 1, file, &unmounted));
@@ -72,7 +72,7 @@ async fn replicas_that_cannot_open_their_files_at_a_start_wait_and_lose_nothing(
                 !cluster.log(replica).contains("\"Empty\""),
                 "it took its disk for an empty one"
             );
-            if status.trouble.contains("cannot open record") {
+            if status.trouble.contains("cannot open superblock") {
                 Ok(())
             } else {
                 Err(status.trouble)
@@ -102,7 +102,7 @@ async fn the_offline_tools_say_that_a_file_cannot_be_opened_and_not_that_it_is_d
     open_accounts(&cluster.client()).await;
     cluster.stop([0]);
 
-    for file in ["record", "log-00000000"] {
+    for file in ["superblock", "log-00000000"] {
         let hidden = Hidden::new(&cluster, 0, file);
         for line in ["verify --data 0", "inspect --data 0 --position 1"] {
             cluster
@@ -135,10 +135,10 @@ async fn something_else_with_a_files_name_is_not_taken_for_a_damaged_file() {
 }
 
 fn copy_first_sector(from: &Path, to: &Path) {
-    let sector = &fs::read(from.join("record")).unwrap()[..512];
+    let sector = &fs::read(from.join("superblock")).unwrap()[..512];
     File::options()
         .write(true)
-        .open(to.join("record"))
+        .open(to.join("superblock"))
         .unwrap()
         .write_all_at(sector, 0)
         .unwrap();
@@ -162,12 +162,12 @@ async fn a_stray_sector_of_a_peers_record_is_mended_but_a_peers_directory_is_ref
     // The peer's directory, with one sector of ours in it.
     fs::rename(&own, &aside).unwrap();
     fs::rename(&peers, &own).unwrap();
-    let intact = fs::read(own.join("record")).unwrap();
+    let intact = fs::read(own.join("superblock")).unwrap();
     copy_first_sector(&aside, &own);
-    let before = fs::read(own.join("record")).unwrap();
+    let before = fs::read(own.join("superblock")).unwrap();
     Ran::of(&mut cluster.start_command(2)).assert_fails(1, "belongs to replica 1");
-    assert!(fs::read(own.join("record")).unwrap() == before);
-    fs::write(own.join("record"), intact).unwrap();
+    assert!(fs::read(own.join("superblock")).unwrap() == before);
+    fs::write(own.join("superblock"), intact).unwrap();
     fs::rename(&own, &peers).unwrap();
     fs::rename(&aside, &own).unwrap();
 

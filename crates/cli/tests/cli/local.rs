@@ -103,7 +103,7 @@ fn the_demo_mends_all_that_it_breaks_and_leaves_nothing_behind() {
     let directory = TempDir::new().unwrap();
     let said = Ran::of(mendlog().arg("demo").env("TMPDIR", directory.path())).assert_ok();
 
-    assert_eq!(said.matches("mended it").count(), 6, "{said}");
+    assert_eq!(said.matches("repaired it").count(), 6, "{said}");
     assert_eq!(said.matches("has state hash").count(), 6, "{said}");
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }

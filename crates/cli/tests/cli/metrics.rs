@@ -70,7 +70,7 @@ async fn work_shows_in_the_metrics_of_the_disk_the_queues_and_memory() {
         was("log_append_seconds_count", ""),
         was("log_append_seconds_sum", ""),
         was("log_append_seconds_bucket", "+Inf"),
-        was("record_flush_seconds_sum", ""),
+        was("superblock_flush_seconds_sum", ""),
         was("admission_limit_transfers", ""),
         was("memory_bytes", "accounts"),
         was("memory_bytes", "holds"),

@@ -106,7 +106,11 @@ fn a_directory_of_other_things_is_not_taken_for_an_empty_disk() {
 fn a_directory_with_only_spent_files_left_is_not_formatted_again() {
     let cluster = Cluster::formatted(1);
     fs::create_dir(cluster.root().join("used")).unwrap();
-    fs::write(cluster.root().join("used/spent-run-00000000-00000001"), "").unwrap();
+    fs::write(
+        cluster.root().join("used/recycled-run-00000000-00000001"),
+        "",
+    )
+    .unwrap();
 
     cluster
         .run("format --data used --cluster test --replica 0 --replicas 3")
@@ -143,6 +147,31 @@ fn a_directory_of_another_format_version_is_refused_and_left_as_it_was() {
         .assert_fails(1, advice);
         assert!(before == contents(&cluster.data(0)));
     }
+}
+
+#[test]
+fn a_directory_with_the_old_file_names_is_refused_and_left_as_it_was() {
+    let cluster = Cluster::formatted(1);
+    let data = cluster.data(0);
+    fs::rename(data.join("superblock"), data.join("record")).unwrap();
+    fs::rename(data.join("superblock-spare"), data.join("record-spare")).unwrap();
+    fs::write(data.join("log-00000000"), [1; 4096]).unwrap();
+    let before = contents(&data);
+
+    for command in [
+        "start --insecure --data 0 --cluster test --replica 0 --peers 127.0.0.1:1 \
+         --listen 127.0.0.1:0 --peer-listen 127.0.0.1:0",
+        "format --data 0 --cluster test --replica 0 --replicas 1",
+        "verify --data 0",
+        "inspect --data 0 --position 1",
+        "recover --data 0",
+    ] {
+        let ran = cluster.run(command);
+        let is_explained =
+            ran.stderr.contains("format version 3 or earlier") && ran.stderr.contains("no upgrade");
+        assert!(ran.code != Some(0) && is_explained, "{command}: {ran:#?}");
+    }
+    assert!(before == contents(&data));
 }
 
 #[test]

@@ -111,7 +111,7 @@ async fn without_a_good_certificate_no_call_gets_through() {
             .to_owned()
     };
     issue("--valid-for 0s", "expired");
-    cluster.shut_out(&format!("bank-1\n{}\n", issue("", "stolen")));
+    cluster.set_deny_list(&format!("bank-1\n{}\n", issue("", "stolen")));
     cluster.certs("--dir foreign --replicas 1");
     cluster.copy("certs/ca", "same-ca/ca");
     cluster
@@ -143,7 +143,7 @@ async fn without_a_good_certificate_no_call_gets_through() {
         (
             "certs/replica-0",
             "certificate unknown",
-            "replica-0's, which has no business",
+            "replica-0's, which is not allowed",
         ),
     ] {
         for call in every_call() {

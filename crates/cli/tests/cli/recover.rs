@@ -56,7 +56,7 @@ fn wipe(cluster: &Cluster, replica: usize) {
 }
 
 fn lose_record(cluster: &Cluster, replica: usize) {
-    for file in ["record", "record-spare"] {
+    for file in ["superblock", "superblock-spare"] {
         fs::remove_file(cluster.data(replica).join(file)).unwrap();
     }
 }
@@ -231,7 +231,7 @@ async fn mistaken_directories_and_surveys_are_refused() {
     )
     .unwrap();
     // Unlike permissions, this stops the superuser too.
-    for file in ["record", "record-spare"] {
+    for file in ["superblock", "superblock-spare"] {
         fs::remove_file(cluster.data(2).join(file)).unwrap();
         std::os::unix::fs::symlink(file, cluster.data(2).join(file)).unwrap();
     }
@@ -245,7 +245,7 @@ async fn mistaken_directories_and_surveys_are_refused() {
             2,
             "replica 0 is given twice",
         ),
-        ("--data 0 blank", 2, "no record that says which replica"),
+        ("--data 0 blank", 2, "no superblock that says which replica"),
         ("--data 0 1 --replica 1,0", 1, "belongs to replica 0"),
         (
             "--data 0 absent --replica 0,1",

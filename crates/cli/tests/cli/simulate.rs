@@ -44,7 +44,7 @@ fn a_trace_tells_the_story_of_the_same_run() {
     );
     for words in [
         "== a calm among",
-        ": leading view",
+        ": became the primary of view",
         "bit flip",
         digest.as_str().unwrap(),
     ] {

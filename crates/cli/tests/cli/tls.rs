@@ -13,12 +13,12 @@ use crate::curl;
 /// A holder is a certificate's path under the cluster's root, without its extension:
 /// `certs/bank-1`.
 impl Cluster {
-    /// With certificates for banks 1 to 3 in `certs`, and an empty list in `shut-out`. It is not
+    /// With certificates for banks 1 to 3 in `certs`, and an empty list in `deny-list`. It is not
     /// started.
     pub fn certified(replicas: usize) -> Self {
         let mut cluster = Self::formatted(replicas);
         cluster.certs(&format!("--dir certs --replicas {replicas} --banks 1,2-3"));
-        cluster.shut_out("");
+        cluster.set_deny_list("");
         let root = cluster.root().display().to_string();
         cluster.flags = Box::new(move |replica| {
             let holder = format!("{root}/certs/replica-{replica}");
@@ -27,9 +27,9 @@ impl Cluster {
                 format!("{holder}.pem"),
                 format!("{holder}.key"),
             ];
-            let files = ["tls-ca", "tls-cert", "tls-key", "shut-out"]
+            let files = ["tls-ca", "tls-cert", "tls-key", "deny-list"]
                 .iter()
-                .zip(files.into_iter().chain([format!("{root}/shut-out")]));
+                .zip(files.into_iter().chain([format!("{root}/deny-list")]));
             files
                 .map(|(flag, file)| format!("--{flag}={file}"))
                 .collect()
@@ -63,8 +63,8 @@ impl Cluster {
         .assert_ok()
     }
 
-    pub fn shut_out(&self, list: &str) {
-        fs::write(self.root().join("shut-out"), list).unwrap();
+    pub fn set_deny_list(&self, list: &str) {
+        fs::write(self.root().join("deny-list"), list).unwrap();
     }
 
     pub fn files_of(&self, holder: &str) -> [PathBuf; 3] {

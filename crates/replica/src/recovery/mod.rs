@@ -43,7 +43,7 @@ pub enum RecoveryError {
     #[error(transparent)]
     Open(#[from] OpenError),
     /// The disk has no superblock, and no [`Assignment`] was given.
-    #[error("it has no record that says which replica it belongs to")]
+    #[error("it has no superblock that says which replica it belongs to")]
     Unassigned,
     /// The bytes are not what [`Survey::encode`] of this version wrote.
     #[error("it is not an intact survey made by this version of mendlog")]

@@ -106,7 +106,7 @@ pub enum OpenError {
     },
     #[error("it has format version {0}, and this mendlog reads only version {FORMAT_VERSION}")]
     Version(u8),
-    #[error("it holds no readable record")]
+    #[error("it holds no readable superblock")]
     NoSuperblock,
     #[error("it already holds a replica's files")]
     NotEmpty,

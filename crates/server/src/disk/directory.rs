@@ -10,6 +10,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use mendlog_store::FORMAT_VERSION;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, RenameFlags, ResolveFlags, StatxFlags};
 use rustix::io::Errno;
 
@@ -29,6 +30,11 @@ pub enum DirectoryError {
     /// wrong.
     #[error("it holds {0:?}, and none of mendlog's files")]
     Foreign(String),
+    /// The directory was written with a format whose superblock file had another name.
+    #[error(
+        "it has format version 3 or earlier, and this mendlog reads only version {FORMAT_VERSION}"
+    )]
+    OldFormat,
     /// The operating system reported an error.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -62,6 +68,17 @@ impl Directory {
             parent.flush().ok();
         }
         Self::find(&path)
+    }
+
+    /// Fails if the directory has a superblock under the names that format version 3 used. Without
+    /// this check it would pass for a disk that has lost its superblock, and be overwritten.
+    pub fn refuse_old_format(self) -> Result<Self, DirectoryError> {
+        for name in ["record", "record-spare"] {
+            if self.inode(name)?.is_some() {
+                return Err(DirectoryError::OldFormat);
+            }
+        }
+        Ok(self)
     }
 
     /// Locks the directory for a running replica.

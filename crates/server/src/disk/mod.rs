@@ -52,7 +52,12 @@ pub struct FileDisk {
 impl FileDisk {
     /// Opens a directory for writing and locks it exclusively. It is created if it does not exist.
     pub fn open(path: &Path) -> Result<Self, DirectoryError> {
-        let mut disk = Self::new(Directory::make(path)?.lock_exclusive()?, Access::Write);
+        let mut disk = Self::new(
+            Directory::make(path)?
+                .refuse_old_format()?
+                .lock_exclusive()?,
+            Access::Write,
+        );
         disk.recycled = RecycledFiles::find(&disk.directory)?;
         disk.refuse_foreign()?;
         Ok(disk)
@@ -77,14 +82,17 @@ impl FileDisk {
     /// starting on it.
     pub fn open_stopped(path: &Path) -> Result<Self, DirectoryError> {
         Ok(Self::new(
-            Directory::find(path)?.lock_shared()?,
+            Directory::find(path)?.refuse_old_format()?.lock_shared()?,
             Access::Read,
         ))
     }
 
     /// Opens a directory read-only without locking it. A running replica may be changing it.
     pub fn peek(path: &Path) -> Result<Self, DirectoryError> {
-        Ok(Self::new(Directory::find(path)?, Access::Read))
+        Ok(Self::new(
+            Directory::find(path)?.refuse_old_format()?,
+            Access::Read,
+        ))
     }
 
     fn new(directory: Directory, access: Access) -> Self {

@@ -129,7 +129,7 @@ impl Task {
                 Outcome::Finished(result) => return write.finish(result),
                 Outcome::Declined => {}
                 Outcome::Broken(error) => {
-                    tracing::warn!(%error, "io_uring has failed; writing on a thread from now on");
+                    tracing::warn!(event = "IoUringFailed", %error, "io_uring has failed; writing on a thread from now on");
                     self.ring = None;
                 }
             }

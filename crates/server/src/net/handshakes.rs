@@ -189,7 +189,7 @@ impl HandshakeQueue {
                 Ok(_) => {}
                 Err(error) => {
                     if let Some(skipped) = self.complaints.admit((), Instant::now().into_std()) {
-                        tracing::warn!(%error, skipped, "cannot accept a connection");
+                        tracing::warn!(event = "AcceptFailed", %error, skipped, "cannot accept a connection");
                     }
                     tokio::time::sleep(Duration::from_millis(10)).await;
                 }

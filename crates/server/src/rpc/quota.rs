@@ -247,7 +247,7 @@ mod tests {
     }
 
     #[test]
-    fn huge_calls_exhaust_their_own_quota_first_and_never_shut_out_small_ones() {
+    fn huge_calls_exhaust_their_own_quota_first_and_never_deny_list_small_ones() {
         let pool = MemoryPool::new(OPERATOR_POOL_BYTES);
         let (greedy, caller) = (pool.quota(Arc::default()), || pool.quota(Arc::default()));
         let mut charges = exhaust(&greedy, HUGE);

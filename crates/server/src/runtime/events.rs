@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use mendlog_replica::Event;
 
+use crate::event_names;
 use crate::log_rate_limiter::LogRateLimiter;
 
 /// The log of the replica's events.
@@ -23,7 +24,7 @@ impl EventLog {
         let Some(skipped) = self.0.admit(discriminant(replica_event), Instant::now()) else {
             return;
         };
-        let event = &name(replica_event);
+        let event = event_names::name_of(replica_event);
         match replica_event {
             Event::Checkpointed(_) | Event::EpochSealed { .. } | Event::EpochReadBack { .. } => {
                 tracing::debug!(event, skipped, "{replica_event}")
@@ -44,12 +45,4 @@ impl EventLog {
             _ => tracing::info!(event, skipped, "{replica_event}"),
         }
     }
-}
-
-/// The variant's name, for programs that read the log.
-fn name(replica_event: &Event) -> String {
-    format!("{replica_event:?}")
-        .chars()
-        .take_while(char::is_ascii_alphanumeric)
-        .collect()
 }

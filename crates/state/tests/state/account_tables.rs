@@ -35,7 +35,9 @@ fn an_account_table_is_written_as_soon_as_it_is_full_with_no_wait_for_a_segment(
         (backlog, account_tables(&rig).len())
     });
     assert_eq!(written, [(0, 0), (0, 1), (0, 1), (1, 4)]);
-    assert!(account_tables(&rig)[3] == "roster-00000003-00000004" && rig.checkpoints.is_empty());
+    assert!(
+        account_tables(&rig)[3] == "account_table-00000003-00000004" && rig.checkpoints.is_empty()
+    );
 }
 
 #[test]

@@ -142,11 +142,11 @@ async fn mend(cluster: &LocalCluster, replica: usize, wound: &Wound) -> Result {
     let status = victim.status().await?;
     if !wound.has_healed()? {
         return Err(Error::new(format!(
-            "replica {replica} did not mend {wound}"
+            "replica {replica} did not repair {wound}"
         )));
     }
     tell(format!(
-        "replica {replica} found it in {wound}, and mended it with {} bytes from a peer",
+        "replica {replica} found it in {wound}, and repaired it with {} bytes from a peer",
         status.repair_bytes
     ))
 }
@@ -160,7 +160,7 @@ async fn kill_the_primary(cluster: &mut LocalCluster, banks: &Banks) -> Result {
     sleep(BREATH).await;
     let pause = banks.take_longest_pause();
     tell(format!(
-        "replica {} leads view {}; payments paused for {pause:.0?}",
+        "replica {} is the primary of view {}; payments paused for {pause:.0?}",
         new.replica, new.view
     ))?;
 

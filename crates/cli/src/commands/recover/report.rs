@@ -243,7 +243,7 @@ pub fn to_json(plan: &Plan, sources: &Sources) -> Value {
         json!({
             "replica": disk.replica.0,
             "from": sources[&disk.replica].to_string_lossy(),
-            "record": superblock_name(disk.superblock),
+            "superblock": superblock_name(disk.superblock),
             "log_view": disk.log_view.0,
             "committed_position": disk.committed.0,
             "last_position": disk.last.0,

@@ -61,7 +61,7 @@ pub async fn keep_up(mesh: Arc<Mesh>, peer: ReplicaId, class: Class) {
         match dial(&mesh, &link.address, peer, class).await {
             Ok((wire, pass)) => {
                 if logged_as_outage.take().is_some() {
-                    tracing::info!(%peer, address = link.address, "reached a peer again");
+                    tracing::info!(event = "PeerReached", %peer, address = link.address, "reached a peer again");
                 }
                 let error = tokio::select! {
                     biased;
@@ -80,7 +80,7 @@ pub async fn keep_up(mesh: Arc<Mesh>, peer: ReplicaId, class: Class) {
                 // configuration error. The bulk link would only repeat the live link's warning.
                 if class == Class::Live && !is_brief && logged_as_outage != Some(is_outage) {
                     logged_as_outage = Some(is_outage);
-                    tracing::warn!(%peer, address = link.address, "cannot reach a peer: {error}");
+                    tracing::warn!(event = "PeerUnreachable", %peer, address = link.address, "cannot reach a peer: {error}");
                 }
             }
         }

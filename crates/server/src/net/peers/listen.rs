@@ -189,7 +189,7 @@ impl Listener {
             .lock()
             .admit(discriminant(mismatch), Instant::now())
         {
-            tracing::warn!(%address, skipped, "closed a connection to the peer port: {mismatch}");
+            tracing::warn!(event = "PeerRefused", %address, skipped, "closed a connection to the peer port: {mismatch}");
         }
     }
 }

@@ -80,7 +80,7 @@ function drawReplica(card, replica, number) {
     card.className = "silent";
     return field("role", replica ? `Silent ${span(replica.silent_seconds)}` : "Not heard", "bad");
   }
-  const it = replica.vitals;
+  const it = replica.sample;
   card.className = it.role;
   field("role", ...(ROLES[it.role] ?? [it.role]));
   field("rate", `${whole(sum(it.waits, ([, count]) => count))} /s`);
@@ -155,7 +155,7 @@ function drawTroubles(live) {
 }
 
 function draw({ cluster, replica, version, tls, replicas, history }) {
-  const live = replicas.flatMap((it, number) => (it && it.silent_seconds <= SILENT_SECONDS ? [{ ...it.vitals, number }] : []));
+  const live = replicas.flatMap((it, number) => (it && it.silent_seconds <= SILENT_SECONDS ? [{ ...it.sample, number }] : []));
   const [health, tone] = verdict(live, replicas.length);
   document.title = `${cluster}: ${health} · mendlog`;
   put($("#cluster"), cluster);

@@ -1,0 +1,100 @@
+//! The names in the `event` field of log lines, and what each means.
+//!
+//! Programs that read the log match on these names, so they are spelled out here and do not change
+//! when a Rust type is renamed. `docs/reference.md` is generated from this file.
+
+use mendlog_replica::Event;
+
+/// Defines [`name_of`] and [`REPLICA_EVENTS`] from one list, so that neither can miss an event.
+macro_rules! replica_events {
+    ($($variant:ident => $name:literal, $meaning:literal;)*) => {
+        /// The name under which an event of the deterministic core is logged.
+        pub fn name_of(event: &Event) -> &'static str {
+            match event {
+                $(Event::$variant { .. } => $name,)*
+            }
+        }
+
+        /// The name and meaning of each event that the deterministic core reports.
+        pub const REPLICA_EVENTS: &[(&str, &str)] = &[$(($name, $meaning)),*];
+    };
+}
+
+replica_events! {
+    Leading => "BecamePrimary", "This replica is now the primary";
+    Following => "BecameBackup", "This replica has joined a view as a backup";
+    Resigned => "Resigned", "This replica is no longer the primary; `reason` says why";
+    Withdrew => "ViewChangeAbandoned", "This replica gave up becoming the primary; `reason` says why";
+    Confirmed => "Confirmed", "This replica has recovered, and counts in quorums";
+    SetAside => "DoViewChangeIgnored", "A view change ignored a peer's log, of which no intact copy was found";
+    Truncated => "Truncated", "Uncommitted entries were dropped from the end of the log";
+    Damaged => "Damaged", "A block failed verification";
+    Mended => "Repaired", "A damaged block was replaced with a peer's copy";
+    Spliced => "Spliced", "A damaged block was rebuilt from the intact entries of several damaged copies";
+    Lost => "Lost", "No reachable replica has an intact copy of a block";
+    SuperblockDamaged => "SuperblockDamaged", "A copy of the superblock is damaged, and is being rewritten";
+    SuperblockRebuilt => "SuperblockRebuilt", "The newest superblock was lost, and was rebuilt from the log";
+    Unreadable => "Unreadable", "The disk cannot be read at the start; the replica retries and changes nothing";
+    Empty => "Empty", "The disk is empty or lost its superblock; it counts in no quorum until it has caught up";
+    Checkpointed => "Checkpointed", "A checkpoint was written (at the debug level)";
+    Pruned => "Pruned", "Old history was deleted from this disk, and is now only in the archive";
+    Adopting => "StateTransferStarted", "This replica is fetching a checkpoint from its peers";
+    Recomputing => "Replaying", "The state is being rebuilt by replaying the log";
+    Rewriting => "Rewriting", "A damaged account table is being rewritten from memory";
+    Diverged => "Diverged", "A checkpoint differs from those of the other replicas, and is being rebuilt";
+    CaughtUp => "CaughtUp", "All missing history has been fetched";
+    WriteFailed => "WriteFailed", "A write to the disk failed, and will be retried";
+    TimeInDoubt => "ClocksDisagree", "The reachable replicas' clocks disagree, so new holds are refused";
+    Unsteady => "TimeoutRaised", "Machines or links keep stalling, so a silent primary is given longer";
+    Steady => "TimeoutRestored", "The stalls have stopped, and the timeout is back to normal";
+    DiskFull => "DiskFull", "Free space is below the reserve";
+    DiskHasRoom => "DiskHasRoom", "Free space is above the reserve again";
+    Founded => "Founded", "Newly formatted replicas have agreed on the identity of a new ledger";
+    Joined => "Joined", "This empty replica has joined an existing ledger, and will rebuild from its peers";
+    FormattedTooLate => "FormattedTooLate", "The disk was formatted after the ledger began, so it counts as empty";
+    ForeignPeer => "ForeignPeer", "A peer is ignored, because its disk belongs to another ledger or incarnation";
+    DivergedPeer => "DivergedPeer", "A peer is ignored, because it has committed different entries";
+    Stopped => "Stopped", "The replica has stopped itself, and the process will exit";
+}
+
+/// The name and meaning of each event that the server logs itself.
+pub const SERVER_EVENTS: &[(&str, &str)] = &[
+    (
+        "Trouble",
+        "The `trouble` text in the replica's status has changed",
+    ),
+    ("TroubleOver", "The `trouble` text is empty again"),
+    (
+        "Refused",
+        "A caller was refused; `bank` and `reason` are those of `mendlog_refusals_total`",
+    ),
+    ("ClientRefused", "A client's TLS handshake was refused"),
+    (
+        "PeerRefused",
+        "A connection to the peer port was closed for a bad certificate or bad data",
+    ),
+    ("PeerUnreachable", "A peer cannot be reached"),
+    (
+        "PeerReached",
+        "A peer that was unreachable has been reached again",
+    ),
+    (
+        "AcceptFailed",
+        "A connection could not be accepted, usually for lack of file descriptors",
+    ),
+    (
+        "IoUringFailed",
+        "io_uring has failed, and the log is now written on a thread",
+    ),
+    ("FeedCutOff", "A `ReadLog` call was ended with an error"),
+    ("CertificatesChanged", "New TLS files were loaded"),
+    ("DenyListChanged", "A changed deny list was loaded"),
+    (
+        "CertificateWithdrawn",
+        "Connections were closed because their certificate is no longer acceptable",
+    ),
+    (
+        "TlsFileUnusable",
+        "A changed TLS file is invalid, and is being ignored",
+    ),
+];
