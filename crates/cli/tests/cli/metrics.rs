@@ -109,7 +109,7 @@ async fn work_shows_in_the_metrics_of_the_disk_the_queues_and_memory() {
         let mut depths = page
             .lines()
             .filter(|line| line.starts_with("mendlog_queue_depth{"));
-        assert_eq!(depths.clone().count(), 12);
+        assert_eq!(depths.clone().count(), 15);
         depths
             .find(|line| !line.ends_with(" 0.0"))
             .map_or(Ok(()), |line| Err(line.to_owned()))
