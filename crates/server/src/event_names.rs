@@ -54,6 +54,15 @@ replica_events! {
     FormattedTooLate => "FormattedTooLate", "The disk was formatted after the ledger began, so it counts as empty";
     ForeignPeer => "ForeignPeer", "A peer is ignored, because its disk belongs to another ledger or incarnation";
     DivergedPeer => "DivergedPeer", "A peer is ignored, because it has committed different entries";
+    BucketFailing => "ArchiveStoreFailing", "One of the archive's stores cannot be used; payments continue";
+    BucketRecovered => "ArchiveStoreRecovered", "A store that was failing can be used again";
+    BucketEmptied => "ArchiveStoreEmptied", "A store has lost its contents, and will be filled again";
+    BucketRepaired => "ArchiveStoreRepaired", "Blocks that were missing or damaged in a store were uploaded again";
+    EpochSealed => "EpochSealed", "An epoch of history has been uploaded in full to a store";
+    EpochReadBack => "EpochReadBack", "An uploaded epoch has been read back from a store and verified";
+    AwaitingArchive => "AwaitingArchive", "Only the archive may have an intact copy of a block, and it is not answering";
+    ArchivedEntriesLost => "ArchivedEntriesLost", "Neither a reachable replica nor a store has an intact copy of some entries";
+    ArchivedBlockGivenUp => "ArchivedBlockGivenUp", "No store has an intact copy of a block, and the archive continues without it";
     Stopped => "Stopped", "The replica has stopped itself, and the process will exit";
 }
 
