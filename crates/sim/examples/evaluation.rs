@@ -29,7 +29,7 @@ fn main() -> ExitCode {
     }
 }
 
-/// Gives how many cases went wrong.
+/// Runs an experiment, prints its row of the table, and returns how many cases went wrong.
 fn print_row(experiment: Experiment) -> usize {
     let run = |case| {
         let verdict = std::panic::catch_unwind(|| experiment.run(case));

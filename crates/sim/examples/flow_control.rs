@@ -1,5 +1,6 @@
-//! Checks every requirement of flow control in many drawn scenarios:
-//! `flow_control [FIRST_SEED [COUNT]]`.
+//! Checks every flow control requirement in many random scenarios. `make flow-control` runs it.
+//!
+//! Usage: `flow_control [FIRST_SEED [COUNT]]`.
 
 use std::process::ExitCode;
 

@@ -1,141 +1,264 @@
-//! What a run did and what it reached. A fault that is never injected, or a branch that is never
-//! reached, shows here as a zero rather than as a test that quietly proves nothing.
+//! Counts of the faults that a run injected and the code paths that it reached.
+//!
+//! `mendlog simulate` prints them, and tests require them to be above zero. So a fault that is
+//! never injected, or a path that is never reached, cannot go unnoticed.
 
 use mendlog_ledger::Outcome;
 use mendlog_replica::{Event, Rejection};
 use mendlog_store::{Address, TableKind};
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
 
-/// Something that the world does to a cluster.
+/// A kind of fault that the simulator injects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Fault {
+    /// One bit of a stored block is flipped.
     BitFlip,
+    /// One sector of a stored block is filled with random bytes.
     GarbledSector,
+    /// A stored block is filled with zeros.
     ZeroedBlock,
+    /// Reads of a block fail until it is rewritten.
     UnreadableSector,
+    /// The same block is damaged on every replica.
     DamageOnEveryCopy,
+    /// Every copy of an uncommitted block is damaged.
     RuinedTail,
+    /// A write reports success and changes nothing.
     LostWrite,
+    /// A write lands at the wrong address.
     MisdirectedWrite,
+    /// A read returns the data at another address.
     MisdirectedRead,
+    /// A read returns corrupted data, although the stored block is intact.
     GarbledRead,
+    /// One read returns an error.
     FailedRead,
+    /// Many reads in a row return errors.
     ReadOutage,
+    /// For a while, some files cannot be opened or removed.
     UnopenableFiles,
+    /// For a while, the data directory cannot be listed.
     UnlistableDirectory,
+    /// A write returns an error, possibly after storing some of its blocks.
     FailedWrite,
+    /// A flush returns an error, and may lose the writes that it covered.
     FailedFlush,
+    /// A file disappears.
     MissingFile,
+    /// A log file other than the last disappears.
     MissingMiddleFile,
+    /// A file loses its end.
     TruncatedFile,
+    /// A file gains a block of random bytes.
     OverlongFile,
+    /// Some or all copies of the superblock are destroyed.
     RuinedSuperblock,
+    /// Sectors from another disk's superblock overwrite this disk's.
     StraySuperblockSector,
+    /// A misdirected write lands on the superblock.
     WriteOntoSuperblock,
+    /// Several superblock writes in a row are lost, and the replica then crashes.
     LostSuperblockWrites,
+    /// Every disk operation takes many times longer.
     SlowDisk,
+    /// No disk operation completes for a while.
     StalledDisk,
+    /// One lane of a replica's jobs does not run for a while.
     StalledJobs,
+    /// A disk has little or no free space.
     FullDisk,
+    /// An unflushed block ends up with sectors from different writes.
     TornWrite,
+    /// A power cut leaves a block that was being written unreadable or garbled.
     RuinedWrite,
+    /// An unflushed write is lost in a power cut or a failed flush.
     DroppedWrite,
+    /// A power cut undoes the unflushed creation or removal of a file.
     UndoneDirectoryChange,
+    /// A new table is written over the file of a removed one.
     ReusedFile,
+    /// A disk is replaced by a blank one.
     WipedDisk,
+    /// A disk is replaced by an earlier image of itself.
     RolledBackDisk,
+    /// The superblock's files, or all the others, are replaced by earlier versions.
     RolledBackFiles,
+    /// A disk of a founded cluster is formatted again.
     MistakenFormat,
+    /// A disk is replaced by one that holds another ledger.
     ForeignDisk,
+    /// Blocks of another ledger overwrite this disk's.
     ForeignBlocks,
+    /// Replicas crash, or are partitioned or wiped, while the cluster is being founded.
     InterruptedFounding,
+    /// A replica's process is killed.
     Kill,
+    /// A machine loses power.
     PowerCut,
+    /// A replica crashes between two disk operations of a job.
     CrashMidWrite,
+    /// Several machines lose power at the same moment.
     Blackout,
+    /// A replica is told to shut down, and is killed soon after.
     Retirement,
+    /// A replica's process is frozen for a while.
     Pause,
+    /// A wall clock is set forward or back.
     ClockJump,
+    /// Some links are cut in both directions.
     Partition,
+    /// Some links are cut in one direction.
     OneWayPartition,
+    /// Some links go down and up repeatedly.
     FlappingLink,
+    /// Some links delay every message.
     SlowLink,
+    /// The primary is cut off with too few backups to commit, and is sent writes.
     StrandedPrimary,
+    /// Messages of one kind are held back, and delivered later.
     HeldMessages,
+    /// A message is dropped.
     LostMessage,
+    /// A message is delivered twice.
     RepeatedMessage,
+    /// A message is delayed, so that later ones overtake it.
     DelayedMessage,
+    /// An old message is delivered again, long after it was sent.
     ReplayedMessage,
+    /// A message is corrupted in transit.
     GarbledMessage,
+    /// A client misses the reply to a write, and retries.
     LostReply,
 }
 
-/// Something that a cluster was seen to do.
+/// A coverage mark: something that a cluster was seen to detect, repair or do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Mark {
+    /// A replica found a damaged log block.
     LogDamageFound,
+    /// A replica found a damaged block of a table.
     TableDamageFound,
+    /// A replica found a damaged copy of its superblock.
     SuperblockDamageFound,
+    /// A log block was repaired.
     LogBlockMended,
+    /// A block of a table other than an account table was repaired.
     TableBlockMended,
+    /// A block of an account table was repaired.
     AccountTableBlockMended,
+    /// An account table was rewritten from memory.
     AccountTableRewritten,
+    /// A block was rebuilt from several damaged copies.
     BlockSpliced,
+    /// A replica recovered its head from its log, having lost its newest superblock.
     SuperblockRebuilt,
+    /// A starting replica waited for its disk to become readable.
     WaitedForDisk,
+    /// A replica replayed the log to recompute a table that no peer had intact.
     StateMachineRecomputed,
+    /// A replica could find no intact copy of a committed entry.
     NoIntactCopy,
+    /// Writes resumed after a lost entry was restored.
     ResumedAfterLoss,
+    /// A view started, other than in a cold start.
     ViewStarted,
+    /// A view started without a trusted set of confirmed replicas, as after a power cut.
     ColdStart,
+    /// A cold start happened while some running replica had an old disk.
     ColdStartWithOldDisk,
+    /// The cluster survived several old disks at once.
     SeveralOldDisks,
+    /// A primary stepped down.
     PrimaryResigned,
+    /// A candidate could not fetch a reported log, and chose another (rule 8).
     ReportSetAside,
+    /// A replica truncated uncommitted batches.
     TailTruncated,
+    /// A replica started without a usable superblock.
     StartedEmpty,
+    /// A replica that was formatted by mistake joined the existing cluster as empty.
     FormattedDiskRebuilt,
+    /// A replica stopped because its disk holds another ledger.
     ForeignDiskStopped,
+    /// A formatted majority did not found a second ledger.
     SecondFoundingRefused,
+    /// A replica took a checkpoint.
     CheckpointMade,
+    /// A job ran on the replica's own thread.
     JobRunInline,
+    /// A job that was tried on the replica's own thread needed the disk, and went to a pool.
     InlineJobHandedOut,
+    /// A replica began state sync from a peer's checkpoint.
     CheckpointAdopted,
+    /// A replica began state sync while every peer had more account tables than it did.
     AdoptedLackingAccountTables,
+    /// A replica finished fetching the history before its checkpoint.
     HistoryFetched,
+    /// A replica noticed a failed write or flush.
     WriteFailureSeen,
+    /// A replica noticed that its disk was full.
     FullDiskSeen,
+    /// A quorum served while faults on the other replicas were still in place.
     ServedWithFaultsInPlace,
+    /// `verify` found nothing wrong on a disk that had only crashed.
     VerifiedAfterCrash,
+    /// A backup that counted acks was the first to know of a commit.
     AcksCountedByBackup,
+    /// A backup answered a write from its own state, without waiting for the primary.
     WriteAnsweredByBackup,
+    /// A write was acknowledged for the first time.
     WriteAcknowledged,
+    /// A read was answered.
     ReadAnswered,
+    /// A feed follower read entries from the in-memory tail.
     FeedReadTail,
+    /// A feed follower fell behind the tail, and read history instead.
     FeedFellBack,
+    /// A retry of an acknowledged write was answered.
     RetryAnswered,
+    /// A retry was logged a second time, as placeholders.
     RetryReachedLog,
+    /// A request of the largest allowed size was applied.
     LargestRequest,
+    /// A hold expired.
     HoldExpired,
+    /// An expiry was checked against real time.
     ExpiryTimed,
+    /// The primary's bounds on the time were too far apart to accept holds.
     TimeInDoubt,
+    /// A chain of linked transfers failed, and was rolled back.
     ChainUndone,
+    /// A request was refused because its number had been used for other contents.
     RefusedNumberUsed,
+    /// A call was refused because of overload.
     RefusedOverloaded,
+    /// A write was refused because too many disks were full.
     RefusedDisksFull,
+    /// A call was refused as unavailable.
     RefusedUnavailable,
+    /// A call was refused because an entry had no intact copy.
     RefusedDataLoss,
+    /// A write was refused at its bank's transfer rate limit.
     RefusedTransferRate,
+    /// A write was refused at its bank's limit on new client IDs.
     RefusedNewClient,
+    /// An offline recovery proved that it lost nothing.
     RecoveryProven,
+    /// An offline recovery lost nothing, but could not prove it.
     RecoveryUnprovenButWhole,
+    /// An offline recovery lost committed entries.
     RecoveryLostEntries,
+    /// An offline recovery dropped intact blocks that were not in the kept log.
     RecoveryDroppedBlocks,
+    /// An offline recovery was interrupted, and run again.
     RecoveryInterrupted,
+    /// A replica that was left out of a recovery stayed out, with its log unchanged.
     RecoveryLeftOutReplica,
+    /// A recovered log had a committed entry with no intact copy.
     RecoveryLeftNoIntactCopy,
+    /// A cluster was recovered for a second time.
     RecoveredAgain,
     ArchivedLogged,
     BucketRepaired,
@@ -144,6 +267,7 @@ pub enum Mark {
 }
 
 impl Mark {
+    /// The mark that a replica's event counts toward, if any.
     pub(crate) fn of_event(event: &Event) -> Option<Self> {
         Some(match event {
             Event::Leading {
@@ -185,6 +309,7 @@ impl Mark {
         })
     }
 
+    /// The mark that a rejected call counts toward.
     pub(crate) fn of_refusal(refusal: Rejection) -> Self {
         match refusal {
             Rejection::NumberUsed => Self::RefusedNumberUsed,
@@ -198,6 +323,7 @@ impl Mark {
     }
 }
 
+/// How often each fault was injected, each mark reached and each outcome checked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Coverage {
     faults: [u64; Fault::COUNT],
@@ -228,22 +354,27 @@ impl Coverage {
         self.marks[mark as usize] += times;
     }
 
+    /// Counts an entry whose outcome was compared with the model's.
     pub(crate) fn check(&mut self, outcome: Outcome) {
         self.outcomes[outcome as usize - 1] += 1;
     }
 
+    /// How often this fault was injected.
     pub fn injected(&self, fault: Fault) -> u64 {
         self.faults[fault as usize]
     }
 
+    /// How often this mark was reached.
     pub fn reached(&self, mark: Mark) -> u64 {
         self.marks[mark as usize]
     }
 
+    /// The name and count of every fault, including those that are zero.
     pub fn faults(&self) -> impl Iterator<Item = (&'static str, u64)> {
         Fault::iter().map(<&str>::from).zip(self.faults)
     }
 
+    /// The name and count of every mark, including those that are zero.
     pub fn marks(&self) -> impl Iterator<Item = (&'static str, u64)> {
         Mark::iter().map(<&str>::from).zip(self.marks)
     }
@@ -255,6 +386,7 @@ impl Coverage {
             .filter_map(|(number, count)| Some((Outcome::from_number(number)?, count)))
     }
 
+    /// Adds another run's counts to these.
     pub fn add(&mut self, other: &Self) {
         let ours = self
             .faults

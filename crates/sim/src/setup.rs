@@ -1,5 +1,5 @@
-//! The fixed facts of one world: how many replicas, their sizes and waits, and how fast the
-//! hardware is.
+//! The configuration of one simulated [`World`](crate::World). Scripted tests start from
+//! [`Setup::of`], and random runs draw one with [`Setup::draw`].
 
 use std::time::Duration;
 
@@ -9,44 +9,50 @@ use mendlog_store::Geometry;
 
 use crate::{Rng, Trace, micros, millis, seconds};
 
-/// As in the deployment that mendlog is designed for.
+/// The number of sites, as in the deployment that mendlog is designed for.
 const SITES: u32 = 3;
-/// A disk that moves 2 GB a second.
+/// The time to transfer one block, on a disk that moves 2 GB a second.
 const BLOCK_TIME: Duration = micros(2);
 
+/// What stays fixed during a run: the cluster's size and settings, and the speed of its hardware.
 #[derive(Clone, Debug)]
 pub struct Setup {
+    /// The seed of all the world's random choices.
     pub seed: u64,
+    /// The number of replicas.
     pub replicas: u8,
+    /// The sizes of log files, segments and tables.
     pub geometry: Geometry,
+    /// Every replica's timeouts and limits.
     pub tuning: Tuning,
     /// How many buckets the archive has: 0, 1 or 2.
     pub buckets: u8,
     /// How long replicas keep archived history on their own disks.
     pub keep: Duration,
-    /// The mean time that a message takes, one way.
+    /// The mean one-way latency of a message within a site.
     pub network_latency: Duration,
-    /// What a message takes on top of that to reach the next site, or zero if there is only one
-    /// site.
+    /// The extra one-way latency between adjacent sites, or zero if there is only one site.
     pub site_latency: Duration,
-    /// The mean time that a call to a disk takes.
+    /// The mean latency of one disk operation.
     pub disk_latency: Duration,
-    /// What each block that is read or written adds to that.
+    /// The time that each block read or written adds to a disk operation.
     pub block_time: Duration,
-    /// Whether each extent of a write is flushed and fails by itself, as on an io_uring. Otherwise
-    /// all share a flush.
+    /// Whether each extent of a write is flushed, or fails, independently, as with io_uring.
+    /// Otherwise all the extents share one flush.
     pub separate_flushes: bool,
-    /// How fast a machine can send. If this is set, its messages queue, and stay in order on each
-    /// link.
+    /// Each machine's outgoing bandwidth. If this is set, messages queue at their sender, and stay
+    /// in order on each link.
     pub link_bytes_per_second: Option<u64>,
-    /// The share of messages that are encoded and decoded on their way.
+    /// The fraction of messages that are really encoded and decoded. The rest are passed as values,
+    /// which is faster.
     pub encoded: f64,
+    /// How much of the run is printed.
     pub trace: Trace,
 }
 
 impl Setup {
-    /// The server's own sizes and waits on quick hardware, with no block cached, so that damage is
-    /// met.
+    /// The server's default settings, on fast hardware. The block cache is off, so that a read of a
+    /// damaged block always reaches the disk.
     pub fn of(replicas: u8) -> Self {
         Self {
             seed: 0,
@@ -69,7 +75,8 @@ impl Setup {
         }
     }
 
-    /// Sizes so small that a few payments fill a log file, close a segment and make a checkpoint.
+    /// Shrinks the sizes so that a few payments fill a log file, end a segment and cause a
+    /// checkpoint.
     pub fn tiny(mut self) -> Self {
         self.geometry = Geometry {
             log_file_blocks: 4,
@@ -89,19 +96,20 @@ impl Setup {
         self
     }
 
-    /// Draws everything from the seed, each size on its own, so that tiny ones meet large ones.
+    /// Draws a configuration at random. Each size is drawn independently, so that tiny values of
+    /// one are combined with large values of another.
     pub fn draw(seed: u64, replicas: u8, rng: &mut Rng) -> Self {
         let geometry = Geometry {
             log_file_blocks: rng.of(&[1, 4, 4, 7, 32, 16_384]),
             segment_blocks: rng.of(&[2, 3, 8, 8, 16, 16, 40, 12_288]),
             merge_width: rng.of(&[2, 2, 3, 8]),
-            // Not drawn from the dice, so that seeds which once found a bug keep their other
-            // choices.
+            // Derived from the seed instead of drawn from `rng`. An extra draw would change all the
+            // later choices of the seeds that are kept as regression tests.
             epoch_tiers: [1, 2, 2, 3][(seed / 5 % 4) as usize],
             skip_key_gap: rng.of(&[1, 2, 5, 64]),
             clients: rng.of(&[1, 3, 500_000]),
             client_ranges: rng.of(&[1, 2, 1024]),
-            // Nor is this.
+            // Derived from the seed, for the same reason as `epoch_tiers`.
             account_table_accounts: [3, 8, 8, 40, 1 << 18][(seed % 5) as usize],
         };
         let heartbeat = millis(rng.of(&[25, 50, 50, 100]));
@@ -112,7 +120,7 @@ impl Setup {
             far_after_timeouts: Tuning::default().far_after_timeouts,
             patience: seconds(rng.of(&[1, 2, 4])),
             linger: micros(rng.of(&[0, 700, 5_000])),
-            // Nor is this.
+            // Derived from the seed, for the same reason as `epoch_tiers`.
             relay_blocks: [1, 2, 16][(seed % 3) as usize],
             window_blocks: rng.of(&[4, 16, 4096]),
             min_window_transfers: rng.of(&[2, 64, 16_000]),
@@ -122,7 +130,8 @@ impl Setup {
             scrub_period: seconds(rng.of(&[5, 20, 24 * 3600])),
             budget: !rng.one_in(4),
             reserve_bytes: rng.of(&[64 << 10, 1 << 20, 512 << 20]),
-            // The random runs' clocks drift far more than real ones.
+            // Allow a clock drift of 4%, because clocks in random runs drift far more than real
+            // ones.
             steadiness: 25,
             last_position: Tuning::default().last_position,
         };
@@ -137,7 +146,7 @@ impl Setup {
             site_latency: Duration::ZERO,
             disk_latency: rng.span(micros(30), millis(2)),
             block_time: BLOCK_TIME,
-            // Not drawn from the dice either.
+            // Derived from the seed, for the same reason as `epoch_tiers`.
             separate_flushes: seed % 2 == 1,
             link_bytes_per_second: None,
             encoded: rng.of(&[0.02, 0.02, 0.1, 1.0]),
@@ -171,19 +180,19 @@ impl Setup {
         };
     }
 
-    /// Whether the protocol's timeouts are those that the server runs with.
+    /// Whether the protocol's timeouts are the server's defaults.
     pub fn has_shipped_timeouts(&self) -> bool {
         let timeouts = |it: &Tuning| (it.heartbeat, it.timeout, it.grace, it.patience, it.linger);
         timeouts(&self.tuning) == timeouts(&Tuning::default())
     }
 
     /// Puts the sites so far apart that no quorum can answer the primary within an eighth of a
-    /// heartbeat. Backups then count acks, and frontends answer from their own state machine.
+    /// heartbeat. That makes backups count acks themselves, and answer writes from their own state.
     fn spread_over_sites(&mut self, rng: &mut Rng) {
         let heartbeat = self.tuning.heartbeat;
         self.site_latency = rng.span(heartbeat / 12, heartbeat / 4);
-        // Few views in a storm last as long as a real primary waits, so mostly the wait is cut
-        // short.
+        // A real primary waits four timeouts before it switches to that path. Few views last so
+        // long under faults, so most seeds shorten the wait.
         self.tuning.far_after_timeouts = rng.of(&[0, 0, 1, self.tuning.far_after_timeouts]);
     }
 
@@ -200,6 +209,7 @@ impl Setup {
         self.network_latency + self.site_latency * (SITES - 1)
     }
 
+    /// The cluster config that the replicas are formatted and started with.
     pub fn cluster(&self) -> Cluster {
         Cluster {
             name: "simulated".into(),
@@ -208,11 +218,12 @@ impl Setup {
         }
     }
 
+    /// The set of all replicas.
     pub fn everyone(&self) -> ReplicaSet {
         ReplicaSet::all(self.replicas)
     }
 
-    /// How many must hold a write durably before it is acknowledged: four of six.
+    /// How many replicas must hold a write durably before it is acknowledged: four of six.
     pub fn quorum(&self) -> usize {
         usize::from(self.replicas) / 2 + 1
     }

@@ -1,4 +1,4 @@
-//! Calls and responses in a few words, for traces and complaints.
+//! Short descriptions of calls and responses, for traces and failure messages.
 
 use std::fmt::{self, Display, Formatter};
 
@@ -8,6 +8,7 @@ use mendlog_state::Query;
 
 use crate::Response;
 
+/// Displays a value in a few words, where its `Debug` output could take pages.
 pub(crate) struct Brief<'a, T>(pub(crate) &'a T);
 
 impl Display for Brief<'_, RequestId> {

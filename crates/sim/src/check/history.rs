@@ -1,9 +1,9 @@
-//! All that clients sent and got back, held to the promises.
+//! The checker of everything that clients sent and received.
 //!
-//! Every answer names a position, so linearizability needs no search. As answers arrive, each is
-//! checked against the furthest position that any client had seen when its call began. At the end
-//! the whole log is read as a client would read it and run through the model, and every answer that
-//! was ever given must be what the model has at its position.
+//! Every answer includes a log position, so checking linearizability needs no search. When an
+//! answer arrives, it is compared with the highest position that any client had seen when the call
+//! began. At the end of a run, the whole log is read through the API and replayed through the
+//! model, and every answer must equal the model's at its position.
 
 use std::collections::BTreeMap;
 
@@ -17,39 +17,42 @@ use super::model::Model;
 use super::{Brief, Promise, ensure, reads};
 use crate::{Coverage, Mark, Response};
 
+/// A record of all clients' calls and responses, which checks them as they arrive.
 #[derive(Default)]
 pub struct History {
     calls: Vec<Begun>,
     writes: BTreeMap<RequestId, Write>,
     reads: Vec<(CallToken, Answer)>,
     hashes: BTreeMap<Position, Hash>,
-    /// For each follower, whose feed it read from the start of the log, and all its pages joined.
+    /// For each feed follower: whose feed it reads, and all its pages so far, joined into one.
     feeds: Vec<(Caller, Page)>,
-    /// The furthest position that any client has been told of.
+    /// The highest position that any client has been told of.
     seen: Position,
 }
 
+/// A call, with the highest position that any client had seen when it began.
 struct Begun {
     replica: ReplicaId,
     call: Call,
     seen: Position,
 }
 
-/// All that was sent under one name.
+/// All the attempts under one client ID and request number.
 #[derive(Default)]
 struct Write {
-    /// Each different request, and what had been seen when it was first sent.
+    /// Each distinct request, with the highest position seen when it was first sent.
     contents: Vec<(Request, Position)>,
     acknowledged: Option<(Request, Receipt)>,
     told_number_used: Vec<Request>,
 }
 
 impl History {
-    /// The furthest position that any client has been told of.
+    /// The highest position that any client has been told of.
     pub fn seen(&self) -> Position {
         self.seen
     }
 
+    /// Records the start of a call, and returns its token.
     pub(crate) fn begin(&mut self, replica: ReplicaId, call: Call) -> CallToken {
         if let Call::Write(request) = &call {
             let contents = &mut self.writes.entry(request.id()).or_default().contents;
@@ -65,7 +68,7 @@ impl History {
         CallToken(self.calls.len() as u64 - 1)
     }
 
-    /// Gives the number by which a new follower reports its pages.
+    /// Registers a feed follower, and returns the number under which it reports its pages.
     pub(crate) fn begin_feed(&mut self, feed: Caller) -> usize {
         self.feeds.push((
             feed,
@@ -91,6 +94,7 @@ impl History {
         self.seen = self.seen.max(page.through);
     }
 
+    /// Records a call's response, and makes the checks that do not need the log.
     pub(crate) fn end(&mut self, token: CallToken, response: &Response, coverage: &mut Coverage) {
         let Begun {
             replica,
@@ -159,8 +163,8 @@ impl History {
         }
     }
 
-    /// An operator has given up the entries from this position on, so the answers that spoke of
-    /// them are void.
+    /// Forgets the answers about entries from position `lost` on, which an offline recovery has
+    /// given up.
     pub(crate) fn forget_from(&mut self, lost: Position) {
         let last = Position(lost.0 - 1);
         self.seen = self.seen.min(last);
@@ -180,8 +184,8 @@ impl History {
         }
     }
 
-    /// Checks every answer so far against the whole log, which must have been read after them all.
-    /// No hold may still be open whose deadline is before `overdue`.
+    /// Checks every answer so far against the whole log, which must have been read after the last
+    /// answer. Also checks that no hold with a deadline before `overdue` is still open.
     pub(crate) fn check(&self, log: &[Entry], overdue: Timestamp, coverage: &mut Coverage) {
         let end = Position(log.len() as u64);
         ensure!(
@@ -269,6 +273,7 @@ impl Write {
         );
     }
 
+    /// Checks this request's answers against `ran`, which is what the log shows under its ID.
     fn check(&self, id: &RequestId, ran: Option<&(Request, Receipt)>) {
         if let Some((_, receipt)) = &self.acknowledged {
             ensure!(
@@ -292,7 +297,7 @@ impl Write {
     }
 }
 
-/// The log, part of the way through the model.
+/// The state of replaying the log through the model.
 struct Replay<'a> {
     history: &'a History,
     log: &'a [Entry],
@@ -302,6 +307,7 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
+    /// Replays the log up to `position`, checking each entry.
     fn run_to(&mut self, position: Position, coverage: &mut Coverage) {
         while self.done < position.0 as usize {
             let entry = &self.log[self.done];
@@ -342,6 +348,7 @@ impl Replay<'_> {
         }
     }
 
+    /// Replays the request that starts at the next entry, and returns its number of entries.
     fn run_request(&mut self, id: RequestId, coverage: &mut Coverage) -> usize {
         let (rest, first) = (&self.log[self.done..], self.log[self.done].position);
         ensure!(
@@ -385,6 +392,7 @@ impl Replay<'_> {
         operations.len()
     }
 
+    /// Replays the next entry, which must be an expiry that was due, and returns 1.
     fn run_expiry(&mut self, coverage: &mut Coverage) -> usize {
         let entry = &self.log[self.done];
         let Some((operation @ Operation::Transfer(transfer), _)) = entry.result else {

@@ -1,9 +1,12 @@
-//! The checkers. They are always on, in scripted tests as in random runs.
+//! The checkers. They are always on, in scripted tests as well as in random runs.
 //!
-//! [`History`] knows only what clients sent and got back, and holds that to a plain [`model`] of
-//! the ledger. [`Truth`] looks where no client can, at the bytes on the disks, to know when service
-//! is owed and to catch a fork in the moment that it happens. The [`Stopwatch`] knows the real
-//! time. A broken promise is a panic that names it.
+//! - [`History`] sees only what clients sent and received, and compares that with a simple
+//!   [`model`] of the ledger.
+//! - [`GroundTruth`] sees the bytes on the disks. It catches an unsafe commit or a fork at the
+//!   moment that it happens.
+//! - [`RealTimeChecker`] compares the log's times with real time.
+//!
+//! A violation is a panic that names the broken [`Guarantee`].
 
 mod archive;
 mod brief;
@@ -21,24 +24,31 @@ pub use history::History;
 pub(crate) use stopwatch::Stopwatch;
 pub use truth::{Loss, Truth};
 
-/// The contract's six promises, and three more things that it says.
+/// A property that the checkers enforce. `docs/guarantees.md` states them in full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Promise {
+    /// An acknowledged entry stays committed at its position.
     Durable,
+    /// All clients see one order, and no read is stale.
     Ordered,
+    /// A request runs at most once, and every retry gets the first answer.
     Once,
+    /// Damaged data is never served or applied.
     Verified,
+    /// Damaged replicas repair themselves, and reach the same state.
     Convergent,
+    /// A replica with an old or empty disk catches up before it counts.
     Wary,
-    /// Outcomes and answers follow the rules of money.
+    /// Outcomes and times follow the ledger's rules.
     Ledger,
-    /// Any four that are in touch, and hold every entry between them, keep serving.
+    /// Any four connected replicas that hold every entry between them keep serving.
     Live,
-    /// Every call gets one reply, in time.
+    /// Every call gets exactly one reply, within the time limit.
     Prompt,
 }
 
 impl Promise {
+    /// Fails the run, saying how this guarantee was violated.
     #[track_caller]
     pub fn broken(self, how: Arguments) -> ! {
         panic!("broke the promise {self:?}: {how}")

@@ -1,7 +1,8 @@
-//! The ledger as `ledger.proto` tells it, written to be obviously right rather than quick.
+//! A reference model of the ledger, written from `ledger.proto` to be obviously correct rather than
+//! fast.
 //!
-//! It shares the product's vocabulary and none of its rules. A chain is undone by putting back a
-//! copy.
+//! It uses the product's data types but none of its logic. For example, it rolls a failed chain
+//! back by restoring a copy of the whole state.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,7 @@ use mendlog_state::{BankLimits, LimitValue};
 
 use crate::seconds;
 
+/// The ledger's expected state after some prefix of the log.
 #[derive(Default)]
 pub(crate) struct Model {
     money: Money,
@@ -24,10 +26,10 @@ pub(crate) struct Model {
     pub(crate) opened_at: BTreeMap<AccountId, Position>,
 }
 
-/// What a post, void or expiry names a hold by: its ID, its debit account and its credit account.
+/// What identifies a hold to a post, void or expiry: its ID, debit account and credit account.
 pub(crate) type HoldName = (TransferId, AccountId, AccountId);
 
-/// The hold that a transfer closes or, if it closes none, the one that it would be.
+/// The name of the hold that a transfer closes or, if it closes none, that it would open.
 pub(crate) fn hold_name(transfer: Transfer) -> HoldName {
     (
         transfer.kind.closes().unwrap_or(transfer.id),
@@ -39,6 +41,7 @@ pub(crate) fn hold_name(transfer: Transfer) -> HoldName {
 /// The most that a bank may move or hold in one chain, or overdraw an account by.
 const BANK_RANGE: i128 = 1 << 56;
 
+/// The part of the model that a failed chain rolls back.
 #[derive(Clone, Default)]
 struct Money {
     accounts: BTreeMap<AccountId, AccountState>,
@@ -64,7 +67,7 @@ impl Model {
         self.money.closed
     }
 
-    /// When each open hold times out.
+    /// The ID and deadline of each open hold.
     pub(crate) fn deadlines(&self) -> impl Iterator<Item = (TransferId, Timestamp)> {
         self.money
             .open_holds
@@ -84,7 +87,7 @@ impl Model {
         self.owners.get(&id).map_or(&[], Vec::as_slice)
     }
 
-    /// What a read of limits should find.
+    /// The expected answer to a read of limits.
     pub(crate) fn limits(&self, caller: Caller, asked: Option<BankId>) -> Vec<BankLimits> {
         let money = &self.money;
         let view = |bank: Option<BankId>| BankLimits {
@@ -113,7 +116,8 @@ impl Model {
         }
     }
 
-    /// Runs one request, or one expiry, whose entries start at `first`.
+    /// Runs one request, or one expiry, whose entries start at position `first`. Returns their
+    /// outcomes.
     pub(crate) fn run(
         &mut self,
         caller: Caller,
@@ -176,6 +180,7 @@ impl Model {
         outcomes
     }
 
+    /// Gives a transfer's ID to its sender. Returns false if that sender has used the ID before.
     fn claim(&mut self, caller: Caller, transfer: Transfer, position: Position) -> bool {
         let is_new = self
             .owners(transfer.id)
@@ -267,7 +272,8 @@ impl Money {
         has_reached(Limit::OpenHolds) || has_reached(Limit::ReservedHolds) && total_reached
     }
 
-    /// `chain_total` is what the chain moves or holds, up to and including this transfer.
+    /// Applies one transfer. `chain_total` is what its chain moves or holds, up to and including
+    /// this transfer.
     fn transfer(
         &mut self,
         caller: Caller,
@@ -308,7 +314,8 @@ impl Money {
         Outcome::Accepted
     }
 
-    /// The lowest that applies.
+    /// The reason to refuse a transfer, if any. If several apply, it is the first in
+    /// `ledger.proto`'s order.
     fn refusal(
         &self,
         (caller, time): (Caller, Timestamp),

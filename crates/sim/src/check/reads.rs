@@ -1,4 +1,5 @@
-//! What each kind of read should have found, given the log up to its position and the model there.
+//! The expected answer to each kind of read, computed from the log and the model at the answer's
+//! position. The history checker compares every read with it.
 
 use mendlog_base::Position;
 use mendlog_ledger::{AccountId, Caller, ClientId, Operation, Outcome, RequestId, TransferId};
@@ -6,7 +7,7 @@ use mendlog_state::{Entry, Found, Query};
 
 use super::model::Model;
 
-/// Whether `found` is a right answer. `log` ends at the answer's position.
+/// Whether `found` is a correct answer to `query`. `log` must end at the answer's position.
 pub(crate) fn is_right(
     model: &Model,
     log: &[Entry],
@@ -62,7 +63,7 @@ pub(crate) fn is_right(
     }
 }
 
-/// What `GetTransfers` must answer.
+/// The expected answer to `GetTransfers`.
 fn look_up(
     model: &Model,
     log: &[Entry],
@@ -96,7 +97,8 @@ fn look_up(
     answer
 }
 
-/// A bank is told who sent another's entry, but not under which client ID and request number.
+/// An entry as `caller` may see it. A bank sees who sent another's entry, but not its client ID or
+/// request number.
 fn shown_to(caller: Caller, entry: &Entry) -> Entry {
     let request = entry.request.map(
         |id| match caller == Caller::Operator || caller == id.caller {

@@ -1,8 +1,8 @@
-//! The log's times against real time, which no replica can know.
+//! The checker of the log's times against real time, which no replica can know.
 //!
-//! A hold can be right by the times in the log and still be cut short, if those stood still and
-//! then leapt. This holds the cluster to what it promises for as long as only a minority of the
-//! clocks have ever been wrong.
+//! A hold can last its full timeout by the log's times and still expire early in real time, if the
+//! log's time stood still and then jumped. This checker detects that. It applies only until a third
+//! of six clocks has been wrong, because the guarantee ends there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,26 +15,28 @@ use super::model::hold_name;
 use super::{Promise, ensure};
 use crate::{Clock, Coverage, Mark, Setup, millis, seconds};
 
-/// A clock that is further out than this is wrong.
+/// A clock whose error is greater than this counts as wrong.
 const RIGHT: Duration = millis(250);
-/// A hold may be early by this, and by as much as right clocks differ.
+/// A hold may expire early by this much, plus the difference between right clocks.
 const TOLERANCE: Duration = millis(50);
 /// How far the log's time may be ahead of a right clock.
 const LEAD: Duration = seconds(2);
 
+/// Records when requests were really sent and committed, and which clocks have been wrong.
 #[derive(Default)]
 pub(crate) struct Stopwatch {
-    /// The clocks that a replica has ever run by while they were wrong.
+    /// The replicas that have ever run with a wrong clock.
     pub(crate) wrong: ReplicaSet,
-    /// The most by which any other has been out.
+    /// The largest error that any right clock has had.
     error: Duration,
     first_sent: BTreeMap<RequestId, Duration>,
-    /// When the log was first committed so far. It stops once too many clocks have been wrong.
+    /// When each commit position was first reached. Recording stops once too many clocks have been
+    /// wrong.
     committed: BTreeMap<Position, Duration>,
 }
 
 impl Stopwatch {
-    /// Whether there are still few enough wrong clocks for anything to be promised.
+    /// Whether few enough clocks have been wrong for the guarantee on expiry to apply.
     pub(crate) fn is_running(&self, setup: &Setup) -> bool {
         setup.everyone().minus(self.wrong).len() >= setup.quorum()
     }
@@ -56,12 +58,13 @@ impl Stopwatch {
         }
     }
 
-    /// An operator has given up the entries from this position on, and the positions will be used
-    /// again.
+    /// Forgets the commits from position `lost` on. An offline recovery has given those entries up,
+    /// and their positions will be reused.
     pub(crate) fn forget_from(&mut self, lost: Position) {
         self.committed.split_off(&lost);
     }
 
+    /// Checks that no entry's time is too far ahead of real time, and that no hold expired early.
     pub(crate) fn check(&self, log: &[Entry], coverage: &mut Coverage) {
         let mut deadlines = BTreeMap::new();
         for entry in log {

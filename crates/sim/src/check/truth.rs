@@ -1,11 +1,12 @@
-//! What is really committed, and where its bytes really are.
+//! The checker that watches the disks, and so knows what is really committed.
 //!
-//! Every log block that becomes durable anywhere is noted, with who could have acknowledged it.
-//! When a replica takes a head for committed, that head must lie on the one committed chain, and a
-//! quorum of confirmed replicas must have flushed both its blocks and, in one and the same view, a
-//! superblock that covers it. Blocks alone are not enough, because a restart ignores those beyond
-//! the superblock's head. Every view must start from all that earlier views commit. So a mistake is
-//! caught when it is made, and not only if later faults happen to expose it to a client.
+//! It records every log block that becomes durable, and which replicas could have acknowledged it.
+//! When a replica treats a head as committed, that head must lie on the single committed chain. A
+//! quorum of confirmed replicas must also have flushed its blocks and, all in the same view, a
+//! superblock that covers it. The blocks alone are not enough, because a restart may ignore those
+//! beyond the superblock's head. Every view must start with all that earlier views committed.
+//!
+//! So a protocol error is caught when it is made, even if no later fault exposes it to a client.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,30 +19,38 @@ use mendlog_store::{Address, Block, FileName, Geometry, LogBlock};
 use super::{Promise, ensure};
 use crate::{Setup, Spot, World};
 
+/// The committed log, and the durable state of every replica that justifies it.
 pub struct Truth {
     geometry: Geometry,
     quorum: usize,
     /// Every block that has ever been durable, and the replicas that have held it while confirmed.
     blocks: BTreeMap<Hash, (LogBlock, ReplicaSet)>,
-    /// For each replica, what it has flushed since it was last confirmed.
+    /// For each replica, the blocks that it has flushed but that do not count until it is
+    /// confirmed.
     unvouched: Vec<Vec<Hash>>,
-    /// For each replica, the last superblock that it has flushed, until it is seen to be confirmed.
+    /// For each replica, its last flushed superblock, which also does not count until it is
+    /// confirmed.
     flushed_superblocks: Vec<Option<RecordedLog>>,
-    /// For each view, the furthest head that each replica has recorded in it while confirmed.
+    /// For each view, the highest head that each confirmed replica has flushed in a superblock of
+    /// that view.
     recorded: BTreeMap<View, BTreeMap<ReplicaId, Head>>,
     committed: Vec<LogBlock>,
-    /// The log that each view started from, and the most that each has committed.
+    /// The log that each view started from.
     starts: BTreeMap<View, Head>,
+    /// The highest head that each view has committed.
     commits: BTreeMap<View, Head>,
 }
 
-/// An entry whose own bytes are intact on none of some replicas.
+/// An entry that has no intact copy on any of a given set of replicas.
 #[derive(Clone, Debug)]
 pub struct Loss {
+    /// The entry's position.
     pub position: Position,
+    /// The block that holds it.
     pub spot: Spot,
+    /// Its bytes within that block.
     pub span: Range<usize>,
-    /// Those of them that wrote it, and on which it can be put back.
+    /// The replicas of the set that wrote the block, and on which it can be restored.
     pub holders: ReplicaSet,
 }
 
@@ -65,21 +74,25 @@ impl Truth {
         &self.committed
     }
 
+    /// The position of the last committed entry.
     pub fn commit_position(&self) -> Position {
         self.committed.last().map_or(Position(0), LogBlock::last)
     }
 
+    /// Where a log block is stored, which is the same on every replica.
     pub fn spot(&self, block: &LogBlock) -> Spot {
         self.geometry.place(Address::Log(block.index()))
     }
 
+    /// Records that a replica has flushed these bytes in its log.
     pub(crate) fn observe_durable(&mut self, replica: ReplicaId, bytes: Bytes) {
         let claimed = Hash(*bytes.first_chunk().expect("a block starts with its hash"));
         if !self.blocks.contains_key(&claimed) {
             self.blocks
                 .extend(parse(bytes.clone()).map(|block| (claimed, (block, ReplicaSet::NONE))));
         }
-        // Otherwise it is torn.
+        // Bytes that differ from the block whose hash they carry are a torn write, and do not
+        // count.
         if self
             .blocks
             .get(&claimed)
@@ -93,15 +106,15 @@ impl Truth {
         self.flushed_superblocks[replica.index()] = RecordedLog::decode(block);
     }
 
-    /// From now on its word counts for all that it has flushed.
+    /// Counts all that a replica has flushed toward quorums, now that it is known to be confirmed.
     pub(crate) fn observe_confirmed(&mut self, replica: ReplicaId) {
         for hash in self.unvouched[replica.index()].drain(..) {
             self.blocks
                 .entry(hash)
                 .and_modify(|(_, holders)| holders.insert(replica));
         }
-        // A superblock counts only for the view that the replica had installed, and had not yet
-        // left.
+        // A superblock counts only if its replica had installed the view, and had not promised a
+        // later one.
         let flushed = self.flushed_superblocks[replica.index()].take();
         if let Some(superblock) =
             flushed.filter(|superblock| superblock.log_view == superblock.view)
@@ -116,8 +129,8 @@ impl Truth {
         }
     }
 
-    /// An operator has made this the committed log. Gives how many blocks it shares with the one
-    /// that was.
+    /// Makes `kept` the committed log, after an offline recovery. Returns how many blocks it shares
+    /// with the previous committed log.
     pub(crate) fn observe_recovery(&mut self, kept: Head) -> usize {
         let blocks = std::iter::successors(self.blocks.get(&kept.hash), |it| {
             self.blocks.get(&it.0.block().parent())
@@ -140,6 +153,7 @@ impl Truth {
         shared
     }
 
+    /// Checks that a view starts only once, and with all that earlier views committed.
     pub(crate) fn observe_start(&mut self, view: View, start: Head) {
         let earlier = self.starts.insert(view, start);
         ensure!(
@@ -163,7 +177,8 @@ impl Truth {
             == Some(prefix.hash)
     }
 
-    /// The most replicas whose flushed superblocks covered `head` in any one view up to `latest`.
+    /// The largest set of replicas whose flushed superblocks covered `head` in any one view up to
+    /// `latest`.
     fn covered_by(&self, head: Head, latest: View) -> ReplicaSet {
         let in_view = |heads: &BTreeMap<ReplicaId, Head>| -> ReplicaSet {
             heads
@@ -189,7 +204,8 @@ impl Truth {
         );
     }
 
-    /// `view` is asked for only if this is news, which it can be only to one that counts acks.
+    /// Checks that a replica is right to treat `head` as committed. `view` is called only if no
+    /// replica knew of this commit before, which means that this one counted the acks.
     pub(crate) fn observe_commit(
         &mut self,
         replica: ReplicaId,
@@ -238,7 +254,8 @@ impl Truth {
     }
 }
 
-/// Most copies share their memory with the original, and need not be read.
+/// Whether `bytes` equal the block. Most copies share memory with the original, so comparing
+/// pointers usually suffices.
 fn is_copy(bytes: &Bytes, block: &LogBlock) -> bool {
     std::ptr::eq(&bytes[..], &block.block().bytes()[..]) || bytes == block.block().bytes()
 }
@@ -248,8 +265,8 @@ fn parse(bytes: Bytes) -> Option<LogBlock> {
 }
 
 impl World {
-    /// Those of `among` that wrote a block and have not since replaced it, whatever damage it has
-    /// come to.
+    /// The replicas of `among` that wrote a block and have not overwritten it, even if it is now
+    /// damaged.
     pub fn holders(&self, block: &LogBlock, among: ReplicaSet) -> ReplicaSet {
         let spot = self.truth.spot(block);
         let holds = |replica| {
@@ -261,7 +278,7 @@ impl World {
         among.iter().filter(|&replica| holds(replica)).collect()
     }
 
-    /// Those of `among` that would read all of a block back just as it should be.
+    /// The replicas of `among` that have an intact copy of a block.
     pub fn intact(&self, block: &LogBlock, among: ReplicaSet) -> ReplicaSet {
         among
             .iter()
@@ -277,7 +294,7 @@ impl World {
             .unwrap_or_default()
     }
 
-    /// The entries of a block that are intact on none of `among`.
+    /// The entries of a block that are intact on no replica of `among`.
     pub fn losses(&self, block: &LogBlock, among: ReplicaSet) -> Vec<Loss> {
         let right = block.block().bytes();
         if among
@@ -306,6 +323,7 @@ impl World {
         .collect()
     }
 
+    /// Restores a lost entry's bytes on one replica, as an operator with a backup would.
     pub fn put_back(&mut self, holder: ReplicaId, loss: &Loss) {
         self.tell(format_args!(
             "entry {} is put back on r{holder}",
@@ -316,6 +334,7 @@ impl World {
             .put_back(loss.spot, loss.span.clone());
     }
 
+    /// The committed entries that are intact on no replica of `among`.
     pub fn committed_losses(&self, among: ReplicaSet) -> Vec<Loss> {
         self.truth
             .committed
@@ -324,7 +343,7 @@ impl World {
             .collect()
     }
 
-    /// The blocks that any of `among` has written past the end of what is known to be committed.
+    /// The blocks that any replica of `among` has written beyond the committed log.
     pub fn uncommitted(&self, among: ReplicaSet) -> Vec<LogBlock> {
         let mut found = BTreeMap::new();
         for replica in among.iter() {
@@ -339,7 +358,7 @@ impl World {
         found.into_values().collect()
     }
 
-    /// The log block that a replica has written in some place, if it is one.
+    /// The log block that a replica has written at a location, if any.
     pub fn log_block(&self, replica: ReplicaId, spot: Spot) -> Option<LogBlock> {
         let FileName::LogFile(_) = spot.0 else {
             return None;
@@ -347,16 +366,16 @@ impl World {
         parse(self.drive(replica).medium.intended(spot)?.clone())
     }
 
-    /// The block in which a replica has written an entry, committed or not, and the entry's own
-    /// bytes in it.
+    /// Finds an entry on a replica's disk, committed or not. Returns its block, and its bytes
+    /// within that block.
     pub fn find_entry(
         &self,
         replica: ReplicaId,
         position: Position,
     ) -> Option<(Spot, Range<usize>)> {
         let only = ReplicaSet::NONE.with(replica);
-        // A lost write or an old image can leave the right block in a place where another was last
-        // written.
+        // After a lost write or a rollback, the committed block can be intact at a location where
+        // the replica last wrote another.
         let has = |block: &&LogBlock| {
             !self.holders(block, only).is_empty() || !self.intact(block, only).is_empty()
         };
@@ -376,7 +395,8 @@ impl World {
         })
     }
 
-    /// Whether every committed block would still be on some disk, if only damaged, without these.
+    /// Whether every committed block would still be on some disk, even if damaged, without the
+    /// victims' disks.
     pub fn can_spare(&self, victims: ReplicaSet) -> bool {
         let others = self.setup.everyone().minus(victims);
         self.truth.committed.iter().all(|block| {

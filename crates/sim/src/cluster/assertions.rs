@@ -1,4 +1,4 @@
-//! What a script can claim. Each claim lets as much time pass as it needs.
+//! The assertions of scripted tests. Each lets as much simulated time pass as it needs.
 
 use std::sync::Arc;
 
@@ -12,13 +12,13 @@ use crate::check::{Brief, Promise, ensure};
 use crate::{Rng, SimulatedDisk, millis, replicas, seconds};
 
 impl Cluster {
-    /// A write and a read get through.
+    /// Asserts that the running replicas answer a write and a read.
     #[track_caller]
     pub fn assert_serves(&mut self) -> &mut Self {
         self.assert_served_by(crate::numbers(self.running()))
     }
 
-    /// A write and a read get through, with only these replicas to call.
+    /// Asserts that a write and a read are answered when only these replicas are called.
     #[track_caller]
     pub fn assert_served_by(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         let (among, request) = (replicas(whom), self.request(transfer(1, 2, 1)));
@@ -27,19 +27,21 @@ impl Cluster {
         self
     }
 
-    /// No running replica acknowledges a write, however long it waits. The write may yet run later.
+    /// Asserts that no running replica acknowledges a write. The write may still run later.
     #[track_caller]
     pub fn assert_refuses_writes(&mut self) -> &mut Self {
         let request = self.request(transfer(3, 4, 1));
         self.assert_refused(self.running(), &Call::Write(request))
     }
 
+    /// Asserts that no running replica answers a read.
     #[track_caller]
     pub fn assert_refuses_reads(&mut self) -> &mut Self {
         self.assert_refused(self.running(), &look_up())
     }
 
-    /// None of these answers the call with anything but a refusal, in a few seconds of trying.
+    /// Asserts that each of these replicas refuses the call, every time that it is tried for a few
+    /// seconds.
     #[track_caller]
     pub fn assert_refused(&mut self, among: ReplicaSet, call: &Call) -> &mut Self {
         let until = self.world.now() + seconds(3);
@@ -63,8 +65,8 @@ impl Cluster {
         self
     }
 
-    /// The running replicas all come to count, with no known damage or gap, and with one state
-    /// hash.
+    /// Asserts that the running replicas all catch up, with no known damage or gap, and have the
+    /// same state hash.
     #[track_caller]
     pub fn assert_converges(&mut self) -> &mut Self {
         let (running, deadline) = (self.running(), self.world.now() + Self::RECOVERY * 2);
@@ -84,8 +86,8 @@ impl Cluster {
                 .iter()
                 .map(|replica| self.world.call(replica, Call::StateHash))
                 .collect();
-            // The history compares hashes that have the same position. An expiry may come between
-            // them.
+            // An expiry may be committed between two of the calls, so unequal results are retried.
+            // The history checker fails the run if two hashes for one position differ.
             let hashes: Vec<_> = tokens
                 .into_iter()
                 .map(|token| self.response(token))
@@ -115,8 +117,8 @@ impl Cluster {
             .all(|replica| is_level(self.status(replica.0)))
     }
 
-    /// Each running replica has the payment at its position, and every answer so far has been
-    /// right.
+    /// Asserts that every running replica has the payment at its position, and that every answer so
+    /// far was correct.
     #[track_caller]
     pub fn assert_holds(&mut self, paid: Paid) -> &mut Self {
         let call = Call::Read(Caller::Operator, Query::Transfers(vec![paid.transfer.id]));
@@ -139,7 +141,7 @@ impl Cluster {
         self.assert_promises_kept()
     }
 
-    /// Reads the whole log, and checks against it every answer that any client has had.
+    /// Reads the whole log, and checks every answer that any client has received against it.
     #[track_caller]
     pub fn assert_promises_kept(&mut self) -> &mut Self {
         self.check_history(Timestamp(0))
@@ -155,6 +157,7 @@ impl Cluster {
         self
     }
 
+    /// Has a replica scrub its whole disk, and returns its report.
     #[track_caller]
     pub fn scrub(&mut self, replica: u8) -> ScrubReport {
         match self.ask(replica, Call::Scrub) {
@@ -164,8 +167,8 @@ impl Cluster {
         }
     }
 
-    /// After a scrub, each running replica has every committed block byte for byte, and `verify`
-    /// agrees.
+    /// Asserts that after a scrub every running replica has every committed block byte for byte,
+    /// and that `verify` finds no damage.
     #[track_caller]
     pub fn assert_mends(&mut self) -> &mut Self {
         self.assert_converges();
@@ -208,6 +211,7 @@ impl Cluster {
             .fold(self, |cluster, replica| cluster.assert_verifies(replica.0))
     }
 
+    /// Asserts that `verify` finds no damage on a replica's disk.
     #[track_caller]
     pub fn assert_verifies(&mut self, replica: u8) -> &mut Self {
         let Verification { damage, .. } = self.verify(replica);
@@ -219,20 +223,21 @@ impl Cluster {
         self
     }
 
-    /// `mendlog verify`, on the disk as it is now.
+    /// Runs `mendlog verify` on a copy of a replica's disk.
     #[track_caller]
     pub fn verify(&self, replica: u8) -> Verification {
         self.offline(replica, |disk| mendlog_replica::verify(disk))
             .expect("verify would not open the disk")
     }
 
-    /// `mendlog inspect`, on the disk as it is now.
+    /// Runs `mendlog inspect` on a copy of a replica's disk.
     #[track_caller]
     pub fn inspect(&self, replica: u8, position: Position) -> Option<Place> {
         let place = self.offline(replica, |disk| mendlog_replica::inspect(disk, position));
         place.expect("inspect would not open the disk")
     }
 
+    /// Runs an offline tool on a copy of a replica's disk, and checks that it does not write.
     fn offline<T>(&self, replica: u8, tool: impl FnOnce(Arc<SimulatedDisk>) -> T) -> T {
         let medium = self.world.drive(ReplicaId(replica)).medium.clone();
         let copy = Arc::new(SimulatedDisk::new(medium, Rng::new(0)));

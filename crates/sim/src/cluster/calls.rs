@@ -1,4 +1,4 @@
-//! A script as a client.
+//! Client calls for scripted tests, and constructors for the accounts and transfers that they send.
 
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use super::Cluster;
 use crate::check::{Brief, Promise, ensure};
 use crate::{Response, millis};
 
+/// An account at bank 1, with an overdraft limit that no test reaches.
 pub fn account(id: u64) -> Account {
     Account {
         id: AccountId(id),
@@ -23,7 +24,7 @@ pub fn account(id: u64) -> Account {
     }
 }
 
-/// It is given a fresh ID when it is sent.
+/// An immediate transfer. It is given a fresh ID when it is put in a request.
 pub fn transfer(debit: u64, credit: u64, amount: u64) -> Transfer {
     Transfer {
         id: TransferId::NIL,
@@ -36,6 +37,7 @@ pub fn transfer(debit: u64, credit: u64, amount: u64) -> Transfer {
     }
 }
 
+/// A hold. It is given a fresh ID when it is put in a request.
 pub fn hold(debit: u64, credit: u64, amount: u64, timeout_seconds: u32) -> Transfer {
     Transfer {
         kind: TransferKind::Hold { timeout_seconds },
@@ -43,15 +45,17 @@ pub fn hold(debit: u64, credit: u64, amount: u64, timeout_seconds: u32) -> Trans
     }
 }
 
-/// A transfer that a client has been told is settled.
+/// A transfer and its position in the log, for checking later that it is still there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Paid {
+    /// The transfer's position.
     pub position: Position,
+    /// The transfer, with its ID.
     pub transfer: Transfer,
 }
 
 impl Paid {
-    /// The first transfer of a request.
+    /// Pairs the first transfer of a request with its position.
     pub fn of(request: &Request, position: Position) -> Self {
         let Some(Operation::Transfer(transfer)) = request.operations().next() else {
             panic!("the request does not begin with a transfer")
@@ -61,11 +65,13 @@ impl Paid {
 }
 
 impl Cluster {
-    /// A new request, for a script that means to send it more than once.
+    /// Builds a request of one transfer without sending it, for a test that will send it more than
+    /// once.
     pub fn request(&mut self, transfer: Transfer) -> Request {
         self.request_all([Operation::Transfer(transfer)])
     }
 
+    /// Builds the operator's next request, giving a fresh ID to each transfer that has none.
     pub fn request_all(&mut self, operations: impl IntoIterator<Item = Operation>) -> Request {
         self.requests += 1;
         let id = RequestId {
@@ -97,6 +103,7 @@ impl Cluster {
         self.world.call(ReplicaId(replica), call)
     }
 
+    /// Whether a call's response has arrived.
     pub fn is_answered(&self, token: CallToken) -> bool {
         self.world.responses.contains_key(&token)
     }
@@ -115,14 +122,14 @@ impl Cluster {
         })
     }
 
-    /// Makes a call of one replica, once, and waits.
+    /// Makes a call to one replica, once, and waits for the response.
     #[track_caller]
     pub fn ask(&mut self, replica: u8, call: Call) -> Response {
         let token = self.call(replica, call);
         self.response(token)
     }
 
-    /// Makes a call of one replica after another, as a good client does, until one answers it.
+    /// Retries a call at one replica after another, as a real client does, until it succeeds.
     #[track_caller]
     pub fn insist(&mut self, among: ReplicaSet, call: &Call) -> Reply {
         const SILENCE: Duration = millis(300);
@@ -132,8 +139,8 @@ impl Cluster {
             tokens.push(self.world.call(replica, call.clone()));
             let succeeded =
                 |cluster: &Self, token| matches!(cluster.world.responses.get(&token), Some(Ok(_)));
-            // Not at a fixed pace, which could keep step with a flapping link and always find it
-            // down.
+            // Vary the interval. A fixed one could stay in step with a flapping link, and always
+            // find it down.
             let silence = self.world.rng.about(SILENCE);
             self.wait(silence, silence, |cluster| {
                 tokens.iter().any(|&token| succeeded(cluster, token))
@@ -164,7 +171,7 @@ impl Cluster {
         }
     }
 
-    /// Has a transfer accepted and acknowledged, in a batch of its own.
+    /// Sends a transfer in a request of its own, and asserts that it is accepted.
     #[track_caller]
     pub fn commit(&mut self, transfer: Transfer) -> Paid {
         let request = self.request(transfer);
@@ -173,14 +180,14 @@ impl Cluster {
         Paid::of(&request, receipt.first)
     }
 
-    /// Has one request of many entries acknowledged.
+    /// Sends one request of many entries until it is acknowledged.
     #[track_caller]
     pub fn commit_all(&mut self, operations: impl IntoIterator<Item = Operation>) -> Receipt {
         let request = self.request_all(operations);
         self.write(&request)
     }
 
-    /// Asks the running replicas until one answers.
+    /// Sends a query to the running replicas until one answers.
     #[track_caller]
     pub fn read(&mut self, query: Query) -> Found {
         match self.insist(self.running(), &Call::Read(Caller::Operator, query)) {
@@ -189,6 +196,7 @@ impl Cluster {
         }
     }
 
+    /// Reads an account's balance.
     #[track_caller]
     pub fn balance(&mut self, account: u64) -> i64 {
         match self.read(Query::Accounts(vec![AccountId(account)])) {
@@ -197,7 +205,7 @@ impl Cluster {
         }
     }
 
-    /// The whole log, as the running replicas serve it.
+    /// Reads the whole log from the running replicas.
     #[track_caller]
     pub fn read_log(&mut self) -> Vec<Entry> {
         let mut log: Vec<Entry> = Vec::new();

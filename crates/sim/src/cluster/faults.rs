@@ -1,4 +1,4 @@
-//! What a script can do to processes, disks and the network.
+//! The faults that scripted tests can inject into processes, disks and the network.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -14,19 +14,21 @@ use crate::{
 };
 use crate::{SECTOR_SIZE, Setup, Trace, replicas};
 
-/// A way to damage some of a block's bytes.
+/// A way to damage a stored block, given a range of its bytes to aim at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Harm {
-    /// One of their bits.
+    /// Flips one bit in the range.
     FlipBit,
-    /// The sector in which one of them lies.
+    /// Fills a sector that overlaps the range with random bytes.
     GarbleSector,
-    /// The whole block.
+    /// Fills the whole block with zeros.
     Zero,
+    /// Makes reads of the block fail.
     Unreadable,
 }
 
 impl Harm {
+    /// Damages the block at `location`, aiming at its bytes in `span`.
     pub fn apply(self, medium: &mut Medium, spot: Spot, span: Range<usize>, rng: &mut Rng) {
         let byte = span.start + rng.below(span.len());
         match self {
@@ -43,6 +45,7 @@ impl Harm {
 }
 
 impl World {
+    /// Damages a block on a replica's disk, and counts the fault.
     pub fn harm(&mut self, replica: ReplicaId, harm: Harm, spot: Spot, span: Range<usize>) {
         let fault = match harm {
             Harm::FlipBit => Fault::BitFlip,
@@ -63,7 +66,7 @@ impl World {
     }
 }
 
-/// Processes.
+/// Faults of processes.
 impl Cluster {
     fn each(
         &mut self,
@@ -75,22 +78,24 @@ impl Cluster {
         self
     }
 
+    /// Starts these replicas, unless they are up already.
     pub fn start(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         self.each(whom, World::start)
     }
 
-    /// Kills them. Their unflushed writes stay unflushed, and their peers see the connections
-    /// close.
+    /// Kills these replicas. Their unflushed writes stay in the page cache, and their peers see the
+    /// connections close.
     pub fn stop(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         self.each(whom, |world, replica| world.end(replica, Ending::Kill))
     }
 
-    /// Cuts their power.
+    /// Cuts the power of these replicas.
     pub fn crash(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         self.each(whom, |world, replica| world.end(replica, Ending::PowerCut))
     }
 
-    /// Cuts their power once their disks have taken this many more writes, flushes and removals.
+    /// Cuts each replica's power once its disk has done this many more writes, flushes and
+    /// removals.
     pub fn crash_after(&mut self, whom: impl IntoIterator<Item = u8>, calls: u32) -> &mut Self {
         self.each(whom, |world, replica| {
             world.machine(replica).doom = Ending::PowerCut;
@@ -98,24 +103,28 @@ impl Cluster {
         })
     }
 
+    /// Freezes these replicas' processes.
     pub fn pause(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         self.each(whom, World::pause)
     }
 
+    /// Resumes these replicas' processes.
     pub fn resume(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         self.each(whom, |world, replica| world.resume(replica, false))
     }
 
-    /// Keeps their jobs of one lane from starting, across restarts too. A crash loses those jobs.
+    /// Stops these replicas' jobs in one lane from starting, across restarts too. A crash discards
+    /// the waiting jobs.
     pub fn stall(&mut self, whom: impl IntoIterator<Item = u8>, lane: Lane) -> &mut Self {
         self.each(whom, |world, replica| world.stall(replica, lane, true))
     }
 
+    /// Lets these replicas' jobs in one lane start again.
     pub fn unstall(&mut self, whom: impl IntoIterator<Item = u8>, lane: Lane) -> &mut Self {
         self.each(whom, |world, replica| world.stall(replica, lane, false))
     }
 
-    /// Sets their wall clocks forward or back.
+    /// Sets these replicas' wall clocks forward, or back if `seconds` is negative.
     pub fn jump_clock(&mut self, whom: impl IntoIterator<Item = u8>, seconds: i64) -> &mut Self {
         self.each(whom, |world, replica| {
             world.inject(Fault::ClockJump, format_args!("r{replica}, by {seconds} s"));
@@ -124,13 +133,14 @@ impl Cluster {
     }
 }
 
-/// Disks.
+/// Faults of disks.
 impl Cluster {
-    /// Flips one bit of an entry's own bytes, on each of these, which must all have written it.
+    /// Flips one bit of an entry on each of these replicas, which must all have written it.
     pub fn damage(&mut self, whom: impl IntoIterator<Item = u8>, position: Position) -> &mut Self {
         self.damage_with(whom, position, Harm::FlipBit)
     }
 
+    /// Like [`damage`](Self::damage), with a choice of corruption.
     pub fn damage_with(
         &mut self,
         whom: impl IntoIterator<Item = u8>,
@@ -145,7 +155,7 @@ impl Cluster {
         })
     }
 
-    /// Damages a block of any file.
+    /// Damages a block of any file, on each of these replicas.
     pub fn damage_block(
         &mut self,
         whom: impl IntoIterator<Item = u8>,
@@ -157,7 +167,7 @@ impl Cluster {
         })
     }
 
-    /// Undoes the damage to an entry's own bytes, and to no others.
+    /// Restores an entry's own bytes on these replicas, and leaves any other damage in its block.
     pub fn put_back(
         &mut self,
         whom: impl IntoIterator<Item = u8>,
@@ -172,7 +182,8 @@ impl Cluster {
         })
     }
 
-    /// Does anything else to their disks: `tamper([0], |drive| drive.medium.lose_file(name))`.
+    /// Makes any other change to these replicas' disks, such as
+    /// `tamper([0], |drive| drive.medium.lose_file(name))`.
     pub fn tamper(
         &mut self,
         whom: impl IntoIterator<Item = u8>,
@@ -184,14 +195,16 @@ impl Cluster {
         })
     }
 
-    /// Lets them give up their disks as damaged beyond repair, which otherwise fails a test.
+    /// Allows these replicas to start as empty. Otherwise the checkers treat that as discarding a
+    /// healthy disk.
     pub fn may_be_empty(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         self.each(whom, |world, replica| {
             world.machine(replica).condition.empty = true
         })
     }
 
-    /// Has the next fitting call to each of their disks be lost, misdirected or failed.
+    /// Makes the next matching operation on each of these replicas' disks be lost, misdirected or
+    /// failed.
     pub fn lie(
         &mut self,
         whom: impl IntoIterator<Item = u8>,
@@ -207,7 +220,7 @@ impl Cluster {
         })
     }
 
-    /// Has calls to their disks fail, across restarts too. `None` ends that.
+    /// Starts an outage on these replicas' disks, which lasts across restarts. `None` ends it.
     pub fn outage(
         &mut self,
         whom: impl IntoIterator<Item = u8>,
@@ -219,6 +232,7 @@ impl Cluster {
         })
     }
 
+    /// Makes operations on these replicas' disks take `times` as long.
     pub fn slow_disk(&mut self, whom: impl IntoIterator<Item = u8>, times: u32) -> &mut Self {
         self.each(whom, |world, replica| {
             world.inject(Fault::SlowDisk, format_args!("r{replica}, {times} times"));
@@ -226,7 +240,7 @@ impl Cluster {
         })
     }
 
-    /// Leaves them only so many bytes free.
+    /// Shrinks these replicas' disks so that only `bytes` are free.
     pub fn leave_room(&mut self, whom: impl IntoIterator<Item = u8>, bytes: u64) -> &mut Self {
         self.each(whom, |world, replica| {
             world.inject(
@@ -238,18 +252,18 @@ impl Cluster {
         })
     }
 
-    /// Cuts their power, and leaves them blank disks.
+    /// Cuts these replicas' power, and gives them blank disks.
     pub fn wipe(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         self.each(whom, World::wipe)
     }
 
-    /// Cuts their power, and leaves them newly formatted disks.
+    /// Cuts these replicas' power, and gives them newly formatted disks.
     pub fn format(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         self.each(whom, World::format)
     }
 
-    /// The disks of an earlier founding under the same name, whose log grew by so many blocks
-    /// before it was stopped.
+    /// Runs a separate cluster with the same name for `blocks` commits, and returns images of its
+    /// disks.
     pub fn rehearsal(&self, blocks: usize) -> Vec<Image> {
         let setup = &self.world.setup;
         let mut earlier = Self::with(Setup {
@@ -268,7 +282,7 @@ impl Cluster {
             .collect()
     }
 
-    /// Cuts their power, and gives each its disk from among those of another ledger.
+    /// Cuts these replicas' power, and gives each its own number's disk from another ledger.
     pub fn mount_foreign(
         &mut self,
         whom: impl IntoIterator<Item = u8>,
@@ -279,25 +293,26 @@ impl Cluster {
         })
     }
 
-    /// A copy of a disk as it is now, running or not.
+    /// Copies a replica's disk as it is now, whether or not the replica is running.
     pub fn snapshot(&self, replica: u8) -> Image {
         self.world.machines[usize::from(replica)].image()
     }
 
-    /// Cuts its power, and puts an old copy of its disk back.
+    /// Cuts a replica's power, and restores an earlier image of its disk.
     pub fn roll_back(&mut self, replica: u8, image: &Image) -> &mut Self {
         self.world.roll_back(ReplicaId(replica), image);
         self
     }
 
+    /// The files on a replica's disk.
     pub fn files(&self, replica: u8) -> Vec<FileName> {
         self.world.drive(ReplicaId(replica)).medium.list()
     }
 }
 
-/// The network. What is already on its way still arrives.
+/// Faults of the network. Messages that are already in transit still arrive.
 impl Cluster {
-    /// Loses all that some send to others, but not the answers.
+    /// Cuts the links from each of `from` to each of `to`, in that direction only.
     pub fn cut(
         &mut self,
         from: impl IntoIterator<Item = u8>,
@@ -310,7 +325,7 @@ impl Cluster {
         self
     }
 
-    /// Makes each message from one of `from` to one of `to` take so much longer.
+    /// Adds a delay to every message from one of `from` to one of `to`.
     pub fn delay(
         &mut self,
         from: impl IntoIterator<Item = u8>,
@@ -323,14 +338,14 @@ impl Cluster {
         self
     }
 
-    /// These reach one another and nobody else.
+    /// Cuts the links between these replicas and the rest, in both directions.
     pub fn partition(&mut self, side: impl IntoIterator<Item = u8>) -> &mut Self {
         let side: Vec<u8> = side.into_iter().collect();
         let rest = self.all_but(side.clone());
         self.cut(side.clone(), rest.clone()).cut(rest, side)
     }
 
-    /// Mends every link and forgets every rule. Held messages stay held.
+    /// Restores every link and removes every rule. Held messages stay held.
     pub fn heal(&mut self) -> &mut Self {
         let everyone = self.world.setup.everyone();
         self.world.tell(format_args!("the network heals"));
@@ -341,22 +356,23 @@ impl Cluster {
         self
     }
 
-    /// From now on, these are lost. Of the rules that match a message, the last one made decides.
+    /// Drops these messages from now on. If several rules match a message, the latest one applies.
     pub fn lose(&mut self, messages: Messages) -> &mut Self {
         self.rule(messages, Fate::Dropped)
     }
 
-    /// From now on, these wait for [`release`](Self::release).
+    /// Holds these messages from now on, until [`release`](Self::release).
     pub fn hold(&mut self, messages: Messages) -> &mut Self {
         self.rule(messages, Fate::Held)
     }
 
-    /// From now on, these arrive, and a copy of each waits for [`release`](Self::release).
+    /// Delivers these messages from now on, and also holds a copy of each until
+    /// [`release`](Self::release).
     pub fn tap(&mut self, messages: Messages) -> &mut Self {
         self.rule(messages, Fate::Copied)
     }
 
-    /// From now on, these arrive, even over a cut link.
+    /// Delivers these messages from now on, even over a link that is cut.
     pub fn allow(&mut self, messages: Messages) -> &mut Self {
         self.rule(messages, Fate::Delivered)
     }
@@ -368,6 +384,7 @@ impl Cluster {
         self
     }
 
+    /// How many matching messages are being held.
     pub fn held(&self, messages: &Messages) -> usize {
         self.world
             .network
@@ -377,7 +394,7 @@ impl Cluster {
             .count()
     }
 
-    /// Waits until such a message is being held.
+    /// Runs until a matching message is being held.
     #[track_caller]
     pub fn run_until_held(&mut self, messages: Messages) -> &mut Self {
         self.run_until(&format!("one of {messages:?} is held"), |cluster| {
@@ -385,7 +402,8 @@ impl Cluster {
         })
     }
 
-    /// Sends these held messages on, to whichever boot is there now. The rules stay as they are.
+    /// Delivers the matching held messages, even if their receiver has restarted. The rules stay in
+    /// place.
     pub fn release(&mut self, messages: Messages) -> &mut Self {
         let packets = self.take_held(messages);
         self.deliver(packets)
@@ -400,7 +418,7 @@ impl Cluster {
             .collect()
     }
 
-    /// Sends messages on, past every rule and cut link.
+    /// Delivers messages, ignoring all rules and cut links.
     pub fn deliver(&mut self, packets: impl IntoIterator<Item = Packet>) -> &mut Self {
         for packet in packets {
             self.world.tell(format_args!(

@@ -1,10 +1,10 @@
-//! Consumers that follow a feed, as the server runs them: with the product's own [`Tail`] and
-//! [`Cursor`].
+//! Simulated clients that follow a feed, using the product's own [`Tail`] and [`Cursor`] as the
+//! server does.
 //!
-//! Each replica that has a follower keeps a tail, fed by [`Call::Tail`]. A follower reads its pages
-//! from there, or from history when it has fallen out, and after a refusal resumes on another
-//! replica from the last position that it was told. All that it gets goes in the
-//! [`History`](crate::History), to be checked against the model.
+//! Each replica that has a follower keeps a tail, which is filled by [`Call::Tail`]. A follower
+//! reads its pages from that tail, or from history when it has fallen behind. After a refusal it
+//! resumes at another replica, from the last position that it was told. All that it receives goes
+//! in the [`History`](crate::History), to be checked against the model.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,17 +18,17 @@ use super::Cluster;
 use crate::check::{Promise, ensure};
 use crate::{Mark, Rng, Setup, World, millis};
 
-/// How long to leave a replica alone after it has refused a call.
+/// How long to wait before calling again, after a replica has refused a call.
 const RETRY_PAUSE: Duration = millis(200);
 
-/// How a simulated consumer behaves.
+/// How a simulated feed follower behaves.
 #[derive(Clone, Copy, Debug)]
 pub struct FollowerSpec {
     /// Whose feed it reads.
     pub feed: Caller,
-    /// Where it starts.
+    /// The replica that it connects to first.
     pub replica: u8,
-    /// About how long it takes over a page, once it has caught up.
+    /// Its mean pause between pages, once it has caught up.
     pub pause: Duration,
     /// The most entries that it asks for in one call, after which it makes another.
     pub limit: Option<usize>,
@@ -49,7 +49,7 @@ struct ReplicaTail {
 
 struct Follower {
     spec: FollowerSpec,
-    /// Its number in the history.
+    /// The number under which it reports its pages to the history checker.
     number: usize,
     replica: ReplicaId,
     cursor: Cursor,
@@ -79,6 +79,7 @@ impl Followers {
         }
     }
 
+    /// When a tail or a follower next needs to act, if no response arrives before then.
     pub(crate) fn next_due(&self) -> Duration {
         let all = self
             .tails
@@ -95,6 +96,7 @@ impl Followers {
         times.min().unwrap_or(Duration::MAX)
     }
 
+    /// Lets every tail and follower take its response, or make its next call if that is due.
     pub(crate) fn act(&mut self, world: &mut World) {
         self.tails.retain(|&replica, _| {
             self.followers
@@ -184,16 +186,16 @@ impl Follower {
             millis(1)
         };
         self.next = Next::Time(world.now() + pause);
-        // A replica that is cut off still has a tail. The server's health check sends its followers
-        // away.
+        // A partitioned replica keeps serving its stale tail. The server's health check would end
+        // the call, so imitate that by reconnecting at random.
         if self.cursor.is_finished() || rng.one_in(20) {
             self.reconnect(world, rng);
         }
     }
 
-    /// The extra time that it needs to reach `end`, if it asks for only a few entries in each call.
-    /// A call is up to two linearizable reads of two round trips each, and a few reads of the disk
-    /// for each entry.
+    /// The extra time that a follower needs to reach `end` if it asks for only a few entries in
+    /// each call. A call takes up to two linearizable reads of two round trips each, and a few disk
+    /// reads for each entry.
     fn time_for_calls(&self, setup: &Setup, end: Position) -> Duration {
         let Some(limit) = self.spec.limit else {
             return Duration::ZERO;
@@ -212,8 +214,8 @@ impl Follower {
 }
 
 impl Cluster {
-    /// Starts a consumer that follows a feed from the start of the log, whatever else the script
-    /// does.
+    /// Starts a client that follows a feed from the start of the log, in the background of the
+    /// test.
     pub fn follow(&mut self, spec: FollowerSpec) -> &mut Self {
         self.followers.followers.push(Follower {
             spec,
@@ -228,15 +230,15 @@ impl Cluster {
         self
     }
 
-    /// How many entries the replicas' tails keep, from now on. Otherwise it is drawn from the seed.
+    /// Sets how many entries each replica's tail keeps. By default that is drawn from the seed.
     pub fn keep_in_tails(&mut self, entries: usize) -> &mut Self {
         self.followers.tail_capacity = entries;
         self.followers.tails.clear();
         self
     }
 
-    /// Waits until every follower has read all that any client has seen, and then stops them. What
-    /// they got is checked with the rest of the history.
+    /// Waits until every follower has reached the highest position that any client has seen, and
+    /// then stops them. What they received is checked with the rest of the history.
     #[track_caller]
     pub fn assert_followers_catch_up(&mut self) -> &mut Self {
         let end = self.world.history.seen();

@@ -1,4 +1,4 @@
-//! A cluster that a test tells what to do, one sentence at a time.
+//! [`Cluster`], the interface with which scripted tests and the nemesis drive a [`World`].
 //!
 //! ```no_run
 //! # use mendlog_sim::{Cluster, transfer};
@@ -12,9 +12,8 @@
 //! ```
 //!
 //! Faults take effect at once, and time passes only in `run_for`, `run_until`, calls and
-//! assertions. A test that fails prints the end of its trace. For every message and job as well,
-//! give it a [`Setup`] with [`Trace::Everything`](crate::Trace). Whatever a script lacks, it can do
-//! to the [`World`] itself.
+//! assertions. A test that fails prints the end of its trace. To see every message and job as well,
+//! give it a [`Setup`] with [`Trace::Everything`](crate::Trace).
 
 mod archive;
 mod assertions;
@@ -38,26 +37,28 @@ use crate::check::{Promise, ensure};
 use crate::random::Clients;
 use crate::{Machine, Setup, World, millis, numbers, seconds};
 
+/// A simulated cluster, with chainable operations for injecting faults, making calls and asserting.
 pub struct Cluster {
+    /// The underlying world, for anything that these operations do not cover.
     pub world: World,
-    /// In random runs, those who go on calling whatever the script is doing.
+    /// In random runs, the clients that keep making calls in the background.
     pub(crate) clients: Option<Clients>,
     followers: Followers,
-    /// Requests that the script has made.
+    /// How many requests the test has built, which is the last request number used.
     requests: u64,
 }
 
 impl Cluster {
-    /// The longest that a cluster may take to serve again, when the contract says that it must.
+    /// The longest that a cluster may take to serve again, once the guarantees require it to.
     pub const RECOVERY: Duration = seconds(30);
 
-    /// A working cluster with the server's own sizes. Accounts 1 to 4 are open, and cannot run out
-    /// of money.
+    /// Starts a cluster with the server's default settings. Accounts 1 to 4 are open, and cannot
+    /// run out of money.
     pub fn of(replicas: u8) -> Self {
         Self::with(Setup::of(replicas))
     }
 
-    /// As [`of`](Self::of), with other sizes or waits.
+    /// Like [`of`](Self::of), with another configuration.
     pub fn with(setup: Setup) -> Self {
         let mut cluster = Self::formatted(setup);
         cluster.open_accounts();
@@ -70,7 +71,7 @@ impl Cluster {
         self.assert_converges()
     }
 
-    /// A cluster that has never been started.
+    /// Creates a cluster whose disks are formatted, and starts no replica.
     pub fn formatted(setup: Setup) -> Self {
         Self {
             followers: Followers::new(setup.seed),
@@ -80,10 +81,12 @@ impl Cluster {
         }
     }
 
+    /// The numbers of all replicas.
     pub fn all(&self) -> Vec<u8> {
         numbers(self.world.setup.everyone())
     }
 
+    /// The numbers of all replicas except these.
     pub fn all_but(&self, these: impl IntoIterator<Item = u8>) -> Vec<u8> {
         numbers(self.world.setup.everyone().minus(crate::replicas(these)))
     }
@@ -92,6 +95,7 @@ impl Cluster {
         self.world.those(Machine::is_running)
     }
 
+    /// The status of a replica, which must be up.
     #[track_caller]
     pub fn status(&self, replica: u8) -> Status {
         self.world.machines[usize::from(replica)]
@@ -111,14 +115,14 @@ impl Cluster {
             .map(|(_, replica)| replica)
     }
 
-    /// The [`leader`](Self::leader), once there is one.
+    /// Runs until there is a [`leader`](Self::leader), and returns it.
     #[track_caller]
     pub fn primary(&mut self) -> u8 {
         self.run_until("there is a primary", |cluster| cluster.leader().is_some());
         self.leader().expect("there is one")
     }
 
-    /// All that a replica has noted, in all its boots.
+    /// All the events that a replica has reported, across restarts.
     pub fn replica_events(&self, replica: u8) -> impl Iterator<Item = &Event> {
         self.world
             .replica_events
@@ -127,7 +131,7 @@ impl Cluster {
             .map(|(_, event)| event)
     }
 
-    /// Whether any replica has noted such a thing.
+    /// Whether any replica has reported a matching event.
     pub fn noted(&self, wanted: impl Fn(&Event) -> bool) -> bool {
         self.world
             .replica_events
@@ -135,13 +139,15 @@ impl Cluster {
             .any(|(_, event)| wanted(event))
     }
 
+    /// Lets simulated time pass.
     pub fn run_for(&mut self, span: Duration) -> &mut Self {
         self.wait(span, span, |_| false);
         self
     }
 
-    /// Fails the test if it has not come about within [`RECOVERY`](Self::RECOVERY). It looks after
-    /// each note and response, and otherwise more often than a message can cross the network.
+    /// Runs until a condition holds, and fails the test if that takes longer than
+    /// [`RECOVERY`](Self::RECOVERY). The condition is checked after each event and response, and at
+    /// least twice in the time that a message takes to cross the network.
     #[track_caller]
     pub fn run_until(&mut self, what: &str, has_come: impl Fn(&Self) -> bool) -> &mut Self {
         let came = self.wait(
@@ -158,7 +164,7 @@ impl Cluster {
         self
     }
 
-    /// Gives whether it came about in time.
+    /// Runs until a condition holds or `longest` has passed. Returns whether it holds.
     pub(crate) fn wait(
         &mut self,
         longest: Duration,
@@ -175,7 +181,8 @@ impl Cluster {
         true
     }
 
-    /// Lets time pass until `limit`, or until something happens.
+    /// Runs until the time `limit` or the next response or event, and lets the background clients
+    /// act.
     pub(crate) fn step(&mut self, limit: Duration) {
         let clients_due = self
             .clients
@@ -189,14 +196,14 @@ impl Cluster {
         self.followers.act(&mut self.world);
     }
 
-    /// Lets the messages and writes that are under way arrive.
+    /// Runs long enough for the messages and writes in progress to complete.
     pub fn settle(&mut self) -> &mut Self {
         self.run_for(
             millis(10) + (self.world.setup.longest_latency() + self.world.setup.disk_latency) * 20,
         )
     }
 
-    /// A line on each replica, for a complaint.
+    /// Describes each replica in one line, for a failure message.
     pub fn describe(&self) -> String {
         let line = |(replica, machine): (usize, &Machine)| {
             let Some(status) = machine.status() else {

@@ -1,5 +1,5 @@
-//! A script as an operator who runs `mendlog recover`, with the checkers holding each report to the
-//! truth.
+//! Offline recovery in the simulator: the steps of `mendlog recover`, and the checks of its report
+//! against what was really committed.
 
 use std::sync::Arc;
 
@@ -14,8 +14,8 @@ use crate::check::{Promise, ensure};
 use crate::{Machine, Mark, Rng, SimulatedDisk, World, numbers};
 
 impl Cluster {
-    /// Surveys a stopped replica's disk, which must not be written to, and carries the survey off
-    /// as a file.
+    /// Surveys a stopped replica's disk. Checks that the survey writes nothing, and passes it
+    /// through its file encoding.
     pub fn survey(&self, replica: u8) -> Result<Survey, RecoveryError> {
         let machine = &self.world.machines[usize::from(replica)];
         assert!(!machine.is_up(), "replica {replica} is running");
@@ -50,8 +50,8 @@ impl Cluster {
         applied
     }
 
-    /// Checks a report's claims, and has the checkers take its kept log for the committed one from
-    /// now on.
+    /// Checks a report's claims, and makes the checkers treat its kept log as the committed log
+    /// from now on.
     #[track_caller]
     pub fn accept_recovery(&mut self, report: &Report) {
         self.world.tell(format_args!("== recovered: {report:?}"));
@@ -72,7 +72,7 @@ impl Cluster {
         plan.report().clone()
     }
 
-    /// Cuts their power, and deletes both files of their superblocks.
+    /// Cuts these replicas' power, and deletes both their superblock files.
     pub fn lose_superblocks(&mut self, whom: impl IntoIterator<Item = u8> + Clone) -> &mut Self {
         self.crash(whom.clone())
             .may_be_empty(whom.clone())
@@ -83,8 +83,8 @@ impl Cluster {
     }
 
     fn assignment(&self, replica: u8) -> Assignment {
-        // An operator's label changes when a disk is wiped, and here a replica has always run in
-        // between.
+        // The real command labels an empty directory by its inode and time, which change when it is
+        // wiped. The boot count serves here, because a replica always runs between two wipes.
         let label = self.world.machines[usize::from(replica)].boots();
         Assignment {
             cluster: self.world.setup.cluster(),
@@ -167,8 +167,8 @@ impl World {
         })
     }
 
-    /// Whatever the report calls certain or proven must be so, and nothing may be lost that could
-    /// have been kept.
+    /// Checks that no entry is lost that the report calls certain or proven, and that the kept log
+    /// does not stop short of an intact batch.
     fn check_losses(&self, report: &Report, lost: &[LogBlock], members: ReplicaSet) {
         let Some(first) = lost.first() else { return };
         let position = first.stamp().first;
@@ -210,8 +210,8 @@ impl World {
         }
     }
 
-    /// Each intact block beyond the commit point must be kept, or else be both reported and copied
-    /// aside.
+    /// Checks that each intact block beyond the commit point is either kept, or both reported as
+    /// dropped and copied to the recovery file.
     fn check_dropped(&self, report: &Report) {
         for disk in &report.disks {
             let medium = &self.drive(disk.replica).medium;

@@ -1,4 +1,5 @@
-//! Scenes that many stories about the protocol begin with, or pass through.
+//! Multi-step operations that many protocol tests share, such as choosing the primary or leaving a
+//! write uncommitted.
 
 use std::time::Duration;
 
@@ -12,21 +13,22 @@ use crate::check::{Brief, Promise, ensure};
 use crate::{Messages, Setup};
 
 impl Cluster {
-    /// A working cluster with this primary.
+    /// Starts a cluster in which this replica is the primary.
     pub fn led_by(primary: u8, setup: Setup) -> Self {
         let mut cluster = Self::formatted(setup);
         cluster.nominate(primary).open_accounts().heal();
         cluster
     }
 
-    /// From now on, only this replica gets far enough to stand for a view.
+    /// Makes this replica the only one that can become a candidate, by dropping the others'
+    /// pre-votes.
     pub fn nominate(&mut self, candidate: u8) -> &mut Self {
         let rivals = self.all_but([candidate]);
         self.lift("pre-vote")
             .lose(Messages::of("pre-vote").from(rivals))
     }
 
-    /// Forgets the rules about one kind of message.
+    /// Removes the network rules for one kind of message.
     pub fn lift(&mut self, kind: &'static str) -> &mut Self {
         self.world
             .network
@@ -35,12 +37,12 @@ impl Cluster {
         self
     }
 
-    /// Heals the network, and splits it anew.
+    /// Heals the network, and then partitions these replicas from the rest.
     pub fn regroup(&mut self, side: impl IntoIterator<Item = u8>) -> &mut Self {
         self.heal().partition(side)
     }
 
-    /// Cuts their power, and starts them again.
+    /// Cuts these replicas' power, and starts them again.
     pub fn reboot(&mut self, whom: impl IntoIterator<Item = u8> + Clone) -> &mut Self {
         self.crash(whom.clone()).start(whom)
     }
@@ -48,8 +50,8 @@ impl Cluster {
     /// Wipes a replica, and runs it until it has chosen a peer's checkpoint to rebuild from.
     #[track_caller]
     pub fn begin_rebuild(&mut self, replica: u8) -> &mut Self {
-        // A test's log is so short that it could all be pulled before any peer had offered a
-        // checkpoint.
+        // A test's log is so short that the replica could pull all of it before any peer offers a
+        // checkpoint, so block pulls until then.
         self.wipe([replica])
             .lose(Messages::of("pulled").to([replica]))
             .start([replica]);
@@ -59,15 +61,15 @@ impl Cluster {
         .lift("pulled")
     }
 
-    /// Commits so many small payments, each in a block of its own.
+    /// Commits `count` small payments, each in a log block of its own.
     #[track_caller]
     pub fn pass_blocks(&mut self, count: usize) -> &mut Self {
         (0..count).for_each(|_| _ = self.commit(transfer(3, 4, 1)));
         self
     }
 
-    /// Has a transfer acknowledged by a primary whose power fails before any backup learns that it
-    /// is committed. For all that they can tell, it may never have been.
+    /// Commits a transfer, and cuts the primary's power before any backup learns of the commit. The
+    /// client has its acknowledgment, but the backups cannot tell.
     #[track_caller]
     pub fn commit_and_crash(&mut self, primary: u8, transfer: Transfer) -> Paid {
         let request = self.request(transfer);
@@ -84,8 +86,9 @@ impl Cluster {
         Paid::of(&request, self.world.truth.commit_position())
     }
 
-    /// Has the primary write a transfer that reaches only these backups, too few to commit it. It
-    /// gives what would have been paid. The network is left so that no other backup can get it.
+    /// Makes the primary write a transfer that reaches only these backups, too few to commit it.
+    /// Returns the transfer and the position that it would have. The network keeps blocking it from
+    /// the other backups.
     #[track_caller]
     pub fn strand(
         &mut self,
@@ -104,7 +107,7 @@ impl Cluster {
         Paid::of(&request, self.status(primary).durable)
     }
 
-    /// Asks one replica for a transfer, and does not wait.
+    /// Starts a look-up of a transfer at one replica, and does not wait.
     pub fn look_up(&mut self, replica: u8, id: TransferId) -> CallToken {
         self.call(
             replica,
@@ -112,7 +115,7 @@ impl Cluster {
         )
     }
 
-    /// Where a transfer is in the log, if it is.
+    /// The position of a transfer in the log, if it is there.
     #[track_caller]
     pub fn position_of(&mut self, id: TransferId) -> Option<Position> {
         let Found::Transfers(entries) = self.read(Query::Transfers(vec![id])) else {
@@ -121,11 +124,12 @@ impl Cluster {
         entries.first().map(|entry| entry.position)
     }
 
-    /// Whether it has been confirmed since it last started.
+    /// Whether a replica has been confirmed since it last started.
     pub fn is_confirmed(&self, replica: u8) -> bool {
         self.world.machines[usize::from(replica)].is_confirmed()
     }
 
+    /// Runs until a replica is confirmed.
     #[track_caller]
     pub fn run_until_confirmed(&mut self, replica: u8) -> &mut Self {
         self.run_until(&format!("{replica} is confirmed"), |cluster| {
@@ -133,7 +137,7 @@ impl Cluster {
         })
     }
 
-    /// Waits for a replica to make such a note, from now on.
+    /// Runs until a replica reports a new matching event.
     #[track_caller]
     pub fn run_until_noted(
         &mut self,
@@ -149,6 +153,7 @@ impl Cluster {
         })
     }
 
+    /// Runs until a replica starts a new view as its primary.
     #[track_caller]
     pub fn run_until_leading(&mut self, replica: u8) -> &mut Self {
         self.run_until_noted(replica, "leads", |event| {
@@ -156,7 +161,7 @@ impl Cluster {
         })
     }
 
-    /// For this long, a call gets no answer, or only a refusal.
+    /// Runs for `span`, and asserts that a call has had no response, or only a refusal.
     #[track_caller]
     pub fn assert_unanswered(&mut self, token: CallToken, span: Duration) -> &mut Self {
         let response = self
@@ -175,7 +180,7 @@ impl Cluster {
         self
     }
 
-    /// For this long, these are not confirmed.
+    /// Runs for `span`, and asserts that none of these replicas has been confirmed.
     #[track_caller]
     pub fn assert_stay_suspect(
         &mut self,

@@ -1,4 +1,5 @@
-//! The stopped and damaged cluster that each case begins with. A case's number is its seed.
+//! Builds the stopped and damaged cluster that each case of an experiment starts from. A case's
+//! number is also its seed.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::Operation;
@@ -8,8 +9,7 @@ use super::Layout;
 use crate::{Cluster, Harm, Medium, Rng, Setup, Trace, is_superblock, millis, numbers, transfer};
 
 fn cluster_for(case: u64, setup: Setup) -> Cluster {
-    // Messages are put through their encoding by the other tests, and it would be a third of the
-    // time here.
+    // Skip message encoding. Other tests cover it, and here it would take a third of the time.
     Cluster::with(Setup {
         seed: case,
         encoded: 0.0,
@@ -22,13 +22,13 @@ fn pay(cluster: &mut Cluster, transfers: usize) {
     cluster.commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); transfers]);
 }
 
-/// Long enough for every replica to have recorded what is committed.
+/// Waits until every replica has stored the commit point, and then cuts the power of all.
 fn come_to_rest(cluster: &mut Cluster) {
     cluster.run_for(millis(100));
     cluster.crash(cluster.all());
 }
 
-/// Each of them with even odds, but never all.
+/// Picks each replica of `among` with even odds, but always leaves one out.
 fn all_but_some(rng: &mut Rng, among: ReplicaSet) -> Vec<u8> {
     let spared = rng.pick(among.iter());
     numbers(
@@ -39,7 +39,7 @@ fn all_but_some(rng: &mut Rng, among: ReplicaSet) -> Vec<u8> {
     )
 }
 
-/// Each bit of `case` says whether one replica's copy of one entry is damaged.
+/// Damages a pattern of entries: each bit of `case` selects one replica's copy of one entry.
 pub(super) fn pattern(case: u64, replicas: u8, entries: u8, layout: Layout) -> Cluster {
     let mut cluster = cluster_for(case, Setup::of(replicas));
     let first = cluster.world.truth.commit_position() + 1;
@@ -55,7 +55,7 @@ pub(super) fn pattern(case: u64, replicas: u8, entries: u8, layout: Layout) -> C
     cluster
 }
 
-/// Batches of one block and of several, with every block of the log damaged on up to two replicas.
+/// Commits batches of various sizes, and damages every log block on up to two replicas.
 pub(super) fn bad_blocks(case: u64, harms: &[Harm]) -> Cluster {
     let mut cluster = cluster_for(case, Setup::of(3));
     for _ in 0..4 {
@@ -67,8 +67,8 @@ pub(super) fn bad_blocks(case: u64, harms: &[Harm]) -> Cluster {
     cluster
 }
 
-/// The replicas stop in different views, with logs of different lengths. Some end in entries that
-/// were never committed, and those may be damaged too.
+/// Stops the replicas in different views, with logs of different lengths. Some logs end in
+/// uncommitted entries, which may be damaged too.
 pub(super) fn crashed_and_lagging(case: u64) -> Cluster {
     let mut cluster = cluster_for(case, Setup::of(3));
     for _ in 0..=cluster.world.rng.below(4) {
@@ -111,8 +111,8 @@ fn damage_committed(cluster: &mut Cluster, harms: &[Harm]) {
     }
 }
 
-/// Replicas stop at different checkpoints. Each block of each snapshot and manifest is then damaged
-/// with even odds, so that often none of the three has it.
+/// Stops the replicas at different checkpoints, and damages each block of each snapshot and
+/// manifest with even odds. Often no replica then has a block intact.
 pub(super) fn damaged_snapshots(case: u64) -> Cluster {
     let mut cluster = with_checkpoints(case);
     let (laggard, lag) = (cluster.world.rng.below(3) as u8, cluster.world.rng.below(6));
@@ -135,8 +135,8 @@ pub(super) fn damaged_snapshots(case: u64) -> Cluster {
     cluster
 }
 
-/// Every file is missing, unreadable or of the wrong size on up to two replicas; the superblock's,
-/// on up to one.
+/// Makes every file missing, unreadable or the wrong size on up to two replicas. The superblock's
+/// files are affected on at most one.
 pub(super) fn file_faults(case: u64) -> Cluster {
     let mut cluster = with_checkpoints(case);
     come_to_rest(&mut cluster);

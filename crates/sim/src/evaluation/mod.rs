@@ -1,9 +1,8 @@
-//! The experiments of the PAR paper (Alagappan et al., FAST 2018, section 5), on these replicas.
+//! The experiments of the PAR paper (Alagappan et al., FAST 2018, section 5), repeated on mendlog.
 //!
-//! Each case stops a cluster, damages its disks, starts it again and offers it a payment. It is
-//! right if the cluster recovers whenever every committed entry has a copy left, and refuses
-//! otherwise. The checkers watch throughout, and a case that goes wrong panics.
-//! `docs/design/testing.md` has the results.
+//! Each case stops a cluster, damages its disks, starts it again and sends it a payment. The
+//! cluster must recover if every committed entry has an intact copy left, and must refuse the
+//! payment otherwise. A case that goes wrong panics. `docs/design/testing.md` has the results.
 
 mod cases;
 
@@ -14,38 +13,52 @@ use mendlog_store::BLOCK_SIZE;
 use crate::check::{Promise, ensure};
 use crate::{Cluster, Harm, Messages, Spot, millis, transfer};
 
-/// A row of the table.
+/// One experiment, which is one row of the table of results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Experiment {
-    /// Every way to damage some copies of a few entries.
+    /// Every combination of damaged and intact copies of a few entries.
     Patterns {
+        /// The size of the cluster.
         replicas: u8,
+        /// How many entries may be damaged.
         entries: u8,
+        /// Whether those entries share a block.
         layout: Layout,
     },
+    /// Log blocks are garbled or zeroed.
     DamagedBlocks,
+    /// Log blocks cannot be read.
     UnreadableBlocks,
+    /// Replicas have crashed with different logs, which are then damaged.
     CrashedAndLagging,
+    /// Snapshots and manifests are garbled.
     DamagedSnapshots,
+    /// Whole files are missing, unreadable or the wrong size.
     FileFaults,
 }
 
+/// How the entries of a [`Experiment::Patterns`] case are divided into blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Layout {
+    /// Each entry has a block of its own.
     BlockEach,
-    /// The harder case: often no replica has the block, and it must be spliced.
+    /// All the entries share a block. This is harder: often no replica has it intact, and it must
+    /// be spliced.
     OneBlock,
 }
 
+/// Which of the two correct behaviours a case showed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// It took the payment, lost nothing, and every replica mended every block.
+    /// The cluster accepted the payment, lost nothing, and repaired every block on every replica.
     Recovered,
-    /// It answered DATA_LOSS and said where an entry is lost; and recovered once that was put back.
+    /// The cluster answered `DATA_LOSS`, said where the lost entry is, and recovered once it was
+    /// restored.
     Refused,
 }
 
 impl Experiment {
+    /// The experiments whose cases are a random sample, unlike [`Patterns`](Self::Patterns).
     pub const SAMPLED: [Self; 5] = [
         Self::DamagedBlocks,
         Self::UnreadableBlocks,
@@ -54,7 +67,7 @@ impl Experiment {
         Self::FileFaults,
     ];
 
-    /// All that there are, or as many as the paper ran.
+    /// The number of cases: all possible patterns, or as many samples as the paper ran.
     pub fn cases(self) -> u64 {
         match self {
             Self::Patterns {
@@ -65,6 +78,7 @@ impl Experiment {
         }
     }
 
+    /// Runs one case, and panics if the cluster behaves wrongly.
     pub fn run(self, case: u64) -> Verdict {
         judge(match self {
             Self::Patterns {
@@ -81,8 +95,8 @@ impl Experiment {
     }
 }
 
-/// Starts a stopped cluster. The verdict is what it does; what is really on its disks says if that
-/// is right.
+/// Starts a damaged cluster and sends it a payment. Checks that it recovers or refuses, according
+/// to what is really on its disks.
 fn judge(mut cluster: Cluster) -> Verdict {
     let losses = cluster
         .world
@@ -128,14 +142,16 @@ fn judge(mut cluster: Cluster) -> Verdict {
     }
 }
 
-/// What crossed the network to mend one entry.
+/// The network traffic of repairing one entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RepairCost {
+    /// The number of messages.
     pub messages: usize,
+    /// Their total encoded size.
     pub bytes: usize,
 }
 
-/// Damages the first of 30,000 entries on one replica of three.
+/// Measures the repair of the first of 30,000 entries, on one replica of three.
 pub fn repair_cost() -> RepairCost {
     let mut cluster = Cluster::of(3);
     let first = cluster.world.truth.commit_position() + 1;

@@ -1,9 +1,9 @@
-//! Tests of flow control in virtual time, where there is no noise.
+//! Tests of flow control in simulated time, which has no measurement noise.
 //!
 //! A [`Scenario`] is drawn from a seed: a mix of request sizes, a number of banks, a distance
-//! between sites, and the speeds of disks and links. The replicas run with the shipped timeouts and
-//! limits. Each [`Requirement`] first measures the best rate of that hardware, and then judges a
-//! load relative to it.
+//! between sites, and the speeds of disks and links. The replicas use the server's default timeouts
+//! and limits. Each [`Requirement`] first measures the *best rate* of that hardware, with one bank
+//! sending full requests, and then offers a load that is a fraction or multiple of it.
 //!
 //! Processors are infinitely fast here, so a disk or a link is always the bottleneck.
 
@@ -19,38 +19,42 @@ use crate::{Cluster, Rng, Setup, Trace, micros, millis, seconds};
 use traffic::{Mix, Offer, Traffic};
 
 const REPLICAS: u8 = 6;
-/// The time that a load is given to settle before it is judged.
+/// How long a load runs before it is measured.
 const WARM_UP: Duration = millis(500);
 
 /// The hardware and the traffic of one run.
 #[derive(Clone, Debug)]
 pub struct Scenario {
+    /// The speeds of the disks and links.
     pub setup: Setup,
+    /// How many banks send transfers.
     pub banks: u32,
+    /// The sizes of their requests.
     pub mix: Mix,
 }
 
 /// What flow control must achieve in any scenario.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Requirement {
-    /// Half of the best rate is served in any mix, promptly and with no refusal.
+    /// Half of the best rate is served in any mix, with low latency and no refusals.
     Rate,
     /// Offered twice the best rate, the cluster keeps 90% of it. Banks that offer too much get
-    /// equal shares, and those within their share are served promptly and never refused.
+    /// equal shares, and those within their share have low latency and are never refused.
     Overload,
-    /// A bank that floods keeps most of its rate beside a small bank, whose payments wait little
-    /// longer.
+    /// A bank that floods keeps most of its rate when a small bank joins, and the small bank's
+    /// latency rises only a little.
     Flood,
     /// The backlog of an outage is served at nearly the best rate.
     Drain,
 }
 
 impl Requirement {
+    /// Every requirement.
     pub const ALL: [Self; 4] = [Self::Rate, Self::Overload, Self::Flood, Self::Drain];
 }
 
 impl Scenario {
-    /// The best rates are about 100,000 to 1,000,000 transfers a second.
+    /// Draws a scenario. Its best rate is between about 100,000 and 1,000,000 transfers a second.
     pub fn draw(seed: u64) -> Self {
         let rng = &mut Rng::new(seed);
         let setup = Setup {
@@ -79,10 +83,10 @@ impl Scenario {
         }
     }
 
-    /// Runs the scenario, and gives a line of figures.
+    /// Runs the scenario, and returns one line of measurements.
     ///
     /// # Panics
-    /// If the requirement is missed, or any answer breaks a promise.
+    /// If the requirement is missed, or any answer violates a guarantee.
     pub fn check(&self, requirement: Requirement) -> String {
         let mut run = Run::begin(self);
         let view = run.traffic.cluster.status(0).view;
@@ -126,12 +130,13 @@ impl fmt::Display for Scenario {
     }
 }
 
+/// One check of a scenario, after its best rate has been measured.
 struct Run<'a> {
     scenario: &'a Scenario,
     traffic: Traffic,
-    /// The transfers a second that one bank gets alone, in full requests.
+    /// The transfers a second that one bank gets when it is alone and sends full requests.
     best: f64,
-    /// The same, in bytes of log.
+    /// The best rate in bytes of log a second.
     best_bytes: f64,
 }
 
@@ -158,7 +163,7 @@ impl<'a> Run<'a> {
         let span = self.traffic.run_for(seconds(2));
         self.traffic.finish();
         let p99 = self.traffic.p99(&span, |_| true);
-        // Large requests come at random, so several may have to be served one after another.
+        // Large requests arrive at random, so allow for several being served one after another.
         let largest = self
             .scenario
             .mix
@@ -176,8 +181,8 @@ impl<'a> Run<'a> {
     }
 
     fn check_overload(&mut self) -> String {
-        // Three banks offer too much, in different ways. The rest have a tenth of the best rate
-        // between them.
+        // Three banks offer too much, each in a different way. The other banks together offer a
+        // tenth of the best rate.
         let rate = Some(self.best * 1.9 / 3.0);
         let greedy = [
             Offer {
@@ -248,8 +253,8 @@ impl<'a> Run<'a> {
         let kept = self.traffic.rate(&span, |bank| bank == 1) / self.best;
         assert!(kept >= 0.7, "the flood kept only {kept:.2} of its rate");
         let [before, beside] = [alone, span].map(|span| self.traffic.p99(&span, |bank| bank == 2));
-        // A request is atomic, so a payment can find two full ones ahead of it, and a third in its
-        // link.
+        // Requests cannot be split. So a payment can find two full requests ahead of it in the
+        // replication window, and a third on its link to the primary.
         let limit = before * 2 + millis(20).max(self.time_for(30_000));
         assert!(
             beside <= limit,
@@ -316,14 +321,14 @@ impl<'a> Run<'a> {
         banks.zip(1..).map(offer).collect()
     }
 
-    /// The longest that a lone request should take: to the primary, through a relay, two flushes,
-    /// and back.
+    /// The longest that a lone request should take: the trip to the primary, replication through a
+    /// relay, two flushes, and the trip back.
     fn commit_time(&self) -> Duration {
         let setup = &self.scenario.setup;
         setup.longest_latency() * 5 + setup.disk_latency * 20 + millis(10)
     }
 
-    /// How long so many transfers take at the best rate.
+    /// How long this many transfers take at the best rate.
     fn time_for(&self, transfers: usize) -> Duration {
         Duration::from_secs_f64(transfers as f64 / self.best)
     }

@@ -1,5 +1,5 @@
-//! Banks that send transfers to a simulated cluster, and a superblock of how each request was
-//! served.
+//! The load generator of the flow control tests: banks that send transfers to a simulated cluster,
+//! and a record of when each request was answered.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -13,23 +13,25 @@ use mendlog_replica::{Call, CallToken, Rejection};
 
 use crate::{Cluster, Rng, account, millis, transfer};
 
-/// A bank keeps at most this many transfers in flight, as one stream would make it. The rest wait
-/// at the bank.
+/// The most transfers that a bank keeps in flight, which is about what one stream allows. The rest
+/// wait in the bank's own backlog.
 const CLIENT_WINDOW: usize = 130_000;
 /// How long a bank waits after an error, before it sends again.
 const BACK_OFF: Duration = millis(50);
-/// Banks look for something to send this often.
+/// How often banks check for requests that are due.
 const TICK: Duration = millis(1);
 
 /// Request sizes, each with its share of the transfers.
 pub type Mix = Vec<(usize, f64)>;
 
-/// What one bank offers.
+/// The load that one bank offers.
 #[derive(Clone, Debug)]
 pub struct Offer {
+    /// The bank's number.
     pub bank: u32,
+    /// The sizes of its requests.
     pub mix: Mix,
-    /// In transfers a second. `None` is as many as it can get answered.
+    /// Its rate in transfers a second. With `None` it sends as fast as it is answered.
     pub rate: Option<f64>,
     /// The replicas that it sends through, in turn.
     pub replicas: Vec<u8>,
@@ -45,7 +47,7 @@ struct Sample {
     answered: Duration,
 }
 
-/// A cluster, the banks that are sending to it, and all that they have seen.
+/// A cluster, the banks that are sending to it, and the answers and refusals that they have had.
 pub struct Traffic {
     pub cluster: Cluster,
     rng: Rng,
@@ -98,11 +100,12 @@ impl Traffic {
         }
     }
 
+    /// The simulated time.
     pub fn now(&self) -> Duration {
         self.cluster.world.now()
     }
 
-    /// From now on exactly these banks make new requests. Earlier ones are still sent until
+    /// Replaces the offered load. Requests that were made earlier are still retried until they are
     /// answered.
     pub fn offer(&mut self, offers: impl IntoIterator<Item = Offer>) {
         self.senders
@@ -116,7 +119,7 @@ impl Traffic {
         }
     }
 
-    /// Lets time pass, and gives the span that passed.
+    /// Runs the load for a while, and returns that interval of simulated time.
     pub fn run_for(&mut self, span: Duration) -> Range<Duration> {
         let span = self.now()..self.now() + span;
         while self.now() < span.end {
@@ -166,9 +169,9 @@ impl Traffic {
             / (span.end - span.start).as_secs_f64()
     }
 
-    /// The bytes of log a second that were answered during a span. Disks and links are limited in
-    /// bytes, and a single transfer takes more of them than one in a file, so this is how different
-    /// mixes are compared.
+    /// The bytes of log a second that were answered during a span. Different mixes are compared by
+    /// this rate, because disks and links are limited in bytes, and a transfer takes more bytes
+    /// alone than in a large request.
     pub fn byte_rate(&self, span: &Range<Duration>) -> f64 {
         let answered = self.samples.iter().filter(|it| span.contains(&it.answered));
         answered.map(|it| it.bytes).sum::<usize>() as f64 / (span.end - span.start).as_secs_f64()
@@ -275,7 +278,8 @@ impl Sender {
     }
 }
 
-/// About what a request takes in the log: its operations, each one's framing, and its name.
+/// Estimates a request's size in the log: its operations, each entry's framing, and the request's
+/// ID.
 fn log_bytes(request: &Request) -> usize {
     request.size() + 6 * request.count() + 22
 }
@@ -284,7 +288,7 @@ fn accounts_of(bank: u32) -> [u64; 2] {
     [0, 1].map(|nth| 100 + 2 * u64::from(bank) + nth)
 }
 
-/// Requests of each size for one transfer of a mix.
+/// For each request size in a mix, the mean number of such requests for each transfer sent.
 fn requests_per_transfer(mix: &Mix) -> impl Iterator<Item = (usize, f64)> {
     mix.iter().map(|&(size, share)| (size, share / size as f64))
 }

@@ -1,5 +1,5 @@
-//! Clients that call any replica, lose replies, grow impatient, and retry long after they were
-//! answered.
+//! The background clients of a random run. They call any replica, miss replies, send duplicates,
+//! and retry long after they were answered. [`Workload`] supplies the contents of their calls.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,34 +13,37 @@ use super::limits::LimitChanges;
 use super::workload::Workload;
 use crate::{Fault, Response, Rng, World, micros, millis, seconds};
 
-/// With this many calls unanswered, clients think of no new ones.
+/// With this many calls waiting or in flight, the clients start no new ones.
 const CROWD: usize = 48;
 
+/// All the background clients, with their scheduled and outstanding calls.
 pub(crate) struct Clients {
     rng: Rng,
     workload: Workload,
     /// The mean time between new calls.
     gap: Duration,
-    /// When the next new call is due, unless they have been told to stop.
+    /// When the next new call is due, or `None` once the clients have been told to stop.
     next: Option<Duration>,
-    /// Calls that are to be made, by when, and of which replica if it matters.
+    /// Scheduled calls, by due time and sequence number. Each may name the replica to call.
     waiting: BTreeMap<(Duration, u64), (ClientTask, Option<ReplicaId>)>,
     in_flight: BTreeMap<CallToken, ClientTask>,
     answered: Vec<Request>,
     tasks: u64,
-    /// Unless the limits keep their defaults in this run.
+    /// The operator who changes limits, in the runs that have one.
     limits: Option<LimitChanges>,
 }
 
+/// A call, and what to do once it is answered.
 #[derive(Clone)]
 enum ClientTask {
-    /// Sent until it is answered.
+    /// A write, which is retried until it is answered.
     Write(Request),
     /// A change of limits. It is sent until it is answered, and only then is the next one made.
     Limits(Request),
-    /// Sent once.
+    /// A call that is made once, and not retried.
     Once(Call),
-    /// The consumer of the feed: it reads a page, or waits for there to be one.
+    /// A reader of the log that has reached this position. The call reads the next page, or waits
+    /// for new entries.
     Feed(Call, Position),
 }
 
@@ -70,6 +73,7 @@ impl Clients {
         self.limits = Some(limits);
     }
 
+    /// When the clients next need to act, if no response arrives before then.
     pub(crate) fn next_due(&self) -> Duration {
         self.waiting
             .keys()
@@ -81,7 +85,7 @@ impl Clients {
             .unwrap_or(Duration::MAX)
     }
 
-    /// They finish what they have begun, and begin nothing.
+    /// Stops starting new calls. Those already started are still retried.
     pub(super) fn wind_down(&mut self) {
         self.next = None;
     }
@@ -90,7 +94,8 @@ impl Clients {
         self.next.is_none() && self.waiting.is_empty() && self.in_flight.is_empty()
     }
 
-    /// Several writes close together, so that queues fill and a fault finds something in flight.
+    /// Schedules several writes close together, so that queues fill and a fault finds work in
+    /// flight.
     pub(super) fn rush(&mut self, now: Duration, over: Duration, frontend: Option<ReplicaId>) {
         for _ in 0..self.rng.scale(1..=8) {
             if self.waiting.len() + self.in_flight.len() < CROWD {
@@ -103,7 +108,7 @@ impl Clients {
         }
     }
 
-    /// A read of one replica at one moment.
+    /// Schedules a read at a given time and replica.
     pub(super) fn look(&mut self, time: Duration, frontend: ReplicaId, end: Position) {
         let (caller, query) = self.workload.read(end);
         self.plan_at(
@@ -113,11 +118,13 @@ impl Clients {
         );
     }
 
+    /// Schedules one request of the largest allowed size.
     pub(super) fn send_largest(&mut self, time: Duration) {
         let request = self.workload.largest_write();
         self.plan(time, ClientTask::Write(request));
     }
 
+    /// Handles the responses that have arrived, and makes the calls that are due.
     pub(crate) fn act(&mut self, world: &mut World) {
         let now = world.now();
         let ours = world
@@ -181,7 +188,8 @@ impl Clients {
         self.plan(world.now(), task);
     }
 
-    /// An impatient client's second copy, or a confused one's other request under the same number.
+    /// Sometimes schedules a concurrent request under the same number: either an early retry, or
+    /// one with different contents.
     fn maybe_send_beside(&mut self, now: Duration, request: &Request) {
         let twin = match self.rng.below(30) {
             0..=3 => request.clone(),
@@ -197,7 +205,8 @@ impl Clients {
         ClientTask::Once(Call::Read(caller, query))
     }
 
-    /// The last change lifts the rate limits, so that every request can get through in the end.
+    /// Schedules a read of the limits, and the next change to them. The last change lifts the rate
+    /// limits, so that every request can succeed in the end.
     fn plan_next_limits(&mut self, now: Duration, later: Duration) {
         let Some(mut limits) = self.limits.take() else {
             return;

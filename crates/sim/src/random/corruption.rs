@@ -1,10 +1,9 @@
-//! Faults that harm a disk, and the budget that keeps them inside the contract.
+//! The nemesis's faults that damage a disk, and the limits that keep them within the guarantees.
 //!
-//! Damage to the log or a table needs no budget: whatever it takes, the cluster must stay right,
-//! and it may only refuse. What the contract does limit is forgetting. So there is one old disk at
-//! a time, never so many empty ones that the rest are less than a quorum, and no disk is replaced
-//! that holds the last of a committed block. A fault that would go past one of those limits is not
-//! dealt.
+//! Damage to the log or to tables is not limited: the cluster must stay correct whatever is lost,
+//! though it may refuse to serve. The guarantees do limit lost *state*. So at most one disk is old
+//! at a time, a quorum of disks is always not empty, and no disk is replaced while it holds the
+//! only copy of a committed block. A fault that would break one of these limits is skipped.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_store::{BLOCK_SIZE, FileName};
@@ -21,6 +20,7 @@ const HARMS: [Harm; 5] = [
 ];
 
 impl Nemesis {
+    /// Injects a disk fault on the victim, and possibly on other replicas too.
     pub(super) fn vandalize(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
         use Fault::*;
         match fault {
@@ -42,8 +42,8 @@ impl Nemesis {
                         .rng
                         .of(&[Files::Any, Files::Any, Files::Log, Files::Tables]);
                     let mut drive = world.drive(victim);
-                    // More wrong reads than this could make a whole record look destroyed. Reads
-                    // that fail say so, and come in any number: see `begin_outage`.
+                    // More than three silent faults could make an intact superblock look destroyed.
+                    // Reads that return errors are not limited: see `begin_outage`.
                     if drive.lies.len() < 3 {
                         drive.lies.push(Lie {
                             fault,
@@ -59,8 +59,8 @@ impl Nemesis {
         }
     }
 
-    /// A block that a replica has written: often the end of its log, and the superblock only if
-    /// that is whole.
+    /// Picks a block that the victim has written, often near the end of its log. It picks a
+    /// superblock slot only if all the copies are intact.
     fn spot(&mut self, world: &World, victim: ReplicaId) -> Option<Spot> {
         let drive = world.drive(victim);
         let (medium, files) = (&drive.medium, drive.medium.list().into_iter());
@@ -92,8 +92,8 @@ impl Nemesis {
         Some((file, self.rng.pick(medium.written(file))?))
     }
 
-    /// Most of a block is often padding, so aim at its header or an entry more often than chance
-    /// would.
+    /// Damages a block. Much of a block is often padding, so usually aim at its header or at an
+    /// entry.
     fn harm(&mut self, world: &mut World, victim: ReplicaId, harm: Harm, spot: Spot) {
         let block = world
             .log_block(victim, spot)
@@ -130,9 +130,9 @@ impl Nemesis {
         }
     }
 
-    /// Damages every copy of a block that only a stranded few have, and restarts those. The next
-    /// candidate must splice it or set their reports aside, which scattered damage seldom calls
-    /// for.
+    /// Damages every copy of an uncommitted block that only an isolated minority has, and restarts
+    /// those replicas. The next candidate must then splice the block or set their reports aside,
+    /// which random damage seldom requires.
     pub(super) fn ruin_tail(&mut self, world: &mut World, side: ReplicaSet) {
         let rest = world.setup.everyone().minus(side);
         let stranded = world
@@ -170,7 +170,8 @@ impl Nemesis {
         for victim in victims.iter() {
             world.inject(fault, format_args!("r{victim}, {file}"));
             let medium = &mut world.drive(victim).medium;
-            // Of the superblock, one copy of each pair must stay.
+            // A truncated superblock file must keep one copy of each pair, which are its first two
+            // blocks.
             let least = if is_superblock(file) {
                 2 * BLOCK_SIZE as u64
             } else {
@@ -187,12 +188,12 @@ impl Nemesis {
         }
     }
 
-    /// Destroys copies of the superblock, up to all of them. None goes back to an earlier one, so
-    /// the disk may be beyond repair but is not old.
+    /// Destroys some or all copies of the superblock. No copy reverts to an earlier version, so the
+    /// disk may become empty but not old.
     fn ruin_superblock(&mut self, world: &mut World, victim: ReplicaId) {
         let whole = world.drive(victim).medium.superblock_is_whole();
-        // With no superblock, a disk on which only foreign blocks can be read is rightly taken for
-        // a foreign disk.
+        // Skip a disk that has been given foreign blocks. Without its superblock, those might be
+        // the only readable blocks, and it would rightly be refused as foreign.
         let could_pass_for_foreign = self.given_foreign_blocks.contains(victim);
         if !whole
             || could_pass_for_foreign
@@ -231,6 +232,8 @@ impl Nemesis {
         }
     }
 
+    /// Wipes or rolls back the victim's disk, or makes it lose superblock writes, if the limits
+    /// allow.
     fn make_forget(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
         let images = &self.images[victim.index()];
         let image = images
@@ -249,7 +252,8 @@ impl Nemesis {
             },
             (Fault::RolledBackFiles, _) if world.machine(victim).foreign => return,
             (Fault::RolledBackFiles, Some(_)) if only_blocks => Condition::default(),
-            // An old superblock over a newer log may speak of blocks that no disk has any more.
+            // An old superblock over a newer log may refer to blocks that no disk has any more, so
+            // the disk may also have to count as empty.
             (Fault::RolledBackFiles, Some(_)) | (Fault::LostSuperblockWrites, _) => Condition {
                 old: true,
                 empty: true,
@@ -298,8 +302,8 @@ impl Nemesis {
         };
     }
 
-    /// Takes back just so much of the damage that no committed entry is lost: the very edge of the
-    /// contract.
+    /// Undoes just enough damage for every committed entry to have one intact copy, which is the
+    /// least that the guarantees require.
     pub(super) fn keep_a_copy_of_each_entry(&mut self, world: &mut World) {
         for loss in world.committed_losses(world.setup.everyone()) {
             if let Some(holder) = self.rng.pick(loss.holders.iter()) {
@@ -310,13 +314,13 @@ impl Nemesis {
 }
 
 impl World {
-    /// Whether the contract still holds if this disk is put in such a condition.
+    /// Whether the guarantees still apply if the victim's disk is put in this condition.
     pub(super) fn may_worsen(&self, victim: ReplicaId, condition: Condition) -> bool {
         let (replicas, quorum) = (self.machines.len(), self.setup.quorum());
         let old = self.those(|machine| machine.condition.old).with(victim);
         let empty = self.those(|machine| machine.condition.empty).with(victim);
-        // An old disk is survived "whatever else happens" only if any two quorums share another
-        // replica.
+        // An old disk is tolerated in every situation only if any two quorums share at least two
+        // replicas.
         let old_is_allowed = old.len() == 1 && 2 * quorum >= replicas + 2;
         (!condition.old || old_is_allowed)
             && (!condition.empty || replicas - empty.len() >= quorum)

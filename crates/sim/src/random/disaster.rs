@@ -1,10 +1,10 @@
-//! Random runs that go beyond the contract, and then call for `mendlog recover`.
+//! Random runs with more damage than the guarantees tolerate, to test `mendlog recover`.
 //!
-//! A storm leaves the replicas' logs uneven. Then all stop, any number of disks are wrecked, and an
-//! operator recovers from any majority of them, being interrupted as it goes.
-//! [`Cluster::accept_recovery`] holds the report to the truth. The recovered cluster must then
-//! serve the kept log, and the replicas that were left out must stay out, with their committed
-//! entries unharmed. Some runs do it all twice.
+//! Random faults first leave the replicas with different logs. Then all replicas stop, any number
+//! of disks are destroyed, and an operator recovers from any majority of them, with interruptions.
+//! [`Cluster::accept_recovery`] checks the report. The recovered cluster must then serve the kept
+//! log, and the replicas that were left out must stay out, with their committed entries unchanged.
+//! Some runs do all this twice.
 
 use std::time::Duration;
 
@@ -17,12 +17,12 @@ use super::nemesis::Nemesis;
 use crate::check::{Promise, ensure};
 use crate::{Cluster, Ending, Harm, Mark, Rng, Run, Setup, Trace, World, millis, numbers, seconds};
 
-/// Wrecks and recovers the cluster that a seed describes. It ends early if nothing is left to
-/// recover from.
+/// Destroys disks of the cluster that a seed describes, and recovers it. The run ends early if
+/// nothing is left to recover from.
 ///
 /// # Panics
 ///
-/// If a report is untrue, a promise is broken, or a replica panics.
+/// If a report is untrue, a guarantee is violated, or a replica panics.
 pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
     let mut rng = Rng::new(seed.rotate_left(32) ^ u64::from(replicas));
     let mut cluster = Cluster::formatted(Setup {
@@ -71,8 +71,8 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
 }
 
 impl Nemesis {
-    /// Stops every replica in the middle of its work, and then harms their disks with no regard to
-    /// the contract.
+    /// Crashes every replica, and then damages their disks without regard to the guarantees'
+    /// limits.
     fn wreck(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         cluster.world.tell(format_args!("== a disaster"));
@@ -96,9 +96,9 @@ impl Nemesis {
                 harm_log(&mut cluster.world, victim, index.saturating_sub(2), harm)
             });
         }
-        // An operator usually finds out by starting them. But they could rightly lose entries if
-        // more disks are old than any two quorums have to spare, and could found another ledger if
-        // no log is left.
+        // An operator usually discovers the damage by starting the replicas. Skip that if they
+        // could legitimately lose entries, because as many disks are old as two quorums share. Also
+        // skip it if no log is left, because they could then found a new ledger.
         let old = cluster.world.those(|machine| machine.condition.old).len();
         let overlap = 2 * cluster.world.setup.quorum() - everyone.len();
         let has_log = |replica| {
@@ -132,12 +132,12 @@ impl Nemesis {
         match self.rng.below(8) {
             0 | 1 => cluster.world.wipe(victim),
             2 => cluster.world.format(victim),
-            // A disk with no superblock and some foreign blocks can pass for another ledger's, and
-            // is then refused.
+            // Wipe a disk that has foreign blocks instead. Without its superblock it could look
+            // like another ledger's disk, and would be refused.
             3..=5 if self.given_foreign_blocks.contains(victim) => cluster.world.wipe(victim),
             3 | 4 => _ = cluster.lose_superblocks([victim.0]),
-            // With stray sectors as well, what is left of its superblock can pass for another
-            // replica's.
+            // Do this only if the superblock is intact. Otherwise stray sectors in the spare file
+            // could make it look like another replica's.
             5 if has_whole_superblock => {
                 cluster.crash([victim.0]).may_be_empty([victim.0]);
                 cluster
@@ -164,15 +164,15 @@ impl Nemesis {
         }
     }
 
-    /// Recovers from a majority or more, starting again after each interruption. `None` if they
-    /// hold no ledger.
+    /// Recovers from a majority of the disks or more, starting again after each interruption.
+    /// Returns `None` if those disks hold no ledger.
     fn recover(&mut self, cluster: &mut Cluster) -> Option<Plan> {
         let (everyone, quorum) = (cluster.world.setup.everyone(), cluster.world.setup.quorum());
         let count = self
             .rng
             .of(&[quorum, quorum + 1, everyone.len(), everyone.len()]);
         let mut members = self.rng.several(count, cluster.all());
-        // A disk that cannot be read is replaced.
+        // The operator replaces any disk that cannot be read.
         for &member in &members {
             if let Err(RecoveryError::Open(_)) = cluster.survey(member) {
                 cluster.wipe([member]);
@@ -181,7 +181,8 @@ impl Nemesis {
         loop {
             let plan = match cluster.plan_recovery(members.clone()) {
                 Err(RecoveryError::NoLedger) => return None,
-                // The disk has lost all that could show which side of the last recovery it is on.
+                // Nothing is left on this disk to show that it took part in the last recovery, so
+                // the operator wipes it.
                 Err(RecoveryError::LeftOut { stale, .. })
                     if cluster.world.machine(stale).condition.empty =>
                 {
@@ -202,7 +203,8 @@ impl Nemesis {
         }
     }
 
-    /// Gives whether it ran to its end. Either way the machine may then lose its power.
+    /// Applies the plan to one disk, possibly crashing partway, and returns whether it finished.
+    /// The machine may lose power afterwards in either case.
     fn apply(&mut self, cluster: &mut Cluster, plan: &Plan, member: ReplicaId) -> bool {
         cluster.world.drive(member).fuse = self.rng.one_in(8).then(|| self.rng.below(12) as u32);
         let applied = cluster.apply_recovery(plan, member.0);
@@ -218,8 +220,8 @@ impl Nemesis {
         applied.is_ok()
     }
 
-    /// Starts the recovered cluster, not all at once and with some crashes. Gives how long it took
-    /// to serve, or `None` if it need not, because some committed entry has no intact copy left.
+    /// Starts the recovered replicas, gradually and with some crashes. Returns how long the cluster
+    /// took to serve, or `None` if it cannot because some committed entry has no intact copy.
     fn restart(
         &mut self,
         cluster: &mut Cluster,
@@ -286,15 +288,15 @@ fn harm_log(world: &mut World, victim: ReplicaId, index: u64, harm: Harm) {
         return;
     };
     let used = block.entries().last().map_or(1, |entry| entry.span.end);
-    // Zeros at the end of a log whose superblock is damaged make an old disk, since nothing shows
-    // what was there.
+    // If the superblock is damaged too, destroying the end of the log makes an old disk, because
+    // nothing shows that the block was ever written.
     let has_whole_superblock = world.drive(victim).medium.superblock_is_whole();
     world.machine(victim).condition.old |=
         !has_whole_superblock && matches!(harm, Harm::Zero | Harm::GarbleSector);
     world.harm(victim, harm, spot, 0..used);
 }
 
-/// Those of these blocks that are intact on a replica's disk.
+/// The blocks, of those given, that are intact on a replica's disk.
 fn intact_on(world: &World, replica: ReplicaId, blocks: &[LogBlock]) -> Vec<LogBlock> {
     let only = ReplicaSet::NONE.with(replica);
     blocks

@@ -1,4 +1,4 @@
-//! Faults that involve more than one founding: a founding that is interrupted, disks that are
+//! The nemesis's faults that involve cluster identity: an interrupted founding, disks that are
 //! formatted by mistake, and disks and blocks from an earlier founding under the same name.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
@@ -16,12 +16,12 @@ const EMPTY: Condition = Condition {
     empty: true,
 };
 
-/// The most blocks in the log of the earlier founding. Most runs' logs pass this length on their
-/// way.
+/// The most blocks in the earlier founding's log. Most runs' logs grow past this, so the foreign
+/// log is sometimes longer than the real one and sometimes shorter.
 const REHEARSAL_BLOCKS: u64 = 24;
 
 impl Nemesis {
-    /// Crashes, cuts off and wipes replicas while they found the cluster, and then lets them
+    /// Crashes, partitions and wipes replicas while they found the cluster, and then lets them
     /// finish.
     pub(super) fn disturb_founding(&mut self, cluster: &mut Cluster) {
         let (everyone, round_trip) = (
@@ -68,7 +68,7 @@ impl Nemesis {
         });
     }
 
-    /// Deals [`Fault::MistakenFormat`], [`Fault::ForeignDisk`] or [`Fault::ForeignBlocks`].
+    /// Injects [`Fault::MistakenFormat`], [`Fault::ForeignDisk`] or [`Fault::ForeignBlocks`].
     pub(super) fn mix_foundings(&mut self, cluster: &mut Cluster, fault: Fault, victim: ReplicaId) {
         if fault != Fault::ForeignBlocks && !cluster.world.may_worsen(victim, EMPTY) {
             return;
@@ -116,7 +116,7 @@ impl Nemesis {
         }
     }
 
-    /// Does what a replica with a foreign disk tells its operator to: starts it on an empty one.
+    /// Wipes the foreign disks of these replicas, as their error message tells an operator to do.
     pub(super) fn replace_foreign_disks(&mut self, world: &mut World, among: ReplicaSet) {
         for replica in world
             .those(|machine| machine.foreign)
@@ -127,8 +127,9 @@ impl Nemesis {
         }
     }
 
-    /// Formats a majority, while the others are up, down or cut off. No write may get through until
-    /// the real disks are back, and then nothing may be missing.
+    /// Formats a majority of the disks, while the other replicas are up, down or partitioned. No
+    /// formatted replica may be confirmed or found a new ledger, and nothing may be missing once
+    /// the real disks are back.
     pub(super) fn format_a_majority(&mut self, cluster: &mut Cluster) {
         let (everyone, quorum) = (cluster.world.setup.everyone(), cluster.world.setup.quorum());
         if everyone.len() == quorum {

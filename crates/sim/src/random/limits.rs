@@ -1,5 +1,5 @@
-//! An operator who keeps changing the banks' limits during a random run, often to values that they
-//! reach.
+//! A simulated operator who keeps changing the banks' limits during a random run, often to values
+//! low enough for the banks to reach.
 
 use mendlog_ledger::{
     BankId, Caller, ClientId, Control, Limit, Operation, Request, RequestId, SetLimit,
@@ -9,7 +9,7 @@ use mendlog_state::Query;
 use super::workload::BANKS;
 use crate::Rng;
 
-/// Makes the operator's requests, under a client ID of its own.
+/// Builds the operator's requests, under a client ID of its own.
 pub(super) struct LimitChanges {
     rng: Rng,
     last: RequestId,
@@ -25,12 +25,13 @@ impl LimitChanges {
         Self { rng, last }
     }
 
+    /// Builds a request with a few random changes.
     pub(super) fn next_change(&mut self) -> Request {
         let changes: Vec<SetLimit> = (0..self.rng.within(1..=4)).map(|_| self.change()).collect();
         self.request(changes)
     }
 
-    /// Returns both rates to their built-in values, for every bank.
+    /// Builds a request that resets both rate limits to their built-in values, for every bank.
     pub(super) fn lift_rates(&mut self) -> Request {
         let banks = (1..=BANKS)
             .map(|bank| Some(BankId(bank as u32)))
@@ -49,6 +50,7 @@ impl LimitChanges {
         )
     }
 
+    /// Draws a read of the limits, and its caller.
     pub(super) fn read(&mut self) -> (Caller, Query) {
         (
             self.bank().map_or(Caller::Operator, Caller::Bank),

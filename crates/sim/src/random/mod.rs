@@ -1,10 +1,10 @@
-//! One random run: storms, and after each a calm in which the cluster owes what the contract
-//! promises.
+//! Random runs: everything about the cluster, its clients and its faults is drawn from a seed.
 //!
-//! In a storm nothing is asked of the cluster but that it never be wrong. A calm picks a bare
-//! quorum or more, ends the passing faults among those alone, and puts back only the bytes without
-//! which they would not hold every entry. All else stays broken, and they must serve. The run ends
-//! with every replica mended, and with every answer checked against the log.
+//! A run alternates two phases. In a *fault phase* the [`Nemesis`] injects faults, and only safety
+//! is checked. A *liveness phase* then picks a quorum or more, called the *core*. It ends transient
+//! faults among those replicas only, and restores only the bytes without which they would lack an
+//! entry. Everything else stays broken, and the core must serve. At the end all replicas must
+//! repair themselves, and every answer is checked against the log.
 
 mod clients;
 mod corruption;
@@ -32,19 +32,22 @@ use crate::{
     Cluster, Coverage, FollowerSpec, Harm, Mark, Rng, Setup, Trace, World, millis, numbers, seconds,
 };
 
-/// What came of a run that kept every promise.
+/// The summary of a run in which every guarantee held.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
-    /// Of everything that happened.
+    /// A hash of everything that happened.
     pub digest: u64,
+    /// The faults that were injected and the marks that were reached.
     pub coverage: Coverage,
+    /// How much simulated time passed.
     pub simulated: Duration,
-    /// How many entries were committed, and how many of those while faults were being dealt.
+    /// How many entries were committed.
     pub entries: u64,
+    /// How many of those were committed during fault phases.
     pub entries_in_storms: u64,
-    /// The longest that a calm waited for service.
+    /// The longest that the cluster took to serve in a liveness phase.
     pub slowest_recovery: Duration,
-    /// Whether it ran with the timeouts that the server runs with.
+    /// Whether the run used the server's default timeouts.
     pub shipped_timeouts: bool,
 }
 
@@ -62,7 +65,7 @@ impl Run {
 ///
 /// # Panics
 ///
-/// If a promise is broken, or a replica panics.
+/// If a guarantee is violated, or a replica panics.
 pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     let mut rng = Rng::new(!seed);
     let setup = Setup {
@@ -88,7 +91,8 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     if rng.one_in(100) {
         clients.send_largest(rng.about(seconds(2)));
     }
-    // Not drawn from the dice, so that the other seeds keep their choices.
+    // Derived from the seed instead of drawn from `rng`, so that seeds which are kept as regression
+    // tests keep their later choices.
     if seed % 7 < 3 {
         clients.change_limits(Rng::new(seed.rotate_left(32) ^ u64::from(replicas)));
     }
@@ -97,7 +101,8 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     draw_followers(&mut cluster, Rng::new(seed.rotate_left(41)));
 
     let mut nemesis = Nemesis::draw(rng.fork(), replicas);
-    // Usually there is a log to damage before the first fault, but founding must survive them too.
+    // Usually let the cluster build a log before the first fault. In a third of the runs, inject
+    // faults into the founding instead.
     match rng.of(&[Duration::ZERO, seconds(1), seconds(1)]) {
         Duration::ZERO => nemesis.disturb_founding(&mut cluster),
         head_start => _ = cluster.run_for(head_start),
@@ -138,7 +143,7 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     }
 }
 
-/// In a third of the runs, consumers follow the whole log and the banks' feeds from start to end.
+/// In a third of the runs, starts clients that follow the whole log or a bank's feed until the end.
 fn draw_followers(cluster: &mut Cluster, mut rng: Rng) {
     if !rng.one_in(3) {
         return;
@@ -159,7 +164,7 @@ fn draw_followers(cluster: &mut Cluster, mut rng: Rng) {
 }
 
 impl Nemesis {
-    /// Gives how long the cluster took to serve.
+    /// Runs a liveness phase, and returns how long the core took to serve.
     fn calm(&mut self, cluster: &mut Cluster) -> Duration {
         let world = &cluster.world;
         let size = world.setup.quorum()
@@ -175,7 +180,8 @@ impl Nemesis {
         let began = cluster.world.now();
         cluster.assert_served_by(numbers(core));
         let took = cluster.world.now() - began;
-        // Once could be luck, such as a failing primary's last breath.
+        // Require service a second time. The first could have come from a primary that was just
+        // about to fail.
         cluster
             .run_for(cluster.world.setup.tuning.timeout * 2)
             .assert_served_by(numbers(core));
@@ -183,8 +189,8 @@ impl Nemesis {
         took
     }
 
-    /// Does the least after which the contract promises that these replicas serve. It may have to
-    /// add some to them, and gives them all.
+    /// Makes the smallest changes after which the guarantees require `core` to serve. If `core`
+    /// lacks a committed block, a replica that has it is added. Returns the final core.
     fn restore(&mut self, cluster: &mut Cluster, mut core: ReplicaSet) -> ReplicaSet {
         let world = &mut cluster.world;
         for block in world.truth.committed() {
@@ -208,6 +214,7 @@ impl Nemesis {
         core
     }
 
+    /// Restores each entry that the core needs and has no intact copy of.
     fn put_back_what_is_needed(&mut self, world: &mut World, core: ReplicaSet) {
         let mut losses = world.committed_losses(core);
         let doubtful: Vec<_> = world
@@ -215,8 +222,8 @@ impl Nemesis {
             .iter()
             .flat_map(|block| world.losses(block, core))
             .collect();
-        // If a quorum never wrote them, they were never acknowledged, and the cluster must find
-        // that out.
+        // Damaged uncommitted entries are restored only if they might have been acknowledged. If a
+        // quorum never wrote them, the cluster must work out for itself that it can drop them.
         let sound = core.minus(world.those(|machine| machine.condition.empty));
         if doubtful
             .iter()
@@ -235,6 +242,7 @@ impl Nemesis {
         }
     }
 
+    /// Ends a run: heals everything, lets the clients finish, and makes the final checks.
     fn finish(&mut self, cluster: &mut Cluster) {
         self.restore(cluster, cluster.world.setup.everyone());
         cluster.clients.iter_mut().for_each(Clients::wind_down);
@@ -247,8 +255,8 @@ impl Nemesis {
             cluster.describe()
         );
         cluster.assert_followers_catch_up();
-        // A scrub cannot check a table that is half written, and a lie may have struck one just
-        // now.
+        // A scrub cannot check a table that is still being written, and an armed fault may just
+        // have damaged one. So wait for maintenance to finish first.
         cluster.run_for(millis(500)).assert_converges().run_until(
             "no volume is being written",
             |cluster| {
@@ -272,7 +280,7 @@ impl Nemesis {
         cluster.stop(cluster.all());
         self.check_tools(cluster, mended);
 
-        // All that a replica has come to rely on must have been flushed.
+        // Cut the power, to check that everything a replica relies on has been flushed.
         cluster.crash(cluster.all());
         for replica in cluster
             .world
@@ -287,7 +295,8 @@ impl Nemesis {
         }
     }
 
-    /// `inspect` must point at an entry's own bytes, and `verify` must notice one bit of them.
+    /// Checks that `inspect` points at an entry's own bytes, and that `verify` notices one flipped
+    /// bit in them.
     fn check_tools(&mut self, cluster: &mut Cluster, mended: Position) {
         let replica = ReplicaId(self.rng.below(cluster.all().len()) as u8);
         let position = Position(self.rng.within(1..=mended.0));

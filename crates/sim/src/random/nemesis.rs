@@ -1,8 +1,9 @@
-//! The storm: which faults a seed has, when they strike, whom, and for how long.
+//! The nemesis, which chooses a random run's faults: which kinds, when, on which replicas and for
+//! how long. The sibling modules implement the individual faults.
 //!
-//! Each seed switches on only some kinds, since a fault that is always there hides the bugs that
-//! need its absence. Faults are aimed as well as scattered: at the primary, into a rush of writes,
-//! and at a replica that has just noted something delicate, such as a new view or a checkpoint.
+//! Each seed enables only some kinds (swarm testing), because a fault that is always present hides
+//! the bugs that need its absence. Some faults are targeted: at the primary, at a burst of writes,
+//! or at a replica that has just reported a risky step such as a new view or a checkpoint.
 
 use std::time::Duration;
 
@@ -16,8 +17,8 @@ use crate::{
 };
 use crate::{millis, numbers, seconds};
 
-/// The faults that are dealt one at a time, in families. The rest are weather, or follow from a
-/// crash.
+/// The faults that the nemesis injects one at a time. A seed tends to enable or disable a family
+/// together. The other kinds happen to messages at random, or result from a crash.
 #[rustfmt::skip]
 const DECK: [&[Fault]; 7] = {
     use Fault::*;
@@ -34,15 +35,18 @@ const DECK: [&[Fault]; 7] = {
         &[MistakenFormat, ForeignDisk, ForeignBlocks],
     ]
 };
+/// How many earlier images of each disk are kept for rollbacks.
 const IMAGES: usize = 5;
 
+/// Injects random faults into a cluster, and schedules their ends.
 pub(super) struct Nemesis {
     pub(super) rng: Rng,
-    /// This seed's faults, each as many times as it is likely.
+    /// The faults that this seed enables, each repeated in proportion to its probability.
     hand: Vec<Fault>,
     weather: Weather,
-    /// The mean time between faults, and the longest that one lasts.
+    /// The mean time between faults.
     gap: Duration,
+    /// The longest that a transient fault lasts.
     longest: Duration,
     /// Whether damage may take an entry's last intact copy.
     pub(super) reckless: bool,
@@ -50,11 +54,12 @@ pub(super) struct Nemesis {
     pub(super) images: Vec<Vec<Image>>,
     /// The disks of an earlier founding, made when they are first needed.
     pub(super) rehearsal: Vec<Image>,
-    /// The replicas that have been given blocks from those.
+    /// The replicas whose disks have been given blocks from the earlier founding.
     pub(super) given_foreign_blocks: ReplicaSet,
     plans: Vec<(Duration, Plan)>,
 }
 
+/// Something that the nemesis has scheduled for later, usually the end of a fault.
 #[derive(PartialEq)]
 pub(super) enum Plan {
     Strike(ReplicaId),
@@ -105,7 +110,7 @@ impl Nemesis {
         }
     }
 
-    /// Deals faults for a while, and leaves in place those that have not run their course.
+    /// Injects random faults for `span`. Faults that are still active at the end are left in place.
     pub(super) fn storm(&mut self, cluster: &mut Cluster, span: Duration) {
         let (mut next, end) = (cluster.world.now(), cluster.world.now() + span);
         let mut heard = cluster.world.replica_events.len();
@@ -130,7 +135,8 @@ impl Nemesis {
                     .iter()
                     .all(|(_, plan)| *plan != Plan::Start(replica))
                 {
-                    // A quick restart meets the messages that were meant for the last boot.
+                    // Sometimes restart quickly, so that the new process receives messages meant
+                    // for the old one.
                     let longest = self.rng.of(&[self.longest, self.longest, millis(20)]);
                     self.plans.push((
                         now + self.rng.span(longest / 64, longest),
@@ -141,7 +147,8 @@ impl Nemesis {
         }
     }
 
-    /// Deals nothing new, until a deadline or until something has come about.
+    /// Runs until `deadline` or until a condition holds. Scheduled actions are carried out, but no
+    /// new fault is drawn.
     pub(super) fn pass_time(
         &mut self,
         cluster: &mut Cluster,
@@ -178,7 +185,8 @@ impl Nemesis {
         }
     }
 
-    /// Ends every passing fault of these replicas and between them. Damage to their disks stays.
+    /// Ends every transient fault on these replicas and on the links between them. Damage to their
+    /// disks stays.
     pub(super) fn spare(&mut self, cluster: &mut Cluster, core: ReplicaSet) {
         let world = &mut cluster.world;
         world.network.weather = Weather {
@@ -216,6 +224,8 @@ impl Nemesis {
         }
     }
 
+    /// Starts a replica. If its disk has had nothing but crashes, sometimes checks first that
+    /// `verify` finds no damage.
     pub(super) fn start(&mut self, cluster: &mut Cluster, replica: ReplicaId) {
         let machine = &cluster.world.machines[replica.index()];
         let merely_crashed =
@@ -235,6 +245,8 @@ impl Nemesis {
         world.setup.longest_latency() * 4 + world.setup.disk_latency * 8 + world.setup.tuning.linger
     }
 
+    /// Picks a victim, often the primary, and schedules a fault for it, often during a burst of
+    /// writes.
     fn take_aim(&mut self, cluster: &mut Cluster) {
         let (now, round_trip) = (cluster.world.now(), Self::round_trip(&cluster.world));
         let primary = cluster.leader().filter(|_| self.rng.one_in(4));
@@ -254,6 +266,7 @@ impl Nemesis {
         ));
     }
 
+    /// Saves an image of a replica's disk, to roll back to later.
     pub(super) fn take_image(&mut self, world: &World, replica: ReplicaId) {
         if world.machines[replica.index()].foreign {
             return;
@@ -268,6 +281,8 @@ impl Nemesis {
         images.push(image);
     }
 
+    /// If the `nth` replica event marks a risky step, sometimes schedules a fault on that replica
+    /// right after it.
     fn overhear(&mut self, world: &World, nth: usize) {
         let (replica, event) = &world.replica_events[nth];
         let odds = match event {
@@ -292,10 +307,12 @@ impl Nemesis {
         }
     }
 
+    /// Schedules an action for a given time.
     pub(super) fn at(&mut self, time: Duration, plan: Plan) {
         self.plans.push((time, plan));
     }
 
+    /// Schedules an action after a random fault duration.
     pub(super) fn later(&mut self, now: Duration, plan: Plan) {
         self.plans
             .push((now + self.rng.span(self.longest / 64, self.longest), plan));
@@ -332,6 +349,7 @@ impl Nemesis {
         }
     }
 
+    /// Injects one of the enabled faults, chosen at random.
     pub(super) fn strike(&mut self, cluster: &mut Cluster, victim: ReplicaId) {
         use Fault::*;
         let (fault, now) = (self.rng.of(&self.hand), cluster.world.now());
@@ -393,7 +411,7 @@ impl Nemesis {
         }
     }
 
-    /// The victim, and as often as not some others.
+    /// Returns the victim and, half the time, some other replicas to suffer the same fault.
     pub(super) fn company(&mut self, world: &World, victim: ReplicaId) -> ReplicaSet {
         let others = if self.rng.one_in(2) {
             0
@@ -407,6 +425,7 @@ impl Nemesis {
             .collect()
     }
 
+    /// Crashes, shuts down or pauses the victim.
     fn interrupt(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
         let (now, ending) = (
             world.now(),

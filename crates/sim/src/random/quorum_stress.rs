@@ -1,10 +1,11 @@
-//! A siege: the storm that the protocol's rules were written for.
+//! Quorum stress: a fault phase that targets the view change rules.
 //!
-//! Scattered faults seldom line up. To need a rule, a write must be held by a bare quorum, one of
-//! those must forget it, and the next view must be formed by just the wrong others. So a siege goes
-//! in bouts, each of which lets only a quorum or so hear one another, and ends at a telling moment:
-//! a promise on its way, a view just started, a write just committed. Between bouts replicas crash
-//! together and disks go back in time.
+//! Independent random faults seldom line up as those rules need. A write must be held by a bare
+//! quorum, one of its members must forget it, and the next view must be formed by exactly the wrong
+//! others. So this phase runs in steps. In each step only about a quorum of replicas, the *side*,
+//! is connected. A step ends at a critical moment: a promise is in transit, a view has just
+//! started, or a write has just committed. Between steps, replicas crash together and disks are
+//! rolled back.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::Event;
@@ -12,7 +13,8 @@ use mendlog_replica::Event;
 use super::nemesis::Nemesis;
 use crate::{Cluster, Ending, Fate, Fault, Link, Machine, Messages, numbers};
 
-/// Messages that do most harm if they arrive after their sender has changed its mind, or lost it.
+/// The kinds of message that do most harm if they arrive after their sender has moved to another
+/// view or lost its state.
 const DELICATE: [&str; 10] = [
     "do-view-change",
     "do-view-change",
@@ -38,6 +40,8 @@ impl Nemesis {
         }
     }
 
+    /// Crashes replicas and rolls back or wipes disks, favouring the last side. A lower
+    /// `fault_odds` means more faults.
     fn between_bouts(&mut self, cluster: &mut Cluster, side: ReplicaSet, violence: u64) {
         let world = &mut cluster.world;
         let victim = |nemesis: &mut Self| {
@@ -74,7 +78,8 @@ impl Nemesis {
         }
     }
 
-    /// Usually a bare quorum, with as few of the last side as it can have.
+    /// Partitions the network around a new side: usually a bare quorum that overlaps the last side
+    /// as little as possible.
     fn next_side(&mut self, cluster: &mut Cluster, last: ReplicaSet) -> ReplicaSet {
         let world = &mut cluster.world;
         let (everyone, quorum) = (world.setup.everyone(), world.setup.quorum());
@@ -99,7 +104,7 @@ impl Nemesis {
         for (from, to) in [(side, rest), (rest, side)] {
             world.network.change(from, to, |link| link.cut = true);
         }
-        // A replica that hears both sides may be led by either.
+        // Sometimes connect one replica to both sides, so that two primaries can compete for it.
         if let Some(go_between) = self.rng.pick(side.iter()).filter(|_| self.rng.one_in(4)) {
             let go_between = ReplicaSet::NONE.with(go_between);
             world
@@ -112,6 +117,7 @@ impl Nemesis {
         side
     }
 
+    /// Runs one step with this side connected, until a critical moment or a timeout.
     fn bout(&mut self, cluster: &mut Cluster, side: ReplicaSet) {
         let everyone = cluster.world.setup.everyone();
         for replica in everyone.iter() {
@@ -168,8 +174,8 @@ impl Nemesis {
         }
     }
 
-    /// Lets some of what earlier bouts held back arrive, and chooses what this one holds back or
-    /// copies.
+    /// Sometimes delivers the messages that earlier steps held back, and chooses which ones this
+    /// step holds or copies.
     fn settle_old_messages(&mut self, cluster: &mut Cluster, side: ReplicaSet) {
         cluster.world.network.rules.clear();
         if self.rng.one_in(2) {

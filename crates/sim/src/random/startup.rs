@@ -1,5 +1,6 @@
-//! Faults aimed at what a replica concludes from its own disk at a start: outages, writes that a
-//! power cut destroys, log files missing from the middle, and stray sectors in the superblock.
+//! The nemesis's faults that target a replica's recovery from its own disk at startup: disk
+//! outages, writes destroyed by a power cut, missing log files, and stray sectors in the
+//! superblock.
 
 use mendlog_base::ReplicaId;
 use mendlog_store::{BLOCK_SIZE, FileName};
@@ -7,12 +8,12 @@ use mendlog_store::{BLOCK_SIZE, FileName};
 use super::nemesis::{Nemesis, Plan};
 use crate::{Cluster, Condition, Ending, Fault, Files, Outage, SECTOR_SIZE, World, is_superblock};
 
-/// The most reads that one outage fails. A starting replica makes more in the ten seconds after
-/// which it takes sectors for bad, so this is an outage that it must sit out.
+/// The most reads that one outage fails. A starting replica makes more reads than this in the ten
+/// seconds before it gives sectors up as bad, so it must outlast every such outage.
 const MOST_FAILED_READS: u64 = 300;
 
 impl Nemesis {
-    /// Begins an outage on some disks or on all, and usually restarts their replicas into it.
+    /// Begins an outage on some or all disks, and usually restarts their replicas during it.
     pub(super) fn begin_outage(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
         let victims = if self.rng.one_in(3) {
             world.setup.everyone()
@@ -48,8 +49,8 @@ impl Nemesis {
         }
     }
 
-    /// From now on, a power cut may destroy the blocks in flight on any disk. One comes soon, in a
-    /// rush of writes.
+    /// Lets power cuts destroy the blocks being written on any disk from now on, and arranges one
+    /// during a burst of writes.
     pub(super) fn ruin_writes(&mut self, cluster: &mut Cluster) {
         let (now, round_trip) = (cluster.world.now(), Self::round_trip(&cluster.world));
         cluster
@@ -59,8 +60,8 @@ impl Nemesis {
         let world = &mut cluster.world;
         for replica in world.setup.everyone().iter() {
             world.drive(replica).medium.ruins_writes = true;
-            // Each stops in the middle of a write of its own, so that all of them have something in
-            // flight.
+            // Crash each replica partway through its own writes, so that all of them have something
+            // in flight.
             if !self.rng.one_in(4) {
                 world.machine(replica).doom = Ending::PowerCut;
                 world.drive(replica).fuse = Some(self.rng.scale(1..=12) as u32);
@@ -68,8 +69,8 @@ impl Nemesis {
         }
     }
 
-    /// Takes a log file that is not the last, and the file `superblock` with it if the contract
-    /// allows.
+    /// Deletes a log file other than the last. If the limits allow another empty disk, deletes the
+    /// main superblock file too.
     pub(super) fn lose_middle_file(&mut self, world: &mut World, victim: ReplicaId) {
         for victim in self.company(world, victim).iter() {
             let mut files = world.drive(victim).medium.list();

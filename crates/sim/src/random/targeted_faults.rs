@@ -1,5 +1,5 @@
-//! Faults of the network and of scheduling, which leave replicas with different ideas of what has
-//! happened.
+//! The nemesis's faults of the network and of job scheduling, which leave replicas disagreeing
+//! about what has happened.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::Lane;
@@ -7,6 +7,7 @@ use mendlog_replica::Lane;
 use super::nemesis::{Nemesis, Plan};
 use crate::{Cluster, Fate, Fault, Link, Messages, World, millis, numbers, seconds};
 
+/// The job lanes that can be stalled.
 pub(super) const LANES: [Lane; 6] = [
     Lane::Log,
     Lane::Superblock,
@@ -16,7 +17,8 @@ pub(super) const LANES: [Lane; 6] = [
     Lane::Background,
 ];
 
-/// The steps of the protocol between which a replica is most exposed.
+/// The kinds of message that may be held back. Delaying one leaves a replica between two steps of
+/// the protocol.
 pub(super) const KINDS: [&str; 16] = [
     "start-view-change",
     "do-view-change",
@@ -37,6 +39,7 @@ pub(super) const KINDS: [&str; 16] = [
 ];
 
 impl Nemesis {
+    /// Cuts, slows or flaps the links between the victims and the other replicas, for a while.
     pub(super) fn sever(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
         let side = self.company(world, victim);
         let rest = world.setup.everyone().minus(side);
@@ -69,8 +72,8 @@ impl Nemesis {
         self.later(world.now(), Plan::MendLinks(from, to));
     }
 
-    /// Leaves the primary with too few backups, and gives it writes and reads. The log that they
-    /// then have is one that the rest may never hear of.
+    /// Isolates the primary with too few backups to commit, and sends it writes and reads. That
+    /// side's logs then have entries that the rest may never see.
     pub(super) fn strand_primary(&mut self, cluster: &mut Cluster) {
         let (Some(primary), Some(clients)) =
             (cluster.leader().map(ReplicaId), &mut cluster.clients)
@@ -96,7 +99,8 @@ impl Nemesis {
         world.network.change(rest, side, |link| link.cut = true);
         let (now, timeout) = (world.now(), world.setup.tuning.timeout);
         clients.rush(now, timeout / 4, Some(primary));
-        // A primary that is frozen does not learn that it has been replaced.
+        // Sometimes freeze the primary too, so that it wakes to a read without knowing that it has
+        // been replaced.
         if self.rng.one_in(3) {
             let (freezes, wakes) = (
                 now + self.rng.about(timeout / 4),
@@ -107,7 +111,8 @@ impl Nemesis {
             clients.look(wakes, primary, world.history.seen());
         }
         let mut mended = now + self.rng.about(timeout * 4);
-        // Before the rest have gone on without them, so that theirs is still the best log.
+        // Sometimes damage the uncommitted tail and heal the partition before the rest have formed
+        // a view, while the damaged log is still the best one.
         if self.rng.one_in(4) {
             mended = now + self.rng.about(timeout / 2);
             self.at(mended, Plan::RuinTail(side));
@@ -115,6 +120,7 @@ impl Nemesis {
         self.at(mended, Plan::MendLinks(side, rest));
     }
 
+    /// Holds back one kind of message to or from the victims, for a while.
     pub(super) fn hold_messages(&mut self, world: &mut World, victim: ReplicaId) {
         let (kind, some) = (
             Messages::of(self.rng.of(&KINDS)),
@@ -131,6 +137,7 @@ impl Nemesis {
         self.at(released, Plan::Release(messages));
     }
 
+    /// Stalls one lane of the victims' jobs, for a while.
     pub(super) fn stall_jobs(&mut self, world: &mut World, victim: ReplicaId) {
         let lane = self.rng.of(&LANES);
         for victim in self.company(world, victim).iter() {

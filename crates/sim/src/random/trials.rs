@@ -1,5 +1,5 @@
-//! Faults that the contract covers only when all else is well, each staged on a healthy cluster
-//! under load.
+//! Special scenarios: faults that the guarantees cover only when nothing else is wrong. Each is
+//! therefore staged on a healthy cluster, under the run's usual load.
 
 use mendlog_base::ReplicaSet;
 use mendlog_ledger::AccountId;
@@ -12,6 +12,7 @@ use crate::check::{Promise, ensure};
 use crate::{Cluster, Condition, Harm, Mark, SimulatedDisk, millis, numbers, seconds, transfer};
 
 impl Nemesis {
+    /// Heals the cluster, and runs one special scenario chosen at random.
     pub(super) fn hold_trial(&mut self, cluster: &mut Cluster) {
         self.restore(cluster, cluster.world.setup.everyone());
         await_health(cluster);
@@ -23,8 +24,8 @@ impl Nemesis {
         }
     }
 
-    /// With an entry gone from every disk the cluster must refuse writes and say why, and it must
-    /// resume when the bytes are put back under one running replica.
+    /// Destroys an entry on every disk. The cluster must refuse writes and say why, and must resume
+    /// when the bytes are restored on one running replica.
     fn lose_an_entry(&mut self, cluster: &mut Cluster) {
         let (everyone, committed) = (
             cluster.world.setup.everyone(),
@@ -41,7 +42,8 @@ impl Nemesis {
             .tell(format_args!("== entry {position} is to be lost"));
         let holders = cluster.world.holders(&block, everyone);
         let witness = self.rng.pick(holders.iter()).expect("it is committed").0;
-        // Let the last of them record it, as a scrub covers only what the superblock does.
+        // Wait until the replica that will scrub has the entry in its superblock's head, because a
+        // scrub goes no further.
         let has_recorded = |status: Status| status.applied.min(status.durable) >= position;
         cluster
             .run_until("it is durable", |cluster| {
@@ -57,7 +59,7 @@ impl Nemesis {
         }
         cluster.scrub(witness);
         cluster.run_for(seconds(2));
-        // Neither a new view nor a restart, even of all, may forget it.
+        // The loss must still be known after a view change or a restart, even of all replicas.
         let restarted = match self.rng.below(4) {
             0 => cluster.leader().into_iter().collect(),
             1 => vec![witness],
@@ -73,7 +75,7 @@ impl Nemesis {
         let request = cluster.request(transfer(1, 2, 1));
         let response = cluster.ask(self.rng.of(&cluster.all()), Call::Write(request));
 
-        // Some replica may have had the block in memory, and mended the rest.
+        // Some replica may have had the block in its cache, and repaired the others from that.
         let losses = cluster.world.losses(&block, everyone);
         if losses.is_empty() {
             return;
@@ -94,9 +96,9 @@ impl Nemesis {
             .reach(Mark::ResumedAfterLoss);
     }
 
-    /// As many clocks as may be wrong are wrong in the same way, and as many right ones as can be
-    /// spared fall silent, perhaps in a blackout. The rest must serve, and the stopwatch judges the
-    /// holds that they take.
+    /// Sets as many clocks wrong as the guarantee allows, all in the same way, and silences as many
+    /// right ones as a quorum can spare. The remaining replicas must serve, and the real-time
+    /// checker judges the holds that they accept.
     pub(super) fn split_the_clocks(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         self.restore(cluster, everyone);
@@ -148,8 +150,8 @@ impl Nemesis {
         set_right(cluster.run_for(seconds(3)));
     }
 
-    /// Has as few as a quorum take writes, perhaps in a new view, and gives those. Once most of
-    /// them have forgotten it, only one may know.
+    /// Commits writes on as few replicas as a quorum, possibly in a new view, and returns those
+    /// replicas. After most of them are rolled back, a single one may have the writes.
     fn go_on_without_some(&mut self, cluster: &mut Cluster) -> ReplicaSet {
         let (everyone, quorum) = (cluster.world.setup.everyone(), cluster.world.setup.quorum());
         let size = self.rng.of(&[quorum, quorum, quorum + 1, everyone.len()]);
@@ -169,8 +171,8 @@ impl Nemesis {
         holders
     }
 
-    /// Three old disks while the others run or, after a power cut, three among six or two among
-    /// five.
+    /// Rolls back as many disks as the guarantees allow: three while the others keep running or,
+    /// after a power cut, three among six or two among five.
     fn roll_several_back(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         everyone
@@ -211,7 +213,8 @@ impl Nemesis {
     }
 }
 
-/// Writes are refused for the right reason, reads go on, and room is all that it takes to resume.
+/// Fills every disk. Writes must be refused as such, reads must continue, and freeing space must be
+/// enough to resume.
 fn fill_every_disk(cluster: &mut Cluster) {
     cluster.world.tell(format_args!("== every disk is to fill"));
     let reserve = cluster.world.setup.tuning.reserve_bytes;
@@ -230,10 +233,11 @@ fn fill_every_disk(cluster: &mut Cluster) {
             .filter(|&replica| cluster.world.drive(replica).free_bytes() >= bytes)
             .count()
     };
-    // A reserve smaller than one rush of writes can be used up, or won back, between two looks at
-    // it.
+    // A small reserve can be used up, or freed again, by one burst of writes between two checks of
+    // the free space.
     let is_small = reserve < 1 << 20;
-    // Dropping an old checkpoint may have made room.
+    // Removing an old checkpoint may have freed space, so require a refusal only if every disk is
+    // still full.
     if with_room(reserve * 7 / 8 + BLOCK_SIZE as u64) == 0 {
         let refused = response == Err(Rejection::DisksFull) || is_small && response.is_ok();
         ensure!(
@@ -243,8 +247,8 @@ fn fill_every_disk(cluster: &mut Cluster) {
             cluster.describe()
         );
     }
-    // Half way through its reserve a replica stops growing. Without a quorum short of that, a new
-    // view may find no room for its log, and that alone excuses the read.
+    // A replica stops writing when half its reserve is gone. If that leaves no quorum, a new view
+    // may have no room for its log. That is the only case in which the read may fail.
     let has_run_out = is_small && with_room(reserve / 2) < quorum;
     if !has_run_out {
         cluster.read(Query::Accounts(vec![AccountId(1)]));
@@ -254,7 +258,7 @@ fn fill_every_disk(cluster: &mut Cluster) {
         .assert_serves();
 }
 
-/// Waits until every replica counts, has all of history, and is neither old nor empty.
+/// Waits until every replica is confirmed and has all the history, and no disk is old or empty.
 pub(super) fn await_health(cluster: &mut Cluster) {
     let is_healthy = |cluster: &Cluster| {
         cluster

@@ -1,4 +1,5 @@
-//! What clients ask for: mostly good payments, and enough bad ones to reach every outcome.
+//! Generates the random clients' requests and queries: mostly valid payments, with enough invalid
+//! ones to produce every outcome.
 
 use mendlog_base::Position;
 use mendlog_ledger::{
@@ -9,13 +10,15 @@ use mendlog_state::Query;
 
 use crate::Rng;
 
+/// How many banks own the accounts.
 pub(super) const BANKS: u64 = 3;
 
+/// The generator, with the accounts, IDs and holds that later requests can refer to.
 pub(super) struct Workload {
     rng: Rng,
-    /// The last name that each client has used.
+    /// The ID of the last request that each client has made.
     clients: Vec<RequestId>,
-    /// Accounts up to this one have been asked for, though perhaps not opened yet.
+    /// The highest account number that has been requested. The account may not be open yet.
     accounts: u64,
     largest: u64,
     transfers: Vec<TransferId>,
@@ -37,7 +40,8 @@ impl Workload {
             }
         });
         let mut clients: Vec<RequestId> = clients.collect();
-        // A bank that has picked the same client ID as the operator must not be taken for it.
+        // Give a bank the same client ID as the operator, to check that their requests are kept
+        // apart.
         clients[0].caller = Caller::Operator;
         clients.push(RequestId {
             caller: bank_of(0),
@@ -54,6 +58,7 @@ impl Workload {
         }
     }
 
+    /// Draws a request that opens accounts or makes transfers.
     pub(super) fn write(&mut self) -> Request {
         if self.accounts == 0 || self.rng.one_in(25) {
             let count = self.rng.scale(4..=4 + self.largest);
@@ -70,13 +75,13 @@ impl Workload {
         self.payments(MAX_ITEMS)
     }
 
-    /// The same name as an earlier request, with other contents.
+    /// Builds a request with the same client ID and number as `original`, but different contents.
     pub(super) fn impostor(&mut self, original: &Request) -> Request {
         let transfer = Operation::Transfer(self.transfer(original.id().caller));
         Request::new(original.id(), &[transfer]).expect("it is well-formed")
     }
 
-    /// `end` is about where the log ends.
+    /// Draws a query and its caller. `end` is roughly where the log ends.
     pub(super) fn read(&mut self, end: Position) -> (Caller, Query) {
         let caller = if self.rng.one_in(4) {
             bank_of(self.rng.any())
@@ -152,7 +157,8 @@ impl Workload {
         }
     }
 
-    /// A few accounts get most of the traffic, and the last is not open yet.
+    /// Picks an account. Low numbers are far more likely, and occasionally the account is not open
+    /// yet.
     fn account(&mut self) -> AccountId {
         let last = self.accounts.max(2) + u64::from(self.rng.one_in(8));
         AccountId(self.rng.scale(1..=last))
@@ -200,8 +206,8 @@ impl Workload {
         }
     }
 
-    /// A hold under the ID of a recent one, which is often another sender's, and sometimes between
-    /// the same accounts.
+    /// Draws a hold that reuses the ID of a recent hold. That is often another sender's, and
+    /// sometimes between the same accounts.
     fn rival_hold(&mut self, caller: Caller) -> Transfer {
         let original =
             self.holds[self.holds.len() - self.rng.scale(1..=self.holds.len() as u64) as usize];
@@ -243,6 +249,7 @@ impl Workload {
         )
     }
 
+    /// Draws a post or a void of an earlier hold, sometimes with the wrong amount or accounts.
     fn closing(&mut self) -> Transfer {
         let nth = self.holds.len() - self.rng.scale(1..=self.holds.len() as u64) as usize;
         let hold = if self.rng.one_in(4) {

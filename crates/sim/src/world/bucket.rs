@@ -1,4 +1,5 @@
-//! The archive's buckets: objects in memory, behind a service that is slow, fails and lies.
+//! The archive's simulated buckets: objects in memory, behind a service that can be slow, fail, or
+//! return wrong results.
 //!
 //! All replicas share a [`SimulatedBucket`], and each reaches it over a [`BucketLink`] of its own,
 //! which can be cut separately. Calls take effect at once. The time that they would have taken is
@@ -74,7 +75,7 @@ pub struct BucketLink {
 }
 
 impl SimulatedBucket {
-    /// An empty bucket that is quick and honest.
+    /// Creates an empty bucket that is fast and has no faults.
     pub fn new(number: u8, seed: u64) -> Self {
         let service = Service {
             latency: millis(10),

@@ -1,4 +1,8 @@
-//! The disk that a replica is given: a [`Medium`] behind a controller that lies, fills up and dies.
+//! The [`Disk`] implementation that simulated replicas use.
+//!
+//! A [`Medium`] holds the stored bytes. This module adds the faults of individual operations: lost,
+//! misdirected and failed reads and writes, running out of space, and crashing partway through a
+//! job.
 
 use std::io;
 
@@ -10,23 +14,28 @@ use super::medium::{Medium, SECTOR_SIZE, Spot, is_superblock};
 use super::outage::{Access, Outage};
 use crate::{Fault, Rng};
 
-/// A fault that waits for a call to the disk, and strikes once.
+/// A fault that is set up in advance, and affects one later disk operation.
 #[derive(Clone, Copy, Debug)]
 pub struct Lie {
-    /// One of the lost, misdirected and failed reads, writes and flushes.
+    /// Which fault it is: a lost, misdirected, garbled or failed read, write or flush.
     pub fault: Fault,
-    /// How many calls that it could have struck to let pass first.
+    /// How many matching operations succeed before the fault fires.
     pub after: u32,
+    /// The files whose operations it can affect.
     pub files: Files,
 }
 
+/// The class of files that a fault applies to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Files {
-    /// The superblock too, but only while all its copies are whole, so that the disk is never made
-    /// old.
+    /// All files. Silent faults affect the superblock only while all its copies are intact, so that
+    /// they never turn the disk into an old one.
     Any,
+    /// The log files.
     Log,
+    /// The tables.
     Tables,
+    /// The two superblock files.
     Superblock,
 }
 
@@ -41,28 +50,37 @@ impl Files {
     }
 }
 
-/// A misdirected write of fewer blocks than this cannot reach both twins of a superblock.
+/// A misdirected write of fewer blocks than this cannot hit both copies of a superblock.
 const LESS_THAN_COPIES_APART: usize = 200;
 
+/// The state of a [`SimulatedDisk`], which tests may read and change.
 pub struct Drive {
+    /// The stored bytes.
     pub medium: Medium,
+    /// The faults that are waiting for a matching operation.
     pub lies: Vec<Lie>,
+    /// The outage in progress, if any.
     pub outage: Option<Outage>,
-    /// In bytes.
+    /// The disk's size in bytes.
     pub capacity: u64,
-    /// How many more writes, flushes and removals it lives to see. After those, every call fails.
+    /// If set, how many more writes, flushes and removals succeed. After those, every operation
+    /// fails and the world crashes the replica.
     pub fuse: Option<u32>,
+    /// Whether `crash_after_ops` has run out.
     pub(crate) dead: bool,
     calls: u32,
     blocks: u32,
     pub(crate) rng: Rng,
 }
 
+/// A disk in memory that can be made to fail in every way that the store must tolerate.
 pub struct SimulatedDisk(Mutex<Drive>);
 
 impl SimulatedDisk {
+    /// The default capacity, which no run can fill.
     pub const ROOMY: u64 = 2 << 40;
 
+    /// Creates a healthy disk with these contents.
     pub fn new(medium: Medium, rng: Rng) -> Self {
         let (lies, capacity) = (Vec::new(), Self::ROOMY);
         Self(Mutex::new(Drive {
@@ -78,11 +96,12 @@ impl SimulatedDisk {
         }))
     }
 
+    /// Locks the disk's state, to inspect it or to inject faults.
     pub fn drive(&self) -> MutexGuard<'_, Drive> {
         self.0.lock()
     }
 
-    /// Makes a write as an io_uring does. Its extents become durable one by one in any order, and
+    /// Performs a write as io_uring would. Its extents become durable one by one in any order, and
     /// the failure of one does not stop the others.
     pub fn write_separately(&self, write: &DurableWrite) -> io::Result<()> {
         let mut extents = write.extents.clone();
@@ -99,6 +118,8 @@ impl SimulatedDisk {
         result
     }
 
+    /// Starts any operation: counts it, and fails it if the machine has crashed or an outage
+    /// applies. `changes` says whether it modifies the disk.
     fn begin(
         &self,
         access: Option<Access>,
@@ -128,7 +149,8 @@ impl SimulatedDisk {
 }
 
 impl Drive {
-    /// The calls made and the blocks moved since it was last asked.
+    /// Returns and resets the counts of operations and of blocks transferred, from which the world
+    /// works out how long a job took.
     pub(crate) fn take_work(&mut self) -> (u32, u32) {
         (
             std::mem::take(&mut self.calls),
@@ -136,7 +158,7 @@ impl Drive {
         )
     }
 
-    /// Whether a lie of this kind strikes this call.
+    /// Whether an armed fault of this kind fires on this operation. One that fires is removed.
     fn lies(&mut self, fault: Fault, file: FileName) -> bool {
         let is_honest = matches!(fault, Fault::FailedWrite | Fault::FailedFlush);
         let aims_here = |lie: &Lie| match lie.files {
@@ -159,7 +181,8 @@ impl Drive {
         true
     }
 
-    /// Where a misdirected call goes: next frontend, or anywhere but the superblock.
+    /// Chooses where a misdirected operation goes: to a nearby block, or to any written block
+    /// outside the superblock.
     fn astray(&mut self, (file, index): Spot) -> Option<Spot> {
         if !is_superblock(file) && self.rng.one_in(2) {
             return Some((file, index ^ 1 << self.rng.below(3)));
@@ -173,8 +196,8 @@ impl Drive {
         Some((file, self.rng.pick(self.medium.written(file))?))
     }
 
-    /// Where a misdirected write goes. Now and then that is onto the superblock, of which it leaves
-    /// one twin of each pair.
+    /// Chooses where a misdirected write goes. Sometimes that is onto the superblock, but it always
+    /// leaves one copy of each pair intact.
     fn write_astray(&mut self, spot: Spot, blocks: usize) -> Option<Spot> {
         let spares_a_twin = self.medium.superblock_is_whole()
             && self.lies.is_empty()
@@ -185,8 +208,8 @@ impl Drive {
             FileName::SpareSuperblock,
         ]);
         let index = self.rng.of(&[0, 1, 255, 256, 257]);
-        // A superblock that lands on its own twin is lost in both places, which would make the disk
-        // old.
+        // If a superblock write landed on its own second copy, both copies would be lost, and the
+        // disk would become an old one.
         let is_own_twin = spot.0 == file && spot.1 % 256 == index % 256;
         if !spares_a_twin || is_own_twin || self.rng.one_in(2) {
             return self.astray(spot);
@@ -195,7 +218,7 @@ impl Drive {
         Some((file, index))
     }
 
-    /// Spoils what a read gives, and leaves the disk as it is.
+    /// Corrupts the result of a read, without changing the stored data.
     fn garble(&mut self, bytes: &[u8]) -> Bytes {
         let mut bytes = bytes.to_vec();
         let at = self.rng.below(bytes.len().max(1));

@@ -1,4 +1,7 @@
-//! A machine: a disk, two clocks and, at times, a running replica.
+//! One replica's machine: a disk, a wall clock, a monotonic clock and, while it is up, a process.
+//!
+//! This module also has the [`World`]'s operations on machines, such as starting, crashing and
+//! pausing a replica, or replacing its disk.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,91 +18,106 @@ use super::medium::Medium;
 use super::{Input, Outage, World, WorldEvent};
 use crate::{Fault, Mark, Rng, millis};
 
-/// The start of 2027.
+/// The wall-clock time at which every run begins: the start of 2027.
 const EPOCH: Duration = Duration::from_secs(1_798_761_600);
 
+/// The hardware of one replica, and its process if that is up.
 pub struct Machine {
+    /// Its disk, which survives crashes.
     pub disk: Arc<SimulatedDisk>,
+    /// Its clocks.
     pub clock: Clock,
+    /// Whether a fault has made its disk old or empty.
     pub condition: Condition,
-    /// How many times longer than usual its disk takes.
+    /// How many times longer than usual its disk operations take.
     pub slowness: u32,
-    /// No call to its disk returns before this.
+    /// No operation on its disk completes before this time.
     pub stalled_until: Duration,
-    /// What happens when the disk's fuse burns down.
+    /// How the replica crashes when [`Drive::crash_after_ops`] runs out.
     pub doom: Ending,
-    /// A script has forged its state machine, so it is right to find that they differ from the
-    /// others'.
+    /// Whether a test has corrupted its state machine on purpose. It may then report that its
+    /// checkpoint differs from its peers'.
     pub forged: bool,
-    /// Its disk holds another ledger than the cluster's, so it must never count, answer or be
-    /// believed.
+    /// Whether its disk holds another ledger. If so, it must never be confirmed or answer a call.
     pub foreign: bool,
     pub(super) stalled_lanes: Vec<Lane>,
     pub(super) process: Option<Process>,
     pub(super) boots: u64,
 }
 
-/// What the world has done to a disk that the contract puts a limit on. It lasts until the replica
-/// has been confirmed and has a whole record again.
+/// The kinds of state loss that the guarantees tolerate on only a few disks at once. A condition
+/// ends when the replica has been confirmed and has an intact superblock again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Condition {
-    /// It may have silently forgotten something.
+    /// The disk may have been rolled back, without the replica being able to tell.
     pub old: bool,
-    /// It may be blank, or damaged beyond repair.
+    /// The disk may be blank, or damaged beyond repair.
     pub empty: bool,
 }
 
+/// How a replica's process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
-    /// The process dies. Its unflushed writes stay unflushed, and its peers see their connections
-    /// close.
+    /// The process is killed. Its unflushed writes stay in the page cache, and its peers see their
+    /// connections close.
     Kill,
+    /// The machine loses power. Unflushed writes may be lost or torn, and its peers notice only
+    /// silence.
     PowerCut,
 }
 
-/// A copy of a disk, to be put back later.
+/// A copy of a disk, which can be restored later.
 #[derive(Clone)]
 pub struct Image {
+    /// The disk's contents.
     pub medium: Medium,
+    /// The disk's condition when it was copied.
     pub condition: Condition,
 }
 
+/// How a machine's two clocks differ from real time.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
-    /// The monotonic clock's ticks in 1,024 of the world's.
+    /// The speed of the monotonic clock: how many nanoseconds it counts in 1,024 real ones.
     pub rate: u64,
     /// Nanoseconds by which the wall clock is ahead.
     pub skew: i64,
 }
 
+/// A running replica, and the state that the server would keep around it.
 pub(super) struct Process {
     pub(super) replica: Replica,
     pub(super) started: Duration,
+    /// What its monotonic clock read when it started.
     pub(super) origin: Instant,
+    /// The commit position when it started. It must hold that much before it is confirmed.
     pub(super) committed_at_start: Position,
     pub(super) confirmed: bool,
-    /// When it is next to be polled.
+    /// When the replica is next to be polled.
     pub(super) alarm: Option<Duration>,
-    /// Handed out and not yet run.
+    /// Jobs that have been scheduled but have not run yet, by number.
     pub(super) jobs: BTreeMap<u64, Job>,
-    /// The lanes of the jobs whose results it has yet to be given.
+    /// The lane of each job whose result the replica has not received yet.
     pub(super) busy: Vec<Lane>,
-    /// Unanswered calls, and for those with a time limit, when it ends.
+    /// Unanswered calls, each with its deadline if it has one.
     pub(super) calls: BTreeMap<CallToken, Option<Duration>>,
     pub(super) pause: Option<Pause>,
 }
 
+/// The state of a frozen process, with the events that have arrived for it meanwhile.
 pub(super) struct Pause {
     since: Duration,
     pub(super) backlog: Vec<WorldEvent>,
 }
 
 impl Clock {
+    /// A clock with no drift and no skew.
     pub const TRUE: Self = Self {
         rate: 1024,
         skew: 0,
     };
 
+    /// What the wall clock reads at the real time `now`.
     pub fn wall(&self, now: Duration) -> Timestamp {
         Timestamp(
             (Timestamp(0) + EPOCH + now)
@@ -136,6 +154,7 @@ impl Machine {
         }
     }
 
+    /// Whether its replica has a process, paused or not.
     pub fn is_up(&self) -> bool {
         self.process.is_some()
     }
@@ -145,23 +164,26 @@ impl Machine {
         self.boots
     }
 
-    /// Up, and not paused.
+    /// Whether its replica is up and not paused.
     pub fn is_running(&self) -> bool {
         self.process
             .as_ref()
             .is_some_and(|process| process.pause.is_none())
     }
 
+    /// Whether its replica is up, and has been confirmed since it started.
     pub fn is_confirmed(&self) -> bool {
         self.process
             .as_ref()
             .is_some_and(|process| process.confirmed)
     }
 
+    /// Its replica's status, if it is up.
     pub fn status(&self) -> Option<Status> {
         Some(self.process.as_ref()?.replica.status())
     }
 
+    /// Copies its disk as it is now.
     pub fn image(&self) -> Image {
         Image {
             medium: self.disk.drive().medium.clone(),
@@ -169,10 +191,13 @@ impl Machine {
         }
     }
 
-    /// A power cut may destroy the superblock in flight on any number of disks, and a replica must
-    /// make up for that. If its superblock or log has other damage as well, it may have to count as
-    /// empty, which the contract limits. So on a disk that is not within that limit, the write is
-    /// then taken to have been merely dropped.
+    /// Keeps the combination of faults within the guarantees, before a replica reads its
+    /// superblock.
+    ///
+    /// A power cut may destroy the superblock that is being written on any number of disks, and
+    /// replicas must recover from that. But a replica whose superblock or log also has other damage
+    /// may have to count as empty, and only a few may do so. Unless this disk is one of those few,
+    /// the destroyed write is turned into a dropped one.
     pub(super) fn limit_ruin(&mut self) {
         let medium = &mut self.disk.drive().medium;
         if medium.ruins_writes && !self.condition.empty && medium.has_damage_besides_ruin() {
@@ -180,7 +205,8 @@ impl Machine {
         }
     }
 
-    /// Lets a disk's condition lapse once the replica has made up for it.
+    /// Clears the disk's [`DiskCondition`] once the replica is confirmed and its superblock is
+    /// intact.
     pub(super) fn convalesce(&mut self) {
         let Some(process) = self
             .process
@@ -198,14 +224,17 @@ impl Machine {
 }
 
 impl World {
+    /// A replica's machine.
     pub fn machine(&mut self, replica: ReplicaId) -> &mut Machine {
         &mut self.machines[replica.index()]
     }
 
+    /// Locks the state of a replica's disk.
     pub fn drive(&self, replica: ReplicaId) -> MutexGuard<'_, Drive> {
         self.machines[replica.index()].disk.drive()
     }
 
+    /// The replicas whose machines pass `test`.
     pub fn those(&self, test: impl Fn(&Machine) -> bool) -> ReplicaSet {
         self.setup
             .everyone()
@@ -264,8 +293,8 @@ impl World {
         self.poll(me);
     }
 
-    /// Ends a replica in the middle of whatever it is doing. A power cut also strikes a machine
-    /// whose replica is already down.
+    /// Crashes a replica in the middle of whatever it is doing. A power cut also affects the disk
+    /// of a replica that is already down.
     pub fn end(&mut self, me: ReplicaId, ending: Ending) {
         let process = self.machine(me).process.take();
         if let Some(process) = process {
@@ -279,7 +308,8 @@ impl World {
                 .into_values()
                 .filter(|job| !machine.stalled_lanes.contains(&job.lane()))
             {
-                // Each was on its own thread, and had got somewhere.
+                // In the server each job has its own thread, so let each make a few disk operations
+                // before the crash.
                 (machine.disk.drive().fuse, machine.disk.drive().dead) =
                     (Some(self.rng.below(6) as u32), false);
                 job.run();
@@ -314,14 +344,15 @@ impl World {
         self.observe_disk(me);
     }
 
-    /// Has calls to a replica's disk fail, until [`Drive::outage`] is cleared or the outage has run
-    /// its course.
+    /// Makes operations on a replica's disk fail, until [`Drive::outage`] is cleared or the outage
+    /// ends by itself.
     pub fn begin_outage(&mut self, me: ReplicaId, outage: Outage) {
         self.inject(outage.fault(), format_args!("r{me}, {outage:?}"));
         self.drive(me).outage = Some(outage);
     }
 
-    /// Tells a replica that a peer's connection has closed, as it might an old one's long after.
+    /// Tells a replica that a peer's connection has closed, although the peer may be up. The server
+    /// can report that late, for an old connection.
     pub fn hint_disconnected(&mut self, me: ReplicaId, peer: ReplicaId) {
         self.schedule(
             Duration::ZERO,
@@ -330,11 +361,12 @@ impl World {
         );
     }
 
-    /// Tells a replica that it is about to be stopped.
+    /// Tells a replica that it is about to be shut down, so that a primary hands over.
     pub fn retire(&mut self, me: ReplicaId) {
         self.schedule(Duration::ZERO, me, WorldEvent::Input(Input::Retire));
     }
 
+    /// Freezes a replica's process. Events for it are queued until it is resumed.
     pub fn pause(&mut self, me: ReplicaId) {
         let since = self.now;
         if let Some(process) = &mut self.machine(me).process {
@@ -346,8 +378,8 @@ impl World {
         }
     }
 
-    /// A paused process finds that time has passed; a paused virtual machine may not even know
-    /// that.
+    /// Resumes a paused replica. With `clock_stood_still`, its monotonic clock does not count the
+    /// pause, as in a suspended virtual machine.
     pub fn resume(&mut self, me: ReplicaId, clock_stood_still: bool) {
         let (now, patience) = (self.now, self.time_limit());
         let Some(process) = &mut self.machine(me).process else {
@@ -366,7 +398,7 @@ impl World {
             .for_each(|limit| *limit = now + patience);
         process.alarm = None;
         self.tell(format_args!("r{me} resumes"));
-        // Its threads wake in no particular order.
+        // A real process's threads wake in no particular order, so shuffle the queued events.
         for event in backlog {
             let delay = self.rng.span(Duration::ZERO, millis(1));
             self.schedule(delay, me, event);
@@ -374,7 +406,7 @@ impl World {
         self.wake(me, millis(1));
     }
 
-    /// Keeps a replica's jobs of one lane from starting, or lets them go again.
+    /// Stops a replica's jobs in one lane from starting, or lets them start again.
     pub fn stall(&mut self, me: ReplicaId, lane: Lane, stalled: bool) {
         let machine = self.machine(me);
         machine.stalled_lanes.retain(|&other| other != lane);
@@ -390,7 +422,7 @@ impl World {
             .for_each(|job| self.schedule(Duration::ZERO, me, WorldEvent::Run(job)));
     }
 
-    /// Cuts the power, and leaves a blank disk.
+    /// Cuts the power, and replaces the disk with a blank one.
     pub fn wipe(&mut self, me: ReplicaId) {
         self.end(me, Ending::PowerCut);
         self.inject(Fault::WipedDisk, format_args!("r{me}"));
@@ -399,8 +431,8 @@ impl World {
         self.machine(me).foreign = false;
     }
 
-    /// Cuts the power, and leaves a newly formatted disk. Once the cluster is founded, that is an
-    /// empty one.
+    /// Cuts the power, and replaces the disk with a newly formatted one. Once the cluster is
+    /// founded, such a disk counts as empty.
     pub fn format(&mut self, me: ReplicaId) {
         self.end(me, Ending::PowerCut);
         self.inject(Fault::MistakenFormat, format_args!("r{me}"));
@@ -412,8 +444,8 @@ impl World {
         self.machine(me).foreign = false;
     }
 
-    /// Cuts the power, and mounts a disk that holds another ledger. To the cluster that is no
-    /// better than an empty one.
+    /// Cuts the power, and replaces the disk with one that holds another ledger. For the limits on
+    /// faults, it counts as empty.
     pub fn mount_foreign(&mut self, me: ReplicaId, image: &Image) {
         self.end(me, Ending::PowerCut);
         self.inject(Fault::ForeignDisk, format_args!("r{me}"));
@@ -422,7 +454,7 @@ impl World {
         self.machine(me).foreign = true;
     }
 
-    /// Cuts the power, and leaves the disk as it was when the image was taken.
+    /// Cuts the power, and restores an earlier image of the disk, which makes it an old disk.
     pub fn roll_back(&mut self, me: ReplicaId, image: &Image) {
         self.end(me, Ending::PowerCut);
         self.inject(Fault::RolledBackDisk, format_args!("r{me}"));

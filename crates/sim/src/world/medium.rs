@@ -1,9 +1,10 @@
-//! What is really on a disk.
+//! The bytes stored on a simulated disk, and what a power cut does to them.
 //!
-//! Every block is kept twice: as an honest disk would hold it, and as this one does. The difference
-//! is the damage, so the simulator never has to guess which copies are intact, and can put bytes
-//! back. Until a flush, the earlier contents of a block are kept as well, for a power cut to choose
-//! from. As in the server, a new table may be written over the file of one that was removed.
+//! Every block is kept twice: the *intended* bytes, which a perfect disk would hold, and the
+//! *actual* bytes. The difference is the damage, so the simulator always knows which copies are
+//! intact, and can restore them. A block's earlier versions are also kept until it is flushed,
+//! because a power cut may leave any of them. As in the server, a new table may be written over the
+//! file of a removed one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -14,19 +15,21 @@ use mendlog_store::{BLOCK_SIZE, FileName, TableKind};
 
 use crate::{Fault, Rng};
 
+/// The unit in which writes are torn.
 pub const SECTOR_SIZE: usize = 512;
 const BLOCK: u64 = BLOCK_SIZE as u64;
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
-/// A file, and the number of a block in it.
+/// Where a block is stored: a file, and the block's index in it.
 pub type Spot = (FileName, u64);
 
+/// One block of a file.
 #[derive(Clone)]
 struct Slot {
     intended: Bytes,
     actual: Bytes,
     unreadable: bool,
-    /// A power cut destroyed it in flight, and it has not been written since.
+    /// Whether a power cut destroyed the block during a write, and it has not been written since.
     ruined: bool,
 }
 
@@ -42,7 +45,7 @@ impl Default for Slot {
 }
 
 impl Slot {
-    /// Each sector from any one of the versions.
+    /// Makes a torn block, by taking each sector from a random one of `versions`.
     fn torn(versions: &[Self], rng: &mut Rng) -> Self {
         let (mut intended, mut actual) = (Vec::new(), Vec::new());
         for start in (0..BLOCK_SIZE).step_by(SECTOR_SIZE) {
@@ -57,7 +60,7 @@ impl Slot {
         }
     }
 
-    /// The same block, made unreadable or filled with garbage.
+    /// Makes the block unreadable, or fills it with random bytes.
     fn into_ruin(mut self, rng: &mut Rng) -> Self {
         self.ruined = true;
         if rng.one_in(2) {
@@ -74,22 +77,23 @@ impl Slot {
 #[derive(Clone, Default)]
 struct File {
     slots: BTreeMap<u64, Slot>,
-    /// What each unflushed block held before, starting with what is durable.
+    /// The earlier versions of each unflushed block, starting with the durable one.
     earlier: BTreeMap<u64, Vec<Slot>>,
-    /// Those of them that were written since the last flush, even one that failed.
+    /// The blocks that have been written since the last flush, whether or not that flush succeeded.
     in_flight: BTreeSet<u64>,
-    /// In bytes.
+    /// The file's length in bytes.
     length: u64,
     durable_length: u64,
     name_is_durable: bool,
-    /// A fault has taken it out of the directory.
+    /// Whether a fault has removed the file from the directory.
     missing: bool,
-    /// The name of the removed table whose file this was.
+    /// If the file was recycled, the name of the removed table that it used to hold.
     was: Option<FileName>,
 }
 
 impl File {
-    /// The same bytes, as they are to a table that wrote none of them.
+    /// Prepares the file for recycling. Its bytes stay, but none of them is intended by the new
+    /// table.
     fn into_leftovers(mut self) -> Self {
         self.slots
             .values_mut()
@@ -103,29 +107,32 @@ impl File {
     }
 }
 
+/// The files of one data directory, with both their intended and their actual contents.
 #[derive(Clone, Default)]
 pub struct Medium {
     files: BTreeMap<FileName, File>,
-    /// Removed since the directory was last flushed.
+    /// Files that have been removed since the directory was last flushed. A power cut may bring
+    /// them back.
     removed: BTreeMap<FileName, File>,
-    /// The last table of each kind to be removed. It takes no room, as the server gives such space
-    /// back.
+    /// The last removed table of each kind, kept for recycling. These use no capacity, because the
+    /// server deletes them when space is short.
     spent: BTreeMap<TableKind, (FileName, File)>,
-    /// Whether a power cut may destroy the blocks in flight, and not only keep, drop or tear them.
+    /// Whether a power cut may destroy the blocks that are being written. Otherwise it only keeps,
+    /// drops or tears them.
     pub ruins_writes: bool,
-    /// Whether any damage has ever been done, even if it has since been mended.
+    /// Whether any damage has ever been done, even if it has since been repaired.
     pub(crate) tampered: bool,
-    /// Blocks of the log that have become durable, and faults that have struck, since the world
-    /// last looked.
+    /// Log blocks that have become durable since the world last collected them for the checkers.
     pub(crate) settled: Vec<Bytes>,
+    /// Faults that have taken effect since the world last collected them for the trace.
     pub(crate) struck: Vec<(Fault, FileName)>,
-    /// The block of the superblock file that was last flushed, if one was since the world last
-    /// looked.
+    /// The superblock that was last flushed, if the world has not collected it yet.
     pub(crate) flushed_superblock: Option<Bytes>,
 }
 
-/// What a replica's calls do.
+/// The operations behind [`Disk`](mendlog_store::Disk).
 impl Medium {
+    /// Reads the actual bytes of some blocks. The result is short if the file ends first.
     pub fn read(&self, name: FileName, first: u64, blocks: usize) -> io::Result<Bytes> {
         let Some(file) = self.files.get(&name) else {
             return Ok(Bytes::new());
@@ -153,7 +160,7 @@ impl Medium {
         Ok(bytes)
     }
 
-    /// A write that does not `land` leaves the block as it was, and nobody is told.
+    /// Writes a block. If `lands` is false the write is lost: only the intended bytes change.
     pub(crate) fn write(&mut self, (name, index): Spot, bytes: &Bytes, lands: bool) {
         assert_eq!(bytes.len(), BLOCK_SIZE, "disks are written in whole blocks");
         let file = self.files.entry(name).or_default();
@@ -184,8 +191,8 @@ impl Medium {
                     .map(|index| file.slots[index].intended.clone()),
             );
         }
-        // Not a slot whose write a failed flush has abandoned, which may hold an older superblock
-        // again.
+        // Look only at slots written since the last flush. A slot that a failed flush abandoned may
+        // hold an older superblock again.
         if let (FileName::Superblock, Some(index)) = (name, in_flight.first()) {
             self.flushed_superblock = Some(file.slots[index].intended.clone());
         }
@@ -207,7 +214,7 @@ impl Medium {
         }
     }
 
-    /// Gives a table that has no file a spent one, with all that is in it.
+    /// If `name` is a table with no file yet, gives it a recycled file, old contents included.
     pub(crate) fn reuse(&mut self, name: FileName) {
         if let FileName::Table(table) = name
             && !self.files.contains_key(&name)
@@ -224,6 +231,7 @@ impl Medium {
         }
     }
 
+    /// Lists the files in the directory.
     pub fn list(&self) -> Vec<FileName> {
         self.files
             .iter()
@@ -240,8 +248,9 @@ impl Medium {
     }
 }
 
-/// What becomes of writes that were never flushed.
+/// What happens to writes that were never flushed.
 impl Medium {
+    /// Applies a power cut to all unflushed writes, file creations and removals.
     pub(crate) fn lose_power(&mut self, rng: &mut Rng) {
         let unnamed = self
             .files
@@ -250,7 +259,8 @@ impl Medium {
             .map(|(&name, _)| name);
         for name in unnamed.filter(|_| rng.one_in(2)).collect::<Vec<_>>() {
             let file = self.files.remove(&name).expect("it was just listed");
-            // If the removal is undone too, the old name comes back with the new table's bytes.
+            // If the recycled file's removal is undone too, its old name comes back with the new
+            // table's bytes.
             if let Some(old) = file.was.and_then(|was| self.removed.get_mut(&was)) {
                 *old = File {
                     name_is_durable: true,
@@ -274,8 +284,8 @@ impl Medium {
         }
     }
 
-    /// Destroys a file's unflushed blocks, all of them or each at even odds. Neither version of one
-    /// is left.
+    /// Destroys all of a file's unflushed blocks, or each with even odds. Neither the old nor the
+    /// new version of a destroyed block survives.
     fn ruin_writes(&mut self, name: FileName, rng: &mut Rng) {
         let file = self.files.get_mut(&name).expect("it is listed");
         let takes_all = !rng.one_in(3);
@@ -300,7 +310,8 @@ impl Medium {
         }
     }
 
-    /// Each unflushed block is kept, dropped, left as some earlier write made it, or torn.
+    /// Decides at random for each unflushed block whether it is kept, reverted to an earlier
+    /// version, or torn.
     pub(crate) fn abandon_writes(&mut self, name: FileName, rng: &mut Rng) {
         let Some(file) = self
             .files
@@ -336,9 +347,9 @@ impl Medium {
     }
 }
 
-/// Damage, and the truth about it.
+/// Injecting damage, undoing it, and asking what is damaged.
 impl Medium {
-    /// Changes a block's bytes behind the replica's back.
+    /// Changes a block's actual bytes, without the replica's knowledge.
     pub fn edit(&mut self, (name, index): Spot, edit: impl FnOnce(&mut [u8])) {
         self.tampered = true;
         let Some(file) = self
@@ -354,7 +365,7 @@ impl Medium {
         slot.actual = bytes.into();
     }
 
-    /// Reads of it fail until it is written anew.
+    /// Makes reads of a block fail until it is rewritten.
     pub fn make_unreadable(&mut self, (name, index): Spot) {
         self.tampered = true;
         if let Some(slot) = self
@@ -366,6 +377,7 @@ impl Medium {
         }
     }
 
+    /// Shortens a file to `length` bytes.
     pub fn truncate(&mut self, name: FileName, length: u64) {
         for index in length / BLOCK..self.length(name).div_ceil(BLOCK) {
             let kept = length.saturating_sub(index * BLOCK) as usize;
@@ -379,6 +391,8 @@ impl Medium {
         }
     }
 
+    /// Removes a file from the directory. Its intended contents are kept, so that it can be
+    /// restored.
     pub fn lose_file(&mut self, name: FileName) {
         self.truncate(name, 0);
         if let Some(file) = self.files.get_mut(&name) {
@@ -386,7 +400,7 @@ impl Medium {
         }
     }
 
-    /// Adds a block of junk at the end.
+    /// Appends a block of random bytes to a file.
     pub fn lengthen(&mut self, name: FileName, rng: &mut Rng) {
         let Some(file) = self.files.get_mut(&name).filter(|file| !file.missing) else {
             return;
@@ -396,7 +410,7 @@ impl Medium {
         self.edit((name, index), |bytes| rng.fill(bytes));
     }
 
-    /// Some of the files go back to how they were in an earlier image, and the rest stay.
+    /// Reverts the files that `which` selects to their contents in an earlier image.
     pub fn roll_back(&mut self, image: &Self, which: impl Fn(FileName) -> bool) {
         for name in self.list().into_iter().filter(|&name| which(name)) {
             if image.length(name) == 0 {
@@ -410,8 +424,8 @@ impl Medium {
                     .cloned()
                     .unwrap_or_default();
                 self.edit((name, index), |bytes| bytes.copy_from_slice(&old.actual));
-                // The image may have caught a write that a power cut then dropped. It is on the
-                // disk after all.
+                // The image may include a write that a power cut later dropped. That block is now
+                // on the disk, so the checkers must be told of it.
                 let is_there =
                     matches!(name, FileName::LogFile(_)) && index * BLOCK < self.length(name);
                 if is_there
@@ -424,7 +438,8 @@ impl Medium {
         }
     }
 
-    /// Undoes the damage to some of a block's bytes, as an operator with a backup might.
+    /// Restores a range of a block's bytes to their intended values, as an operator with a backup
+    /// would.
     pub fn put_back(&mut self, (name, index): Spot, span: Range<usize>) {
         let Some(file) = self.files.get_mut(&name) else {
             return;
@@ -441,11 +456,12 @@ impl Medium {
         file.durable_length = file.durable_length.max((index + 1) * BLOCK);
     }
 
+    /// A file's length in bytes, or 0 if it does not exist.
     pub fn length(&self, name: FileName) -> u64 {
         self.files.get(&name).map_or(0, |file| file.length)
     }
 
-    /// The blocks of a file that the replica has written.
+    /// The indexes of the blocks that the replica has written in a file.
     pub fn written(&self, name: FileName) -> Vec<u64> {
         let slots = self
             .files
@@ -458,12 +474,12 @@ impl Medium {
             .collect()
     }
 
-    /// What an honest disk would hold there.
+    /// The bytes that a perfect disk would hold at a location.
     pub fn intended(&self, (name, index): Spot) -> Option<&Bytes> {
         Some(&self.files.get(&name)?.slots.get(&index)?.intended)
     }
 
-    /// What an honest disk would hold there whatever a power cut did.
+    /// The intended bytes at a location, if they are flushed and so would survive any power cut.
     pub(crate) fn durably_intended(&self, spot: Spot) -> Option<&Bytes> {
         let file = self
             .files
@@ -474,7 +490,7 @@ impl Medium {
             .filter(|&now| earlier.into_iter().all(|slot| slot.intended == now))
     }
 
-    /// Whether all that was written to a file is there, and flushed.
+    /// Whether everything that was written to a file is intact and flushed.
     pub fn is_whole(&self, name: FileName) -> bool {
         self.files.get(&name).is_some_and(|file| {
             let sound = |slot: &Slot| {
@@ -484,7 +500,7 @@ impl Medium {
         })
     }
 
-    /// Whether the superblock or the log has any damage that no power cut did.
+    /// Whether the superblock or the log has any damage other than writes destroyed by a power cut.
     pub(crate) fn has_damage_besides_ruin(&self) -> bool {
         let files = self
             .files
@@ -492,14 +508,15 @@ impl Medium {
             .filter(|(name, _)| is_superblock(**name) || matches!(name, FileName::LogFile(_)));
         let is_damaged =
             |slot: &Slot| !slot.ruined && (slot.unreadable || slot.actual != slot.intended);
-        // A file that is cut in a block's padding has lost only zeros, and that block all the same.
+        // Truncating a file inside a block's padding removes only zeros, but still makes that block
+        // unusable.
         let is_cut = |file: &File| !file.length.is_multiple_of(BLOCK);
         files
             .into_iter()
             .any(|(_, file)| file.missing || is_cut(file) || file.slots.values().any(is_damaged))
     }
 
-    /// Leaves each block of the superblock that a power cut destroyed as it was before that write.
+    /// Repairs every superblock slot that a power cut destroyed, to its contents before that write.
     pub(crate) fn undo_ruin_of_superblock(&mut self) {
         let files = self
             .files
@@ -517,12 +534,13 @@ impl Medium {
         }
     }
 
-    /// Whether every copy of the superblock is as it was written.
+    /// Whether every copy of the superblock is intact and flushed.
     pub fn superblock_is_whole(&self) -> bool {
         self.is_whole(FileName::Superblock) && self.is_whole(FileName::SpareSuperblock)
     }
 }
 
+/// Whether this is one of the two superblock files.
 pub fn is_superblock(file: FileName) -> bool {
     matches!(file, FileName::Superblock | FileName::SpareSuperblock)
 }

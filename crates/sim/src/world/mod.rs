@@ -1,10 +1,10 @@
-//! The world around the replicas: one queue of events in simulated time.
+//! The environment around the replicas: a discrete-event simulation with one queue of events.
 //!
-//! It does for a [`Replica`](mendlog_replica::Replica) what the server does, handing it messages,
-//! calls and finished jobs and carrying out its effects, but with every delay drawn from the seed.
-//! A job runs all at once at a drawn moment, and its result arrives after as long as its calls to
-//! the disk would have taken. The world has no will of its own: a script or the random runs decide
-//! what goes wrong.
+//! The [`World`] takes the server's place. It passes messages, calls and finished jobs to each
+//! [`Replica`](mendlog_replica::Replica) and carries out its effects, with every delay drawn from
+//! the seed. A job runs atomically at a random moment, and its result arrives after the time that
+//! its disk operations would have taken. The world reports all that happens to the checkers. It
+//! does not choose faults itself: a scripted test or the nemesis does.
 
 mod bucket;
 mod disk;
@@ -41,13 +41,18 @@ use crate::{Coverage, Fault, Mark, Rng, Setup, micros, millis, seconds};
 /// What a client gets back. A refused or broken connection is [`Rejection::Unavailable`].
 pub type Response = Result<Reply, Rejection>;
 
+/// Something that is due to happen to one replica.
 #[allow(clippy::large_enum_variant, reason = "the large one is the common one")]
 enum WorldEvent {
+    /// The replica receives an input.
     Input(Input),
+    /// The replica is polled.
     Wake,
+    /// The job with this number runs.
     Run(u64),
 }
 
+/// What the server would pass to a replica.
 enum Input {
     Message(ReplicaId, Message),
     Call(CallToken, Call),
@@ -61,8 +66,8 @@ enum Input {
     Retire,
 }
 
-/// When an event is due, its number, and its place in `events`: in one word, since the queue is
-/// much of a run.
+/// The priority queue's key: an event's time, its sequence number and its index in `events`. They
+/// are packed into one integer because queue operations take much of a run's time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Turn(u128);
 
@@ -80,24 +85,32 @@ impl Turn {
     }
 }
 
+/// The machines, the network, simulated time and the checkers of one cluster.
 pub struct World {
+    /// The run's configuration.
     pub setup: Setup,
+    /// The machines, indexed by replica number.
     pub machines: Vec<Machine>,
+    /// The links between the machines.
     pub network: Network,
     /// The archive's buckets. A replica is configured with those that are here when it starts.
     pub buckets: Vec<Arc<SimulatedBucket>>,
+    /// The source of the world's delays and of scripted tests' random choices.
     pub rng: Rng,
+    /// The faults injected and the marks reached so far.
     pub coverage: Coverage,
+    /// The checker that watches the disks, and knows what is really committed.
     pub truth: Truth,
+    /// The checker that watches clients' calls and responses.
     pub history: History,
     pub(crate) stopwatch: Stopwatch,
     pub(crate) archive_checker: ArchiveChecker,
-    /// Every note so far, in order.
+    /// Every event that any replica has reported, in order.
     pub replica_events: Vec<(ReplicaId, Event)>,
     /// Responses that nobody has collected yet.
     pub responses: BTreeMap<CallToken, Response>,
     cluster: ClusterId,
-    /// What the latest recovery made of the ledger, if there has been one.
+    /// The identity that the latest offline recovery gave the cluster, if there has been one.
     pub(crate) recovered: Option<Founding>,
     now: Duration,
     queue: BinaryHeap<Reverse<Turn>>,
@@ -109,10 +122,11 @@ pub struct World {
 }
 
 impl World {
-    /// No run needs a hundredth as many, so a cluster that gets here is spinning.
+    /// No healthy run needs 1% of this many events, so a run that reaches the limit is in a
+    /// livelock.
     const EVENT_LIMIT: u64 = 50_000_000;
 
-    /// The disks are formatted, and no replica is started.
+    /// Creates a world with formatted disks, in which no replica has been started.
     pub fn new(setup: Setup) -> Self {
         let (mut rng, cluster) = (Rng::new(setup.seed).fork(), setup.cluster());
         let machines: Vec<Machine> = (0..setup.replicas)
@@ -150,12 +164,12 @@ impl World {
         }
     }
 
-    /// How long it has existed.
+    /// The simulated time since the run began.
     pub fn now(&self) -> Duration {
         self.now
     }
 
-    /// Of everything that has happened.
+    /// A hash of everything that has happened. Two runs of one seed must have the same digest.
     pub fn digest(&self) -> u64 {
         self.story.digest
     }
@@ -171,15 +185,15 @@ impl World {
         }
     }
 
-    /// Counts a fault, and tells of it.
+    /// Counts a fault and adds it to the trace. The caller makes it happen.
     pub fn inject(&mut self, fault: Fault, whom: Arguments) {
         self.coverage.inject(fault);
         self.story.absorb(fault as u64);
         self.tell(format_args!("!! {}: {whom}", <&str>::from(fault)));
     }
 
-    /// Lets time pass until `limit`, or until there is a new response or note for someone to act
-    /// on.
+    /// Runs events until the time `limit`. Returns early when there is a new response or replica
+    /// event, so that the caller can react to it.
     pub fn advance(&mut self, limit: Duration) {
         let news = (self.responses.len(), self.replica_events.len());
         while let Some(&Reverse(turn)) = self.queue.peek().filter(|next| next.0.time() <= limit) {
@@ -199,7 +213,8 @@ impl World {
         self.now = self.now.max(limit);
     }
 
-    /// Makes a call as a client would. The response turns up in [`responses`](Self::responses).
+    /// Makes a call as a client would. The response appears later in
+    /// [`responses`](Self::responses).
     pub fn call(&mut self, me: ReplicaId, call: Call) -> CallToken {
         let (token, limit) = (
             self.history.begin(me, call.clone()),
@@ -237,7 +252,8 @@ impl World {
         );
     }
 
-    /// A replica's patience, with allowance for a slow clock.
+    /// How long a replica may take to answer a call: its own deadline, plus a margin for a slow
+    /// clock.
     fn time_limit(&self) -> Duration {
         self.setup.tuning.patience * 9 / 8 + millis(100)
     }
@@ -272,8 +288,8 @@ impl World {
             (None, WorldEvent::Run(job)) => self.run(me, job),
             (None, WorldEvent::Input(input)) => {
                 self.feed(me, input);
-                // The server polls once for all the inputs that were waiting, so sometimes let more
-                // come.
+                // The server polls once for all the inputs that are waiting. To imitate that,
+                // sometimes delay the poll so that more inputs can arrive.
                 if self.rng.one_in(8) {
                     self.wake(me, micros(50))
                 } else {
@@ -309,12 +325,12 @@ impl World {
             Input::Disconnected(peer) => replica.disconnected(now, peer),
             Input::CancelRead(token) => replica.cancel_reads(&[token].into()),
             Input::Retire => replica.retire(now),
-            // They were meant for an earlier process.
+            // These inputs were meant for a process that has since crashed.
             Input::Call(..) | Input::Done { .. } => {}
         }
     }
 
-    /// Sees to it that a replica is polled within `delay`.
+    /// Makes sure that a replica is polled within `delay`.
     fn wake(&mut self, me: ReplicaId, delay: Duration) {
         let time = self.now + delay;
         let Some(process) = &mut self.machine(me).process else {
@@ -343,7 +359,8 @@ impl World {
             .saturating_sub(now.instant.0)
             .min(1 << 40);
         let wait = Duration::from_nanos(ticks * 1024 / machine.clock.rate) + micros(1);
-        // Limits rise with tickets, so only the oldest call that has one need be looked at.
+        // Deadlines increase with call tokens, so only the oldest call that has a deadline needs
+        // checking.
         if let Some((token, &Some(limit))) = process.calls.iter().find(|(_, limit)| limit.is_some())
             && limit < self.now
         {
@@ -433,6 +450,7 @@ impl World {
             .count()
     }
 
+    /// Records a replica's event, and checks it against what the world knows about that replica.
     fn event(&mut self, me: ReplicaId, event: Event) {
         self.tell(format_args!("r{me}: {event}"));
         Mark::of_event(&event)
@@ -467,9 +485,9 @@ impl World {
                     "replica {me} stopped on its own disk: {reason}"
                 )
             }
-            // Its disk was too badly damaged to tell whose it was, and is now simply an empty one.
-            // But messages from before a recovery can lead an empty one to join what has been
-            // superseded.
+            // The disk was too damaged to show which ledger it held, so the replica joined as empty
+            // and is no longer foreign. The exception is when messages from before an offline
+            // recovery lead it to join the superseded incarnation.
             Event::Joined(founding) => {
                 machine.foreign = self.recovered.is_some_and(|it| it != founding)
             }
@@ -517,8 +535,8 @@ impl World {
         self.replica_events.push((me, event));
     }
 
-    /// Like the server, runs a job at once if it can be, except now and then, as when the server's
-    /// loop is busy.
+    /// Runs a job inline if it allows that, as the server does. A third of such jobs go to a pool
+    /// instead, as they would when the server's loop is busy.
     fn start_job(&mut self, me: ReplicaId, job: Job) {
         let (name, lane) = (job.name(), job.lane());
         let machine = &mut self.machines[me.index()];
@@ -561,6 +579,7 @@ impl World {
         }
     }
 
+    /// Schedules a job to run soon, as if on a thread pool.
     fn hand_out(&mut self, me: ReplicaId, job: Job) {
         let (number, delay) = (self.sequence, self.rng.about(self.setup.disk_latency));
         let process = self
@@ -573,6 +592,7 @@ impl World {
         self.schedule(delay, me, WorldEvent::Run(number));
     }
 
+    /// Runs a scheduled job unless its lane is stalled, and schedules the delivery of its result.
     fn run(&mut self, me: ReplicaId, number: u64) {
         let machine = &mut self.machines[me.index()];
         let Some(process) = &mut machine.process else {
@@ -598,8 +618,8 @@ impl World {
         let (dead, doom) = (drive.dead, machine.doom);
         drop(drive);
         let work = self.setup.disk_latency * calls + self.setup.block_time * blocks;
-        // A job's delay is fixed here, so it must not outlast by much a slowness that ends
-        // meanwhile.
+        // A job's delay cannot be changed once it is scheduled. Cap the extra delay, so that a slow
+        // disk does not keep affecting the replica long after the fault has ended.
         let work = (work * machine.slowness).min(work + seconds(2));
         let stall = if calls > 0 {
             machine.stalled_until.saturating_sub(self.now)
@@ -622,6 +642,7 @@ impl World {
         );
     }
 
+    /// Passes a disk's newly durable blocks to the checkers, and its faults to the trace.
     fn observe_disk(&mut self, me: ReplicaId) {
         let mut drive = self.machines[me.index()].disk.drive();
         drive

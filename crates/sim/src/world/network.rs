@@ -1,4 +1,5 @@
-//! The network: a link each way between every two replicas, and rules that single messages out.
+//! The simulated network: a one-way link between each pair of replicas, random message faults, and
+//! rules with which a test can drop or hold chosen messages.
 
 use std::time::Duration;
 
@@ -9,31 +10,42 @@ use super::{Input, World, WorldEvent};
 use crate::check::{Promise, ensure};
 use crate::{Fault, millis, replicas, seconds};
 
+/// A message in transit.
 #[derive(Clone, Debug)]
 pub struct Packet {
+    /// The sender.
     pub from: ReplicaId,
+    /// The receiver.
     pub to: ReplicaId,
+    /// The message.
     pub message: Message,
 }
 
+/// The state of the link from one replica to another.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Link {
+    /// Whether the link drops every message.
     pub cut: bool,
+    /// The extra delay of every message.
     pub delay: Duration,
-    /// If set, it is cut for this long, then whole for as long, and so on.
+    /// If set, the link is down for this long, then up for as long, and so on.
     pub flaps: Option<Duration>,
 }
 
-/// The chance that each thing befalls any one message.
+/// The probability of each random fault, for any one message.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weather {
+    /// The message is dropped.
     pub loss: f64,
+    /// The message is delivered twice.
     pub repetition: f64,
+    /// The message is delayed by up to two seconds.
     pub delay: f64,
+    /// The message is corrupted.
     pub garbling: f64,
 }
 
-/// Singles messages out: `Messages::of("promise").from([0, 1]).to([5])`.
+/// A filter on messages, such as `Messages::of("do-view-change").from([0, 1]).to([5])`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Messages {
     pub(crate) kind: Option<&'static str>,
@@ -42,11 +54,12 @@ pub struct Messages {
 }
 
 impl Messages {
+    /// Matches every message.
     pub fn all() -> Self {
         Self::default()
     }
 
-    /// Those of one [`Message::kind`].
+    /// Matches the messages of one [`Message::kind`].
     pub fn of(kind: &'static str) -> Self {
         Self {
             kind: Some(kind),
@@ -54,6 +67,7 @@ impl Messages {
         }
     }
 
+    /// Narrows the filter to these senders.
     pub fn from(self, senders: impl IntoIterator<Item = u8>) -> Self {
         Self {
             from: Some(replicas(senders)),
@@ -61,6 +75,7 @@ impl Messages {
         }
     }
 
+    /// Narrows the filter to these receivers.
     pub fn to(self, receivers: impl IntoIterator<Item = u8>) -> Self {
         Self {
             to: Some(replicas(receivers)),
@@ -68,6 +83,7 @@ impl Messages {
         }
     }
 
+    /// Whether a packet passes the filter.
     pub fn matches(&self, packet: &Packet) -> bool {
         self.kind.is_none_or(|kind| kind == packet.message.kind())
             && self.from.is_none_or(|from| from.contains(packet.from))
@@ -75,33 +91,42 @@ impl Messages {
     }
 }
 
+/// What a network rule does with the messages that it matches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
+    /// They are lost.
     Dropped,
+    /// They are kept in [`Network::held`] until they are released.
     Held,
-    /// Delivered, and a copy held as well.
+    /// They are delivered, and a copy of each is also held.
     Copied,
+    /// They are delivered, even over a link that is cut.
     Delivered,
 }
 
 const LIMIT: usize = ReplicaId::LIMIT as usize;
 
+/// The links between the replicas, and the faults and rules that apply to them.
 #[derive(Default)]
 pub struct Network {
     links: [[Link; LIMIT]; LIMIT],
-    /// With limited bandwidth: when each machine will have sent all that it has queued, and when
-    /// the last message on each link arrives.
+    /// With limited bandwidth: when each machine will have sent all that it has queued.
     sending_until: [Duration; LIMIT],
+    /// With limited bandwidth: when the last message on each link arrives.
     last_arrival: [[Duration; LIMIT]; LIMIT],
+    /// The rates of random faults on all links.
     pub weather: Weather,
-    /// The last rule that matches a message decides its fate, whatever the state of its link.
+    /// Filters, each with an action. The last that matches a message applies, whatever the state of
+    /// the link.
     pub rules: Vec<(Messages, Fate)>,
+    /// The messages that rules have held back.
     pub held: Vec<Packet>,
-    /// A few old messages of each kind, to be delivered again when they are long obsolete.
+    /// A few old messages of each kind, which the nemesis can replay when they are long obsolete.
     pub(crate) echoes: Vec<Packet>,
 }
 
 impl Network {
+    /// The link from one replica to another.
     pub fn link(&mut self, from: ReplicaId, to: ReplicaId) -> &mut Link {
         &mut self.links[from.index()][to.index()]
     }
@@ -179,8 +204,8 @@ impl World {
         self.deliver(packet, delay);
     }
 
-    /// Hands a message over after the usual latency and `delay`, to whichever process is there by
-    /// then.
+    /// Delivers a message after the usual latency plus `delay`, to whichever process is running on
+    /// the receiving machine by then.
     pub fn deliver(&mut self, packet: Packet, delay: Duration) {
         let distance = self.setup.distance(packet.from, packet.to);
         let mut delay = delay + distance + self.rng.about(self.setup.network_latency);
@@ -206,7 +231,8 @@ impl World {
         *arrival
     }
 
-    /// Most traffic is heartbeats, so each kind gets its own few places.
+    /// Keeps a message for later replay. Each kind has its own few slots, because otherwise nearly
+    /// all would be heartbeats.
     fn remember(&mut self, packet: &Packet) {
         const EACH: usize = 6;
         let echoes = &mut self.network.echoes;
@@ -220,6 +246,7 @@ impl World {
         }
     }
 
+    /// Corrupts a message's encoding, and checks that the receiver would reject it.
     fn garble(&mut self, message: &Message) {
         self.coverage.inject(Fault::GarbledMessage);
         let mut bytes = self.encode(message);

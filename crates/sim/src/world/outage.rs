@@ -1,24 +1,26 @@
-//! Spells in which a disk's bytes are all as they were, and cannot be got at.
+//! Disk outages: periods in which operations fail although the stored data is unharmed.
 //!
-//! No contract limits them: they may strike any number of replicas, at a start too. Once they end,
-//! the cluster owes all that it owed before.
+//! The guarantees put no limit on outages. They may affect any number of replicas, during startup
+//! too, and the cluster must lose nothing because of them.
 
 use mendlog_store::FileName;
 
 use super::disk::Files;
 use crate::{Fault, Rng};
 
-/// What is failing on a disk just now.
+/// The operations that are failing on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outage {
-    /// Reads of these files' blocks fail as they would on bad sectors, while writes work. Each read
-    /// is spared with odds of one in `spared`, and the outage ends after `failures` of them.
+    /// Reads fail as they would on bad sectors, while writes succeed.
     Reads {
+        /// The files whose reads fail.
         files: Files,
+        /// How many more reads fail before the outage ends.
         failures: u32,
+        /// One read in this many succeeds anyway.
         spared: u64,
     },
-    /// These files cannot be opened, so every call on them fails.
+    /// These files cannot be opened, so every operation on them fails.
     Open(Files),
     /// The directory cannot be listed.
     List,
@@ -26,12 +28,12 @@ pub enum Outage {
     Remove,
 }
 
-/// A call to a disk, as far as an outage cares.
+/// A disk operation, classified by which outages affect it.
 #[derive(Clone, Copy)]
 pub(super) enum Access {
     /// A read of at least one block.
     Read(FileName),
-    /// Any other call on a file.
+    /// A write, a flush or an empty read: it only needs the file to open.
     Open(FileName),
     Remove(FileName),
     List,
@@ -47,7 +49,7 @@ impl Outage {
         }
     }
 
-    /// Whether it fails this call.
+    /// Whether the outage makes this operation fail.
     pub(super) fn strikes(&mut self, access: Access, rng: &mut Rng) -> bool {
         match (self, access) {
             (

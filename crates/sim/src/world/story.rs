@@ -1,21 +1,25 @@
-//! The superblock of a run: a digest of everything that happened, and a trace for a person to read.
+//! The trace of a run, for a person to read, and its digest, for checking that runs are
+//! deterministic.
 
 use std::collections::VecDeque;
 use std::fmt::Arguments;
 use std::io::Write;
 use std::time::Duration;
 
+/// How much of a run is printed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trace {
+    /// Prints nothing.
     Off,
-    /// Keeps the end of the story, and prints it if the thread panics.
+    /// Keeps the last lines of the trace, and prints them if the thread panics.
     OnFailure,
-    /// Prints faults, calls, replies and replicas' notes as they happen.
+    /// Prints faults, calls, replies and replicas' events as they happen.
     Story,
-    /// Every message and job as well.
+    /// Also prints every message and job.
     Everything,
 }
 
+/// Writes a run's trace, and accumulates its digest.
 pub(crate) struct Story {
     pub(crate) trace: Trace,
     pub(crate) digest: u64,
@@ -34,6 +38,7 @@ impl Story {
         }
     }
 
+    /// Mixes a value into the digest.
     pub(crate) fn absorb(&mut self, word: u64) {
         self.digest = (self.digest.rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     }
@@ -45,7 +50,7 @@ impl Story {
         let mut line = format!("{:>11.6}  {what}", now.as_secs_f64());
         line.truncate(line.floor_char_boundary(Self::WIDTH));
         if self.trace > Trace::OnFailure {
-            // A reader that has gone away, such as `head`, is no failure of the run.
+            // Ignore write errors: a closed pipe, as from `head`, is not a failure of the run.
             let _ = writeln!(std::io::stdout(), "{line}");
             return;
         }

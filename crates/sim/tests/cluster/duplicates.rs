@@ -1,14 +1,15 @@
 //! Two processes that run under one replica number: a cloned machine, or a staging cluster that was
 //! copied from the real one.
 //!
-//! A world has one machine for each number, so each test runs two worlds with the same history.
+//! A world has one machine for each replica number, so each test runs two worlds with the same
+//! history.
 
 use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
 
 use crate::cast::*;
 
-/// The real cluster and a running copy of it. A leads the same view in both, and no two boot IDs
-/// are equal.
+/// Returns the real cluster and a running copy of it. Replica A leads the same view in both, and
+/// all twelve boot IDs differ.
 fn with_running_copy() -> (Cluster, Cluster) {
     let (mut real, mut copy) = (six(), six());
     copy.world.rng.any();
@@ -25,7 +26,8 @@ fn with_running_copy() -> (Cluster, Cluster) {
     (real, copy)
 }
 
-/// Runs both clusters for a second. The copy's `--peers` has the address of the real E.
+/// Runs both clusters for a second, delivering the copy's messages for E to the real E, as if its
+/// `--peers` had the real address.
 fn run_with_real_address_for_e(real: &mut Cluster, copy: &mut Cluster) {
     for _ in 0..50 {
         let misdirected = copy.run_for(millis(20)).take_held(Messages::all());

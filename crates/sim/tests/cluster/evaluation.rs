@@ -1,10 +1,9 @@
-//! PAR's evaluation: every pattern, and a sample of the sampled rows. `make evaluation` runs it
-//! all.
+//! A quick subset of the PAR paper's experiments. `make evaluation` runs them all.
 
 use mendlog_sim::evaluation::{Experiment, Layout, Verdict, repair_cost};
 use mendlog_store::BLOCK_SIZE;
 
-/// How many of these cases recover, and how many refuse.
+/// Runs these cases, and returns how many recovered and how many refused writes.
 fn coverage(experiment: Experiment, cases: impl Iterator<Item = u64>) -> (usize, usize) {
     let run = |&case: &u64| {
         let verdict = std::panic::catch_unwind(|| experiment.run(case));

@@ -1,5 +1,5 @@
-//! How long a fault stops writes, with the timeouts that the server ships with, and what is
-//! reported about it.
+//! Failure detection with the default timeouts: how long a fault stops writes, which faults must
+//! not cause a view change, and how view changes are reported.
 
 use std::time::Duration;
 
@@ -52,8 +52,8 @@ fn resignations_and_abandoned_candidacies_are_counted_by_reason() {
     );
 }
 
-/// Six replicas in three sites, with this round trip between any two sites, in a view that has
-/// settled.
+/// Starts six replicas in three sites with this round trip between sites, and runs until the view
+/// is old enough for early suspicion to apply.
 fn settled(round_trip: Duration) -> Cluster {
     let mut cluster = six();
     for site in [[A, B], [C, D], [E, F]] {
@@ -64,7 +64,7 @@ fn settled(round_trip: Duration) -> Cluster {
     cluster
 }
 
-/// How long a payment takes that is sent through this replica now.
+/// Sends a payment through this replica, and returns how long it takes to be answered.
 fn time_to_pay(cluster: &mut Cluster, replica: u8) -> Duration {
     let (began, token) = (
         cluster.world.now(),
@@ -75,7 +75,7 @@ fn time_to_pay(cluster: &mut Cluster, replica: u8) -> Duration {
     cluster.world.now() - began
 }
 
-/// How many views have started, in all boots.
+/// How many views have started since the cluster was created.
 fn views_started(cluster: &Cluster) -> usize {
     cluster
         .world
@@ -128,7 +128,7 @@ fn links_that_all_become_slow_at_once_cause_no_view_change() {
     }
 }
 
-/// Freezes the primary, or all its backups, for 70 ms, every second and a half.
+/// Repeatedly freezes the replicas that `whom` selects, for 70 ms every 1.5 s.
 fn stall_briefly(cluster: &mut Cluster, whom: fn(&Cluster, u8) -> Vec<u8>, rounds: u32) {
     for _ in 0..rounds {
         let primary = cluster.primary();
@@ -194,8 +194,8 @@ fn a_deaf_backup_gets_no_support_between_two_heartbeats() {
     assert_eq!(views_started(&cluster), 1);
 }
 
-/// A cluster whose log since the last checkpoint takes over a second to check, and as long again to
-/// replay.
+/// Starts a cluster whose log after the last checkpoint takes over a second to verify, and as long
+/// again to replay.
 fn with_long_log() -> Cluster {
     let mut setup = Setup::of(6);
     setup.tuning.window_blocks = 128;
@@ -241,7 +241,7 @@ fn damage_that_a_restarted_replica_finds_after_it_counts_is_mended() {
 fn a_cold_start_with_a_long_replay_takes_one_view() {
     let mut cluster = with_long_log();
     let before = views_started(&cluster);
-    // B's turn comes first, and its replay ends last.
+    // B would normally be the first to campaign, so make it the last to finish replaying.
     cluster.slow_disk([B], 2).reboot(ALL).run_for(seconds(2));
     assert!(
         cluster.status(C).trouble.contains("loading"),
@@ -275,7 +275,7 @@ fn a_payment_that_meets_a_damaged_index_does_not_wait_for_the_repair_to_be_writt
     setup.tuning.cache_blocks = 1024;
     let mut cluster = Cluster::led_by(A, setup);
     let paid = cluster.commit(transfer(1, 2, 100));
-    // A restart empties the caches.
+    // Restart, to empty the caches.
     cluster
         .pass_blocks(9)
         .assert_converges()
@@ -290,7 +290,8 @@ fn a_payment_that_meets_a_damaged_index_does_not_wait_for_the_repair_to_be_writt
         }
     }
 
-    // Its ID must be looked up in the index. Repairs are written in the lane of reads.
+    // The duplicate's ID must be looked up in the damaged index. Repairs are written in the read
+    // lane, so stalling that lane keeps the repaired block off the disk.
     let duplicate = cluster.stall([A], Lane::Read).submit(A, paid.transfer);
     assert!(cluster.run_for(millis(10)).is_answered(duplicate));
     assert!(cluster.status(A).damaged_blocks > 0);

@@ -1,5 +1,5 @@
-//! Followers get exactly their entries, from the tail and from history, whatever happens to the
-//! replicas.
+//! Feeds: followers get exactly their own entries, from the in-memory tail and from history,
+//! whatever happens to the replicas.
 
 use std::time::Duration;
 
@@ -17,7 +17,8 @@ fn bank(number: u32) -> Caller {
     Caller::Bank(BankId(number))
 }
 
-/// Accounts 1 to 4 are bank 1's. This gives banks 2 and 3 accounts 20 and 30.
+/// Starts a cluster in which bank 1 has accounts 1 to 4, bank 2 has account 20, and bank 3 has
+/// account 30.
 fn with_three_banks(setup: Setup) -> Cluster {
     let mut cluster = Cluster::with(setup);
     cluster.commit_all([2, 3].map(open));
@@ -42,7 +43,8 @@ fn follow_all(cluster: &mut Cluster, pause: Duration, limit: Option<usize>) {
     }
 }
 
-/// Within a bank, between banks, and refused.
+/// Commits requests that each have a transfer within a bank, transfers between banks, and one that
+/// is refused.
 fn pay(cluster: &mut Cluster, requests: usize) {
     for _ in 0..requests {
         let transfers = [(1, 2), (1, 20), (20, 30), (30, 99), (1, 20)];
@@ -141,8 +143,8 @@ fn a_damaged_bank_index_is_repaired_by_the_read_that_meets_it() {
     cluster.assert_converges().settle();
     let expected = first_page(&mut cluster, A, bank(3));
 
-    // A small segment's leaves are its table, its outcomes, the index's directory, and the index's
-    // keys.
+    // A small segment index has four leaves: the block map, the outcomes, the bank index's
+    // directory, and its keys. Damage the last two.
     let segment = tables(&cluster, TableKind::SegmentIndex)[1];
     for leaf in [2, 3] {
         cluster.damage_block([F], (segment, leaf), Harm::FlipBit);
@@ -177,7 +179,8 @@ fn a_follower_gets_through_history_on_disks_too_slow_for_a_full_page() {
     let mut setup = Setup::of(6);
     setup.tuning.patience = seconds(1);
     let mut cluster = with_three_banks(setup);
-    // No two of the bank's entries are in neighbouring blocks, so each costs a read.
+    // Alternate the banks' entries, so that no two of bank 2's are in adjacent blocks and each
+    // costs a separate read.
     for _ in 0..600 {
         cluster.commit(transfer(1, 20, 1));
         cluster.commit(transfer(1, 2, 1));

@@ -1,4 +1,5 @@
-//! Admission, fairness and the replication window. `make flow-control` tries many more scenarios.
+//! Flow control: admission, fairness and the replication window. `make flow-control` tries many
+//! more scenarios.
 
 use mendlog_ledger::{BankId, Caller, ClientId, Operation, Request, RequestId};
 use mendlog_replica::{Call, CallToken, Overload, Rejection, Unavailability};
@@ -7,7 +8,8 @@ use mendlog_sim::{Cluster, Messages, Setup, micros, millis, seconds, transfer};
 
 use crate::cast::*;
 
-/// Three sites, and disks so slow that a run has few transfers to simulate.
+/// The seed of a scenario with three sites, whose disks are slow enough that a run has few
+/// transfers to simulate.
 const SCENARIO: u64 = 3;
 
 #[test]
@@ -30,7 +32,7 @@ fn the_backlog_of_an_outage_drains_at_nearly_the_best_rate() {
     Scenario::draw(SCENARIO).check(Requirement::Drain);
 }
 
-/// Sends a request of so many transfers as a bank.
+/// Sends a request with this many transfers as a bank, and does not wait.
 fn send(cluster: &mut Cluster, replica: u8, bank: u32, transfers: usize) -> CallToken {
     let open_segment = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); transfers]);
     let id = RequestId {
@@ -83,7 +85,7 @@ fn a_backlog_that_does_not_move_is_shed_and_only_its_own_bank_is_refused() {
     );
     assert!(cluster.response(other).is_ok());
 
-    // What was in flight is sent again, and afterwards the bank is served as usual.
+    // The requests that were in flight are forwarded again, and the bank is then served as usual.
     assert!(cluster.response(flood[0]).is_ok());
     let later = send(cluster.run_for(millis(100)), F, 1, 200);
     assert!(cluster.run_for(millis(20)).response(later).is_ok());
@@ -139,9 +141,9 @@ fn a_lost_forward_is_sent_again_in_time_however_long_the_timeout_is() {
     );
 }
 
-/// A new ledger's first segments are small, and a quiet ledger writes them slowly. A flood then
-/// fills several before the pace has caught up, and applying stops until one of them has been
-/// written.
+/// A new ledger's first segments are small, and an idle ledger flushes them at a low rate. A sudden
+/// flood fills several before that rate has risen. Applying must not stop to wait for them to be
+/// flushed.
 #[test]
 fn a_sudden_flood_on_a_quiet_ledger_does_not_stop_payments_for_the_pace_of_maintenance_tasks() {
     let setup = Setup {

@@ -106,7 +106,8 @@ fn a_new_primary_rewrites_the_uncommitted_blocks_that_it_had_to_splice() {
         .crash(holders.clone())
         .heal();
 
-    // They check their logs before the damage, and hold nothing in memory.
+    // Restart the holders before the damage. Their startup checks then pass, and they have no copy
+    // of the block in memory.
     cluster.start(holders.clone()).settle();
     cluster
         .damage([holders[0]], first)
@@ -218,11 +219,12 @@ fn a_peer_fetches_a_lost_entry_for_a_replica_that_cannot_reach_its_last_copy() {
 
 #[test]
 fn peers_that_never_had_a_lost_entry_fetch_it_for_a_primary_that_cannot_reach_its_last_copy() {
-    // After a restart, the holder does not even know that its copy belongs to the current view.
+    // Also try restarting the holder, after which it does not know that its copy belongs to the
+    // current view.
     for holder_restarts in [false, true] {
         let mut cluster = Cluster::led_by(A, Setup::of(6));
         let before = cluster.snapshot(D);
-        // A to D commit the payment, and C is cut off before it hears that they have.
+        // A to D commit the payment, and C is cut off before it learns of the commit.
         cluster
             .lose(Messages::of("prepare").to([E, F]))
             .lose(Messages::of("pulled"));
@@ -244,7 +246,7 @@ fn peers_that_never_had_a_lost_entry_fetch_it_for_a_primary_that_cannot_reach_it
             cluster.reboot([C]);
         }
 
-        // C to F are a quorum with an intact copy, but three of them follow A, which cannot reach
+        // C to F are a quorum with an intact copy on C. But D, E and F follow A, which cannot reach
         // C.
         cluster
             .heal()
@@ -297,8 +299,8 @@ fn a_queue_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload()
     let mut cluster = Cluster::with(setup);
     let (paid, primary) = (cluster.commit(transfer(1, 2, 100)), cluster.primary());
     let frontend = cluster.assert_converges().all_but([primary])[0];
-    // Recent answers raise a replica's admission limit. Once they are forgotten, one write fills
-    // it.
+    // Recent answers raise a replica's admission limit. Wait until they are forgotten, so that one
+    // write fills it.
     cluster.run_for(seconds(1));
     cluster
         .lose(Messages::of("forward"))
@@ -318,7 +320,7 @@ fn a_queue_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload()
     );
     assert_eq!(cluster.response(token), Err(Rejection::DataLoss));
 
-    // The primary's queue fills too, if several frontends' writes reach it between two polls.
+    // The primary's queue can fill too, if writes from several frontends arrive between two polls.
     cluster.heal().run_for(seconds(5));
     for _ in 0..200 {
         let tokens = cluster
@@ -424,7 +426,8 @@ fn the_gap_on_the_disk_never_leaves_out_a_segment_that_is_still_to_be_fetched() 
         }
         cluster.begin_rebuild(5);
         while cluster.status(5).missing_blocks > 0 {
-            // Under load the budget makes steps wait their turn.
+            // Keep sending writes, so that the background budget makes the steps of state sync
+            // wait.
             cluster.submit(0, transfer(1, 2, 1));
             cluster.run_for(micros(100)).assert_verifies(5);
         }
@@ -684,8 +687,8 @@ fn the_ancestors_that_came_with_a_block_are_written_again_with_it_if_the_flush_f
         .cache_blocks = 8192;
     blocks(4..25).for_each(|spot| _ = cluster.damage_block([5], spot, Harm::Zero));
 
-    // One block comes, then 4, and then 16, whose flush fails. By the next try, no peer has the
-    // ancestors.
+    // Repair fetches 1 block, then 4, then 16. Make the flush of the 16 fail, and then damage the
+    // ancestors on every peer, so that the retry has only the copies that it already fetched.
     cluster.tamper([5], |drive| {
         drive.lies.push(Lie {
             fault: Fault::FailedFlush,

@@ -1,4 +1,4 @@
-//! A first story for each thing that a script can do.
+//! Basic scenarios, which also serve as examples of what a scripted test can do.
 
 use mendlog_ledger::Operation;
 use mendlog_replica::{Call, Event, Lane, Reply};
@@ -51,7 +51,8 @@ fn a_wiped_replica_takes_a_checkpoint_and_then_the_history() {
         cluster.commit(transfer(2, 3, 1));
     }
 
-    // So short a log could be pulled whole before any peer has spoken of its checkpoint.
+    // Block pulls. Otherwise this short log could be pulled in full before any peer has offered its
+    // checkpoint.
     cluster.wipe([5]).lose(Messages::of("pull")).start([5]);
     cluster.run_until("it adopts", |cluster| {
         cluster

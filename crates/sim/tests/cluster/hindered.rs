@@ -157,7 +157,7 @@ fn a_full_replica_whose_state_machine_wait_for_a_lost_block_recomputes_it() {
         runs.iter().for_each(|&file| drive.medium.lose_file(file))
     });
 
-    // Its ID is looked for in the runs.
+    // Send a duplicate, whose ID must be looked up in the lost runs.
     cluster.submit(A, x.transfer);
     let nearly_full = cluster.settle().world.setup.tuning.reserve_bytes - 1;
     assert_eq!(cluster.leave_room(ALL, nearly_full * 7 / 8).balance(2), 100);
@@ -217,8 +217,8 @@ fn a_checkpoint_that_is_reported_late_does_not_replace_a_newer_one() {
         .pass_blocks(1)
         .run_for(seconds(1));
 
-    // A job does its work at once, and reports when the disk has stopped stalling. The manifest's
-    // is the last.
+    // A job does its work at once, but reports only when the disk's stall ends. Keep stalling until
+    // the manifest, which is the checkpoint's last job, has been written.
     cluster.unstall([F], Lane::Background);
     while manifests(&cluster) == before {
         cluster.world.machine(ReplicaId(F)).stalled_until = cluster.world.now() + millis(100);
@@ -240,13 +240,14 @@ fn a_checkpoint_that_is_reported_late_does_not_replace_a_newer_one() {
 
 #[test]
 fn a_primary_whose_acks_come_too_late_to_be_of_use_is_replaced() {
-    // With the longer timeout its links are within bounds, and only its callers' wait can tell.
+    // With the longer timeout the primary's links look acceptable, so only its clients' waits show
+    // that it is too slow.
     for (timeout, steps) in [(130, 200), (700, 500)] {
         let mut setup = Setup::of(6);
         (setup.tuning.patience, setup.tuning.timeout) = (seconds(1), millis(timeout));
         let mut cluster = Cluster::led_by(A, setup);
 
-        // By degrees, so that it never falls out of touch.
+        // Increase the delay gradually, so that the primary never seems unreachable.
         for step in 0..steps {
             cluster.delay(B..=F, [A], millis(500).min(millis(20) * step));
             cluster.run_for(millis(30)).submit(A, transfer(1, 2, 1));
@@ -334,7 +335,8 @@ fn a_new_primary_that_has_lost_what_the_backups_need_of_its_log_gives_way() {
         .first;
     cluster.crash(B..=F).run_for(millis(100)).crash([A]).heal();
 
-    // Only A knows that it is committed, and only C, whom A cannot hear, has the first entry.
+    // Only A knows that the batch is committed. Only C has its first entry intact, and A cannot
+    // hear C.
     cluster
         .damage([A, B, D, E, F], first)
         .damage([C], first + 1)
@@ -597,8 +599,8 @@ fn a_replica_with_no_state_machine_does_not_wait_long_for_a_peer_that_is_slow_to
 fn two_candidates_with_bad_links_do_not_hand_the_view_change_back_and_forth() {
     let mut cluster = six();
     cluster.strand(A, [D, E], transfer(1, 2, 7));
-    // Each hears at once that the other has given up, and so is ahead of those who must wait out
-    // the silence.
+    // B and C each hear at once that the other has given up. That lets them campaign again before
+    // the other replicas, which must wait for a timeout.
     cluster
         .lose(Messages::of("request-blocks").from([B, C]))
         .lose(Messages::of("resign").to([D, E, F]))
@@ -621,7 +623,7 @@ fn two_candidates_whose_superblocks_hang_do_not_hand_the_view_change_back_and_fo
     assert!(cluster.primary() >= D && cluster.world.now() - began < seconds(2));
 }
 
-/// Six under steady payments for so long, with every batch that some of them push lost on the way.
+/// Sends steady payments for this long, while every `Prepare` from the given replicas is lost.
 fn paying_while_pushes_are_lost(from: impl IntoIterator<Item = u8>, span_seconds: u64) -> Cluster {
     let mut cluster = six();
     cluster.lose(Messages::of("prepare").from(from));

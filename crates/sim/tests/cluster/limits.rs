@@ -1,4 +1,4 @@
-//! Limits on banks, and expiry that is fair between them.
+//! The operator's limits on banks, and fairness between banks when holds expire.
 
 use mendlog_ledger::{
     Account, BankId, Caller, ClientId, Control, Limit, Operation, Outcome, Request, RequestId,
@@ -10,7 +10,7 @@ use mendlog_state::{Found, Query};
 
 use crate::cast::*;
 
-/// Opens account 10 for a second bank. Accounts 1 to 4 are bank 1's.
+/// Opens account 10 for bank 2. Accounts 1 to 4 are bank 1's.
 fn with_two_banks(mut cluster: Cluster) -> Cluster {
     cluster.commit_all([Operation::Account(Account {
         bank: BankId(2),
@@ -30,7 +30,7 @@ fn set_limit(cluster: &mut Cluster, bank: u32, limit: Limit, value: u64) {
     cluster.settle();
 }
 
-/// A request from one of a bank's clients, with so many copies of a transfer.
+/// Builds a request from one of a bank's clients, with `count` copies of a transfer.
 fn request(
     cluster: &mut Cluster,
     bank: u32,
@@ -47,7 +47,7 @@ fn request(
     Request::new(id, &numbered.operations().collect::<Vec<_>>()).unwrap()
 }
 
-/// Sends so many payments once, as a bank.
+/// Sends `count` payments in one request as a bank, without retrying.
 fn pay(cluster: &mut Cluster, bank: u32, client: u128, count: usize) -> Response {
     let request = request(
         cluster,
@@ -88,7 +88,8 @@ fn a_bank_over_its_rate_is_refused_before_anything_is_logged_and_others_are_not(
 #[test]
 fn a_retry_gets_its_first_answer_though_its_bank_may_send_nothing_more() {
     let mut cluster = six_tiny();
-    // The table has room for three clients, so the later ones can only be found on disk.
+    // The client table has room for three clients, so the last two can be found only in the index
+    // on disk.
     let requests =
         [1, 2, 3, 4, 5].map(|client| request(&mut cluster, 1, client, transfer(1, 2, 1), 1));
     let receipts = requests.clone().map(|request| cluster.write(&request));
@@ -107,7 +108,7 @@ fn a_retry_gets_its_first_answer_though_its_bank_may_send_nothing_more() {
             Err(Rejection::TransferRateLimit)
         );
         assert_eq!(pay(&mut cluster, 1, 6, 1), Err(Rejection::NewClientLimit));
-        // The next primary remembers none of these clients.
+        // Repeat with a new primary, whose rate limiter has seen none of these clients.
         cluster.crash([A]).commit(transfer(1, 2, 1));
     }
 }
@@ -179,7 +180,8 @@ fn limits_and_counts_of_holds_come_back_from_a_checkpoint_and_reach_an_empty_dis
 fn a_backlog_of_expiries_delays_neither_another_banks_expiry_nor_its_payments() {
     const FLOOD: usize = 40_000;
     let mut cluster = with_two_banks(six());
-    // The operator's flood is on the honest bank's own account.
+    // Flood as bank 1 and as the operator. The operator's holds are on the honest bank's own
+    // account.
     for _ in 0..FLOOD / 20_000 {
         cluster.commit_all(vec![Operation::Transfer(hold(10, 2, 1, 2)); 10_000]);
         let flood = request(&mut cluster, 1, 1, hold(1, 2, 1, 2), 10_000);
@@ -188,8 +190,8 @@ fn a_backlog_of_expiries_delays_neither_another_banks_expiry_nor_its_payments() 
     let honest = request(&mut cluster, 2, 1, hold(10, 2, 7, 3), 1);
     let opened = cluster.write(&honest).first;
 
-    // A commit now takes 80 ms, so the floods take over a second and a half to expire, and overlap
-    // the honest timeout.
+    // With this delay a commit takes 80 ms. The floods then take over 1.5 s to expire, and are
+    // still expiring when the honest hold is due.
     cluster.run_for(millis(1900)).delay(ALL, ALL, millis(40));
     for _ in 0..8 {
         let began = cluster.world.now();

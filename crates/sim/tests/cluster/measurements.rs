@@ -1,4 +1,5 @@
-//! The times in a replica's status, against a simulated world whose true times are known.
+//! The timings in a replica's status, compared with the simulated world's known delays and clock
+//! errors.
 
 use std::time::Duration;
 

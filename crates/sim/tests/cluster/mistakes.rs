@@ -13,10 +13,10 @@ use mendlog_store::{FileName, MAX_BATCH_BLOCKS};
 use crate::cast::*;
 use crate::starts::{SLOTS, contents, copy_sectors, next_copies};
 
-/// More than a crash can leave beyond the recorded head.
+/// More blocks than a crash can leave beyond the superblock's head.
 const LONG_LOG_BLOCKS: usize = 300 + MAX_BATCH_BLOCKS;
 
-/// Puts back some files from a backup of each of these stopped replicas.
+/// Restores the selected files from a backup of each of these stopped replicas.
 fn restore<const N: usize>(
     cluster: &mut Cluster,
     backups: [(u8, Image); N],
@@ -106,8 +106,8 @@ fn a_superblock_from_a_backup_with_a_checkpoint_that_is_long_gone_is_mended() {
         .assert_holds(x);
 }
 
-/// `format` refuses a directory with a log in it, so an operator who has lost the superblocks may
-/// copy new ones in.
+/// `format` refuses a directory that has a log. So an operator who has lost the superblocks might
+/// copy newly formatted ones in.
 #[test]
 fn newly_formatted_superblocks_beside_a_log_found_no_second_ledger() {
     for replicas in [1, 6] {
@@ -163,8 +163,8 @@ fn a_newly_formatted_superblock_does_not_let_the_log_of_another_founding_be_over
     assert!(contents(&cluster, E) == before);
 }
 
-/// The real cluster, and a stopped staging cluster that began as a copy of it and has committed so
-/// many blocks of its own.
+/// Returns the real cluster, and a stopped staging cluster that began as a copy of it. Each has
+/// since committed different blocks.
 fn with_staging(
     start: fn() -> Cluster,
     real_blocks: usize,
@@ -184,8 +184,8 @@ fn with_staging(
     (cluster, staging)
 }
 
-/// The staging cluster is started with the real one's `--peers`. Its messages arrive there, and it
-/// hears nothing.
+/// The staging cluster is started with the real one's `--peers`. Its messages reach the real
+/// replicas, and it receives nothing.
 #[test]
 fn a_forked_copy_that_is_given_the_real_clusters_addresses_does_not_stop_it() {
     let (mut cluster, mut staging) = with_staging(six, 5, 2);
@@ -283,8 +283,8 @@ fn a_superblock_is_not_taken_for_a_stray_because_most_of_its_slots_failed_to_rea
         copy_sectors(&peer, &mut drive.medium, SLOTS[4], 1)
     });
 
-    // Each slot is read twice, so at first only the spares are seen: a peer's sector, and one slot
-    // of E's own.
+    // Each slot is read twice, so eight failures hide the four main slots. At first only the spares
+    // are seen: one with a peer's sector, and one of E's own.
     cluster.outage(
         [E],
         Some(Outage::Reads {
@@ -296,8 +296,9 @@ fn a_superblock_is_not_taken_for_a_stray_because_most_of_its_slots_failed_to_rea
     cluster.start([E]).assert_mends().assert_holds(x);
 }
 
-/// Each file of one or two replicas comes from any of several times, or is missing. Any but the
-/// superblock may be a peer's, or from an earlier founding. Some of the others restart too.
+/// On one or two replicas, replaces each file with a version from a random time, or deletes it.
+/// Files other than the superblock may also come from a peer or an earlier founding. Some other
+/// replicas restart too.
 fn mix_files_at_random(seed: u64) {
     let mut rng = Rng::new(seed);
     let mut cluster = Cluster::with(Setup::draw(seed, 6, &mut rng));

@@ -1,4 +1,5 @@
-//! `verify`, `inspect` and `recover` must read a stopped disk as a start would.
+//! The offline tools `verify`, `inspect` and `recover` must interpret a stopped disk exactly as
+//! startup would.
 
 use mendlog_base::ReplicaId;
 use mendlog_sim::{Cluster, Harm, Paid, Setup, millis, transfer};
@@ -6,8 +7,8 @@ use mendlog_store::{Block, Disk, FileName};
 
 use crate::cast::*;
 
-/// Leaves a stopped replica as a power cut does in the middle of repairing an entry's block: the
-/// repair file has the block, and its place in the log is destroyed.
+/// Puts a stopped replica in the state that a power cut leaves in the middle of repairing an
+/// entry's block: the repair file has the block, and its place in the log is destroyed.
 pub fn interrupt_repair(cluster: &mut Cluster, replica: u8, paid: Paid) {
     let (spot, _) = cluster
         .world

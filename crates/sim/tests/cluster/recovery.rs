@@ -1,8 +1,7 @@
-//! `mendlog recover`: clusters that cannot form a view, and what an operator can do with their
-//! disks.
+//! `mendlog recover`: getting a cluster that cannot form a view running again from its disks.
 //!
-//! `Cluster::recover` checks each report against what was really committed, so the stories assert
-//! only the rest.
+//! `Cluster::recover` already checks each report against what was really committed, so these tests
+//! assert only what is specific to them.
 
 use std::ops::Range;
 
@@ -24,7 +23,8 @@ const PROVEN_BY_THREE: Verdict = Verdict::Proven {
     old_disks_tolerated: 0,
 };
 
-/// Starts them all, sees that they are stuck and say what to do, and stops them again.
+/// Starts all replicas, asserts that they refuse writes and suggest `mendlog recover`, and stops
+/// them again.
 #[track_caller]
 fn assert_stuck(cluster: &mut Cluster) {
     cluster.start(ALL).assert_refuses_writes();
@@ -38,7 +38,7 @@ fn assert_stuck(cluster: &mut Cluster) {
     cluster.stop(ALL);
 }
 
-/// All that is on a disk.
+/// The contents of every file on a replica's disk.
 fn contents(cluster: &Cluster, replica: u8) -> Vec<(FileName, Vec<u8>)> {
     let medium = cluster.snapshot(replica).medium;
     let read = |file| (file, medium.read(file, 0, 1024).unwrap().to_vec());
@@ -173,8 +173,8 @@ fn a_damaged_tail_that_four_held_is_said_to_be_at_risk_and_its_bytes_are_saved()
     cluster.crash(ALL).damage([A, B, C, D], doomed.position);
     let damaged = cluster.snapshot(B).medium.read(spot.0, spot.1, 1).unwrap();
 
-    // The primary may have recorded that it was committed, and then it would be kept as a lost
-    // entry.
+    // Wipe the primary. Its superblock may say that the entry was committed, and the entry would
+    // then be kept as a lost entry instead of being dropped.
     let report = cluster.wipe([A]).recover(ALL);
     assert_eq!(
         (report.verdict, report.witnesses),
@@ -346,14 +346,14 @@ fn a_replica_that_was_left_out_with_a_longer_log_stops_and_is_not_overwritten() 
 fn a_replica_that_loses_its_superblock_after_a_recovery_still_rebuilds_by_itself() {
     let mut cluster = six();
     cluster.crash(ALL).wipe([D, E, F]).recover([A, B, C, D]);
-    // D has only the recovery's file to show that it took part.
+    // D's only evidence that it took part in the recovery is the recovery file.
     cluster
         .start(ALL)
         .assert_converges()
         .lose_superblocks([D])
         .start([D])
         .assert_converges();
-    // F joined later, and has only the blocks of later views.
+    // F joined after the recovery, so its only evidence is log blocks from later views.
     cluster
         .assert_serves()
         .settle()
@@ -420,8 +420,8 @@ fn a_recovery_that_is_interrupted_at_any_write_comes_out_the_same_when_run_again
 
 #[test]
 fn a_blank_disk_whose_first_superblock_was_cut_short_counts_once_the_plan_is_applied_again() {
-    // A kill leaves the unflushed writes. A power cut here ruins their sectors, in a way that the
-    // seed decides.
+    // A kill leaves the unflushed writes in place. A power cut here destroys them, in a way that
+    // depends on the seed.
     for (seed, ending) in (0..4).zip([
         Ending::Kill,
         Ending::PowerCut,
@@ -533,7 +533,8 @@ fn a_plan_that_is_applied_again_after_the_cluster_has_gone_on_changes_nothing() 
     let before = contents(&cluster, A);
     assert_eq!(cluster.apply_recovery(&plan, A).unwrap(), Applied::Already);
     assert!(contents(&cluster, A) == before);
-    // It would come back as an old disk that vouches for the kept log.
+    // F has been wiped since. Applying the plan to it would create an old disk that claims the kept
+    // log is the whole log.
     assert!(matches!(
         cluster.apply_recovery(&plan, F),
         Err(RecoveryError::Changed(_))
@@ -670,10 +671,10 @@ fn recovery_reports_are_true_whatever_the_disaster() {
     ] {
         assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
     }
-    // A power cut ruins the plan's own superblock on a disk that had none.
+    // Regression seed: a power cut destroys the plan's superblock on a disk that had none.
     disasters(502_656..502_657, 6);
-    // A second recovery, from a disk with no superblock whose checkpoint covers all the later
-    // views' blocks.
+    // Regression seed: a second recovery, from a disk with no superblock whose checkpoint covers
+    // all the blocks of later views.
     disasters(9_002_030..9_002_031, 6);
     for replicas in [1, 3, 5] {
         disasters(0..10, replicas);

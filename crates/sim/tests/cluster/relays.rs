@@ -1,4 +1,5 @@
-//! Large batches on their way to the backups: passed on by relays, and paced by what commits.
+//! Replicating large batches: relaying them through a backup, and limiting how many are uncommitted
+//! at once.
 
 use mendlog_ledger::Operation;
 use mendlog_replica::Call;
@@ -6,7 +7,7 @@ use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
 
 use crate::cast::*;
 
-/// Six for whom every batch is large enough for a relay.
+/// Starts six replicas that relay every batch, however small.
 fn six_relaying() -> Cluster {
     let mut setup = Setup::of(6);
     setup.tuning.relay_blocks = 1;
@@ -15,7 +16,7 @@ fn six_relaying() -> Cluster {
     cluster
 }
 
-/// The copies of one-block batches that each replica sends while ten payments are made.
+/// Makes ten payments, and returns how many copies of their batches each replica sent.
 fn copies_for_ten(cluster: &mut Cluster) -> [u64; 6] {
     let pushed =
         |cluster: &Cluster| ALL.map(|replica| cluster.status(replica).counters.pushed_blocks);
@@ -28,7 +29,7 @@ fn copies_for_ten(cluster: &mut Cluster) -> [u64; 6] {
     std::array::from_fn(|replica| after[replica] - before[replica])
 }
 
-/// Makes a payment for each backup to relay, and gives how many of them took longer than a
+/// Makes enough payments for each backup to relay some, and returns how many took longer than a
 /// heartbeat.
 fn slow_payments(cluster: &mut Cluster) -> usize {
     let is_slow = |_: &u32| {

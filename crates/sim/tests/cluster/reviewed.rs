@@ -18,7 +18,8 @@ fn a_backup_refuses_a_rolled_back_primary_that_stands_for_the_same_view_again() 
     let paid = cluster.commit(transfer(1, 2, 100));
     assert_eq!(cluster.leader(), Some(owner));
 
-    // Two old disks and two outsiders make four. Only the two backups that stayed up can stop them.
+    // The two rolled-back replicas and the two that missed the view make a majority that knows
+    // nothing of it. Only the two backups that stayed up can stop the view from starting again.
     for (replica, image) in &images {
         cluster.roll_back(*replica, image);
     }
@@ -118,8 +119,8 @@ fn a_copy_that_only_the_backups_can_reach_ends_the_primarys_loss() {
 fn reads_do_not_wait_for_a_write_to_end_a_view_that_has_too_few_confirmed_replicas() {
     let mut cluster = Cluster::of(6);
     let (paid, all) = (cluster.commit(transfer(1, 2, 100)), cluster.all());
-    // It is counted in the cold start, and so looks sure to be confirmed, but it never gets the
-    // log.
+    // Replica 5 is counted in the cold start, so the primary expects it to be confirmed. But it
+    // never receives the log.
     cluster
         .crash(all.clone())
         .wipe([5])

@@ -1,4 +1,4 @@
-//! When the primary seals a batch: as soon as its disk is free, within a bound on padding.
+//! When the primary seals a batch: as soon as its disk is free, subject to a limit on padding.
 
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use crate::cast::*;
 
 const SPAN: Duration = millis(150);
 
-/// Sends single transfers to the primary at a steady rate, and gives the batches and the bytes of
-/// padding they made.
+/// Sends single transfers to the primary at a steady rate. Returns the number of batches, and their
+/// total bytes of padding.
 fn batches_and_padding(disk_latency: Duration, per_second: u32) -> (u64, usize) {
     let mut cluster = Cluster::led_by(
         A,
@@ -47,7 +47,7 @@ fn batches_and_padding(disk_latency: Duration, per_second: u32) -> (u64, usize) 
     )
 }
 
-/// How many times the linger goes into [`SPAN`].
+/// How many linger intervals fit in [`SPAN`].
 fn lingers() -> u64 {
     SPAN.div_duration_f64(Setup::of(6).tuning.linger) as u64
 }
@@ -56,7 +56,8 @@ fn lingers() -> u64 {
 fn a_fast_disk_gets_batches_more_often_than_the_linger_and_no_more_padding_than_it_allows() {
     let (batches, padding) = batches_and_padding(micros(5), 60_000);
     assert!(batches > lingers() * 3 / 2, "only {batches} batches");
-    // The average of the padding takes a few batches to rise.
+    // Allow a few extra blocks, because the primary's moving average of padding takes some batches
+    // to rise.
     assert!(
         padding <= (lingers() as usize + 8) * BLOCK_SIZE,
         "{padding} bytes of padding"

@@ -1,4 +1,5 @@
-//! A few hundred fixed seeds. `mendlog simulate` runs fresh ones by the hundred thousand.
+//! Random runs with a few hundred fixed seeds. `mendlog simulate` runs fresh seeds in far larger
+//! numbers.
 
 use std::ops::Range;
 

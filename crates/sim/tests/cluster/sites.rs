@@ -1,5 +1,5 @@
-//! Three sites, far enough apart that backups count acks and frontends answer from their own state
-//! machine.
+//! The cross-site commit path: three sites, far enough apart that backups count acks and answer
+//! writes from their own state.
 
 use mendlog_ledger::{AccountId, Caller, Operation, Request, Transfer, TransferId};
 use mendlog_replica::{Call, Lane, Rejection, Reply};
@@ -8,7 +8,7 @@ use mendlog_state::{Found, Query};
 
 use crate::cast::*;
 
-/// A and B, C and D, and E and F, with 10 ms there and back between any two pairs.
+/// Starts sites of A and B, C and D, and E and F, with a round trip of 10 ms between any two.
 fn three_sites() -> Cluster {
     let mut cluster = six();
     for site in [[A, B], [C, D], [E, F]] {
@@ -88,7 +88,7 @@ fn a_backup_commits_no_further_than_the_primary_has_acked_to_it() {
 #[test]
 fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_knew() {
     let mut cluster = three_sites();
-    // E and F vouch for the view, and never ack. The acks of C and D reach everyone but the
+    // E and F answer heartbeats but never ack. The acks of C and D reach every replica except the
     // primary.
     cluster
         .stall([E, F], Lane::Superblock)
@@ -123,7 +123,7 @@ fn reads_go_on_when_full_disks_strand_a_batch_whose_ack_the_primary_has_shared()
         .submit(A, transfer(1, 2, 1));
     assert_eq!(cluster.response(write), Err(Rejection::DisksFull));
 
-    // So close together that one is always waiting.
+    // Send the reads so close together that one is always waiting.
     let read = Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(1)]));
     let reads: Vec<_> = (0..1000)
         .map(|_| cluster.run_for(millis(2)).call(C, read.clone()))
@@ -174,7 +174,7 @@ fn a_number_that_two_frontends_use_at_once_for_other_contents_is_refused_to_one(
 #[test]
 fn rule_12_a_backup_counts_no_ack_from_an_earlier_view() {
     let mut cluster = three_sites();
-    // A and B ack two batches that nobody else gets. Their acks to F are delayed.
+    // A and B ack two batches that no other replica gets. Their acks to F are held back.
     cluster.hold(Messages::of("ack").from([A, B]).to([F]));
     cluster.strand(A, [B], transfer(1, 2, 7));
     cluster.strand(A, [B], transfer(1, 2, 7));
@@ -185,7 +185,7 @@ fn rule_12_a_backup_counts_no_ack_from_an_earlier_view() {
             .all(|&sender| old_acks.iter().any(|ack| ack.from.0 == sender))
     );
 
-    // The next view leaves those batches out, and is old enough for its backups to count acks.
+    // The next view leaves those batches out. Run it for long enough that its backups count acks.
     cluster
         .crash([A, B])
         .lift("prepare")
@@ -197,7 +197,8 @@ fn rule_12_a_backup_counts_no_ack_from_an_earlier_view() {
         .stall([D, E], Lane::Superblock)
         .submit(F, transfer(1, 2, 1));
 
-    // F has its own ack and C's. The old acks are for longer logs, so they would make four.
+    // F has its own ack and C's. The old acks are for longer logs, so if they counted, F would have
+    // four.
     cluster
         .run_for(millis(30))
         .deliver(old_acks)
@@ -210,7 +211,8 @@ fn rule_12_a_backup_counts_no_ack_from_an_earlier_view() {
 #[test]
 fn a_frontend_does_not_answer_from_another_views_batch_of_the_same_length() {
     let mut cluster = three_sites();
-    // C is told where A has put its write, and then A crashes with the only copy of that batch.
+    // C is told where A put its write in the batch, and then A crashes with the only copy of that
+    // batch.
     cluster
         .lose(Messages::of("prepare"))
         .lose(Messages::of("pulled"))
@@ -221,7 +223,8 @@ fn a_frontend_does_not_answer_from_another_views_batch_of_the_same_length() {
         .run_for(millis(30))
         .crash([A]);
 
-    // B puts another payment in the same place, and C applies it. C's own write has yet to reach B.
+    // B puts another payment at the same position, and C applies it. C's own write has not reached
+    // B yet.
     cluster
         .lift("prepare")
         .lift("pulled")

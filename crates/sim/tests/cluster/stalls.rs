@@ -1,4 +1,4 @@
-//! Machines and links that stall again and again for longer than the timeout.
+//! The adaptive timeout: machines and links that repeatedly stall for longer than the timeout.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
 
 use crate::cast::*;
 
-/// Each round holds these messages back for 300 ms, and then lets a payment through.
+/// In each round, holds these messages back for 300 ms, and then commits a payment.
 fn stall(cluster: &mut Cluster, held: &[Messages], rounds: u32) {
     for _ in 0..rounds {
         held.iter()
@@ -17,7 +17,7 @@ fn stall(cluster: &mut Cluster, held: &[Messages], rounds: u32) {
     }
 }
 
-/// How long the others take to serve once the primary is frozen.
+/// Freezes the primary, and returns how long it takes for another replica to lead.
 fn fail_over(cluster: &mut Cluster) -> Duration {
     let (primary, began) = (cluster.primary(), cluster.world.now());
     let others = cluster.all_but([primary]);

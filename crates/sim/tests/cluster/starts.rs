@@ -1,6 +1,6 @@
-//! What a replica concludes from its own disk at a start: when it cannot be read, when a power cut
-//! has destroyed the writes in flight, when files are missing, and when the superblock has sectors
-//! that are not its own.
+//! Startup on a disk that is in trouble: it cannot be read, a power cut has destroyed the writes in
+//! flight, files are missing, or the superblock has sectors from another disk. See
+//! `docs/design/start.md`.
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Operation;
@@ -13,6 +13,7 @@ use mendlog_store::{BLOCK_SIZE, FileName, superblock};
 
 use crate::cast::*;
 
+/// The superblock's six slots: the even pair, the odd pair and the spare pair.
 pub const SLOTS: [Spot; 6] = [
     (FileName::Superblock, 0),
     (FileName::Superblock, 256),
@@ -30,7 +31,7 @@ fn failing_reads(files: Files) -> Option<Outage> {
     })
 }
 
-/// What a replica has written to each block of its disk.
+/// The intended contents of every block that a replica has written.
 pub fn contents(cluster: &Cluster, replica: u8) -> Vec<(Spot, Vec<u8>)> {
     let medium = cluster.snapshot(replica).medium;
     let spots = |file| {
@@ -45,7 +46,7 @@ pub fn contents(cluster: &Cluster, replica: u8) -> Vec<(Spot, Vec<u8>)> {
         .collect()
 }
 
-/// The twins that the superblock after the newest goes to.
+/// The two slots to which a replica will write its next superblock.
 pub fn next_copies(cluster: &Cluster, replica: u8) -> [Spot; 2] {
     let newest = superblock::read(&*cluster.world.machines[usize::from(replica)].disk)
         .newest
@@ -170,7 +171,7 @@ fn superblocks_that_become_readable_again_do_not_outrank_a_later_promise() {
     cluster.stop([A]).start([F]).assert_converges();
     let view = cluster.status(F).view;
 
-    // One of the old sectors had only seemed to be overwritten.
+    // One sector of the old superblock turns out not to have been overwritten after all.
     cluster.crash(ALL).tamper([F], |drive| {
         copy_sectors(&hidden, &mut drive.medium, SLOTS[0], 1)
     });
@@ -200,7 +201,7 @@ fn a_power_cut_that_ruins_the_blocks_in_flight_does_not_stall_the_cluster() {
         .assert_holds(x);
 }
 
-/// The checker fails these if any replica so much as counts as empty.
+/// The checkers fail this test if any replica even starts as empty.
 #[test]
 fn power_cuts_that_ruin_every_write_in_flight_on_every_disk_cost_nothing() {
     let mut ruined = 0;
@@ -223,7 +224,7 @@ fn power_cuts_that_ruin_every_write_in_flight_on_every_disk_cost_nothing() {
             }
         }
         cluster.crash(ALL);
-        // The power fails again in the starts, and in the view changes after them.
+        // Cut the power again during the restarts, and during the view changes that follow them.
         for calls in (0..4).map(|round| (seed as u32 * 3 + round * 7) % 30) {
             cluster
                 .crash_after(ALL, calls)
@@ -238,8 +239,8 @@ fn power_cuts_that_ruin_every_write_in_flight_on_every_disk_cost_nothing() {
     assert!(ruined > 100, "only {ruined} writes were ruined");
 }
 
-/// Random runs allow this only on as many disks as may be empty. On more, the cluster may stop, but
-/// must lose nothing.
+/// Random runs combine these faults only on as many disks as may be empty. On more disks the
+/// cluster may stop, but it must lose nothing.
 #[test]
 fn a_ruined_superblock_beside_a_damaged_log_on_most_disks_loses_nothing() {
     let mut ruined_superblocks = 0;
@@ -251,7 +252,7 @@ fn a_ruined_superblock_beside_a_damaged_log_on_most_disks_loses_nothing() {
                 ..Setup::of(6)
             },
         );
-        // Only A to D hold the payment. Three of them will find it damaged.
+        // Only A to D get the payment. It will be damaged on three of them.
         cluster
             .lose(Messages::of("prepare").to([E, F]))
             .lose(Messages::of("pulled"));
@@ -368,7 +369,7 @@ fn what_one_power_cut_left_beyond_the_head_does_not_make_a_replica_unsure_after_
         .commit(transfer(1, 2, 100));
     cluster.assert_converges().run_for(millis(200)).crash([F]);
 
-    // Whichever twins were last in flight.
+    // Destroy the pair of slots that was written last, as a power cut during that write could.
     let newest = next_copies(&cluster, F).map(|(file, index)| (file, index ^ 1));
     newest
         .into_iter()
@@ -397,7 +398,7 @@ fn a_block_that_reads_back_whole_is_not_written_over_by_its_repair() {
             .start([0])
             .run_for(seconds(12));
 
-        // The power fails at the first flush after the reads work again.
+        // Cut the power at the first flush after reads work again.
         cluster
             .outage([0], None)
             .crash_after([0], 1)
@@ -424,8 +425,8 @@ fn a_power_cut_in_the_repair_of_a_spliced_block_does_not_take_the_last_copies_of
             .run_for(millis(200));
         cluster.damage([A], first).damage([B, C], first + 1);
 
-        // A has the last of the second entry. The power fails before its peers can hear of its
-        // repair.
+        // A has the only copy of the second entry. Its power fails before its peers can get the
+        // repaired block.
         cluster
             .tamper([A], |drive| drive.medium.ruins_writes = true)
             .crash_after([A], calls % 4);
@@ -440,15 +441,15 @@ fn a_power_cut_in_the_repair_of_a_spliced_block_does_not_take_the_last_copies_of
     assert!(ruined > 0);
 }
 
-/// X is committed on A to D, in a log of several files. All are down, and C and D have lost the
-/// file `superblock`.
+/// Commits a payment on A to D, in a log of several files. All replicas are left down, and C and D
+/// have lost their main superblock file.
 fn with_two_superblocks_lost() -> (Cluster, mendlog_sim::Paid) {
     let mut setup = Setup::of(6);
     setup.geometry.log_file_blocks = 600;
     let mut cluster = Cluster::led_by(A, setup);
     cluster.stop([E, F]);
-    // Checkpoints come at about 2,300 blocks and 4,400, so the spare superblock's head is in file
-    // 3.
+    // Checkpoints come at about 2,300 and 4,400 blocks, so the spare superblock's head is in log
+    // file 3.
     while cluster.world.truth.committed().len() < 3700 {
         cluster.commit_all(vec![Operation::Transfer(transfer(3, 4, 1)); 10_000]);
     }
@@ -532,7 +533,7 @@ fn a_log_that_is_cut_off_within_a_block_is_not_taken_for_a_shorter_one() {
     cluster.start([A, B]).assert_converges().assert_holds(x);
 }
 
-/// Copies the first so many sectors of a block from one disk to another.
+/// Copies the first `sectors` sectors of a block from one disk to another.
 pub fn copy_sectors(from: &Medium, to: &mut Medium, spot: Spot, sectors: usize) {
     let stray = &from.intended(spot).unwrap()[..sectors * SECTOR_SIZE];
     to.edit(spot, |bytes| bytes[..stray.len()].copy_from_slice(stray));
@@ -581,7 +582,7 @@ fn a_stray_block_does_not_stop_a_start_even_if_it_is_most_of_what_is_left_of_the
     }
 }
 
-/// F is given a copy of A's directory, in which one block of its own superblock has survived.
+/// Gives F a copy of A's directory, in which one slot of F's own superblock has survived.
 fn with_a_peers_directory() -> Cluster {
     let mut cluster = six();
     let (own, peers) = (

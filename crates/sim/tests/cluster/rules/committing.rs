@@ -1,4 +1,4 @@
-//! Rules 12 and 15: committing, reading, and giving up a view.
+//! Rules 12 and 15: committing, the read index, and resigning.
 
 use mendlog_replica::{Event, Lane};
 use mendlog_sim::{Messages, millis, seconds, transfer};
@@ -61,7 +61,8 @@ fn rule_12_suspects_that_make_up_a_majority_cannot_confirm_a_read() {
     let mut cluster = six();
     let x = commit_and_forget(&mut cluster, [C, D]);
 
-    // A cold start of these four would be beyond the contract, as two have old disks.
+    // Prevent a view change. Two of these four have old disks, so a cold start among them would be
+    // outside the guarantees.
     cluster.regroup([A, B, C, D]).lose(Messages::of("pre-vote"));
     let read = cluster
         .start([C, D])

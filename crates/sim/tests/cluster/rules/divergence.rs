@@ -1,5 +1,5 @@
-//! Rule 17: a disk of the same founding whose committed log has forked, as that of a staging
-//! cluster does which was started from copies of the real disks. Only hashes can tell it from the
+//! Rule 17: a disk from the same founding whose committed log has forked, such as one from a
+//! staging cluster that began as a copy of the real disks. Only hashes can tell it from the
 //! cluster's own.
 
 use mendlog_base::ReplicaId;
@@ -11,9 +11,9 @@ use mendlog_store::FileName;
 
 use crate::cast::*;
 
-/// Two clusters with one seed have the same founding and the same log, until they are told
-/// different things. This gives the real one, its last payment, and the other's disks. The other
-/// has had so many more `views`.
+/// Creates two clusters with the same founding, and commits different entries on them. The staging
+/// cluster also goes through `views` more view changes. Returns the real cluster, its last payment,
+/// and the staging cluster's disks.
 fn fork(
     start: fn() -> Cluster,
     real: usize,
@@ -40,8 +40,8 @@ fn fork(
     )
 }
 
-/// With and without checkpoints; a staging log that is shorter, as long, and longer; in the same
-/// view and a later one.
+/// Forks in every combination: with and without checkpoints; with a staging log that is shorter, as
+/// long and longer; and in the same view or a later one.
 fn every_fork() -> impl Iterator<Item = (Cluster, Paid, Vec<Image>)> {
     let lengths = [(30, 2), (5, 5), (2, 30)];
     let shapes = lengths
@@ -52,7 +52,8 @@ fn every_fork() -> impl Iterator<Item = (Cluster, Paid, Vec<Image>)> {
     })
 }
 
-/// The staging cluster's log is still on the disk, and so is its superblock of how far that goes.
+/// Asserts that the staging cluster's log is still on the replica's disk, and that the replica
+/// never began state sync.
 #[track_caller]
 fn assert_not_overwritten(cluster: &Cluster, replica: u8, staging: &[Image]) {
     let (before, after) = (
@@ -144,8 +145,8 @@ fn rule_17_two_forked_disks_in_a_cold_start_neither_lead_nor_hold_it_up() {
 fn rule_17_a_forked_replica_that_hears_only_its_primary_never_counts() {
     for (real, staging) in [(30, 2), (5, 5), (2, 30)] {
         let (mut cluster, x, staging) = fork(six, real, staging, 0);
-        // Nothing tells either side of the fork in so many words, and no peer has a chance to shut
-        // E out.
+        // Drop E's gossip, so that the commit hashes are never compared and no peer learns to
+        // ignore E. E must stay out by itself.
         cluster
             .lose(Messages::of("gossip").from([E]))
             .lose(Messages::of("gossip").to([E]));
@@ -183,7 +184,7 @@ fn rule_17_nobody_leaps_to_the_checkpoint_of_a_replica_that_has_run_ahead_of_the
         .crash(ALL);
     let staging = ALL.map(|replica| copy.snapshot(replica));
 
-    // The real log is a prefix of the other, so no hash differs until it grows.
+    // The real log is a prefix of the staging log, so no hash differs until the real log grows.
     cluster
         .mount_foreign([E], &staging)
         .start([E])
@@ -208,8 +209,8 @@ fn rule_17_a_backup_that_is_behind_takes_neither_batches_nor_a_checkpoint_from_a
             .pass_blocks(40)
             .commit(transfer(1, 2, 100));
 
-        // F stopped before the fork, and is the only one that E can reach. Nobody else gives it
-        // anything.
+        // F stopped before the fork. It is the only replica that E can reach, and no other replica
+        // serves it.
         let real = [A, B, C, D];
         cluster
             .cut([E], real)
@@ -242,7 +243,8 @@ fn rule_17_acks_of_another_log_of_the_same_length_commit_nothing() {
         .assert_unanswered(y, millis(50));
 }
 
-/// One or two forked disks come back, with sizes, waits and restarts that are drawn from the seed.
+/// Restarts one or two replicas on forked disks, with sizes, timeouts and restarts drawn from the
+/// seed.
 fn fork_at_random(seed: u64) {
     let mut rng = Rng::new(seed);
     let setup = Setup::draw(seed, 6, &mut rng);
@@ -301,7 +303,7 @@ fn rule_17_a_candidate_that_stopped_before_the_fork_does_not_start_from_the_fork
     let x = cluster.stop([F]).commit(transfer(1, 2, 100));
     cluster.assert_converges().run_for(millis(200)).crash(ALL);
 
-    // E has the best log by view and by length, and only F hears it.
+    // E has the best log by both view and length, and only F can hear it.
     cluster.mount_foreign([E], &ALL.map(|replica| copy.snapshot(replica)));
     cluster
         .cut([E], [A, B, C, D])

@@ -18,7 +18,8 @@ fn rule_2_two_wiped_holders_and_two_non_holders_do_not_lose_an_entry() {
         .wipe([C, D])
         .start([C, D, E, F])
         .assert_refuses_writes();
-    // Their disks are no longer blank, so only the mark says that they are empty.
+    // After a restart their disks are no longer blank, so only the flag in the superblock says that
+    // they are empty.
     cluster.reboot([C, D]).assert_refuses_writes();
     cluster.start([A, B]).assert_converges().assert_holds(x);
 }
@@ -29,7 +30,8 @@ fn rule_2_two_wiped_holders_that_have_joined_three_non_holders_do_not_lose_an_en
     let before_x = cluster.snapshot(B);
     let x = commit_on_four(&mut cluster);
 
-    // With B, enough replicas are up for the wiped ones to join their founding, and so to promise.
+    // With B up, there are enough members for the wiped replicas to join the founding, and so to
+    // promise.
     cluster
         .wipe([C, D])
         .roll_back(B, &before_x)
@@ -99,7 +101,8 @@ fn rule_4_a_rolled_back_primary_cannot_reuse_its_old_promises() {
         .concat();
     let x = cluster.commit(transfer(1, 2, 100));
 
-    // Support is dated by the asker's clock, which each boot starts anywhere. So give it several.
+    // A `PreVoteOk` is dated by the asker's monotonic clock, which starts at a random value in each
+    // boot. Restart several times, so that in some boot the old replies look recent.
     cluster.regroup([B]).allow(Messages::of("announce"));
     for _ in 0..8 {
         cluster.roll_back(B, &before).start([B]);
@@ -116,8 +119,8 @@ fn rule_5_a_rolled_back_primary_is_refused_the_view_that_it_has_led() {
     cluster.partition([A, F]).nominate(B).run_until_leading(B);
     let x = cluster.commit(transfer(1, 2, 100));
 
-    // A, E and F know nothing of that view, and are the first to support B. So it asks for the same
-    // one.
+    // A, E and F know nothing of B's view, and answer its pre-vote first. So B asks for the same
+    // view again.
     cluster.roll_back(B, &b).roll_back(E, &e).heal().nominate(B);
     cluster
         .lose(Messages::of("pre-vote-ok").from([C, D]))
@@ -145,8 +148,8 @@ fn rule_6_three_promises_start_no_view() {
         "D has promised"
     );
 
-    // D forgets, and commits with the other three. Had F started its view, E's log would outrank
-    // theirs.
+    // D forgets its promise, and commits with A, B and C. If F had started its view on three
+    // promises, E's log would outrank theirs.
     cluster
         .roll_back(D, &before)
         .regroup([E, F])
@@ -171,7 +174,7 @@ fn rule_7_delayed_promises_from_replicas_that_have_rolled_back_elect_nobody() {
         .settle()
         .pause([F]);
 
-    // C promises, rolls back and rejoins A. Then so does D.
+    // C promises, is rolled back, and rejoins A's view. Then D does the same.
     cluster
         .regroup([E, F])
         .hold(Messages::of("do-view-change"))
@@ -271,8 +274,8 @@ fn rule_9_a_half_copied_log_does_not_outrank_a_whole_one() {
     cluster.heal().assert_serves().assert_holds(x);
 }
 
-/// A replica that has copied nothing is also held back by rule 17. One that has copied a part has
-/// only rule 9.
+/// A replica that has copied none of the view's log is also stopped by rule 17. This test has it
+/// copy a part, so that only rule 9 protects the entry.
 #[test]
 fn rule_9_a_log_that_was_copied_in_part_does_not_outrank_a_whole_one() {
     let mut cluster = six();
@@ -284,8 +287,8 @@ fn rule_9_a_log_that_was_copied_in_part_does_not_outrank_a_whole_one() {
         .run_for(millis(200))
         .commit_and_crash(A, transfer(1, 2, 100));
 
-    // Only E and F hear that B's view has started. C and D give them what is known to be committed,
-    // but not x.
+    // Only E and F hear that B's view has started. C and D serve them what is known to be
+    // committed, which does not include x.
     cluster
         .nominate(B)
         .lose(Messages::of("heartbeat").to([C, D]))
@@ -320,7 +323,7 @@ fn rule_9_a_log_with_the_first_of_two_missing_batches_does_not_outrank_a_whole_o
         .lose(Messages::of("prepare").to([E, F]))
         .commit_and_crash(A, transfer(1, 2, 100));
 
-    // Only E and F hear that B's view has started. F can copy from E alone, which lacks the second
+    // Only E and F hear that B's view has started. F can copy only from E, which lacks the second
     // batch.
     cluster
         .nominate(B)
@@ -397,7 +400,8 @@ fn rule_9_what_lies_beyond_the_starting_log_is_dropped() {
         .start([A])
         .run_until_confirmed(A);
 
-    // Were they kept, A's three dead entries would now pass for the longest log of B's view.
+    // If A had kept its three uncommitted entries, its log would now look like the longest in B's
+    // view.
     let x = cluster
         .lose(Messages::of("prepare").to([A]))
         .commit_and_crash(B, transfer(1, 2, 100));
@@ -411,7 +415,8 @@ fn rule_9_a_log_is_cut_at_the_first_mismatch() {
     let x = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
     assert_eq!(x.position, y.position);
 
-    // The view that A comes back to starts with x, so that y is not beyond its starting log.
+    // Change the view again, so that its starting log includes x. Then y is not beyond the starting
+    // log, and only the differing hash can remove it.
     cluster
         .reboot([B, C, D, E, F])
         .assert_converges()
@@ -433,7 +438,8 @@ fn rule_9_nothing_is_overwritten_while_the_superblock_still_speaks_of_it() {
             cluster.reboot([A]);
         }
 
-        // A crash now would otherwise leave a superblock whose head is nowhere to be had.
+        // If A had overwritten its block already, a crash now would leave a superblock whose head
+        // is on no disk.
         cluster.run_for(millis(200)).assert_verifies(A);
         cluster
             .unstall([A], Lane::Superblock)
@@ -462,7 +468,8 @@ fn rule_9_a_backup_is_never_given_a_later_views_entries_for_its_own() {
             cluster.reboot([C]).settle();
         }
 
-        // B's ack of x would pass, with A, for an ack of what A has in the same place.
+        // If B got x and acked it, A would take that for an ack of its own entry at the same
+        // position.
         let pulls = cluster.take_held(Messages::of("pull")).into_iter();
         cluster.allow(Messages::of("pulled").from([C])).resume([B]);
         cluster

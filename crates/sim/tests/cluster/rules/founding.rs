@@ -10,7 +10,7 @@ use mendlog_store::{BLOCK_SIZE, FileName, Flaw};
 
 use crate::cast::*;
 
-/// Every byte of a disk.
+/// The contents of every file on a disk.
 fn contents(medium: &Medium) -> Vec<(FileName, Bytes)> {
     let read = |file| {
         (
@@ -81,7 +81,7 @@ fn rule_16_a_disk_of_an_earlier_founding_is_refused_and_left_as_it_was() {
         );
         assert_ne!(cluster.verify(E).founding, cluster.verify(A).founding);
 
-        // It is still there when the primary is next replaced.
+        // The foreign disk must also do no harm in the next view change.
         cluster
             .reboot([E, A])
             .assert_served_by(cluster_without(E))
@@ -236,7 +236,8 @@ fn rule_16_a_formatted_replica_does_not_vouch_that_nothing_was_committed() {
     let mut cluster = six();
     let x = super::commit_on_four(&mut cluster);
 
-    // One old disk is allowed for, but D is not a second: it is empty.
+    // The guarantees allow one old disk, which B will be. The formatted disks must count as empty,
+    // and not as more old ones.
     cluster
         .format([C, D])
         .start([C, D, E, F])
@@ -293,7 +294,7 @@ fn rule_16_a_formatted_majority_founds_no_second_ledger_wherever_the_survivors_a
             );
         }
 
-        // With the disks of four back, the rest rebuild.
+        // Once four replicas have their own disks back, the other two rebuild.
         formatted[2..]
             .iter()
             .for_each(|&replica| _ = cluster.roll_back(replica, &disks[usize::from(replica)]));
@@ -364,7 +365,7 @@ fn rule_16_founders_that_crash_after_one_has_finished_still_count() {
         .unstall(others, Lane::Superblock);
     assert!(cluster.verify(F).founding.is_some());
 
-    // It no longer takes all of them.
+    // Once one replica is a member, the founding completes without all of them.
     cluster.wipe([A]).start([C, D, E, F]).assert_converges();
     cluster.start(ALL).assert_converges();
 }

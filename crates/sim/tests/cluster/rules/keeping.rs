@@ -1,5 +1,5 @@
-//! Rules 13 and 14, and the two without numbers: what a replica keeps, and what it owns up to
-//! lacking.
+//! Rules 13 and 14, and the rules on history and lost entries: what a replica must have flushed,
+//! and what it must report as missing.
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Operation;
@@ -41,8 +41,7 @@ fn rule_13_two_damaged_holders_still_report_their_entry() {
 
 #[test]
 fn rule_13_the_same_write_torn_on_three_replicas_does_not_stall_the_cluster() {
-    // The power fails before the body has been written at all, or else between it and the
-    // superblock.
+    // Cut the power before the log block is written, or between that write and the superblock's.
     for lane in [Lane::Log, Lane::Superblock] {
         let mut cluster = six();
         let x = cluster.commit(transfer(1, 2, 100));
@@ -63,7 +62,7 @@ fn rule_13_the_same_write_torn_on_three_replicas_does_not_stall_the_cluster() {
     }
 }
 
-/// Ruins both twins of the superblock that speaks of the last entry.
+/// Destroys both copies of the newest superblock, which is the only one that covers the last entry.
 fn ruin_newest_superblock(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>) {
     for replica in whom {
         let newest = superblock::read(&*cluster.world.machine(ReplicaId(replica)).disk)
@@ -161,7 +160,7 @@ fn history_a_replica_counts_before_it_has_its_history_and_never_calls_that_absen
     let mut cluster = six_tiny();
     let x = cluster.commit(transfer(1, 2, 100));
     cluster.pass_blocks(60).assert_converges();
-    // F takes the checkpoint, and then can get no more.
+    // F fetches the checkpoint, but cannot fetch the history that has x.
     cluster
         .damage([A, B, C, D, E], x.position)
         .lose(Messages::of("blocks").to([A, B, C, D, E]));
@@ -241,8 +240,8 @@ fn a_lost_entry_stops_writes_across_view_changes_and_restarts_until_it_is_put_ba
     setup.geometry.segment_blocks = 100;
     let mut cluster = Cluster::led_by(A, setup);
     let x = cluster.commit(transfer(1, 2, 100));
-    // It lies too far back for a start to check. F finds it, and the primary has only F's word for
-    // it.
+    // Bury x too deep for the startup check to find. F's scrub finds the loss, so the primary knows
+    // of it only from F.
     cluster
         .pass_blocks(300)
         .assert_converges()

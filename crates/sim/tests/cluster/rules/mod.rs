@@ -1,8 +1,9 @@
-//! The protocol's rules, each by the story of what would go wrong without it.
+//! Tests of the numbered rules in `docs/design/protocol.md`. Each sets up the situation that would
+//! go wrong without its rule.
 //!
-//! A leads to begin with. `x` is an entry that has been acknowledged, and `y` one that has not.
-//! Each story has a patch in `testing/planted-bugs/` that takes its clause out, and
-//! `make planted-bugs` shows it failing then.
+//! Replica A is the first primary. `x` is an entry that has been acknowledged, and `y` is one that
+//! has not. The patches in `testing/planted-bugs/` remove the rules, and `make planted-bugs` shows
+//! that these tests then fail.
 
 mod committing;
 mod divergence;
@@ -16,8 +17,8 @@ use mendlog_sim::{Cluster, Paid, transfer};
 
 use crate::cast::*;
 
-/// A and B are frozen, and the other four go on without them. A will wake believing that it still
-/// leads.
+/// Freezes A and B, and commits a payment in a new view of the other four. When A is resumed, it
+/// still believes that it is the primary.
 fn commit_behind_their_backs(cluster: &mut Cluster) -> Paid {
     cluster
         .partition([A, B])
@@ -25,7 +26,8 @@ fn commit_behind_their_backs(cluster: &mut Cluster) -> Paid {
         .commit(transfer(1, 2, 100))
 }
 
-/// As above, and then these lose all memory of it. They are left stopped.
+/// Like [`commit_in_new_view`], and then rolls these replicas back to before that view. They are
+/// left stopped.
 fn commit_and_forget<const N: usize>(cluster: &mut Cluster, forgetful: [u8; N]) -> Paid {
     let images = forgetful.map(|replica| (replica, cluster.snapshot(replica)));
     let x = commit_behind_their_backs(cluster);
@@ -35,7 +37,8 @@ fn commit_and_forget<const N: usize>(cluster: &mut Cluster, forgetful: [u8; N]) 
     x
 }
 
-/// Only A, B, C and D hold it, and none but A knew that it was committed. All six are left stopped.
+/// Commits a payment on A, B, C and D only, with only A knowing of the commit. All six replicas are
+/// left stopped.
 fn commit_on_four(cluster: &mut Cluster) -> Paid {
     let x = cluster
         .stop([E, F])

@@ -1,4 +1,4 @@
-//! Rules 1, 10 and 11, and rule 4 again: how a replica that has restarted comes to count.
+//! Rules 1, 4, 10 and 11: how a replica that has restarted becomes confirmed.
 
 use mendlog_replica::Lane;
 use mendlog_sim::{Cluster, Messages, Paid, millis, seconds, transfer};
@@ -6,8 +6,8 @@ use mendlog_sim::{Cluster, Messages, Paid, millis, seconds, transfer};
 use super::commit_and_forget;
 use crate::cast::*;
 
-/// A wakes among those who know of no later view. It gets no write through in the time that the
-/// contract gives E and F to bear witness.
+/// Asserts that the deposed primary A, among replicas that know of no later view, commits nothing
+/// during the grace period, and that x survives.
 #[track_caller]
 fn assert_the_old_primary_is_powerless(cluster: &mut Cluster, x: Paid) {
     let y = cluster.submit(A, transfer(1, 2, 7));
@@ -46,7 +46,8 @@ fn rule_1_a_replica_takes_nothing_into_its_log_until_it_has_seen_what_is_there()
     cluster.strand(A, [], transfer(1, 2, 7));
     let x = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
 
-    // It would otherwise take its own dead entry for the one that it is sent.
+    // Stall A's check of its log. If A accepted batches before that check, it would mistake its own
+    // uncommitted entry for the one that it is sent.
     cluster
         .reboot([B, C, D, E, F])
         .assert_converges()
@@ -175,7 +176,7 @@ fn rule_11_a_rejoiner_counts_only_once_it_holds_the_log_that_the_primary_reporte
         .start([C])
         .assert_stay_suspect([C], seconds(1));
 
-    // Or else C, E and F would be three confirmed replicas, none of which has x.
+    // If C had been confirmed, C, E and F would now be a trusted set in which nobody has x.
     cluster
         .crash([A, B])
         .wipe([D])
@@ -197,12 +198,14 @@ fn rule_11_the_head_of_an_earlier_views_primary_confirms_nobody() {
     let before = cluster.snapshot(F);
     let x = cluster.commit(transfer(1, 2, 100));
 
-    // F forgets x, and cannot fetch it again. Nor does it hear from C how far the log goes.
+    // F forgets x, and cannot fetch it again. It also misses the `RecoveryResponse` of the new
+    // primary C, which would tell it how far the log goes.
     cluster
         .roll_back(F, &before)
         .lose(Messages::of("pulled").to([F]))
         .lose(Messages::of("recovery-response").from([C]));
-    // A wakes believing that it leads, and answers F's poll with a head that F does hold.
+    // A wakes believing that it still leads, and answers F's `Recovery` with a head that F does
+    // hold.
     cluster.allow(Messages::of("announce"));
     cluster
         .allow(Messages::of("recovery").from([F]))
@@ -233,8 +236,8 @@ fn rule_04_an_answer_for_an_earlier_boot_answers_no_call() {
         .reboot([F])
         .lose(Messages::of("forward"));
 
-    // Each boot numbers its calls from the start, so this one has the number of the call that was
-    // answered.
+    // Call numbers restart with each boot, so this call has the same number as the one whose answer
+    // is being held.
     let y = cluster.run_until_confirmed(F).submit(F, transfer(1, 2, 7));
     cluster
         .settle()

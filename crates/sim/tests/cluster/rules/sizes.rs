@@ -1,9 +1,10 @@
-//! The same arithmetic, in clusters of other sizes.
+//! The quorum rules in clusters of one, three, five and six replicas.
 
 use mendlog_replica::Event;
 use mendlog_sim::{Cluster, Setup, transfer};
 
-/// Led by replica 0, with just a majority up: those that this gives.
+/// Starts a cluster led by replica 0, and stops all but a bare majority. Returns it with the
+/// replicas that are up.
 fn bare_majority(replicas: u8) -> (Cluster, Vec<u8>) {
     let mut cluster = Cluster::led_by(0, Setup::of(replicas));
     cluster.stop(replicas / 2 + 1..replicas);

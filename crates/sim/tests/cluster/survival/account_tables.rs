@@ -1,5 +1,5 @@
-//! Account tables are written once and then leant on for ever, so they must outlast all that a
-//! segment does.
+//! Account tables. Each is written once and then used by every later checkpoint, so it must survive
+//! the same faults as the log's history.
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Operation;
@@ -11,8 +11,8 @@ use super::six_with_history;
 use crate::cast::*;
 use crate::found::tables;
 
-/// Six with five account tables that are older than both their checkpoints, and a payment between
-/// two of those.
+/// Starts six replicas with five account tables that are older than both their checkpoints. Also
+/// returns a payment between accounts in two of those tables, and the tables' files.
 fn six_with_account_tables() -> (Cluster, Paid, Vec<FileName>) {
     let (mut cluster, _) = six_with_history();
     cluster.commit_all((5..=16).map(|id| Operation::Account(account(id))));

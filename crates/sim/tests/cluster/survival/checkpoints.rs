@@ -1,4 +1,4 @@
-//! Checkpoints that are interrupted, damaged, outrun or wrong.
+//! Checkpoints that are interrupted, damaged, superseded or wrong.
 
 use std::sync::Arc;
 
@@ -13,8 +13,8 @@ use mendlog_store::{Address, FileName, Store, TableKind, TableWriter};
 use super::{newest, six_with_history};
 use crate::cast::*;
 
-/// F's checkpoint is held up, and all that it is being made from is damaged. Gives F's commit
-/// position.
+/// Stalls F's next checkpoint, and damages every file that it is being built from. Returns F's
+/// commit position at that moment.
 fn damage_under_a_checkpoint(cluster: &mut Cluster) -> Position {
     cluster
         .stall([F], Lane::Background)
@@ -50,8 +50,8 @@ fn case_9_damage_to_all_that_a_checkpoint_is_being_made_from_is_mended() {
     let (mut cluster, x) = six_with_history();
     let damaged_at = damage_under_a_checkpoint(&mut cluster);
 
-    // Before any scrub, so it is the checkpoint's own work that has met the damage and had it
-    // mended.
+    // No scrub has run yet, so it was the checkpoint's own reads that found the damage and had it
+    // repaired.
     let status = cluster.run_for(millis(500)).status(F);
     assert!(
         status.checkpoint > damaged_at && status.counters.repaired_blocks > 0,
@@ -62,7 +62,7 @@ fn case_9_damage_to_all_that_a_checkpoint_is_being_made_from_is_mended() {
 
 #[test]
 fn case_10_the_power_may_fail_at_any_write_of_a_checkpoint() {
-    // A lone replica has nobody to cover for it.
+    // Use a single replica, so that no peer can repair what the power cut breaks.
     for writes in 0.. {
         let mut cluster = Cluster::with(Setup {
             seed: writes.into(),
@@ -120,7 +120,8 @@ fn case_10_a_new_checkpoint_that_is_damaged_on_every_replica_is_made_again() {
 #[test]
 fn case_11_a_block_that_the_peers_have_merged_away_or_replaced_is_done_without() {
     for kind in [TableKind::Manifest, TableKind::Snapshot, TableKind::Run] {
-        // The window is wide, so that F would otherwise replay the log from its own checkpoint.
+        // Use a large window, so that F is not so far behind that it would take a peer's checkpoint
+        // anyway.
         let mut setup = Setup::of(6).tiny();
         setup.tuning.window_blocks = 4096;
         let mut cluster = Cluster::led_by(A, setup);
@@ -170,7 +171,7 @@ fn a_replica_takes_a_checkpoint_that_it_has_the_log_for_when_the_newest_is_beyon
         .lose(Messages::of("gossip").to([F]));
     cluster.start([F]).run_for(millis(300));
 
-    // B and F hear no more of the log, so only B offers a checkpoint that F's log reaches.
+    // B and F receive no more of the log. So only B offers a checkpoint that is within F's log.
     for kind in ["heartbeat", "prepare", "pulled"] {
         cluster.lose(Messages::of(kind).to([B, F]));
     }
@@ -198,12 +199,13 @@ fn a_primary_whose_full_window_is_skipped_by_a_peers_checkpoint_seals_again() {
         TableKind::Snapshot,
     );
     let view = cluster.status(A).view;
-    // With no backup that is willing to lead, the primary stays while it reloads its state.
+    // Tell the backups that they are shutting down. None will then lead, so the primary stays while
+    // it reloads its state.
     [B, C, D, E, F]
         .into_iter()
         .for_each(|backup| cluster.world.retire(ReplicaId(backup)));
 
-    // One request fills the window. The backups apply it and make a checkpoint, but the primary
+    // One request fills the window. The backups apply it and take a checkpoint, but the primary
     // does not.
     let request = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); 256]);
     cluster
@@ -224,9 +226,10 @@ fn a_primary_whose_full_window_is_skipped_by_a_peers_checkpoint_seals_again() {
     assert_eq!(cluster.status(A).view, view);
 }
 
-/// The others go on without F, until none of them has this file.
+/// Commits without F until no other replica has this file any more.
 fn outrun(cluster: &mut Cluster, file: FileName) {
-    // They keep for a while what they have offered to F, or it has asked for.
+    // Peers keep a file for a while after offering it to F or being asked for it, so wait for that
+    // to expire too.
     cluster
         .pass_blocks(20)
         .run_for(millis(600))
@@ -255,8 +258,8 @@ fn a_replica_whose_checkpoint_differs_from_the_rest_rebuilds() {
     assert_eq!(cluster.ask(F, Call::StateHash), right);
 }
 
-/// Turns an account's pounds into dollars, as bad memory might have, and makes every hash agree
-/// with that.
+/// Changes an account's currency in the checkpoint from GBP to USD, as a memory error might have,
+/// and recomputes every hash to match.
 fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
     let files =
         [TableKind::Snapshot, TableKind::Manifest].map(|kind| newest(cluster, replica, kind));
@@ -280,7 +283,7 @@ fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
             .flatten()
             .collect();
         let mut writer = TableWriter::new(&store, name);
-        // So small a table is one leaf, or a few and a root.
+        // A table this small is either one leaf, or a few leaves and a root.
         blocks[..(count - 1).max(1)]
             .iter()
             .for_each(|leaf| writer.push(&replace(leaf.body(), &old, &new)));
@@ -304,8 +307,8 @@ fn replace(bytes: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
     }
 }
 
-/// It would ack the checkpoint to its deposed primary, which would take that for an ack of its own
-/// log.
+/// Otherwise the backup would ack that checkpoint to its deposed primary, which would take it for
+/// an ack of its own log.
 #[test]
 fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view() {
     let mut cluster = six_tiny();
@@ -319,8 +322,8 @@ fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view() {
     );
     assert!(checkpoint > x.position + 30);
 
-    // B still follows A. All that it hears of the later view is gossip, which offers the
-    // checkpoint, and says that the log behind it includes B's own.
+    // B still follows A. All that it hears from the later view is gossip, which offers the
+    // checkpoint, and confirmation that the checkpoint's log extends B's own.
     cluster
         .allow(Messages::of("gossip").from([B]))
         .allow(Messages::of("commit-hash").to([B]));
@@ -348,7 +351,7 @@ fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view_even_if_that_continu
         .commit(transfer(1, 2, 100));
     let view = cluster.pass_blocks(60).status(B).view;
 
-    // B still follows A. Its peers offer their checkpoint, and confirm the hash of its commit
+    // B still follows A. Its peers offer their checkpoint, and confirm the hash of B's commit
     // point.
     cluster
         .allow(Messages::of("gossip"))

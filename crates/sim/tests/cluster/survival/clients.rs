@@ -1,4 +1,5 @@
-//! Retries. Each pays 100, so the balance says how often it ran.
+//! Retried requests run at most once. Each request here pays 100, so the payee's balance shows how
+//! often it ran.
 
 use mendlog_ledger::Request;
 use mendlog_replica::{Call, Reply};
@@ -27,7 +28,7 @@ fn case_17_a_retry_crosses_a_fail_over() {
         panic!("it was refused")
     };
 
-    // No backup has applied it, so the retry goes into the log as well.
+    // No backup has applied the request yet, so the retry is logged too, as a placeholder.
     assert_ran_once(cluster.crash([A]).heal(), C, &request, receipt);
 }
 

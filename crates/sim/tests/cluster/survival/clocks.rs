@@ -1,5 +1,5 @@
-//! Holds, when it is hard to know the time. `assert_promises_kept` times each expiry by the world's
-//! own clock.
+//! The cluster clock: holds must expire on time although some clocks are wrong.
+//! `assert_guarantees_hold` checks each expiry against real time.
 
 use mendlog_base::ReplicaId;
 use mendlog_replica::{Call, Event, Rejection, Unavailability};
@@ -7,8 +7,8 @@ use mendlog_sim::{Cluster, Fate, Messages, hold, millis, seconds, transfer};
 
 use crate::cast::*;
 
-/// Starts four after a blackout. Two have clocks that are out by `error`, and nothing shows which
-/// two.
+/// Restarts only A to D after an outage, with the clocks of C and D wrong by `error` seconds. The
+/// replicas have no way to tell which pair is right.
 fn split(cluster: &mut Cluster, error: i64) -> &mut Cluster {
     cluster
         .stop(ALL)
@@ -18,7 +18,7 @@ fn split(cluster: &mut Cluster, error: i64) -> &mut Cluster {
         .run_for(seconds(3))
 }
 
-/// The one open hold has four seconds left.
+/// Asserts that the one open hold, which has four seconds left, expires neither early nor late.
 #[track_caller]
 fn assert_it_expires_on_time(cluster: &mut Cluster) {
     assert_eq!(
@@ -135,7 +135,7 @@ fn case_13_nor_if_the_primarys_wall_clock_was_set_back_in_that_pause() {
     cluster.submit(A, hold(1, 2, 100, 4));
     cluster.run_for(millis(20)).heal().commit(transfer(1, 2, 1));
 
-    // The hold may have been put off, so only the check in real time can judge it.
+    // The hold may have been delayed, so its expiry time is unknown. Rely on the real-time checker.
     cluster.run_for(seconds(6)).assert_promises_kept();
     assert_eq!(cluster.balance(2), 1);
     assert!(

@@ -1,4 +1,5 @@
-//! Disks that lie.
+//! Disk faults: misdirected, lost and failed writes, flipped bits, and missing files. These are
+//! fault cases 1 to 9 of `docs/design/protocol.md`.
 
 use mendlog_base::ReplicaId;
 use mendlog_replica::Event;
@@ -92,7 +93,7 @@ fn case_3_a_disk_whose_newest_writes_look_unwritten_is_old_and_not_short() {
         drive.medium.roll_back(&before.medium, |_| true)
     });
 
-    // C's word, that it never had x, goes for nothing while D has yet to speak.
+    // C reports that it never had x. That must not be trusted while D, which has it, is down.
     cluster
         .wipe([B])
         .start([B, C, E, F])
@@ -324,7 +325,7 @@ fn case_9_damage_on_the_sources_in_the_middle_of_a_catch_up_is_gone_around() {
     let (mut cluster, x) = six_with_history();
     cluster.begin_rebuild(F);
 
-    // Each thing is left intact on just one source peer, and never the same one.
+    // Leave each block intact on only one peer, and choose a different peer for each.
     cluster.damage(cluster.all_but([A, F]), x.position);
     for (spared, kind) in [B, C, D, E].into_iter().zip(KINDS) {
         let file = newest(&cluster, spared, kind);

@@ -1,4 +1,4 @@
-//! The bounds on memory and on work under way, which only a flood reaches.
+//! Bounds on queues and on work in progress, which only a flood reaches.
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{AccountId, Caller};
@@ -105,12 +105,13 @@ fn a_queued_statement_whose_caller_has_gone_is_not_run() {
         token
     };
 
-    // These take every job that the budget allows.
+    // These eight reads take every job that the budget allows, so later ones must queue.
     cluster.assert_converges().stall([F], Lane::Read);
     let running = [(); 8].map(|()| read(&mut cluster));
     let [gone, waiting] = [(); 2].map(|()| read(&mut cluster));
     cluster.world.cancel_read(ReplicaId(F), gone);
-    // Its reply would release its bank's memory quota, so there is none while it is in the queue.
+    // A reply would release the read's memory quota. So there must be none while the read is still
+    // in the queue.
     assert!(!cluster.run_for(millis(10)).is_answered(gone));
 
     cluster.unstall([F], Lane::Read);
@@ -137,7 +138,8 @@ fn a_backup_keeps_only_two_windows_of_batches_that_come_before_their_turn() {
             .hold(Messages::of("prepare").to([F]))
             .pass_blocks(1 + early);
 
-        // Once it is full, even the first has to be pulled.
+        // Deliver the batches in reverse. Once the buffer of early batches is full, even the first
+        // batch is dropped and must be pulled.
         for batch in cluster.take_held(Messages::all()).into_iter().rev() {
             cluster.deliver([batch]).run_for(millis(1));
         }
@@ -156,7 +158,7 @@ fn hits_beyond_what_can_be_looked_around_are_left_to_the_scrub() {
             .damage([F], neighbour.position)
             .stall([F], Lane::Background);
 
-        // Each leaves 127 blocks to be looked at.
+        // Each hit queues 127 neighbouring blocks to be checked.
         for paid in std::iter::repeat_n(x, hits).chain([y]) {
             let read = cluster
                 .damage([F], paid.position)
@@ -184,7 +186,8 @@ fn a_catch_up_goes_past_lost_blocks_but_does_not_pile_them_up() {
         .iter()
         .for_each(|paid| _ = cluster.damage_with([A, B, C, D, E], paid.position, Harm::Zero));
 
-    // Four times its width of six steps, each of two blocks.
+    // State sync tolerates four times as many lost steps as it runs at once. It runs six steps, of
+    // two blocks each.
     let lost = cluster
         .begin_rebuild(F)
         .run_for(seconds(3))

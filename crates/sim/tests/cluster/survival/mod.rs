@@ -17,7 +17,8 @@ use mendlog_store::{FileName, TableKind};
 
 use crate::cast::*;
 
-/// Six with files of every kind, and a payment from before their checkpoints.
+/// Starts six replicas that have files of every kind. Also returns a payment from before their
+/// checkpoints.
 fn six_with_history() -> (Cluster, Paid) {
     let mut cluster = six_tiny();
     let x = cluster.commit(transfer(1, 2, 100));
@@ -25,7 +26,7 @@ fn six_with_history() -> (Cluster, Paid) {
     (cluster, x)
 }
 
-/// A replica's newest file of a kind.
+/// A replica's newest table of one kind.
 fn newest(cluster: &Cluster, replica: u8, kind: TableKind) -> FileName {
     let tables = cluster
         .files(replica)

@@ -9,7 +9,7 @@ use mendlog_sim::{Cluster, Messages, Setup, hold, micros, millis, seconds, trans
 use super::six_with_history;
 use crate::cast::*;
 
-/// Pays through one replica for a few seconds, and gives the longest wait.
+/// Sends payments through one replica for three seconds, and returns the longest wait.
 #[track_caller]
 fn longest_wait(cluster: &mut Cluster, frontend: u8) -> Duration {
     let (until, mut longest) = (cluster.world.now() + seconds(3), Duration::ZERO);
@@ -54,8 +54,8 @@ fn case_13_a_paused_primary_that_wakes_to_a_read_gives_no_stale_answer() {
     for (clock_stood_still, cut_off) in [(false, false), (true, false), (false, true), (true, true)]
     {
         let mut cluster = six();
-        // Otherwise news of the next view is waiting for A when it wakes, and may reach it before
-        // the read.
+        // Without a partition, news of the next view is queued for A when it wakes, and may arrive
+        // before the read.
         if cut_off {
             cluster.partition([A]);
         }
@@ -74,7 +74,8 @@ fn case_13_a_paused_primary_that_wakes_to_a_read_gives_no_stale_answer() {
             );
             cluster.heal();
         }
-        // A replica that finds itself cut off may send its callers elsewhere.
+        // A replica that finds itself partitioned may refuse the call, so that the client tries
+        // another.
         let response = cluster.response(read);
         assert!(
             response.is_ok() || cut_off && matches!(response, Err(Rejection::Unavailable(_))),
@@ -124,8 +125,8 @@ fn case_13_a_primary_that_has_heard_no_other_clock_does_not_trust_its_own() {
     );
 }
 
-/// A hold is placed while only four replicas are up, of which two have slow clocks. Then the others
-/// come back.
+/// Places a hold while only four replicas are up, two of which have slow clocks. Asserts that it
+/// does not expire early when the other two return.
 fn assert_a_hold_lasts(cluster: &mut Cluster) {
     cluster.run_for(seconds(1)).commit(transfer(1, 2, 100));
     let held = cluster.commit(hold(1, 2, 100, 8));
@@ -140,8 +141,8 @@ fn assert_a_hold_lasts(cluster: &mut Cluster) {
 #[test]
 fn case_13_two_slow_clocks_do_not_stop_the_clusters_when_two_right_ones_fall_silent() {
     let mut cluster = six();
-    // The log's time is left behind even the slow clocks, so only the silent ones can say which are
-    // right.
+    // Move all clocks forward, so that the log's time is behind even the slow clocks. Then only the
+    // silent replicas' last samples show which clocks are right.
     cluster
         .jump_clock(ALL, 86_400)
         .jump_clock([C, D], -3600)
@@ -247,7 +248,8 @@ fn case_15_the_power_may_fail_again_during_a_cold_start_and_a_different_four_ret
         let x = cluster.stop([E, F]).commit(transfer(1, 2, 100));
         cluster.strand(A, [B], transfer(1, 2, 7));
         cluster.crash(ALL).heal().start([C, D, E, F]);
-        // First around the promises, and then around the start of the view.
+        // Cut the power during round one in the first ten runs, and around the start of the view in
+        // the rest.
         let moment = Messages::of(if step < 10 {
             "start-view-change"
         } else {

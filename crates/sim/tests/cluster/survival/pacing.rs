@@ -6,7 +6,7 @@ use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
 use super::six_with_history;
 use crate::cast::*;
 
-/// No checkpoints, and a window of so many blocks.
+/// Starts six replicas that take no checkpoints, with a window of this many blocks.
 fn six_with_window(blocks: u64) -> Cluster {
     let mut setup = Setup::of(6);
     setup.tuning.window_blocks = blocks;

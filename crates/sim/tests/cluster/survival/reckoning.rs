@@ -11,7 +11,7 @@ use crate::cast::*;
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
-/// Blocks that are damaged now, that have been found so, and that have been mended.
+/// A replica's counts of blocks: damaged now, ever found damaged, and repaired.
 fn damage(cluster: &Cluster, replica: u8) -> [u64; 3] {
     let status = cluster.status(replica);
     [
@@ -90,7 +90,7 @@ fn a_long_run_of_damage_is_mended_in_a_few_round_trips() {
     (10..95)
         .for_each(|block| _ = cluster.damage_block([F], (FileName::LogFile(0), block), Harm::Zero));
 
-    // One block, then 4, 16 and 64.
+    // Repair should take four requests: for 1 block, then 4, 16 and 64.
     cluster
         .tap(Messages::of("request-blocks"))
         .stall([F], Lane::Resolve)
@@ -295,7 +295,7 @@ fn an_entry_is_not_called_lost_while_too_few_peers_have_said_so_or_one_is_slow_t
         .lose(Messages::of("blocks").from([A]))
         .run_for(seconds(3));
     assert!(!cluster.noted(is_lost));
-    // But a peer that never answers must not keep the loss a secret for ever.
+    // But a peer that never answers must not keep the loss from being reported indefinitely.
     cluster
         .run_until_noted(F, "calls it lost", is_lost)
         .heal()

@@ -38,8 +38,8 @@ fn a_primary_that_is_first_to_hear_of_full_disks_stays_to_vouch_for_reads() {
         .into_iter()
         .flat_map(|full| (0..8).map(move |it| (full, it)))
     {
-        // The disks are measured at different moments. No new view could start, for want of room
-        // for this batch.
+        // Restart the replicas one by one, so that they measure their free space at different
+        // moments. If the primary resigned, no new view would have room for the uncommitted batch.
         let mut cluster = six();
         for replica in full {
             cluster
@@ -163,7 +163,8 @@ fn a_read_that_meets_damage_has_the_blocks_around_it_checked() {
     cluster.run_for(millis(100)).assert_verifies(F);
 }
 
-/// F has been wiped, has taken a checkpoint, and has begun on a long history.
+/// Starts six replicas of which F has been wiped, has taken a peer's checkpoint, and has begun to
+/// fetch a long history.
 fn six_with_one_rebuilding() -> (Cluster, mendlog_sim::Paid) {
     let (mut cluster, x) = six_with_history();
     cluster
@@ -229,7 +230,8 @@ fn the_background_scrub_counts_as_done_the_tables_that_were_dropped_before_it_ca
             it.status(F).scrub_progress > 12.0 / 13.0
         });
 
-    // Now there are 24, and of all else that it listed, only the log's last block is left to read.
+    // There are now 24 segments. Compaction has removed every other table that the scrub had
+    // listed, so only the log's last block is left to read.
     cluster.pass_blocks(24).run_for(millis(20));
     let most = (0..2000)
         .map(|_| cluster.run_for(millis(1)).status(F).scrub_progress)
