@@ -1,9 +1,10 @@
-//! Running replicas, with a forger on the wire and in their superblocks.
+//! The `cluster` fuzz target: running replicas that receive forged messages and restart on forged
+//! superblocks.
 //!
-//! The simulator's world would stop at the first broken promise, and a forger breaks them freely.
-//! So this is a plainer one, in lockstep and with no checkers. The input also restarts, wipes,
-//! damages and cuts off replicas, so that forgeries find them in every role and with every kind of
-//! request outstanding.
+//! The simulator's world would stop at the first violated guarantee, and forgeries can violate any.
+//! So this target has its own simpler world, which runs in lockstep and has no checkers. The input
+//! also restarts, wipes, damages and partitions replicas, so that forgeries reach them in every
+//! role and with every kind of request outstanding.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,14 +21,16 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::input::Edits;
 use crate::{Input, sample};
 
+/// The most actions that one input performs.
 const STEPS: usize = 24;
 const TICK: Duration = millis(12);
-/// Exchanges of messages and jobs in one tick.
+/// How many rounds of messages and jobs run in one [`TICK`].
 const TURNS: usize = 6;
 const CHECKSUM_SIZE: usize = 8;
-/// Where a block's header names its ledger.
+/// The offset of the ledger ID in a block's header.
 const LEDGER_OFFSET: usize = 32;
 
+/// The name of every kind of message. The test requires each to be forged at least once.
 #[rustfmt::skip]
 pub const MESSAGE_KINDS: [&str; 28] = [
     "pre-vote", "pre-vote-ok", "start-view-change", "do-view-change", "confirm-view-change",
@@ -37,6 +40,7 @@ pub const MESSAGE_KINDS: [&str; 28] = [
     "announce", "commit-hash",
 ];
 
+/// Runs the target on one input.
 pub fn run(input: &mut Input) {
     let mut world = World::new(*input.of(&[3, 3, 6, 1]));
     for _ in 0..STEPS {
@@ -54,9 +58,10 @@ struct World {
     machines: Vec<Machine>,
     now: Duration,
     packets: Vec<Packet>,
-    /// The last message of each kind.
+    /// The last delivered message of each kind, to forge copies from.
     heard: BTreeMap<&'static str, Packet>,
-    /// For each kind of message, what is to be done to the next few.
+    /// For each kind of message, the edits to apply to the next ones, and how many are left to
+    /// edit.
     ambushes: BTreeMap<&'static str, (Edits, usize)>,
     cut_off: ReplicaSet,
     counter: u64,
@@ -65,7 +70,7 @@ struct World {
 
 struct Machine {
     disk: Arc<SimulatedDisk>,
-    /// `None` if it has refused its disk.
+    /// The running replica, or `None` if it refused to start on its disk.
     replica: Option<Replica>,
     jobs: Vec<Job>,
 }
@@ -169,7 +174,8 @@ impl World {
         }
     }
 
-    /// Sends a forgery of an earlier message, perhaps to someone else or in another's name.
+    /// Sends an edited copy of an earlier message, possibly to another replica or from another
+    /// sender.
     fn replay(&mut self, other: ReplicaId, input: &mut Input) {
         let Some(mut packet) = self.heard.get(input.of(&MESSAGE_KINDS)).cloned() else {
             return;
@@ -190,6 +196,8 @@ impl World {
         }
     }
 
+    /// Applies edits to a message and recomputes its hashes and checksum. Returns `None` if the
+    /// result does not decode.
     fn forge(&self, packet: Packet, edits: &Edits, input: &mut Input) -> Option<Packet> {
         let (cluster, mut original) = (self.setup.cluster().id(), Vec::new());
         packet.message.encode(cluster, &mut original);
@@ -201,8 +209,8 @@ impl World {
         );
 
         let mut bytes = original[..original.len() - CHECKSUM_SIZE].to_vec();
-        // A message ends with its sender's boot ID, and would be dropped unread if that were
-        // another replica's.
+        // A message ends with its sender's boot ID. Use that of the claimed sender, or the message
+        // would be dropped unread.
         let boot = self.machines[packet.from.index()]
             .replica
             .as_ref()?
@@ -236,13 +244,14 @@ impl World {
         Some(Packet { message, ..packet })
     }
 
-    /// Restarts a replica on a superblock that has been edited and given a good hash.
+    /// Restarts a replica on a superblock that has been edited and given a valid hash.
     fn forge_superblock(&mut self, me: ReplicaId, input: &mut Input) {
         let disk = &*self.machines[me.index()].disk;
         let Some(mut copy) = superblock::read(disk).newest else {
             return;
         };
-        // Edits to the padding would change nothing, and those to the identity only stop the start.
+        // Aim the edits at the replica's state. Edits to the padding would change nothing, and
+        // edits to the cluster's name would only make startup refuse the disk.
         copy.contents.truncate(
             copy.contents
                 .iter()
@@ -272,7 +281,7 @@ impl World {
         input.reach("record");
     }
 
-    /// Spoils one block, on this replica and perhaps on all, with or without a good hash.
+    /// Corrupts one block on this replica or on all, sometimes giving it a valid hash.
     fn damage(&mut self, me: ReplicaId, input: &mut Input) {
         let spots: Vec<_> = {
             let medium = &self.machines[me.index()].disk.drive().medium;
@@ -309,6 +318,7 @@ impl World {
         self.call(me, Call::Scrub);
     }
 
+    /// Runs this many rounds of delivering messages and polling every replica.
     fn pass(&mut self, turns: usize, input: &mut Input) {
         for _ in 0..turns {
             self.now += TICK / TURNS as u32;
@@ -340,6 +350,7 @@ impl World {
         }
     }
 
+    /// Runs one replica's jobs, polls it, and queues its effects.
     fn turn(&mut self, from: ReplicaId) {
         let (now, mut effects) = (self.clock(), Vec::new());
         let Machine {

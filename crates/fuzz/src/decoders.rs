@@ -1,4 +1,5 @@
-//! Decoders on their own. Each must refuse, or give something that is exactly what the bytes say.
+//! Fuzz targets for decoders in isolation. Each decoder must either reject its input, or return a
+//! value that encodes back to the same bytes.
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use mendlog_store::{BLOCK_SIZE, Batch, Block, ChainSplicer, FileName, LogBlock, 
 use crate::Input;
 use crate::sample::{self, LEDGER};
 
+/// The `requests` target: decodes an edited request, an operation and a file name.
 pub fn requests(input: &mut Input) {
     let mut bytes =
         borsh::to_vec(&sample::request(input.below(3) as u64)).expect("a Vec takes any write");
@@ -35,7 +37,8 @@ pub fn requests(input: &mut Input) {
     }
 }
 
-/// Spoils three copies of a batch of several blocks, and reads and splices them.
+/// The `blocks` target: corrupts three copies of a batch of several blocks, and then parses and
+/// splices them.
 pub fn blocks(input: &mut Input) {
     let requests: Vec<Request> = (0..30).map(sample::request).collect();
     let batch = mendlog_state::seal(LEDGER, Head::GENESIS, View(1), Timestamp(1), &requests, &[]);

@@ -1,9 +1,12 @@
-//! A fuzzer's bytes, read as choices and as edits. Once they run out, every choice is zero.
+//! Interprets a fuzzer's input bytes as a sequence of choices and edits. Once the bytes run out,
+//! every choice is zero.
 
 use std::collections::BTreeSet;
 
+/// The unread part of one fuzz input.
 pub struct Input<'a> {
     bytes: &'a [u8],
+    /// The names of the states that this input has reached.
     pub reached: BTreeSet<String>,
 }
 
@@ -15,7 +18,7 @@ impl<'a> Input<'a> {
         }
     }
 
-    /// Notes that something came about, so that a test can tell that its inputs get that far.
+    /// Records that a state was reached, so that tests can check that their inputs get far enough.
     pub fn reach(&mut self, what: impl Into<String>) {
         self.reached.insert(what.into());
     }
@@ -24,6 +27,7 @@ impl<'a> Input<'a> {
         self.bytes.is_empty()
     }
 
+    /// Takes all the remaining bytes.
     pub fn rest(&mut self) -> &'a [u8] {
         std::mem::take(&mut self.bytes)
     }
@@ -45,7 +49,7 @@ impl<'a> Input<'a> {
         &choices[self.below(choices.len())]
     }
 
-    /// A number at or next to a power of two, where limits are.
+    /// Draws a number at or next to a power of two, where limits and overflows tend to be.
     pub fn edge(&mut self) -> u64 {
         let exponent = if self.one_in(2) {
             *self.of(&[32, 40, 64, 64])
@@ -56,6 +60,7 @@ impl<'a> Input<'a> {
         power.wrapping_add_signed(self.below(4) as i64 - 2)
     }
 
+    /// Draws one to three edits.
     pub fn edits(&mut self) -> Edits {
         Edits(
             (0..=self.below(3))
@@ -64,7 +69,8 @@ impl<'a> Input<'a> {
         )
     }
 
-    /// One number at each of a row of offsets, so that some are sure to land squarely on a field.
+    /// Draws eight edits that write the same number at consecutive offsets, so that one of them is
+    /// aligned with a field.
     pub fn barrage(&mut self) -> Vec<Edits> {
         let (first, change) = (
             self.below(256),
@@ -80,7 +86,7 @@ impl<'a> Input<'a> {
             .collect()
     }
 
-    /// Lengths and counts are mostly near one end or the other.
+    /// Draws an offset. Most are near the start or the end, where lengths and counts usually are.
     fn place(&mut self) -> Place {
         match self.below(4) {
             0 => Place::FromStart(self.below(32)),
@@ -104,6 +110,7 @@ impl<'a> Input<'a> {
     }
 }
 
+/// A list of changes to make to a byte string.
 #[derive(Clone)]
 pub struct Edits(Vec<(Place, Change)>);
 
@@ -117,11 +124,12 @@ enum Place {
 enum Change {
     Set(u8),
     Add(i8),
-    /// A number, in so many bytes.
+    /// Overwrites this many bytes with a number.
     Word(u64, usize),
-    /// So many bytes from elsewhere, which is how a hash or a head comes to be in the wrong field.
+    /// Overwrites this many bytes with those at another offset. That can put a real hash or head in
+    /// the wrong field.
     Copy(Place, usize),
-    /// In place of one byte.
+    /// Replaces one byte with a varint.
     Varint(u64),
     Insert(u8),
     Truncate,

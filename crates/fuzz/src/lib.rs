@@ -1,15 +1,15 @@
-//! Nothing from a disk or a socket may panic a replica, overflow its arithmetic or exhaust its
-//! memory.
+//! Fuzz targets. They check that no input from a disk or a socket can make a replica panic,
+//! overflow its arithmetic or exhaust its memory.
 //!
-//! Random bytes never get past a checksum, so a fuzzer's input is not fed to the code as it is. It
-//! is read as a script of edits to something real (a message in flight, a superblock, a block, a
-//! table), after which the checksums and hashes are made good again, or left broken. What decodes
-//! is then *used*: applied, queried, merged, or handed to a running replica.
+//! Random bytes would never get past a checksum, so a fuzzer's input is not passed to the code
+//! directly. It is read as a list of edits to something real: a message, a superblock, a block or a
+//! table. The checksums and hashes are then recomputed, or left broken. Whatever decodes is also
+//! *used*: applied, queried, compacted, or passed to a running replica.
 //!
-//! This is not a test of the promises. A peer that lies with good checksums can make a cluster stop
-//! or answer wrongly; it only must not be able to crash one.
+//! This does not test the guarantees. A peer that sends false messages with valid checksums can
+//! make a cluster stop or answer wrongly. It only must not be able to crash a replica.
 //!
-//! `cargo test` runs each target on fixed random inputs and on every input that once failed.
+//! `cargo test` runs each target on fixed random inputs, and on every input that once failed.
 //! `scripts/fuzz.sh` runs them under libFuzzer, guided by coverage.
 
 mod cluster;
@@ -24,13 +24,16 @@ use std::collections::BTreeSet;
 pub use cluster::MESSAGE_KINDS;
 use input::Input;
 
+/// One fuzz target.
 #[derive(Clone, Copy)]
 pub struct Target {
+    /// The name by which `scripts/fuzz.sh` and the regression inputs refer to it.
     pub name: &'static str,
     run: fn(&mut Input),
 }
 
 impl Target {
+    /// Every target.
     pub const ALL: [Self; 5] = [
         Self {
             name: "requests",
@@ -54,11 +57,12 @@ impl Target {
         },
     ];
 
+    /// Finds a target by its name.
     pub fn named(name: &str) -> Option<Self> {
         Self::ALL.into_iter().find(|target| target.name == name)
     }
 
-    /// Gives the names of the things that this input brought about.
+    /// Runs the target on one input, and returns the names of the states that it reached.
     pub fn run(self, bytes: &[u8]) -> BTreeSet<String> {
         let mut input = Input::new(bytes);
         (self.run)(&mut input);

@@ -1,8 +1,10 @@
-//! An allocator that refuses what only a senseless length could ask for. Otherwise the system would
-//! lend gigabytes that are never touched, and the bug would wait for a smaller machine.
+//! A global allocator that refuses very large allocations, to catch lengths that are trusted
+//! without a check. The system allocator would grant gigabytes that are never touched, and hide the
+//! bug.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 
+/// The largest allocation allowed. No valid input needs as much.
 const LARGEST: usize = 256 << 20;
 
 #[global_allocator]
@@ -10,13 +12,14 @@ static FRUGAL: Frugal = Frugal;
 
 struct Frugal;
 
-// SAFETY: every call goes to the system's allocator unchanged, or reports a failure, as any may.
+// SAFETY: every call either goes to the system allocator unchanged, or returns null, which
+// `GlobalAlloc` allows.
 unsafe impl GlobalAlloc for Frugal {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         if layout.size() > LARGEST {
             std::ptr::null_mut()
         } else {
-            // SAFETY: the caller's promises are passed on.
+            // SAFETY: the caller upholds the same contract that `System` requires.
             unsafe { System.alloc(layout) }
         }
     }
@@ -25,13 +28,13 @@ unsafe impl GlobalAlloc for Frugal {
         if layout.size() > LARGEST {
             std::ptr::null_mut()
         } else {
-            // SAFETY: as above.
+            // SAFETY: the caller upholds the same contract that `System` requires.
             unsafe { System.alloc_zeroed(layout) }
         }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        // SAFETY: as above.
+        // SAFETY: the pointer came from `System`, with this layout.
         unsafe { System.dealloc(pointer, layout) }
     }
 }

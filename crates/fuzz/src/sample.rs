@@ -1,5 +1,4 @@
-//! Real things to spoil: a little traffic of every kind, and the questions that can be asked about
-//! it.
+//! Valid requests and queries of every kind, which the fuzz targets then corrupt or run.
 
 use mendlog_base::{Hash, Position};
 use mendlog_ledger::{
@@ -10,10 +9,11 @@ use mendlog_sim::{account, transfer};
 use mendlog_state::Query;
 use mendlog_store::{BLOCK_SIZE, LedgerId};
 
+/// The ledger ID of the sample blocks.
 pub const LEDGER: LedgerId = LedgerId(7);
 
-/// The first opens accounts. Each of the others pays, makes holds, and closes two of the last one's
-/// holds.
+/// Builds the `nth` sample request. The first opens accounts. Each later one makes a payment,
+/// places holds, and closes two holds of the request before it.
 pub fn request(nth: u64) -> Request {
     let caller = if nth.is_multiple_of(2) {
         Caller::Operator
@@ -62,6 +62,7 @@ fn transfer_id(request: u64, item: u64) -> TransferId {
     TransferId(u128::from(request * 8 + item + 1))
 }
 
+/// Queries of every kind about the sample requests.
 pub fn queries() -> [Query; 7] {
     [
         Query::Accounts((1..=5).map(AccountId).collect()),
@@ -95,7 +96,7 @@ pub fn queries() -> [Query; 7] {
     ]
 }
 
-/// Gives some edited bytes of a block the hash that they should have.
+/// Recomputes an edited block's hash, so that it passes verification.
 pub fn rehash(block: &mut [u8]) {
     if let Some(block) = block.get_mut(..BLOCK_SIZE) {
         block[..Hash::SIZE].fill(0);

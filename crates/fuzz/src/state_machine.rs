@@ -1,4 +1,5 @@
-//! Books that are given a senseless log or a senseless checkpoint, with every hash in order.
+//! Fuzz targets that give the state machine a corrupted log or checkpoint whose hashes are all
+//! valid.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,11 +13,11 @@ use mendlog_store::{BODY_SIZE, Batch, Block, Fault, MemoryDisk, Store, Table, Ta
 use crate::Input;
 use crate::sample::{self, LEDGER};
 
-/// Enough for several segments, a merge and a checkpoint.
+/// Enough batches for several segments, a compaction and a checkpoint.
 const BATCHES: u64 = 10;
 
-/// Spoils entries and stamps. No damage may come of it: any log that can be committed can be
-/// applied, unless it has an entry of an unknown kind, at which a replica stops.
+/// The `log` target: corrupts entries and stamps. Any log that can be committed must be applied
+/// without an error, unless it has an entry of an unknown kind, at which a replica stops.
 pub fn log(input: &mut Input) {
     let mut rig = Rig::blank();
     for _ in 0..BATCHES {
@@ -41,8 +42,8 @@ pub fn log(input: &mut Input) {
         .expect("what was written can be read");
 }
 
-/// Spoils one table of a checkpoint, and carries on from there for as long as the state machine
-/// will.
+/// The `tables` target: corrupts one table of a checkpoint, and keeps using the state machine for
+/// as long as it returns no error.
 pub fn tables(input: &mut Input) {
     let mut rig = Rig::blank();
     (0..BATCHES)
@@ -84,6 +85,7 @@ pub fn tables(input: &mut Input) {
     _ = rig.ask();
 }
 
+/// Writes a table again, with some of its leaves edited and valid hashes.
 fn rewrite(input: &mut Input, store: &Store, table: Table) -> Table {
     let leaves = table
         .read_leaves(store, 0..u64::MAX)
@@ -104,6 +106,7 @@ fn rewrite(input: &mut Input, store: &Store, table: Table) -> Table {
     table
 }
 
+/// A state machine on an in-memory disk, with the log that has been applied to it.
 struct Rig {
     store: Store,
     state_machine: StateMachine,
@@ -145,6 +148,7 @@ impl Rig {
         )
     }
 
+    /// Whether every entry of a batch is of a known kind.
     fn knows(&self, batch: &Batch) -> bool {
         self.state_machine
             .resolve(batch.clone())
@@ -171,7 +175,7 @@ impl Rig {
         Ok(())
     }
 
-    /// Asks everything, and gives the first failure.
+    /// Runs every sample query and retry look-up, and returns the first error.
     fn ask(&self) -> Result<(), Fault> {
         let mut results = Vec::new();
         for caller in [Caller::Operator, Caller::Bank(BankId(1))] {

@@ -1,4 +1,5 @@
-//! A short, fixed run of each target, which must get as far as it is meant to.
+//! Runs each fuzz target on fixed inputs, and checks that they reach the states that the target is
+//! meant to cover.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -63,7 +64,7 @@ fn forged_messages_and_superblocks_panic_no_replica_in_any_role() {
     fuzz("cluster", 600, &[&MESSAGE_KINDS[..], &others].concat());
 }
 
-/// Each file in `found/` is named for its target, and then for what it broke.
+/// Each file in `regressions/` is an input that once failed. Its name starts with its target's.
 #[test]
 fn inputs_that_once_failed_pass() {
     for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("found")).unwrap() {
