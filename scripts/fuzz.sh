@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Fuzzes, guided by coverage: scripts/fuzz.sh [SECONDS for each target] [TARGET...]
 # JOBS says how many cores to use. It installs cargo-fuzz under target/ the first time, and keeps its corpora
-# in target/fuzz/. An input that fails is left there too: fix the bug, and move it to crates/fuzz/found/.
+# in target/fuzz/. An input that fails is left there too: fix the bug, and move it to crates/fuzz/regressions/.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 seconds=${1:-60}
 targets=("${@:2}")
-[ ${#targets[@]} -gt 0 ] || targets=(requests blocks log volumes cluster)
+[ ${#targets[@]} -gt 0 ] || targets=(requests blocks log tables cluster)
 
 home=$PWD/target/fuzz
 [ -x "$home/bin/cargo-fuzz" ] || cargo install --quiet --locked --root "$home" cargo-fuzz

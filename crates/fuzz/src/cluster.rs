@@ -31,13 +31,35 @@ const CHECKSUM_SIZE: usize = 8;
 const LEDGER_OFFSET: usize = 32;
 
 /// The name of every kind of message. The test requires each to be forged at least once.
-#[rustfmt::skip]
 pub const MESSAGE_KINDS: [&str; 28] = [
-    "pre-vote", "pre-vote-ok", "start-view-change", "do-view-change", "confirm-view-change",
-    "confirm-view-change-ok", "refuse", "heartbeat", "prepare-ok", "resign", "recovery",
-    "recovery-response", "read-index", "read-index-ok", "gossip", "forward", "answer", "prepare",
-    "pull", "pulled", "expect", "passed", "request-blocks", "blocks", "ack", "batch-slots",
-    "announce", "commit-hash",
+    "pre-vote",
+    "pre-vote-ok",
+    "start-view-change",
+    "do-view-change",
+    "confirm-view-change",
+    "confirm-view-change-ok",
+    "refuse",
+    "heartbeat",
+    "prepare-ok",
+    "resign",
+    "recovery",
+    "recovery-response",
+    "read-index",
+    "read-index-ok",
+    "gossip",
+    "forward",
+    "answer",
+    "prepare",
+    "pull",
+    "pulled",
+    "expect",
+    "passed",
+    "request-blocks",
+    "blocks",
+    "ack",
+    "batch-slots",
+    "announce",
+    "commit-hash",
 ];
 
 /// Runs the target on one input.
@@ -59,10 +81,10 @@ struct World {
     now: Duration,
     packets: Vec<Packet>,
     /// The last delivered message of each kind, to forge copies from.
-    heard: BTreeMap<&'static str, Packet>,
+    last_messages: BTreeMap<&'static str, Packet>,
     /// For each kind of message, the edits to apply to the next ones, and how many are left to
     /// edit.
-    ambushes: BTreeMap<&'static str, (Edits, usize)>,
+    pending_edits: BTreeMap<&'static str, (Edits, usize)>,
     cut_off: ReplicaSet,
     counter: u64,
     requests: u64,
@@ -91,14 +113,15 @@ impl World {
             }
         };
         let machines = setup.everyone().iter().map(machine).collect();
-        let (now, packets, heard, ambushes, cut_off, counter, requests) = Default::default();
+        let (now, packets, last_messages, pending_edits, cut_off, counter, requests) =
+            Default::default();
         let mut world = Self {
             setup,
             machines,
             now,
             packets,
-            heard,
-            ambushes,
+            last_messages,
+            pending_edits,
             cut_off,
             counter,
             requests,
@@ -123,7 +146,7 @@ impl World {
             ),
             6 => self.call(me, input.of(&[Call::Scrub, Call::StateHash]).clone()),
             7..=10 => {
-                _ = self.ambushes.insert(
+                _ = self.pending_edits.insert(
                     *input.of(&MESSAGE_KINDS),
                     (input.edits(), 1 + input.below(8)),
                 )
@@ -160,7 +183,8 @@ impl World {
             tuning: self.setup.tuning.clone(),
             archive: Default::default(),
         };
-        let (now, machine) = (self.clock(), &mut self.machines[me.index()]);
+        let now = self.clock();
+        let machine = &mut self.machines[me.index()];
         self.counter += 1;
         machine.jobs.clear();
         machine.replica = Replica::open(config, machine.disk.clone(), self.counter, now).ok();
@@ -177,7 +201,7 @@ impl World {
     /// Sends an edited copy of an earlier message, possibly to another replica or from another
     /// sender.
     fn replay(&mut self, other: ReplicaId, input: &mut Input) {
-        let Some(mut packet) = self.heard.get(input.of(&MESSAGE_KINDS)).cloned() else {
+        let Some(mut packet) = self.last_messages.get(input.of(&MESSAGE_KINDS)).cloned() else {
             return;
         };
         match input.below(3) {
@@ -186,7 +210,7 @@ impl World {
             _ => {}
         }
         for edits in if input.one_in(2) {
-            input.barrage()
+            input.edits_at_each_offset()
         } else {
             vec![input.edits()]
         } {
@@ -199,7 +223,8 @@ impl World {
     /// Applies edits to a message and recomputes its hashes and checksum. Returns `None` if the
     /// result does not decode.
     fn forge(&self, packet: Packet, edits: &Edits, input: &mut Input) -> Option<Packet> {
-        let (cluster, mut original) = (self.setup.cluster().id(), Vec::new());
+        let cluster = self.setup.cluster().id();
+        let mut original = Vec::new();
         packet.message.encode(cluster, &mut original);
         let mut garbled = original.clone();
         edits.apply(&mut garbled);
@@ -278,7 +303,7 @@ impl World {
             disk.drive().medium.lose_file(FileName::Superblock);
         }
         self.start(me);
-        input.reach("record");
+        input.reach("superblock");
     }
 
     /// Corrupts one block on this replica or on all, sometimes giving it a valid hash.
@@ -296,14 +321,12 @@ impl World {
         if spots.is_empty() {
             return;
         }
-        let (spot, victims) = (
-            *input.of(&spots),
-            if input.one_in(2) {
-                1
-            } else {
-                self.machines.len()
-            },
-        );
+        let spot = *input.of(&spots);
+        let victims = if input.one_in(2) {
+            1
+        } else {
+            self.machines.len()
+        };
         for victim in self.machines.iter().cycle().skip(me.index()).take(victims) {
             victim.disk.drive().medium.edit(spot, |block| {
                 let mut bytes = block.to_vec();
@@ -334,11 +357,16 @@ impl World {
     }
 
     fn deliver(&mut self, mut packet: Packet, input: &mut Input) {
-        let (now, kind) = (self.clock(), packet.message.kind());
-        self.heard.insert(kind, packet.clone());
-        if let Some((edits, left)) = self.ambushes.remove(kind).filter(|&(_, left)| left > 0) {
+        let now = self.clock();
+        let kind = packet.message.kind();
+        self.last_messages.insert(kind, packet.clone());
+        if let Some((edits, left)) = self
+            .pending_edits
+            .remove(kind)
+            .filter(|&(_, left)| left > 0)
+        {
             packet = self.forge(packet.clone(), &edits, input).unwrap_or(packet);
-            self.ambushes.insert(kind, (edits, left - 1));
+            self.pending_edits.insert(kind, (edits, left - 1));
         }
         let linked = !self.cut_off.contains(packet.from) && !self.cut_off.contains(packet.to);
         if let Some(replica) = self.machines[packet.to.index()]
@@ -352,7 +380,8 @@ impl World {
 
     /// Runs one replica's jobs, polls it, and queues its effects.
     fn turn(&mut self, from: ReplicaId) {
-        let (now, mut effects) = (self.clock(), Vec::new());
+        let now = self.clock();
+        let mut effects = Vec::new();
         let Machine {
             replica: Some(replica),
             jobs,

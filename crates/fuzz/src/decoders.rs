@@ -45,7 +45,10 @@ pub fn blocks(input: &mut Input) {
     let originals: Vec<&Block> = batch.blocks().iter().map(LogBlock::block).collect();
     let mut chain_splicer = ChainSplicer::of(LEDGER, originals[originals.len() - 1].name());
     for _ in 0..3 {
-        let copies: Vec<Bytes> = originals.iter().map(|block| spoil(input, block)).collect();
+        let copies: Vec<Bytes> = originals
+            .iter()
+            .map(|block| corrupt(input, block))
+            .collect();
         for (copy, index) in copies.iter().zip(0..) {
             let span = find_entry(LEDGER, index, copy, Position(input.below(200) as u64));
             assert!(span.is_none_or(|span| span.end <= copy.len()));
@@ -79,7 +82,7 @@ pub fn blocks(input: &mut Input) {
     );
 }
 
-fn spoil(input: &mut Input, block: &Block) -> Bytes {
+fn corrupt(input: &mut Input, block: &Block) -> Bytes {
     let mut bytes = block.bytes().to_vec();
     if input.one_in(2) {
         return bytes.into();

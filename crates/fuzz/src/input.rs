@@ -71,11 +71,9 @@ impl<'a> Input<'a> {
 
     /// Draws eight edits that write the same number at consecutive offsets, so that one of them is
     /// aligned with a field.
-    pub fn barrage(&mut self) -> Vec<Edits> {
-        let (first, change) = (
-            self.below(256),
-            Change::Word(self.edge(), *self.of(&[8, 8, 4])),
-        );
+    pub fn edits_at_each_offset(&mut self) -> Vec<Edits> {
+        let first = self.below(256);
+        let change = Change::Word(self.edge(), *self.of(&[8, 8, 4]));
         let place = if self.one_in(2) {
             Place::FromEnd
         } else {

@@ -12,6 +12,8 @@
 //! `cargo test` runs each target on fixed random inputs, and on every input that once failed.
 //! `scripts/fuzz.sh` runs them under libFuzzer, guided by coverage.
 
+#![warn(missing_docs)]
+
 mod cluster;
 mod decoders;
 mod input;
@@ -48,7 +50,7 @@ impl Target {
             run: state_machine::log,
         },
         Self {
-            name: "volumes",
+            name: "tables",
             run: state_machine::tables,
         },
         Self {

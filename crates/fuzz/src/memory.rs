@@ -8,13 +8,13 @@ use std::alloc::{GlobalAlloc, Layout, System};
 const LARGEST: usize = 256 << 20;
 
 #[global_allocator]
-static FRUGAL: Frugal = Frugal;
+static ALLOCATOR: CappedAllocator = CappedAllocator;
 
-struct Frugal;
+struct CappedAllocator;
 
 // SAFETY: every call either goes to the system allocator unchanged, or returns null, which
 // `GlobalAlloc` allows.
-unsafe impl GlobalAlloc for Frugal {
+unsafe impl GlobalAlloc for CappedAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         if layout.size() > LARGEST {
             std::ptr::null_mut()

@@ -39,10 +39,8 @@ pub fn request(nth: u64) -> Request {
         TransferKind::Void { hold: hold(2) },
     ];
     let pay = |(kind, item)| {
-        let (id, reference) = (
-            transfer_id(nth, item),
-            Reference::new("rent").expect("it is short"),
-        );
+        let id = transfer_id(nth, item);
+        let reference = Reference::new("rent").expect("it is short");
         Operation::Transfer(Transfer {
             id,
             kind,

@@ -19,25 +19,25 @@ const BATCHES: u64 = 10;
 /// The `log` target: corrupts entries and stamps. Any log that can be committed must be applied
 /// without an error, unless it has an entry of an unknown kind, at which a replica stops.
 pub fn log(input: &mut Input) {
-    let mut rig = Rig::blank();
+    let mut harness = Harness::blank();
     for _ in 0..BATCHES {
-        let mut batch = rig.seal();
+        let mut batch = harness.seal();
         let block = batch.blocks()[0].block();
         let mut body = block.body().to_vec();
         input.edits().apply(&mut body);
-        let spoiled =
+        let corrupted =
             Batch::split([Block::seal(LEDGER, block.address(), block.parent(), &body)]).pop();
-        if let Some(spoiled) =
-            spoiled.filter(|spoiled| spoiled.follows(rig.head) && rig.knows(spoiled))
+        if let Some(corrupted) = corrupted
+            .filter(|corrupted| corrupted.follows(harness.head) && harness.knows(corrupted))
         {
             input.reach("entries");
-            batch = spoiled;
+            batch = corrupted;
         }
-        rig.commit(batch).expect("the disk is sound");
+        harness.commit(batch).expect("the disk is sound");
     }
-    rig.ask().expect("the disk is sound");
-    let manifest = rig.manifest.expect("a checkpoint was due");
-    StateMachine::open(&rig.store, Some(manifest), 1)
+    harness.ask().expect("the disk is sound");
+    let manifest = harness.manifest.expect("a checkpoint was due");
+    StateMachine::open(&harness.store, Some(manifest), 1)
         .finish()
         .expect("what was written can be read");
 }
@@ -45,18 +45,16 @@ pub fn log(input: &mut Input) {
 /// The `tables` target: corrupts one table of a checkpoint, and keeps using the state machine for
 /// as long as it returns no error.
 pub fn tables(input: &mut Input) {
-    let mut rig = Rig::blank();
+    let mut harness = Harness::blank();
     (0..BATCHES)
-        .try_for_each(|_| rig.commit(rig.seal()))
+        .try_for_each(|_| harness.commit(harness.seal()))
         .expect("the disk is sound");
-    let mut manifest = rig.manifest.take().expect("a checkpoint was due");
+    let mut manifest = harness.manifest.take().expect("a checkpoint was due");
     let Checkpoint {
         manifest: listing, ..
     } = &mut manifest.checkpoint;
-    let (segment, run) = (
-        input.below(manifest.segments.len()),
-        input.below(manifest.runs.len()),
-    );
+    let segment = input.below(manifest.segments.len());
+    let run = input.below(manifest.runs.len());
     let kind = input.below(5);
     let table = match kind {
         0 => listing,
@@ -65,24 +63,24 @@ pub fn tables(input: &mut Input) {
         3 => &mut manifest.segments[segment].table,
         _ => &mut manifest.account_tables[0],
     };
-    *table = rewrite(input, &rig.store, *table);
+    *table = rewrite(input, &harness.store, *table);
     let name = format!("{:?}", table.name.kind);
 
     let manifest = if kind == 0 {
-        Manifest::read(&rig.store, manifest.checkpoint).ok()
+        Manifest::read(&harness.store, manifest.checkpoint).ok()
     } else {
         Some(manifest)
     };
     let Some(manifest) = manifest else { return };
-    rig.head = manifest.checkpoint.head;
-    let Ok(state_machine) = StateMachine::open(&rig.store, Some(manifest), 1).finish() else {
+    harness.head = manifest.checkpoint.head;
+    let Ok(state_machine) = StateMachine::open(&harness.store, Some(manifest), 1).finish() else {
         return;
     };
     input.reach(name);
-    rig.state_machine = state_machine;
-    _ = rig.ask();
-    _ = (0..BATCHES).try_for_each(|_| rig.commit(rig.seal()));
-    _ = rig.ask();
+    harness.state_machine = state_machine;
+    _ = harness.ask();
+    _ = (0..BATCHES).try_for_each(|_| harness.commit(harness.seal()));
+    _ = harness.ask();
 }
 
 /// Writes a table again, with some of its leaves edited and valid hashes.
@@ -107,7 +105,7 @@ fn rewrite(input: &mut Input, store: &Store, table: Table) -> Table {
 }
 
 /// A state machine on an in-memory disk, with the log that has been applied to it.
-struct Rig {
+struct Harness {
     store: Store,
     state_machine: StateMachine,
     head: Head,
@@ -115,7 +113,7 @@ struct Rig {
     manifest: Option<Manifest>,
 }
 
-impl Rig {
+impl Harness {
     fn blank() -> Self {
         let store = Store::new(
             Arc::new(MemoryDisk::default()),

@@ -19,7 +19,7 @@ fn main() -> ExitCode {
     let wrong: usize = patterns.chain(Experiment::SAMPLED).map(print_row).sum();
     let cost = repair_cost();
     println!(
-        "\nMending one entry among 30,000 took {} messages, of {} bytes in all.",
+        "\nRepairing one entry among 30,000 took {} messages, of {} bytes in all.",
         cost.messages, cost.bytes
     );
     if wrong == 0 {

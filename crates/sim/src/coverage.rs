@@ -23,7 +23,7 @@ pub enum Fault {
     /// The same block is damaged on every replica.
     DamageOnEveryCopy,
     /// Every copy of an uncommitted block is damaged.
-    RuinedTail,
+    DamagedUncommittedTail,
     /// A write reports success and changes nothing.
     LostWrite,
     /// A write lands at the wrong address.
@@ -53,7 +53,7 @@ pub enum Fault {
     /// A file gains a block of random bytes.
     OverlongFile,
     /// Some or all copies of the superblock are destroyed.
-    RuinedSuperblock,
+    DestroyedSuperblock,
     /// Sectors from another disk's superblock overwrite this disk's.
     StraySuperblockSector,
     /// A misdirected write lands on the superblock.
@@ -71,7 +71,7 @@ pub enum Fault {
     /// An unflushed block ends up with sectors from different writes.
     TornWrite,
     /// A power cut leaves a block that was being written unreadable or garbled.
-    RuinedWrite,
+    DestroyedWrite,
     /// An unflushed write is lost in a power cut or a failed flush.
     DroppedWrite,
     /// A power cut undoes the unflushed creation or removal of a file.
@@ -99,9 +99,9 @@ pub enum Fault {
     /// A replica crashes between two disk operations of a job.
     CrashMidWrite,
     /// Several machines lose power at the same moment.
-    Blackout,
+    SharedPowerCut,
     /// A replica is told to shut down, and is killed soon after.
-    Retirement,
+    GracefulShutdown,
     /// A replica's process is frozen for a while.
     Pause,
     /// A wall clock is set forward or back.
@@ -115,7 +115,7 @@ pub enum Fault {
     /// Some links delay every message.
     SlowLink,
     /// The primary is cut off with too few backups to commit, and is sent writes.
-    StrandedPrimary,
+    IsolatedPrimary,
     /// Messages of one kind are held back, and delivered later.
     HeldMessages,
     /// A message is dropped.
@@ -143,11 +143,11 @@ pub enum Mark {
     /// A replica found a damaged copy of its superblock.
     SuperblockDamageFound,
     /// A log block was repaired.
-    LogBlockMended,
+    LogBlockRepaired,
     /// A block of a table other than an account table was repaired.
-    TableBlockMended,
+    TableBlockRepaired,
     /// A block of an account table was repaired.
-    AccountTableBlockMended,
+    AccountTableBlockRepaired,
     /// An account table was rewritten from memory.
     AccountTableRewritten,
     /// A block was rebuilt from several damaged copies.
@@ -260,9 +260,13 @@ pub enum Mark {
     RecoveryLeftNoIntactCopy,
     /// A cluster was recovered for a second time.
     RecoveredAgain,
+    /// An entry was committed that declares some epochs archived.
     ArchivedLogged,
+    /// A replica repaired an object in a bucket.
     BucketRepaired,
+    /// A replica found that a bucket had been emptied, and began to fill it again.
     BucketRefilled,
+    /// A replica had to wait for the archive.
     AwaitedArchive,
 }
 
@@ -282,12 +286,12 @@ impl Mark {
                 Address::Log(_) => Self::LogDamageFound,
                 Address::Table(..) => Self::TableDamageFound,
             },
-            Event::Mended(Address::Log(_)) => Self::LogBlockMended,
+            Event::Mended(Address::Log(_)) => Self::LogBlockRepaired,
             Event::Mended(Address::Table(name, _)) if name.kind == TableKind::AccountTable => {
-                Self::AccountTableBlockMended
+                Self::AccountTableBlockRepaired
             }
             Event::Rewriting(_) => Self::AccountTableRewritten,
-            Event::Mended(Address::Table(..)) => Self::TableBlockMended,
+            Event::Mended(Address::Table(..)) => Self::TableBlockRepaired,
             Event::Spliced(_) => Self::BlockSpliced,
             Event::Lost(_) => Self::NoIntactCopy,
             Event::SuperblockDamaged(..) => Self::SuperblockDamageFound,

@@ -12,25 +12,37 @@
 //! `docs/design/simulator.md` says what is injected, what is checked, and what cannot be tested
 //! here.
 
+#![warn(missing_docs)]
+
 mod check;
+mod clients;
+mod clock;
 mod cluster;
 mod coverage;
+mod disk;
 pub mod evaluation;
 pub mod flow;
 mod random;
 mod rng;
 mod setup;
+mod trace;
 mod world;
 
 use std::time::Duration;
 
-pub use check::{History, Loss, Promise, Truth};
-pub use cluster::{Cluster, FollowerSpec, Harm, Paid, account, hold, transfer};
+pub use check::{GroundTruth, Guarantee, History, Loss, Response};
+pub use clock::Clock;
+pub use cluster::{Cluster, Corruption, FollowerSpec, Paid, account, hold, transfer};
 pub use coverage::{Coverage, Fault, Mark};
+pub use disk::{
+    ArmedFault, BlockLocation, Drive, Files, Medium, Outage, SECTOR_SIZE, SimulatedDisk,
+    is_superblock,
+};
 use mendlog_base::{ReplicaId, ReplicaSet};
 pub use random::{Run, simulate, simulate_disaster};
 pub use rng::Rng;
 pub use setup::Setup;
+pub use trace::Trace;
 pub use world::*;
 
 /// Shorthand for [`Duration::from_micros`].

@@ -17,7 +17,7 @@ use serde_json::json;
 use crate::error::{Error, Result};
 use crate::output;
 
-/// Run simulated clusters through seeded faults, and check every promise
+/// Run simulated clusters through seeded faults, and check every guarantee
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -33,14 +33,14 @@ pub struct Args {
     /// Replicas in each cluster
     #[arg(long, default_value = "6", value_name = "R", value_parser = cluster_sizes())]
     replicas: u8,
-    /// Wreck each cluster beyond the promises instead, and check what `mendlog recover` says and
+    /// Damage each cluster beyond the guarantees instead, and check what `mendlog recover` says and
     /// does
     #[arg(long)]
     disasters: bool,
     /// How many clusters to run at once [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
-    /// Tell each cluster's story as it happens; twice, with every message and job
+    /// Print each cluster's events as they happen; twice, with every message and job
     #[arg(long, action = clap::ArgAction::Count)]
     trace: u8,
     /// Print one JSON object instead of tables
@@ -115,7 +115,7 @@ thread_local! {
 }
 
 fn run_all(args: &Args, first: u64) -> Totals {
-    let trace = [Trace::Off, Trace::Story, Trace::Everything][usize::from(args.trace.min(2))];
+    let trace = [Trace::Off, Trace::Events, Trace::Everything][usize::from(args.trace.min(2))];
     let cores = args
         .threads
         .or(std::thread::available_parallelism().ok())
@@ -179,7 +179,7 @@ impl Totals {
         self.simulated += run.simulated;
         self.busy += took;
         self.slowest_recovery = self.slowest_recovery.max((run.slowest_recovery, seed));
-        self.idle += u64::from(run.entries_in_storms == 0);
+        self.idle += u64::from(run.entries_under_faults == 0);
         self.cross_site += u64::from(run.committed_across_sites());
         self.shipped_timeouts += u64::from(run.shipped_timeouts);
     }

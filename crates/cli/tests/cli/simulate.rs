@@ -43,7 +43,7 @@ fn a_trace_tells_the_story_of_the_same_run() {
         simulate(&format!("{flags} --trace")),
     );
     for words in [
-        "== a calm among",
+        "== liveness check among",
         ": became the primary of view",
         "bit flip",
         digest.as_str().unwrap(),

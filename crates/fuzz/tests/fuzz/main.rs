@@ -10,7 +10,8 @@ use mendlog_fuzz::{MESSAGE_KINDS, Target};
 use mendlog_sim::Rng;
 
 fn fuzz(name: &str, inputs: u64, expected: &[&str]) {
-    let (target, mut reached) = (Target::named(name).unwrap(), BTreeSet::new());
+    let target = Target::named(name).unwrap();
+    let mut reached = BTreeSet::new();
     let mut failed = Vec::new();
     for seed in 0..inputs {
         let mut bytes = [0; 256];
@@ -34,7 +35,7 @@ fn a_request_is_refused_or_read_exactly() {
 }
 
 #[test]
-fn spoiled_blocks_splice_into_the_original_or_into_nothing() {
+fn corrupted_blocks_splice_into_the_original_or_into_nothing() {
     fuzz("blocks", 1_000, &["batch", "spliced", "lost"]);
 }
 
@@ -44,9 +45,9 @@ fn any_log_can_be_applied_and_checkpointed() {
 }
 
 #[test]
-fn a_senseless_checkpoint_panics_nothing() {
+fn a_corrupted_checkpoint_with_valid_hashes_causes_no_panic() {
     fuzz(
-        "volumes",
+        "tables",
         2_000,
         &[
             "Manifest",
@@ -60,14 +61,20 @@ fn a_senseless_checkpoint_panics_nothing() {
 
 #[test]
 fn forged_messages_and_superblocks_panic_no_replica_in_any_role() {
-    let others = ["record", "Primary", "Backup", "ChangingView", "Recovering"];
+    let others = [
+        "superblock",
+        "Primary",
+        "Backup",
+        "ChangingView",
+        "Recovering",
+    ];
     fuzz("cluster", 600, &[&MESSAGE_KINDS[..], &others].concat());
 }
 
 /// Each file in `regressions/` is an input that once failed. Its name starts with its target's.
 #[test]
 fn inputs_that_once_failed_pass() {
-    for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("found")).unwrap() {
+    for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("regressions")).unwrap() {
         let path = file.unwrap().path();
         let name = path.file_name().unwrap().to_str().unwrap();
         println!("{name}");

@@ -14,7 +14,7 @@ use mendlog_state::feed::Page;
 use mendlog_state::{Answer, Entry, Query, Receipt};
 
 use super::model::Model;
-use super::{Brief, Promise, ensure, reads};
+use super::{Brief, Guarantee, ensure, reads};
 use crate::{Coverage, Mark, Response};
 
 /// A record of all clients' calls and responses, which checks them as they arrive.
@@ -84,7 +84,7 @@ impl History {
         let (feed, received) = &mut self.feeds[follower];
         ensure!(
             page.through >= received.through,
-            Promise::Ordered,
+            Guarantee::Ordered,
             "the feed of {feed:?} went back from {} to {}",
             received.through,
             page.through
@@ -124,7 +124,7 @@ impl History {
                 coverage.reach(Mark::ReadAnswered);
                 ensure!(
                     answer.position >= seen,
-                    Promise::Ordered,
+                    Guarantee::Ordered,
                     "replica {replica} answered call {} as of position {}, but {seen} was seen before it began",
                     token.0,
                     answer.position
@@ -136,7 +136,7 @@ impl History {
                 let agreed = *self.hashes.entry(position).or_insert(hash) == hash;
                 ensure!(
                     agreed,
-                    Promise::Convergent,
+                    Guarantee::Convergent,
                     "replica {replica} has its own state hash at {position}"
                 );
             }
@@ -146,7 +146,7 @@ impl History {
                     matches!(call, Call::Write(request) if request.id().caller != Caller::Operator);
                 ensure!(
                     is_banks_write,
-                    Promise::Prompt,
+                    Guarantee::Prompt,
                     "{} has no limit, but got {refusal:?}",
                     Brief(call)
                 );
@@ -155,7 +155,7 @@ impl History {
             (_, &Err(refusal)) if refusal != Rejection::NumberUsed => {
                 coverage.reach(Mark::of_refusal(refusal))
             }
-            _ => Promise::Prompt.broken(format_args!(
+            _ => Guarantee::Prompt.broken(format_args!(
                 "{} was answered with {}",
                 Brief(call),
                 Brief(response)
@@ -190,7 +190,7 @@ impl History {
         let end = Position(log.len() as u64);
         ensure!(
             end >= self.seen,
-            Promise::Durable,
+            Guarantee::Durable,
             "the log ends at {end}, but {} was seen",
             self.seen
         );
@@ -220,7 +220,7 @@ impl History {
                 .count();
             ensure!(
                 due == *entries,
-                Promise::Ordered,
+                Guarantee::Ordered,
                 "a follower of {feed:?} got {:?} where {:?} was due",
                 entries.get(same).map(|entry| entry.position),
                 due.get(same)
@@ -234,7 +234,7 @@ impl History {
             .deadlines()
             .find(|&(_, deadline)| deadline < overdue)
         {
-            Promise::Ledger.broken(format_args!(
+            Guarantee::Ledger.broken(format_args!(
                 "hold {:x} is long past its timeout, and still open",
                 hold.0
             ));
@@ -244,19 +244,20 @@ impl History {
 
 impl Write {
     fn acknowledge(&mut self, request: &Request, receipt: &Receipt) {
-        let (id, first) = (request.id(), receipt.first);
+        let id = request.id();
+        let first = receipt.first;
         let (ran, original) = self
             .acknowledged
             .get_or_insert_with(|| (request.clone(), receipt.clone()));
         ensure!(
             ran == request,
-            Promise::Once,
+            Guarantee::Once,
             "{} was acknowledged for two different contents",
             Brief(&id)
         );
         ensure!(
             original == receipt,
-            Promise::Once,
+            Guarantee::Once,
             "{} got {original:?}, and then {receipt:?}",
             Brief(&id)
         );
@@ -267,7 +268,7 @@ impl Write {
             .expect("it was sent");
         ensure!(
             first > seen,
-            Promise::Ordered,
+            Guarantee::Ordered,
             "{} is at {first}, but was sent after {seen} was seen",
             Brief(&id)
         );
@@ -278,7 +279,7 @@ impl Write {
         if let Some((_, receipt)) = &self.acknowledged {
             ensure!(
                 ran == self.acknowledged.as_ref(),
-                Promise::Durable,
+                Guarantee::Durable,
                 "{} was acknowledged at position {}, but the log has {:?}",
                 Brief(id),
                 receipt.first,
@@ -289,7 +290,7 @@ impl Write {
             let rightly = ran.is_some_and(|(other, _)| other != refused);
             ensure!(
                 rightly,
-                Promise::Once,
+                Guarantee::Once,
                 "{} was told that its number had been used for other contents",
                 Brief(id)
             );
@@ -324,23 +325,24 @@ impl Replay<'_> {
                     let is_retry = id.is_none_or(|id| self.ran.contains_key(&id));
                     ensure!(
                         is_retry,
-                        Promise::Once,
+                        Guarantee::Once,
                         "{entry:?} holds a place for a request that never ran"
                     );
                     1
                 }
             };
             for nth in self.done..self.done + count {
-                let (entry, before) = (&self.log[nth], &self.log[nth.saturating_sub(1)]);
+                let entry = &self.log[nth];
+                let before = &self.log[nth.saturating_sub(1)];
                 ensure!(
                     entry.position.0 == nth as u64 + 1,
-                    Promise::Ordered,
+                    Guarantee::Ordered,
                     "{entry:?} is entry {}",
                     nth + 1
                 );
                 ensure!(
                     entry.time >= before.time,
-                    Promise::Ordered,
+                    Guarantee::Ordered,
                     "time runs backward at {entry:?}"
                 );
             }
@@ -350,10 +352,11 @@ impl Replay<'_> {
 
     /// Replays the request that starts at the next entry, and returns its number of entries.
     fn run_request(&mut self, id: RequestId, coverage: &mut Coverage) -> usize {
-        let (rest, first) = (&self.log[self.done..], self.log[self.done].position);
+        let rest = &self.log[self.done..];
+        let first = self.log[self.done].position;
         ensure!(
             !self.ran.contains_key(&id),
-            Promise::Once,
+            Guarantee::Once,
             "{} ran again, at position {first}",
             Brief(&id)
         );
@@ -368,7 +371,7 @@ impl Replay<'_> {
         let Some((request, _)) =
             sent.find(|(request, _)| request.operations().eq(operations.iter().copied()))
         else {
-            Promise::Verified.broken(format_args!(
+            Guarantee::Verified.broken(format_args!(
                 "no client sent the request at position {first}"
             ));
         };
@@ -396,13 +399,13 @@ impl Replay<'_> {
     fn run_expiry(&mut self, coverage: &mut Coverage) -> usize {
         let entry = &self.log[self.done];
         let Some((operation @ Operation::Transfer(transfer), _)) = entry.result else {
-            Promise::Verified.broken(format_args!("no client sent {entry:?}"));
+            Guarantee::Verified.broken(format_args!("no client sent {entry:?}"));
         };
         let is_due = matches!(transfer.kind, TransferKind::Expire { .. })
             && self.model.was_due(transfer, entry.time);
         ensure!(
             is_due,
-            Promise::Ledger,
+            Guarantee::Ledger,
             "the cluster wrote {entry:?}, which is not an expiry that was due"
         );
         if self.run(Caller::Operator, &[operation], coverage) == [Outcome::Accepted] {
@@ -421,7 +424,7 @@ impl Replay<'_> {
         let is_allowed = !self.model.is_closed() || matches!(operations[0], Operation::Control(_));
         ensure!(
             is_allowed,
-            Promise::Ledger,
+            Guarantee::Ledger,
             "{:?} was logged while the ledger was closed",
             entries[0]
         );
@@ -433,7 +436,7 @@ impl Replay<'_> {
             let agrees = entry.result.is_some_and(|(_, logged)| logged == outcome);
             ensure!(
                 agrees,
-                Promise::Ledger,
+                Guarantee::Ledger,
                 "the model gives {outcome:?} for {entry:?}"
             );
         }
@@ -444,12 +447,12 @@ impl Replay<'_> {
         let (Answer { position, found }, call) = (answer, token.0);
         ensure!(
             position.0 == self.done as u64,
-            Promise::Ordered,
+            Guarantee::Ordered,
             "call {call} saw half a request, at {position}"
         );
         ensure!(
             reads::is_right(&self.model, &self.log[..self.done], caller, query, found),
-            Promise::Verified,
+            Guarantee::Verified,
             "call {call}, {query:?} by {caller:?}, got an answer that the log does not bear out: {answer:?}"
         );
     }

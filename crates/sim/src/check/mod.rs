@@ -8,25 +8,29 @@
 //!
 //! A violation is a panic that names the broken [`Guarantee`].
 
-mod archive;
 mod brief;
 mod history;
 mod model;
 mod reads;
-mod stopwatch;
+mod real_time;
 mod truth;
 
 use std::fmt::Arguments;
 
-pub(crate) use archive::ArchiveChecker;
+use mendlog_replica::{Rejection, Reply};
+
 pub(crate) use brief::Brief;
 pub use history::History;
-pub(crate) use stopwatch::Stopwatch;
-pub use truth::{Loss, Truth};
+pub(crate) use real_time::RealTimeChecker;
+pub use truth::{GroundTruth, Loss};
+pub(crate) use truth::{is_copy, parse};
+
+/// What a client gets back. A refused or broken connection is [`Rejection::Unavailable`].
+pub type Response = Result<Reply, Rejection>;
 
 /// A property that the checkers enforce. `docs/guarantees.md` states them in full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Promise {
+pub enum Guarantee {
     /// An acknowledged entry stays committed at its position.
     Durable,
     /// All clients see one order, and no read is stale.
@@ -47,18 +51,18 @@ pub enum Promise {
     Prompt,
 }
 
-impl Promise {
+impl Guarantee {
     /// Fails the run, saying how this guarantee was violated.
     #[track_caller]
     pub fn broken(self, how: Arguments) -> ! {
-        panic!("broke the promise {self:?}: {how}")
+        panic!("broke the guarantee {self:?}: {how}")
     }
 }
 
 macro_rules! ensure {
-    ($holds:expr, $promise:expr, $($how:tt)+) => {
+    ($holds:expr, $guarantee:expr, $($how:tt)+) => {
         if !$holds {
-            $promise.broken(format_args!($($how)+))
+            $guarantee.broken(format_args!($($how)+))
         }
     };
 }

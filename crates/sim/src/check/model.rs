@@ -128,10 +128,8 @@ impl Model {
             |operation: &Operation| matches!(operation, Operation::Transfer(t) if t.linked);
         let mut outcomes = Vec::new();
         for chain in operations.split_inclusive(|operation| !is_linked(operation)) {
-            let (start, before) = (
-                outcomes.len(),
-                (chain.len() > 1).then(|| self.money.clone()),
-            );
+            let start = outcomes.len();
+            let before = (chain.len() > 1).then(|| self.money.clone());
             let mut failed = false;
             let mut chain_total = 0;
             for operation in chain {
@@ -324,7 +322,8 @@ impl Money {
         credit: AccountState,
         chain_total: i128,
     ) -> Option<Outcome> {
-        let (closes, amount) = (transfer.kind.closes(), i128::from(transfer.amount));
+        let closes = transfer.kind.closes();
+        let amount = i128::from(transfer.amount);
         let named = self.open_holds.get(&hold_name(transfer));
         let own = || {
             self.open_holds

@@ -14,20 +14,20 @@ use std::ops::Range;
 use bytes::Bytes;
 use mendlog_base::{Hash, Head, Position, ReplicaId, ReplicaSet, View};
 use mendlog_replica::RecordedLog;
-use mendlog_store::{Address, Block, FileName, Geometry, LogBlock};
+use mendlog_store::{Address, Block, Geometry, LogBlock};
 
-use super::{Promise, ensure};
-use crate::{Setup, Spot, World};
+use super::{Guarantee, ensure};
+use crate::{BlockLocation, Setup};
 
 /// The committed log, and the durable state of every replica that justifies it.
-pub struct Truth {
+pub struct GroundTruth {
     geometry: Geometry,
     quorum: usize,
     /// Every block that has ever been durable, and the replicas that have held it while confirmed.
     blocks: BTreeMap<Hash, (LogBlock, ReplicaSet)>,
     /// For each replica, the blocks that it has flushed but that do not count until it is
     /// confirmed.
-    unvouched: Vec<Vec<Hash>>,
+    flushed_while_suspect: Vec<Vec<Hash>>,
     /// For each replica, its last flushed superblock, which also does not count until it is
     /// confirmed.
     flushed_superblocks: Vec<Option<RecordedLog>>,
@@ -47,20 +47,20 @@ pub struct Loss {
     /// The entry's position.
     pub position: Position,
     /// The block that holds it.
-    pub spot: Spot,
+    pub location: BlockLocation,
     /// Its bytes within that block.
     pub span: Range<usize>,
     /// The replicas of the set that wrote the block, and on which it can be restored.
     pub holders: ReplicaSet,
 }
 
-impl Truth {
+impl GroundTruth {
     pub(crate) fn new(setup: &Setup) -> Self {
         Self {
             geometry: setup.geometry,
             quorum: setup.quorum(),
             blocks: BTreeMap::new(),
-            unvouched: vec![Vec::new(); usize::from(setup.replicas)],
+            flushed_while_suspect: vec![Vec::new(); usize::from(setup.replicas)],
             flushed_superblocks: vec![None; usize::from(setup.replicas)],
             recorded: BTreeMap::new(),
             committed: Vec::new(),
@@ -80,7 +80,7 @@ impl Truth {
     }
 
     /// Where a log block is stored, which is the same on every replica.
-    pub fn spot(&self, block: &LogBlock) -> Spot {
+    pub fn location(&self, block: &LogBlock) -> BlockLocation {
         self.geometry.place(Address::Log(block.index()))
     }
 
@@ -98,7 +98,7 @@ impl Truth {
             .get(&claimed)
             .is_some_and(|(block, _)| is_copy(&bytes, block))
         {
-            self.unvouched[replica.index()].push(claimed);
+            self.flushed_while_suspect[replica.index()].push(claimed);
         }
     }
 
@@ -108,7 +108,7 @@ impl Truth {
 
     /// Counts all that a replica has flushed toward quorums, now that it is known to be confirmed.
     pub(crate) fn observe_confirmed(&mut self, replica: ReplicaId) {
-        for hash in self.unvouched[replica.index()].drain(..) {
+        for hash in self.flushed_while_suspect[replica.index()].drain(..) {
             self.blocks
                 .entry(hash)
                 .and_modify(|(_, holders)| holders.insert(replica));
@@ -139,7 +139,7 @@ impl Truth {
         log.reverse();
         ensure!(
             log.len() as u64 == kept.blocks,
-            Promise::Durable,
+            Guarantee::Durable,
             "no replica has flushed all of {kept:?}"
         );
         let shared = log
@@ -158,7 +158,7 @@ impl Truth {
         let earlier = self.starts.insert(view, start);
         ensure!(
             earlier.is_none(),
-            Promise::Wary,
+            Guarantee::Wary,
             "view {view} has been started twice"
         );
         for (_, &commit) in self.commits.range(..view).rev().take(1) {
@@ -199,7 +199,7 @@ impl Truth {
     fn check_start(&self, view: View, start: Head, commit: Head) {
         ensure!(
             self.includes(start, commit),
-            Promise::Durable,
+            Guarantee::Durable,
             "view {view} starts from {start:?}, but an earlier one committed {commit:?}"
         );
     }
@@ -212,7 +212,9 @@ impl Truth {
         head: Head,
         view: impl FnOnce() -> View,
     ) {
-        let (mut blocks, mut hash, mut newly) = (head.blocks as usize, head.hash, Vec::new());
+        let mut blocks = head.blocks as usize;
+        let mut hash = head.hash;
+        let mut newly = Vec::new();
         while blocks > self.committed.len() {
             let holders = self
                 .blocks
@@ -220,7 +222,7 @@ impl Truth {
                 .map_or(ReplicaSet::NONE, |&(_, holders)| holders);
             ensure!(
                 holders.len() >= self.quorum,
-                Promise::Durable,
+                Guarantee::Durable,
                 "replica {replica} has committed {head:?}, but only {holders:?} have flushed block {} while confirmed",
                 blocks - 1
             );
@@ -234,7 +236,7 @@ impl Truth {
             .map_or(Hash::ZERO, |last| self.committed[last].block().hash());
         ensure!(
             hash == agreed,
-            Promise::Durable,
+            Guarantee::Durable,
             "replica {replica} has committed {head:?}, which forks from what was committed before block {blocks}"
         );
         if !newly.is_empty() {
@@ -242,8 +244,8 @@ impl Truth {
             let covered_by = self.covered_by(head, view);
             ensure!(
                 covered_by.len() >= self.quorum,
-                Promise::Durable,
-                "replica {replica} has committed {head:?}, but only {covered_by:?} have flushed a record that covers it"
+                Guarantee::Durable,
+                "replica {replica} has committed {head:?}, but only {covered_by:?} have flushed a superblock that covers it"
             );
             self.committed.extend(newly.into_iter().rev());
             self.commits.insert(view, head);
@@ -256,155 +258,11 @@ impl Truth {
 
 /// Whether `bytes` equal the block. Most copies share memory with the original, so comparing
 /// pointers usually suffices.
-fn is_copy(bytes: &Bytes, block: &LogBlock) -> bool {
+pub(crate) fn is_copy(bytes: &Bytes, block: &LogBlock) -> bool {
     std::ptr::eq(&bytes[..], &block.block().bytes()[..]) || bytes == block.block().bytes()
 }
 
-fn parse(bytes: Bytes) -> Option<LogBlock> {
+/// Parses bytes as a log block, if they pass verification.
+pub(crate) fn parse(bytes: Bytes) -> Option<LogBlock> {
     LogBlock::parse(Block::verify(bytes).ok()?)
-}
-
-impl World {
-    /// The replicas of `among` that wrote a block and have not overwritten it, even if it is now
-    /// damaged.
-    pub fn holders(&self, block: &LogBlock, among: ReplicaSet) -> ReplicaSet {
-        let spot = self.truth.spot(block);
-        let holds = |replica| {
-            self.drive(replica)
-                .medium
-                .intended(spot)
-                .is_some_and(|it| is_copy(it, block))
-        };
-        among.iter().filter(|&replica| holds(replica)).collect()
-    }
-
-    /// The replicas of `among` that have an intact copy of a block.
-    pub fn intact(&self, block: &LogBlock, among: ReplicaSet) -> ReplicaSet {
-        among
-            .iter()
-            .filter(|&replica| is_copy(&self.copy(block, replica), block))
-            .collect()
-    }
-
-    fn copy(&self, block: &LogBlock, replica: ReplicaId) -> Bytes {
-        let (file, index) = self.truth.spot(block);
-        self.drive(replica)
-            .medium
-            .read(file, index, 1)
-            .unwrap_or_default()
-    }
-
-    /// The entries of a block that are intact on no replica of `among`.
-    pub fn losses(&self, block: &LogBlock, among: ReplicaSet) -> Vec<Loss> {
-        let right = block.block().bytes();
-        if among
-            .iter()
-            .any(|replica| is_copy(&self.copy(block, replica), block))
-        {
-            return Vec::new();
-        }
-        let copies: Vec<Bytes> = among
-            .iter()
-            .map(|replica| self.copy(block, replica))
-            .collect();
-        let (spot, holders) = (self.truth.spot(block), self.holders(block, among));
-        let survives = |span: &Range<usize>| {
-            copies
-                .iter()
-                .any(|copy| copy.get(span.clone()) == right.get(span.clone()))
-        };
-        let lost = block.entries().filter(|entry| !survives(&entry.span));
-        lost.map(|entry| Loss {
-            position: entry.position,
-            spot,
-            span: entry.span,
-            holders,
-        })
-        .collect()
-    }
-
-    /// Restores a lost entry's bytes on one replica, as an operator with a backup would.
-    pub fn put_back(&mut self, holder: ReplicaId, loss: &Loss) {
-        self.tell(format_args!(
-            "entry {} is put back on r{holder}",
-            loss.position
-        ));
-        self.drive(holder)
-            .medium
-            .put_back(loss.spot, loss.span.clone());
-    }
-
-    /// The committed entries that are intact on no replica of `among`.
-    pub fn committed_losses(&self, among: ReplicaSet) -> Vec<Loss> {
-        self.truth
-            .committed
-            .iter()
-            .flat_map(|block| self.losses(block, among))
-            .collect()
-    }
-
-    /// The blocks that any replica of `among` has written beyond the committed log.
-    pub fn uncommitted(&self, among: ReplicaSet) -> Vec<LogBlock> {
-        let mut found = BTreeMap::new();
-        for replica in among.iter() {
-            let medium = &self.drive(replica).medium;
-            let spots = (self.truth.committed.len() as u64..)
-                .map(|index| self.setup.geometry.place(Address::Log(index)));
-            let written = spots
-                .map_while(|spot| medium.intended(spot).cloned())
-                .filter_map(parse);
-            found.extend(written.map(|block| (block.block().hash(), block)));
-        }
-        found.into_values().collect()
-    }
-
-    /// The log block that a replica has written at a location, if any.
-    pub fn log_block(&self, replica: ReplicaId, spot: Spot) -> Option<LogBlock> {
-        let FileName::LogFile(_) = spot.0 else {
-            return None;
-        };
-        parse(self.drive(replica).medium.intended(spot)?.clone())
-    }
-
-    /// Finds an entry on a replica's disk, committed or not. Returns its block, and its bytes
-    /// within that block.
-    pub fn find_entry(
-        &self,
-        replica: ReplicaId,
-        position: Position,
-    ) -> Option<(Spot, Range<usize>)> {
-        let only = ReplicaSet::NONE.with(replica);
-        // After a lost write or a rollback, the committed block can be intact at a location where
-        // the replica last wrote another.
-        let has = |block: &&LogBlock| {
-            !self.holders(block, only).is_empty() || !self.intact(block, only).is_empty()
-        };
-        let committed = self.truth.committed.iter().filter(has);
-        let blocks = self.uncommitted(only);
-        let mut blocks = committed
-            .chain(&blocks)
-            .filter(|block| block.last() >= position);
-        blocks.find_map(|block| {
-            Some((
-                self.truth.spot(block),
-                block
-                    .entries()
-                    .find(|entry| entry.position == position)?
-                    .span,
-            ))
-        })
-    }
-
-    /// Whether every committed block would still be on some disk, even if damaged, without the
-    /// victims' disks.
-    pub fn can_spare(&self, victims: ReplicaSet) -> bool {
-        let others = self.setup.everyone().minus(victims);
-        self.truth.committed.iter().all(|block| {
-            let spot = self.truth.spot(block);
-            let holds = |bytes: Option<&Bytes>| bytes.is_some_and(|bytes| is_copy(bytes, block));
-            others
-                .iter()
-                .any(|other| holds(self.drive(other).medium.durably_intended(spot)))
-        })
-    }
 }

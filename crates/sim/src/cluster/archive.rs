@@ -5,7 +5,7 @@ use std::sync::Arc;
 use mendlog_replica::ArchiveStatus;
 
 use super::Cluster;
-use crate::check::{Promise, ensure};
+use crate::check::{Guarantee, ensure};
 use crate::{SimulatedBucket, millis};
 
 impl Cluster {
@@ -45,7 +45,7 @@ impl Cluster {
     /// says so, and all running replicas report a healthy archive with no lag.
     #[track_caller]
     pub fn assert_archived(&mut self) -> &mut Self {
-        let is_level = |cluster: &Self| {
+        let has_converged = |cluster: &Self| {
             let epochs = cluster.ended_epochs();
             cluster.running().iter().all(|replica| {
                 let status = cluster.archive_status(replica.0);
@@ -70,13 +70,13 @@ impl Cluster {
         };
         let buckets = 0..self.world.buckets.len();
         let is_done = |cluster: &Self| {
-            is_level(cluster) && buckets.clone().all(|nth| is_whole(cluster, nth).is_ok())
+            has_converged(cluster) && buckets.clone().all(|nth| is_whole(cluster, nth).is_ok())
         };
         let deadline = self.world.now() + Self::RECOVERY * 4;
         while !is_done(self) {
             ensure!(
                 self.world.now() < deadline,
-                Promise::Durable,
+                Guarantee::Durable,
                 "the archive did not catch up: {:?}\n{:#?}\n{}",
                 buckets.map(|nth| is_whole(self, nth)).collect::<Vec<_>>(),
                 self.running()

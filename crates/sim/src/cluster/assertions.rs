@@ -8,7 +8,7 @@ use mendlog_replica::{Call, Place, Reply, Role, ScrubReport, Status, Verificatio
 use mendlog_state::{Found, Query};
 
 use super::{Cluster, Paid, transfer};
-use crate::check::{Brief, Promise, ensure};
+use crate::check::{Brief, Guarantee, ensure};
 use crate::{Rng, SimulatedDisk, millis, replicas, seconds};
 
 impl Cluster {
@@ -21,9 +21,10 @@ impl Cluster {
     /// Asserts that a write and a read are answered when only these replicas are called.
     #[track_caller]
     pub fn assert_served_by(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
-        let (among, request) = (replicas(whom), self.request(transfer(1, 2, 1)));
-        self.insist(among, &Call::Write(request));
-        self.insist(among, &look_up());
+        let among = replicas(whom);
+        let request = self.request(transfer(1, 2, 1));
+        self.call_until_answered(among, &Call::Write(request));
+        self.call_until_answered(among, &look_up());
         self
     }
 
@@ -54,7 +55,7 @@ impl Cluster {
                 let response = self.response(token);
                 ensure!(
                     response.is_err(),
-                    Promise::Verified,
+                    Guarantee::Verified,
                     "{} got {}",
                     Brief(call),
                     Brief(&response)
@@ -69,16 +70,17 @@ impl Cluster {
     /// same state hash.
     #[track_caller]
     pub fn assert_converges(&mut self) -> &mut Self {
-        let (running, deadline) = (self.running(), self.world.now() + Self::RECOVERY * 2);
+        let running = self.running();
+        let deadline = self.world.now() + Self::RECOVERY * 2;
         loop {
             let level = self.wait(
                 deadline.saturating_sub(self.world.now()),
                 millis(10),
-                Self::is_level,
+                Self::has_converged,
             );
             ensure!(
                 level,
-                Promise::Convergent,
+                Guarantee::Convergent,
                 "the replicas did not come level\n{}",
                 self.describe()
             );
@@ -97,16 +99,16 @@ impl Cluster {
             }
             ensure!(
                 self.world.now() < deadline,
-                Promise::Convergent,
+                Guarantee::Convergent,
                 "no one state hash: {hashes:?}"
             );
             self.run_for(millis(10));
         }
     }
 
-    fn is_level(&self) -> bool {
+    fn has_converged(&self) -> bool {
         let end = self.world.truth.commit_position();
-        let is_level = |status: Status| {
+        let has_converged = |status: Status| {
             matches!(status.role, Role::Primary | Role::Backup)
                 && (status.durable, status.applied) == (end, end)
                 && (status.damaged_blocks, status.missing_blocks) == (0, 0)
@@ -114,7 +116,7 @@ impl Cluster {
         };
         self.running()
             .iter()
-            .all(|replica| is_level(self.status(replica.0)))
+            .all(|replica| has_converged(self.status(replica.0)))
     }
 
     /// Asserts that every running replica has the payment at its position, and that every answer so
@@ -127,23 +129,25 @@ impl Cluster {
             Some((Operation::Transfer(paid.transfer), Outcome::Accepted)),
         );
         for replica in self.running().iter() {
-            let Reply::Read(answer) = self.insist(ReplicaSet::NONE.with(replica), &call) else {
+            let Reply::Read(answer) =
+                self.call_until_answered(ReplicaSet::NONE.with(replica), &call)
+            else {
                 unreachable!()
             };
             let holds = matches!(&answer.found, Found::Transfers(entries)
                 if entries.iter().map(|entry| (entry.position, entry.result)).eq([expected]));
             ensure!(
                 holds,
-                Promise::Durable,
+                Guarantee::Durable,
                 "replica {replica} should have {paid:?}, and has {answer:?}"
             );
         }
-        self.assert_promises_kept()
+        self.assert_guarantees_hold()
     }
 
     /// Reads the whole log, and checks every answer that any client has received against it.
     #[track_caller]
-    pub fn assert_promises_kept(&mut self) -> &mut Self {
+    pub fn assert_guarantees_hold(&mut self) -> &mut Self {
         self.check_history(Timestamp(0))
     }
 
@@ -153,7 +157,7 @@ impl Cluster {
         self.world
             .history
             .check(&log, overdue, &mut self.world.coverage);
-        self.world.stopwatch.check(&log, &mut self.world.coverage);
+        self.world.real_time.check(&log, &mut self.world.coverage);
         self
     }
 
@@ -162,7 +166,7 @@ impl Cluster {
     pub fn scrub(&mut self, replica: u8) -> ScrubReport {
         match self.ask(replica, Call::Scrub) {
             Ok(Reply::Scrubbed(report)) => report,
-            other => Promise::Convergent
+            other => Guarantee::Convergent
                 .broken(format_args!("replica {replica} would not scrub: {other:?}")),
         }
     }
@@ -170,9 +174,10 @@ impl Cluster {
     /// Asserts that after a scrub every running replica has every committed block byte for byte,
     /// and that `verify` finds no damage.
     #[track_caller]
-    pub fn assert_mends(&mut self) -> &mut Self {
+    pub fn assert_repairs(&mut self) -> &mut Self {
         self.assert_converges();
-        let (running, committed) = (self.running(), self.world.truth.committed().to_vec());
+        let running = self.running();
+        let committed = self.world.truth.committed().to_vec();
         let scrubs: Vec<_> = running
             .iter()
             .map(|replica| self.world.call(replica, Call::Scrub))
@@ -181,7 +186,7 @@ impl Cluster {
             let response = self.response(token);
             ensure!(
                 response.is_ok(),
-                Promise::Convergent,
+                Guarantee::Convergent,
                 "a scrub ended with {response:?}"
             );
         }
@@ -201,8 +206,8 @@ impl Cluster {
             let lacking = keepers.minus(self.world.intact(block, keepers));
             ensure!(
                 lacking.is_empty(),
-                Promise::Convergent,
-                "{lacking:?} have not mended {:?}",
+                Guarantee::Convergent,
+                "{lacking:?} have not repaired {:?}",
                 block.block()
             );
         }
@@ -217,7 +222,7 @@ impl Cluster {
         let Verification { damage, .. } = self.verify(replica);
         ensure!(
             damage.is_empty(),
-            Promise::Convergent,
+            Guarantee::Convergent,
             "verify finds damage on replica {replica}: {damage:?}"
         );
         self
@@ -241,7 +246,7 @@ impl Cluster {
     fn offline<T>(&self, replica: u8, tool: impl FnOnce(Arc<SimulatedDisk>) -> T) -> T {
         let medium = self.world.drive(ReplicaId(replica)).medium.clone();
         let copy = Arc::new(SimulatedDisk::new(medium, Rng::new(0)));
-        copy.drive().fuse = Some(0);
+        copy.drive().crash_after_ops = Some(0);
         let result = tool(copy.clone());
         assert!(
             !copy.drive().dead,

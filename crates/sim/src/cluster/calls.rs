@@ -11,7 +11,7 @@ use mendlog_replica::{Call, CallToken, Reply};
 use mendlog_state::{Entry, Found, Query, Receipt};
 
 use super::Cluster;
-use crate::check::{Brief, Promise, ensure};
+use crate::check::{Brief, Guarantee, ensure};
 use crate::{Response, millis};
 
 /// An account at bank 1, with an overdraft limit that no test reaches.
@@ -114,7 +114,7 @@ impl Cluster {
         let longest = Self::RECOVERY * 4;
         self.wait(longest, longest, |cluster| cluster.is_answered(token));
         self.world.responses.remove(&token).unwrap_or_else(|| {
-            Promise::Live.broken(format_args!(
+            Guarantee::Live.broken(format_args!(
                 "call {} was never answered\n{}",
                 token.0,
                 self.describe()
@@ -131,9 +131,10 @@ impl Cluster {
 
     /// Retries a call at one replica after another, as a real client does, until it succeeds.
     #[track_caller]
-    pub fn insist(&mut self, among: ReplicaSet, call: &Call) -> Reply {
+    pub fn call_until_answered(&mut self, among: ReplicaSet, call: &Call) -> Reply {
         const SILENCE: Duration = millis(300);
-        let (deadline, mut tokens) = (self.world.now() + Self::RECOVERY, Vec::new());
+        let deadline = self.world.now() + Self::RECOVERY;
+        let mut tokens = Vec::new();
         let first = self.world.rng.below(among.len().max(1));
         for replica in among.iter().cycle().skip(first) {
             tokens.push(self.world.call(replica, call.clone()));
@@ -155,7 +156,7 @@ impl Cluster {
                 break;
             }
         }
-        Promise::Live.broken(format_args!(
+        Guarantee::Live.broken(format_args!(
             "none of {among:?} would answer: {}\n{}",
             Brief(call),
             self.describe()
@@ -165,7 +166,7 @@ impl Cluster {
     /// Sends a request through the running replicas until it is acknowledged.
     #[track_caller]
     pub fn write(&mut self, request: &Request) -> Receipt {
-        match self.insist(self.running(), &Call::Write(request.clone())) {
+        match self.call_until_answered(self.running(), &Call::Write(request.clone())) {
             Reply::Written(receipt) => receipt,
             _ => unreachable!("the history checks each reply's kind"),
         }
@@ -190,7 +191,7 @@ impl Cluster {
     /// Sends a query to the running replicas until one answers.
     #[track_caller]
     pub fn read(&mut self, query: Query) -> Found {
-        match self.insist(self.running(), &Call::Read(Caller::Operator, query)) {
+        match self.call_until_answered(self.running(), &Call::Read(Caller::Operator, query)) {
             Reply::Read(answer) => answer.found,
             _ => unreachable!("the history checks each reply's kind"),
         }
@@ -221,7 +222,7 @@ impl Cluster {
                 let seen = self.world.history.seen();
                 ensure!(
                     log.len() as u64 >= seen.0,
-                    Promise::Durable,
+                    Guarantee::Durable,
                     "the log ends before {seen}"
                 );
                 return log;

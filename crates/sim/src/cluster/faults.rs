@@ -9,14 +9,14 @@ use mendlog_store::{BLOCK_SIZE, FileName};
 
 use super::Cluster;
 use crate::{
-    Drive, Ending, Fate, Fault, Files, Image, Lie, Link, Medium, Messages, Outage, Packet, Rng,
-    Spot, World,
+    ArmedFault, BlockLocation, CrashKind, Drive, Fault, Files, Image, Link, Medium, Messages,
+    Outage, Packet, Rng, RuleAction, World,
 };
 use crate::{SECTOR_SIZE, Setup, Trace, replicas};
 
 /// A way to damage a stored block, given a range of its bytes to aim at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Harm {
+pub enum Corruption {
     /// Flips one bit in the range.
     FlipBit,
     /// Fills a sector that overlaps the range with random bytes.
@@ -27,39 +27,51 @@ pub enum Harm {
     Unreadable,
 }
 
-impl Harm {
+impl Corruption {
     /// Damages the block at `location`, aiming at its bytes in `span`.
-    pub fn apply(self, medium: &mut Medium, spot: Spot, span: Range<usize>, rng: &mut Rng) {
+    pub fn apply(
+        self,
+        medium: &mut Medium,
+        location: BlockLocation,
+        span: Range<usize>,
+        rng: &mut Rng,
+    ) {
         let byte = span.start + rng.below(span.len());
         match self {
-            Self::FlipBit => medium.edit(spot, |bytes| bytes[byte] ^= 1 << rng.below(8)),
+            Self::FlipBit => medium.edit(location, |bytes| bytes[byte] ^= 1 << rng.below(8)),
             Self::GarbleSector => {
-                medium.edit(spot, |bytes| {
+                medium.edit(location, |bytes| {
                     rng.fill(&mut bytes[byte - byte % SECTOR_SIZE..][..SECTOR_SIZE])
                 });
             }
-            Self::Zero => medium.edit(spot, |bytes| bytes.fill(0)),
-            Self::Unreadable => medium.make_unreadable(spot),
+            Self::Zero => medium.edit(location, |bytes| bytes.fill(0)),
+            Self::Unreadable => medium.make_unreadable(location),
         }
     }
 }
 
 impl World {
     /// Damages a block on a replica's disk, and counts the fault.
-    pub fn harm(&mut self, replica: ReplicaId, harm: Harm, spot: Spot, span: Range<usize>) {
-        let fault = match harm {
-            Harm::FlipBit => Fault::BitFlip,
-            Harm::GarbleSector => Fault::GarbledSector,
-            Harm::Zero => Fault::ZeroedBlock,
-            Harm::Unreadable => Fault::UnreadableSector,
+    pub fn corrupt(
+        &mut self,
+        replica: ReplicaId,
+        corruption: Corruption,
+        location: BlockLocation,
+        span: Range<usize>,
+    ) {
+        let fault = match corruption {
+            Corruption::FlipBit => Fault::BitFlip,
+            Corruption::GarbleSector => Fault::GarbledSector,
+            Corruption::Zero => Fault::ZeroedBlock,
+            Corruption::Unreadable => Fault::UnreadableSector,
         };
         self.inject(
             fault,
-            format_args!("r{replica}, block {} of {}", spot.1, spot.0),
+            format_args!("r{replica}, block {} of {}", location.1, location.0),
         );
-        harm.apply(
+        corruption.apply(
             &mut self.machines[replica.index()].disk.drive().medium,
-            spot,
+            location,
             span,
             &mut self.rng,
         );
@@ -86,20 +98,22 @@ impl Cluster {
     /// Kills these replicas. Their unflushed writes stay in the page cache, and their peers see the
     /// connections close.
     pub fn stop(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
-        self.each(whom, |world, replica| world.end(replica, Ending::Kill))
+        self.each(whom, |world, replica| world.end(replica, CrashKind::Kill))
     }
 
     /// Cuts the power of these replicas.
     pub fn crash(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
-        self.each(whom, |world, replica| world.end(replica, Ending::PowerCut))
+        self.each(whom, |world, replica| {
+            world.end(replica, CrashKind::PowerCut)
+        })
     }
 
     /// Cuts each replica's power once its disk has done this many more writes, flushes and
     /// removals.
     pub fn crash_after(&mut self, whom: impl IntoIterator<Item = u8>, calls: u32) -> &mut Self {
         self.each(whom, |world, replica| {
-            world.machine(replica).doom = Ending::PowerCut;
-            world.drive(replica).fuse = Some(calls);
+            world.machine(replica).crash_kind = CrashKind::PowerCut;
+            world.drive(replica).crash_after_ops = Some(calls);
         })
     }
 
@@ -137,7 +151,7 @@ impl Cluster {
 impl Cluster {
     /// Flips one bit of an entry on each of these replicas, which must all have written it.
     pub fn damage(&mut self, whom: impl IntoIterator<Item = u8>, position: Position) -> &mut Self {
-        self.damage_with(whom, position, Harm::FlipBit)
+        self.damage_with(whom, position, Corruption::FlipBit)
     }
 
     /// Like [`damage`](Self::damage), with a choice of corruption.
@@ -145,13 +159,13 @@ impl Cluster {
         &mut self,
         whom: impl IntoIterator<Item = u8>,
         position: Position,
-        harm: Harm,
+        corruption: Corruption,
     ) -> &mut Self {
         self.each(whom, |world, replica| {
-            let (spot, span) = world
+            let (location, span) = world
                 .find_entry(replica, position)
                 .expect("the replica never wrote that entry");
-            world.harm(replica, harm, spot, span);
+            world.corrupt(replica, corruption, location, span);
         })
     }
 
@@ -159,11 +173,11 @@ impl Cluster {
     pub fn damage_block(
         &mut self,
         whom: impl IntoIterator<Item = u8>,
-        spot: Spot,
-        harm: Harm,
+        location: BlockLocation,
+        corruption: Corruption,
     ) -> &mut Self {
         self.each(whom, |world, replica| {
-            world.harm(replica, harm, spot, 0..BLOCK_SIZE)
+            world.corrupt(replica, corruption, location, 0..BLOCK_SIZE)
         })
     }
 
@@ -174,11 +188,11 @@ impl Cluster {
         position: Position,
     ) -> &mut Self {
         self.each(whom, |world, replica| {
-            let (spot, span) = world
+            let (location, span) = world
                 .find_entry(replica, position)
                 .expect("the replica never wrote that entry");
-            world.tell(format_args!("entry {position} is put back on r{replica}"));
-            world.drive(replica).medium.put_back(spot, span);
+            world.trace(format_args!("entry {position} is put back on r{replica}"));
+            world.drive(replica).medium.put_back(location, span);
         })
     }
 
@@ -190,7 +204,7 @@ impl Cluster {
         act: impl Fn(&mut Drive),
     ) -> &mut Self {
         self.each(whom, |world, replica| {
-            world.tell(format_args!("r{replica}'s disk is tampered with"));
+            world.trace(format_args!("r{replica}'s disk is tampered with"));
             act(&mut world.drive(replica));
         })
     }
@@ -205,14 +219,14 @@ impl Cluster {
 
     /// Makes the next matching operation on each of these replicas' disks be lost, misdirected or
     /// failed.
-    pub fn lie(
+    pub fn arm_fault(
         &mut self,
         whom: impl IntoIterator<Item = u8>,
         fault: Fault,
         files: Files,
     ) -> &mut Self {
         self.each(whom, |world, replica| {
-            world.drive(replica).lies.push(Lie {
+            world.drive(replica).armed_faults.push(ArmedFault {
                 fault,
                 after: 0,
                 files,
@@ -264,7 +278,7 @@ impl Cluster {
 
     /// Runs a separate cluster with the same name for `blocks` commits, and returns images of its
     /// disks.
-    pub fn rehearsal(&self, blocks: usize) -> Vec<Image> {
+    pub fn earlier_founding(&self, blocks: usize) -> Vec<Image> {
         let setup = &self.world.setup;
         let mut earlier = Self::with(Setup {
             seed: !setup.seed,
@@ -272,13 +286,13 @@ impl Cluster {
             ..setup.clone()
         });
         earlier
-            .pass_blocks(blocks)
+            .commit_blocks(blocks)
             .assert_converges()
             .settle()
             .crash(self.all());
         self.all()
             .into_iter()
-            .map(|replica| earlier.snapshot(replica))
+            .map(|replica| earlier.disk_image(replica))
             .collect()
     }
 
@@ -294,7 +308,7 @@ impl Cluster {
     }
 
     /// Copies a replica's disk as it is now, whether or not the replica is running.
-    pub fn snapshot(&self, replica: u8) -> Image {
+    pub fn disk_image(&self, replica: u8) -> Image {
         self.world.machines[usize::from(replica)].image()
     }
 
@@ -318,9 +332,10 @@ impl Cluster {
         from: impl IntoIterator<Item = u8>,
         to: impl IntoIterator<Item = u8>,
     ) -> &mut Self {
-        let (from, to) = (replicas(from), replicas(to));
+        let from = replicas(from);
+        let to = replicas(to);
         self.world
-            .tell(format_args!("{from:?} can no longer reach {to:?}"));
+            .trace(format_args!("{from:?} can no longer reach {to:?}"));
         self.world.network.change(from, to, |link| link.cut = true);
         self
     }
@@ -348,7 +363,7 @@ impl Cluster {
     /// Restores every link and removes every rule. Held messages stay held.
     pub fn heal(&mut self) -> &mut Self {
         let everyone = self.world.setup.everyone();
-        self.world.tell(format_args!("the network heals"));
+        self.world.trace(format_args!("the network heals"));
         self.world
             .network
             .change(everyone, everyone, |link| *link = Link::default());
@@ -358,29 +373,29 @@ impl Cluster {
 
     /// Drops these messages from now on. If several rules match a message, the latest one applies.
     pub fn lose(&mut self, messages: Messages) -> &mut Self {
-        self.rule(messages, Fate::Dropped)
+        self.rule(messages, RuleAction::Dropped)
     }
 
     /// Holds these messages from now on, until [`release`](Self::release).
     pub fn hold(&mut self, messages: Messages) -> &mut Self {
-        self.rule(messages, Fate::Held)
+        self.rule(messages, RuleAction::Held)
     }
 
     /// Delivers these messages from now on, and also holds a copy of each until
     /// [`release`](Self::release).
     pub fn tap(&mut self, messages: Messages) -> &mut Self {
-        self.rule(messages, Fate::Copied)
+        self.rule(messages, RuleAction::Copied)
     }
 
     /// Delivers these messages from now on, even over a link that is cut.
     pub fn allow(&mut self, messages: Messages) -> &mut Self {
-        self.rule(messages, Fate::Delivered)
+        self.rule(messages, RuleAction::Delivered)
     }
 
-    fn rule(&mut self, messages: Messages, fate: Fate) -> &mut Self {
+    fn rule(&mut self, messages: Messages, action: RuleAction) -> &mut Self {
         self.world
-            .tell(format_args!("from now on, {messages:?} are {fate:?}"));
-        self.world.network.rules.push((messages, fate));
+            .trace(format_args!("from now on, {messages:?} are {action:?}"));
+        self.world.network.rules.push((messages, action));
         self
     }
 
@@ -421,7 +436,7 @@ impl Cluster {
     /// Delivers messages, ignoring all rules and cut links.
     pub fn deliver(&mut self, packets: impl IntoIterator<Item = Packet>) -> &mut Self {
         for packet in packets {
-            self.world.tell(format_args!(
+            self.world.trace(format_args!(
                 "r{} <- r{} at last: {:?}",
                 packet.to, packet.from, packet.message
             ));

@@ -15,7 +15,7 @@ use mendlog_replica::{Call, CallToken, Reply};
 use mendlog_state::feed::{Cursor, Page, Tail};
 
 use super::Cluster;
-use crate::check::{Promise, ensure};
+use crate::check::{Guarantee, ensure};
 use crate::{Mark, Rng, Setup, World, millis};
 
 /// How long to wait before calling again, after a replica has refused a call.
@@ -126,9 +126,9 @@ impl ReplicaTail {
         let pause = match world.responses.remove(&token) {
             None => return,
             Some(Ok(Reply::Tail(chunk))) => {
-                chunk
-                    .into_iter()
-                    .for_each(|chunk| _ = self.tail.push(chunk));
+                if let Some(chunk) = chunk {
+                    self.tail.push(chunk);
+                }
                 rng.span(millis(1), millis(100))
             }
             Some(_) => {
@@ -263,7 +263,7 @@ impl Cluster {
             );
             ensure!(
                 caught_up,
-                Promise::Live,
+                Guarantee::Live,
                 "a follower never reached position {end}\n{}",
                 self.describe()
             );

@@ -21,20 +21,20 @@ mod calls;
 mod faults;
 mod followers;
 mod recovery;
-mod scenes;
+mod scenarios;
 
 use std::time::Duration;
 
 pub use calls::{Paid, account, hold, transfer};
-pub use faults::Harm;
+pub use faults::Corruption;
 pub use followers::FollowerSpec;
 use followers::Followers;
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::Operation;
 use mendlog_replica::{Event, Role, Status};
 
-use crate::check::{Promise, ensure};
-use crate::random::Clients;
+use crate::check::{Guarantee, ensure};
+use crate::clients::Clients;
 use crate::{Machine, Setup, World, millis, numbers, seconds};
 
 /// A simulated cluster, with chainable operations for injecting faults, making calls and asserting.
@@ -132,7 +132,7 @@ impl Cluster {
     }
 
     /// Whether any replica has reported a matching event.
-    pub fn noted(&self, wanted: impl Fn(&Event) -> bool) -> bool {
+    pub fn has_event(&self, wanted: impl Fn(&Event) -> bool) -> bool {
         self.world
             .replica_events
             .iter()
@@ -149,16 +149,16 @@ impl Cluster {
     /// [`RECOVERY`](Self::RECOVERY). The condition is checked after each event and response, and at
     /// least twice in the time that a message takes to cross the network.
     #[track_caller]
-    pub fn run_until(&mut self, what: &str, has_come: impl Fn(&Self) -> bool) -> &mut Self {
+    pub fn run_until(&mut self, what: &str, condition: impl Fn(&Self) -> bool) -> &mut Self {
         let came = self.wait(
             Self::RECOVERY,
             self.world.setup.network_latency / 2,
-            has_come,
+            condition,
         );
         ensure!(
             came,
-            Promise::Live,
-            "it never came about that {what}\n{}",
+            Guarantee::Live,
+            "timed out waiting until {what}\n{}",
             self.describe()
         );
         self
@@ -168,15 +168,15 @@ impl Cluster {
     pub(crate) fn wait(
         &mut self,
         longest: Duration,
-        stats: Duration,
-        has_come: impl Fn(&Self) -> bool,
+        check_interval: Duration,
+        condition: impl Fn(&Self) -> bool,
     ) -> bool {
         let deadline = self.world.now() + longest;
-        while !has_come(self) {
+        while !condition(self) {
             if self.world.now() >= deadline {
                 return false;
             }
-            self.step(deadline.min(self.world.now() + stats));
+            self.step(deadline.min(self.world.now() + check_interval));
         }
         true
     }

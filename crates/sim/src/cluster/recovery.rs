@@ -10,7 +10,7 @@ use mendlog_replica::recovery::{
 use mendlog_store::{Address, Block, FileName, LogBlock};
 
 use super::Cluster;
-use crate::check::{Promise, ensure};
+use crate::check::{Guarantee, ensure};
 use crate::{Machine, Mark, Rng, SimulatedDisk, World, numbers};
 
 impl Cluster {
@@ -20,7 +20,7 @@ impl Cluster {
         let machine = &self.world.machines[usize::from(replica)];
         assert!(!machine.is_up(), "replica {replica} is running");
         let copy = Arc::new(SimulatedDisk::new(machine.image().medium, Rng::new(0)));
-        copy.drive().fuse = Some(0);
+        copy.drive().crash_after_ops = Some(0);
         let survey = Survey::take(copy.clone(), Some(&self.assignment(replica)));
         assert!(!copy.drive().dead, "a survey tried to write");
         Survey::decode(&survey?.encode())
@@ -43,7 +43,7 @@ impl Cluster {
             self.world.machines[usize::from(replica)].disk.clone(),
             &self.assignment(replica),
         );
-        self.world.tell(format_args!(
+        self.world.trace(format_args!(
             "plan {} is applied to r{replica}: {applied:?}",
             plan.token()
         ));
@@ -54,7 +54,7 @@ impl Cluster {
     /// from now on.
     #[track_caller]
     pub fn accept_recovery(&mut self, report: &Report) {
-        self.world.tell(format_args!("== recovered: {report:?}"));
+        self.world.trace(format_args!("== recovered: {report:?}"));
         self.world.accept_recovery(report);
     }
 
@@ -118,7 +118,7 @@ impl World {
                     .any(|replica| self.has_saved_copy(replica, block));
             ensure!(
                 survives,
-                Promise::Verified,
+                Guarantee::Verified,
                 "recovery keeps entries that no disk has: {gone:?}"
             );
         }
@@ -126,7 +126,7 @@ impl World {
         self.recovered = Some(report.founding);
         if let Some(first) = lost.first() {
             self.history.forget_from(first.stamp().first);
-            self.stopwatch.forget_from(first.stamp().first);
+            self.real_time.forget_from(first.stamp().first);
         }
         for replica in self.setup.everyone().iter() {
             let has_files = !self.drive(replica).medium.list().is_empty();
@@ -174,7 +174,7 @@ impl World {
         let position = first.stamp().first;
         ensure!(
             position > report.committed.position,
-            Promise::Durable,
+            Guarantee::Durable,
             "recovery loses entry {position}, and promised all through {}",
             report.committed.position
         );
@@ -188,7 +188,7 @@ impl World {
                     .filter(|it| self.machines[it.index()].condition.old);
                 ensure!(
                     old.count() > old_disks_tolerated,
-                    Promise::Durable,
+                    Guarantee::Durable,
                     "recovery loses entry {position}, though {:?} were to prove that it could not",
                     numbers(report.witnesses)
                 );
@@ -203,7 +203,7 @@ impl World {
                     .all(|block| !self.intact(block, members).is_empty());
                 ensure!(
                     !is_intact || report.kept.blocks > first.index(),
-                    Promise::Durable,
+                    Guarantee::Durable,
                     "recovery stops short of entry {position}, which is intact"
                 );
             }
@@ -220,19 +220,20 @@ impl World {
                 .list()
                 .into_iter()
                 .filter(|file| matches!(file, FileName::LogFile(_)));
-            let spots = files.flat_map(|file| {
+            let locations = files.flat_map(|file| {
                 medium
                     .written(file)
                     .into_iter()
                     .map(move |index| (file, index))
             });
-            for spot in spots {
+            for location in locations {
                 let Some(block) =
-                    read(spot).and_then(|it| LogBlock::parse(Block::verify(it).ok()?))
+                    read(location).and_then(|it| LogBlock::parse(Block::verify(it).ok()?))
                 else {
                     continue;
                 };
-                let is_in_place = self.setup.geometry.place(Address::Log(block.index())) == spot
+                let is_in_place = self.setup.geometry.place(Address::Log(block.index()))
+                    == location
                     && block.block().ledger() == report.founding.ledger;
                 let kept = self.truth.committed().get(block.index() as usize);
                 let is_kept = kept.is_some_and(|kept| kept.block().hash() == block.block().hash());
@@ -246,7 +247,7 @@ impl World {
                 let copy = read((backup, 1 + block.index() - report.committed.blocks));
                 ensure!(
                     is_reported && copy.as_ref() == Some(block.block().bytes()),
-                    Promise::Durable,
+                    Guarantee::Durable,
                     "recovery drops {:?} from replica {} without reporting and copying it",
                     block.block(),
                     disk.replica

@@ -6,7 +6,9 @@ use mendlog_ledger::Operation;
 use mendlog_store::{FileName, TableKind};
 
 use super::Layout;
-use crate::{Cluster, Harm, Medium, Rng, Setup, Trace, is_superblock, millis, numbers, transfer};
+use crate::{
+    Cluster, Corruption, Medium, Rng, Setup, Trace, is_superblock, millis, numbers, transfer,
+};
 
 fn cluster_for(case: u64, setup: Setup) -> Cluster {
     // Skip message encoding. Other tests cover it, and here it would take a third of the time.
@@ -23,13 +25,13 @@ fn pay(cluster: &mut Cluster, transfers: usize) {
 }
 
 /// Waits until every replica has stored the commit point, and then cuts the power of all.
-fn come_to_rest(cluster: &mut Cluster) {
+fn settle_and_crash(cluster: &mut Cluster) {
     cluster.run_for(millis(100));
     cluster.crash(cluster.all());
 }
 
 /// Picks each replica of `among` with even odds, but always leaves one out.
-fn all_but_some(rng: &mut Rng, among: ReplicaSet) -> Vec<u8> {
+fn random_proper_subset(rng: &mut Rng, among: ReplicaSet) -> Vec<u8> {
     let spared = rng.pick(among.iter());
     numbers(
         among
@@ -47,7 +49,7 @@ pub(super) fn pattern(case: u64, replicas: u8, entries: u8, layout: Layout) -> C
         Layout::BlockEach => (0..entries).for_each(|_| pay(&mut cluster, 1)),
         Layout::OneBlock => pay(&mut cluster, entries.into()),
     }
-    come_to_rest(&mut cluster);
+    settle_and_crash(&mut cluster);
     for entry in 0..entries {
         let victims = (0..replicas).filter(|replica| case >> (entry * replicas + replica) & 1 == 1);
         cluster.damage(victims, first + u64::from(entry));
@@ -56,14 +58,14 @@ pub(super) fn pattern(case: u64, replicas: u8, entries: u8, layout: Layout) -> C
 }
 
 /// Commits batches of various sizes, and damages every log block on up to two replicas.
-pub(super) fn bad_blocks(case: u64, harms: &[Harm]) -> Cluster {
+pub(super) fn bad_blocks(case: u64, corruptions: &[Corruption]) -> Cluster {
     let mut cluster = cluster_for(case, Setup::of(3));
     for _ in 0..4 {
         let transfers = 1 + cluster.world.rng.below(200);
         pay(&mut cluster, transfers);
     }
-    come_to_rest(&mut cluster);
-    damage_committed(&mut cluster, harms);
+    settle_and_crash(&mut cluster);
+    damage_committed(&mut cluster, corruptions);
     cluster
 }
 
@@ -75,39 +77,40 @@ pub(super) fn crashed_and_lagging(case: u64) -> Cluster {
         let laggard = cluster.world.rng.below(3) as u8;
         cluster.start(cluster.all()).heal().crash([laggard]);
         let blocks = 1 + cluster.world.rng.below(3);
-        let primary = cluster.pass_blocks(blocks).primary();
+        let primary = cluster.commit_blocks(blocks).primary();
         if cluster.world.rng.one_in(2) {
-            cluster.strand(primary, [], transfer(1, 2, 7));
+            cluster.write_uncommitted(primary, [], transfer(1, 2, 7));
             cluster.crash([primary]);
         }
     }
     cluster.crash(cluster.all()).heal();
     let everyone = cluster.world.setup.everyone();
     for block in cluster.world.uncommitted(everyone) {
-        let (holders, spot) = (
-            cluster.world.holders(&block, everyone),
-            cluster.world.truth.spot(&block),
-        );
+        let holders = cluster.world.holders(&block, everyone);
+        let location = cluster.world.truth.location(&block);
         if holders.len() == 1 && cluster.world.rng.one_in(2) {
-            cluster.damage_block(numbers(holders), spot, Harm::Zero);
+            cluster.damage_block(numbers(holders), location, Corruption::Zero);
         }
     }
     damage_committed(
         &mut cluster,
-        &[Harm::GarbleSector, Harm::Zero, Harm::Unreadable],
+        &[
+            Corruption::GarbleSector,
+            Corruption::Zero,
+            Corruption::Unreadable,
+        ],
     );
     cluster
 }
 
-fn damage_committed(cluster: &mut Cluster, harms: &[Harm]) {
+fn damage_committed(cluster: &mut Cluster, corruptions: &[Corruption]) {
     for block in cluster.world.truth.committed().to_vec() {
         let world = &mut cluster.world;
-        let (holders, spot) = (
-            world.intact(&block, world.setup.everyone()),
-            world.truth.spot(&block),
-        );
-        let (victims, harm) = (all_but_some(&mut world.rng, holders), world.rng.of(harms));
-        cluster.damage_block(victims, spot, harm);
+        let holders = world.intact(&block, world.setup.everyone());
+        let location = world.truth.location(&block);
+        let victims = random_proper_subset(&mut world.rng, holders);
+        let corruption = world.rng.of(corruptions);
+        cluster.damage_block(victims, location, corruption);
     }
 }
 
@@ -115,8 +118,9 @@ fn damage_committed(cluster: &mut Cluster, harms: &[Harm]) {
 /// manifest with even odds. Often no replica then has a block intact.
 pub(super) fn damaged_snapshots(case: u64) -> Cluster {
     let mut cluster = with_checkpoints(case);
-    let (laggard, lag) = (cluster.world.rng.below(3) as u8, cluster.world.rng.below(6));
-    come_to_rest(cluster.crash([laggard]).pass_blocks(lag));
+    let laggard = cluster.world.rng.below(3) as u8;
+    let lag = cluster.world.rng.below(6);
+    settle_and_crash(cluster.crash([laggard]).commit_blocks(lag));
     for replica in cluster.all() {
         for file in cluster.files(replica) {
             let FileName::Table(name) = file else {
@@ -127,7 +131,7 @@ pub(super) fn damaged_snapshots(case: u64) -> Cluster {
                 if matches!(name.kind, TableKind::Snapshot | TableKind::Manifest)
                     && cluster.world.rng.one_in(2)
                 {
-                    cluster.damage_block([replica], (file, block), Harm::GarbleSector);
+                    cluster.damage_block([replica], (file, block), Corruption::GarbleSector);
                 }
             }
         }
@@ -139,14 +143,15 @@ pub(super) fn damaged_snapshots(case: u64) -> Cluster {
 /// files are affected on at most one.
 pub(super) fn file_faults(case: u64) -> Cluster {
     let mut cluster = with_checkpoints(case);
-    come_to_rest(&mut cluster);
-    let (mut rng, everyone) = (cluster.world.rng.fork(), cluster.world.setup.everyone());
+    settle_and_crash(&mut cluster);
+    let mut rng = cluster.world.rng.fork();
+    let everyone = cluster.world.setup.everyone();
     let unlucky = rng.below(3) as u8;
     for file in cluster.may_be_empty([unlucky]).files(unlucky) {
-        let mut victims = all_but_some(&mut rng, everyone);
+        let mut victims = random_proper_subset(&mut rng, everyone);
         victims.retain(|&victim| victim == unlucky || !is_superblock(file));
         for victim in victims {
-            spoil_file(
+            damage_file(
                 &mut cluster.world.drive(ReplicaId(victim)).medium,
                 file,
                 &mut rng,
@@ -156,7 +161,7 @@ pub(super) fn file_faults(case: u64) -> Cluster {
     cluster
 }
 
-fn spoil_file(medium: &mut Medium, file: FileName, rng: &mut Rng) {
+fn damage_file(medium: &mut Medium, file: FileName, rng: &mut Rng) {
     match rng.below(4) {
         0 => medium.lose_file(file),
         1 => medium
@@ -171,6 +176,6 @@ fn spoil_file(medium: &mut Medium, file: FileName, rng: &mut Rng) {
 fn with_checkpoints(case: u64) -> Cluster {
     let mut cluster = cluster_for(case, Setup::of(3).tiny());
     let blocks = 3 + cluster.world.rng.below(10);
-    cluster.pass_blocks(blocks).settle();
+    cluster.commit_blocks(blocks).settle();
     cluster
 }

@@ -10,8 +10,8 @@ use mendlog_ledger::Operation;
 use mendlog_replica::{Call, Rejection};
 use mendlog_store::BLOCK_SIZE;
 
-use crate::check::{Promise, ensure};
-use crate::{Cluster, Harm, Messages, Spot, millis, transfer};
+use crate::check::{Guarantee, ensure};
+use crate::{BlockLocation, Cluster, Corruption, Messages, millis, transfer};
 
 /// One experiment, which is one row of the table of results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,8 +86,10 @@ impl Experiment {
                 entries,
                 layout,
             } => cases::pattern(case, replicas, entries, layout),
-            Self::DamagedBlocks => cases::bad_blocks(case, &[Harm::GarbleSector, Harm::Zero]),
-            Self::UnreadableBlocks => cases::bad_blocks(case, &[Harm::Unreadable]),
+            Self::DamagedBlocks => {
+                cases::bad_blocks(case, &[Corruption::GarbleSector, Corruption::Zero])
+            }
+            Self::UnreadableBlocks => cases::bad_blocks(case, &[Corruption::Unreadable]),
             Self::CrashedAndLagging => cases::crashed_and_lagging(case),
             Self::DamagedSnapshots => cases::damaged_snapshots(case),
             Self::FileFaults => cases::file_faults(case),
@@ -110,13 +112,14 @@ fn judge(mut cluster: Cluster) -> Verdict {
     };
     ensure!(
         response.clone().map(drop) == owed,
-        Promise::Verified,
+        Guarantee::Verified,
         "with {losses:?} lost, a write got {response:?}\n{}",
         cluster.describe()
     );
     if response.is_err() {
-        let place = |(file, block): Spot| format!("byte {} of {file}", block * BLOCK_SIZE as u64);
-        let names: Vec<_> = losses.iter().map(|loss| place(loss.spot)).collect();
+        let place =
+            |(file, block): BlockLocation| format!("byte {} of {file}", block * BLOCK_SIZE as u64);
+        let names: Vec<_> = losses.iter().map(|loss| place(loss.location)).collect();
         cluster.run_until("a replica says where an entry is lost", |cluster| {
             let mut troubles = cluster
                 .all()
@@ -134,7 +137,7 @@ fn judge(mut cluster: Cluster) -> Verdict {
         }
         cluster.write(&request);
     }
-    cluster.assert_mends().assert_promises_kept();
+    cluster.assert_repairs().assert_guarantees_hold();
     if response.is_ok() {
         Verdict::Recovered
     } else {
@@ -167,9 +170,10 @@ pub fn repair_cost() -> RepairCost {
     for kind in ["request-blocks", "blocks", "pull", "pulled"] {
         cluster.tap(Messages::of(kind));
     }
-    cluster.start([0]).assert_mends();
+    cluster.start([0]).assert_repairs();
 
-    let (packets, mut bytes) = (cluster.take_held(Messages::all()), Vec::new());
+    let packets = cluster.take_held(Messages::all());
+    let mut bytes = Vec::new();
     packets.iter().for_each(|packet| {
         packet
             .message

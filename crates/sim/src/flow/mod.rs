@@ -103,7 +103,7 @@ impl Scenario {
             .filter(|event| matches!(event, Event::Resigned { .. }))
             .collect();
         assert!(has_kept_view, "the load caused a view change: {resigned:?}");
-        cluster.assert_promises_kept();
+        cluster.assert_guarantees_hold();
         format!("best {:.0}/s; {figures}", run.best)
     }
 }

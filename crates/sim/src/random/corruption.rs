@@ -8,44 +8,47 @@
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_store::{BLOCK_SIZE, FileName};
 
-use super::nemesis::{Nemesis, Plan};
-use crate::{Condition, Ending, Fault, Files, Harm, Lie, Spot, World, is_superblock};
+use super::nemesis::{Action, Nemesis};
+use crate::{
+    ArmedFault, BlockLocation, Corruption, CrashKind, DiskCondition, Fault, Files, World,
+    is_superblock,
+};
 
-const HARMS: [Harm; 5] = [
-    Harm::FlipBit,
-    Harm::FlipBit,
-    Harm::GarbleSector,
-    Harm::Zero,
-    Harm::Unreadable,
+const CORRUPTIONS: [Corruption; 5] = [
+    Corruption::FlipBit,
+    Corruption::FlipBit,
+    Corruption::GarbleSector,
+    Corruption::Zero,
+    Corruption::Unreadable,
 ];
 
 impl Nemesis {
     /// Injects a disk fault on the victim, and possibly on other replicas too.
-    pub(super) fn vandalize(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
+    pub(super) fn inject_disk_fault(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
         use Fault::*;
         match fault {
-            BitFlip => self.scatter(world, victim, Harm::FlipBit),
-            GarbledSector => self.scatter(world, victim, Harm::GarbleSector),
-            ZeroedBlock => self.scatter(world, victim, Harm::Zero),
-            UnreadableSector => self.scatter(world, victim, Harm::Unreadable),
+            BitFlip => self.corrupt_random_blocks(world, victim, Corruption::FlipBit),
+            GarbledSector => self.corrupt_random_blocks(world, victim, Corruption::GarbleSector),
+            ZeroedBlock => self.corrupt_random_blocks(world, victim, Corruption::Zero),
+            UnreadableSector => self.corrupt_random_blocks(world, victim, Corruption::Unreadable),
             DamageOnEveryCopy => self.damage_every_copy(world, victim),
-            MissingFile | TruncatedFile | OverlongFile => self.maim_file(world, fault, victim),
+            MissingFile | TruncatedFile | OverlongFile => self.damage_file(world, fault, victim),
             MissingMiddleFile => self.lose_middle_file(world, victim),
             StraySuperblockSector => self.plant_stray_sectors(world, victim),
-            RuinedSuperblock => self.ruin_superblock(world, victim),
+            DestroyedSuperblock => self.destroy_superblock(world, victim),
             LostSuperblockWrites | WipedDisk | RolledBackDisk | RolledBackFiles => {
-                self.make_forget(world, fault, victim)
+                self.lose_state(world, fault, victim)
             }
             _ => {
-                for victim in self.company(world, victim).iter() {
+                for victim in self.victims_with(world, victim).iter() {
                     let files = self
                         .rng
                         .of(&[Files::Any, Files::Any, Files::Log, Files::Tables]);
                     let mut drive = world.drive(victim);
                     // More than three silent faults could make an intact superblock look destroyed.
                     // Reads that return errors are not limited: see `begin_outage`.
-                    if drive.lies.len() < 3 {
-                        drive.lies.push(Lie {
+                    if drive.armed_faults.len() < 3 {
+                        drive.armed_faults.push(ArmedFault {
                             fault,
                             after: self.rng.scale(0..=12) as u32,
                             files,
@@ -54,16 +57,17 @@ impl Nemesis {
                 }
             }
         }
-        if !self.reckless {
+        if !self.may_lose_entries {
             self.keep_a_copy_of_each_entry(world);
         }
     }
 
     /// Picks a block that the victim has written, often near the end of its log. It picks a
     /// superblock slot only if all the copies are intact.
-    fn spot(&mut self, world: &World, victim: ReplicaId) -> Option<Spot> {
+    fn pick_block(&mut self, world: &World, victim: ReplicaId) -> Option<BlockLocation> {
         let drive = world.drive(victim);
-        let (medium, files) = (&drive.medium, drive.medium.list().into_iter());
+        let medium = &drive.medium;
+        let files = drive.medium.list().into_iter();
         let mut log_files = files
             .clone()
             .filter(|file| matches!(file, FileName::LogFile(_)));
@@ -84,7 +88,7 @@ impl Nemesis {
             5 | 6 => self
                 .rng
                 .pick(files.filter(|file| matches!(file, FileName::Table(_))))?,
-            _ if medium.superblock_is_whole() && drive.lies.is_empty() => {
+            _ if medium.superblock_is_whole() && drive.armed_faults.is_empty() => {
                 self.rng.pick(files.filter(|&file| is_superblock(file)))?
             }
             _ => return None,
@@ -94,78 +98,89 @@ impl Nemesis {
 
     /// Damages a block. Much of a block is often padding, so usually aim at its header or at an
     /// entry.
-    fn harm(&mut self, world: &mut World, victim: ReplicaId, harm: Harm, spot: Spot) {
+    fn corrupt(
+        &mut self,
+        world: &mut World,
+        victim: ReplicaId,
+        corruption: Corruption,
+        location: BlockLocation,
+    ) {
         let block = world
-            .log_block(victim, spot)
+            .log_block(victim, location)
             .filter(|_| !self.rng.one_in(3));
         let entry = block.and_then(|block| self.rng.pick(block.entries().map(|entry| entry.span)));
         let span = entry.unwrap_or_else(|| 0..self.rng.of(&[64, BLOCK_SIZE]));
-        world.harm(victim, harm, spot, span);
+        world.corrupt(victim, corruption, location, span);
     }
 
-    fn scatter(&mut self, world: &mut World, victim: ReplicaId, harm: Harm) {
-        for victim in self.company(world, victim).iter() {
+    fn corrupt_random_blocks(
+        &mut self,
+        world: &mut World,
+        victim: ReplicaId,
+        corruption: Corruption,
+    ) {
+        for victim in self.victims_with(world, victim).iter() {
             for _ in 0..self.rng.scale(1..=5) {
-                if let Some(spot) = self.spot(world, victim) {
-                    self.harm(world, victim, harm, spot);
+                if let Some(location) = self.pick_block(world, victim) {
+                    self.corrupt(world, victim, corruption, location);
                 }
             }
         }
     }
 
     fn damage_every_copy(&mut self, world: &mut World, victim: ReplicaId) {
-        let Some(spot) = self
-            .spot(world, victim)
+        let Some(location) = self
+            .pick_block(world, victim)
             .filter(|&(file, _)| !is_superblock(file))
         else {
             return;
         };
         world.inject(
             Fault::DamageOnEveryCopy,
-            format_args!("block {} of {}", spot.1, spot.0),
+            format_args!("block {} of {}", location.1, location.0),
         );
         for replica in world.setup.everyone().iter() {
-            let harm = self.rng.of(&HARMS);
-            self.harm(world, replica, harm, spot);
+            let corruption = self.rng.of(&CORRUPTIONS);
+            self.corrupt(world, replica, corruption, location);
         }
     }
 
     /// Damages every copy of an uncommitted block that only an isolated minority has, and restarts
     /// those replicas. The next candidate must then splice the block or set their reports aside,
     /// which random damage seldom requires.
-    pub(super) fn ruin_tail(&mut self, world: &mut World, side: ReplicaSet) {
+    pub(super) fn damage_uncommitted_tail(&mut self, world: &mut World, side: ReplicaSet) {
         let rest = world.setup.everyone().minus(side);
-        let stranded = world
+        let uncommitted = world
             .uncommitted(side)
             .into_iter()
             .filter(|block| world.holders(block, rest).is_empty());
         let Some(block) = self
             .rng
-            .pick(stranded)
+            .pick(uncommitted)
             .filter(|_| side.len() < world.setup.quorum())
         else {
             return;
         };
         world.inject(
-            Fault::RuinedTail,
+            Fault::DamagedUncommittedTail,
             format_args!("{side:?}, block {}", block.index()),
         );
         for holder in world.holders(&block, side).iter() {
-            let harm = self.rng.of(&HARMS);
-            world.end(holder, Ending::Kill);
-            self.harm(world, holder, harm, world.truth.spot(&block));
-            self.at(world.now(), Plan::Start(holder));
+            let corruption = self.rng.of(&CORRUPTIONS);
+            world.end(holder, CrashKind::Kill);
+            self.corrupt(world, holder, corruption, world.truth.location(&block));
+            self.at(world.now(), Action::Start(holder));
         }
     }
 
-    fn maim_file(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
-        let Some((file, _)) = self.spot(world, victim) else {
+    fn damage_file(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
+        let Some((file, _)) = self.pick_block(world, victim) else {
             return;
         };
         let victims = if is_superblock(file) {
             ReplicaSet::NONE.with(victim)
         } else {
-            self.company(world, victim)
+            self.victims_with(world, victim)
         };
         for victim in victims.iter() {
             world.inject(fault, format_args!("r{victim}, {file}"));
@@ -190,16 +205,16 @@ impl Nemesis {
 
     /// Destroys some or all copies of the superblock. No copy reverts to an earlier version, so the
     /// disk may become empty but not old.
-    fn ruin_superblock(&mut self, world: &mut World, victim: ReplicaId) {
+    fn destroy_superblock(&mut self, world: &mut World, victim: ReplicaId) {
         let whole = world.drive(victim).medium.superblock_is_whole();
         // Skip a disk that has been given foreign blocks. Without its superblock, those might be
         // the only readable blocks, and it would rightly be refused as foreign.
         let could_pass_for_foreign = self.given_foreign_blocks.contains(victim);
         if !whole
             || could_pass_for_foreign
-            || !world.may_worsen(
+            || !world.may_put_in_condition(
                 victim,
-                Condition {
+                DiskCondition {
                     old: false,
                     empty: true,
                 },
@@ -207,7 +222,7 @@ impl Nemesis {
         {
             return;
         }
-        world.inject(Fault::RuinedSuperblock, format_args!("r{victim}"));
+        world.inject(Fault::DestroyedSuperblock, format_args!("r{victim}"));
         world.machine(victim).condition.empty = true;
         for (file, first) in [
             (FileName::Superblock, 0),
@@ -215,11 +230,11 @@ impl Nemesis {
             (FileName::SpareSuperblock, 0),
         ] {
             let copies = self.rng.of(&[&[][..], &[0], &[0, 256], &[0, 256]]);
-            for twin in copies {
-                world.harm(
+            for copy in copies {
+                world.corrupt(
                     victim,
-                    self.rng.of(&[Harm::Zero, Harm::Unreadable]),
-                    (file, first + twin),
+                    self.rng.of(&[Corruption::Zero, Corruption::Unreadable]),
+                    (file, first + copy),
                     0..1,
                 );
             }
@@ -228,13 +243,13 @@ impl Nemesis {
             world.drive(victim).medium.lose_file(FileName::Superblock);
         }
         if self.rng.one_in(2) {
-            world.end(victim, Ending::Kill);
+            world.end(victim, CrashKind::Kill);
         }
     }
 
     /// Wipes or rolls back the victim's disk, or makes it lose superblock writes, if the limits
     /// allow.
-    fn make_forget(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
+    fn lose_state(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
         let images = &self.images[victim.index()];
         let image = images
             .iter()
@@ -242,36 +257,36 @@ impl Nemesis {
             .nth(self.rng.scale(1..=images.len().max(1) as u64) as usize - 1);
         let only_blocks = fault == Fault::RolledBackFiles && self.rng.one_in(2);
         let condition = match (fault, image) {
-            (Fault::WipedDisk, _) => Condition {
+            (Fault::WipedDisk, _) => DiskCondition {
                 old: false,
                 empty: true,
             },
-            (Fault::RolledBackDisk, Some(image)) => Condition {
+            (Fault::RolledBackDisk, Some(image)) => DiskCondition {
                 old: true,
                 ..image.condition
             },
             (Fault::RolledBackFiles, _) if world.machine(victim).foreign => return,
-            (Fault::RolledBackFiles, Some(_)) if only_blocks => Condition::default(),
+            (Fault::RolledBackFiles, Some(_)) if only_blocks => DiskCondition::default(),
             // An old superblock over a newer log may refer to blocks that no disk has any more, so
             // the disk may also have to count as empty.
-            (Fault::RolledBackFiles, Some(_)) | (Fault::LostSuperblockWrites, _) => Condition {
+            (Fault::RolledBackFiles, Some(_)) | (Fault::LostSuperblockWrites, _) => DiskCondition {
                 old: true,
                 empty: true,
             },
             _ => return,
         };
-        if !world.may_worsen(victim, condition) {
+        if !world.may_put_in_condition(victim, condition) {
             return;
         }
         match (fault, image) {
             (Fault::RolledBackDisk, Some(image)) => return world.roll_back(victim, image),
             (Fault::RolledBackFiles, Some(image)) => {
-                world.end(victim, Ending::PowerCut);
+                world.end(victim, CrashKind::PowerCut);
                 world.inject(
                     fault,
                     format_args!(
                         "r{victim}, {}",
-                        if only_blocks { "blocks" } else { "record" }
+                        if only_blocks { "blocks" } else { "superblock" }
                     ),
                 );
                 world
@@ -282,21 +297,21 @@ impl Nemesis {
             (Fault::WipedDisk, _) => return world.wipe(victim),
             _ => {
                 world.inject(fault, format_args!("r{victim}"));
-                let (lie, count) = (
-                    Lie {
-                        fault: Fault::LostWrite,
-                        after: 0,
-                        files: Files::Superblock,
-                    },
-                    self.rng.scale(2..=12),
-                );
+                let lost_write = ArmedFault {
+                    fault: Fault::LostWrite,
+                    after: 0,
+                    files: Files::Superblock,
+                };
+                let count = self.rng.scale(2..=12);
                 let mut drive = world.drive(victim);
-                drive.lies.extend(std::iter::repeat_n(lie, count as usize));
-                drive.fuse = Some(self.rng.within(count..=3 * count) as u32);
+                drive
+                    .armed_faults
+                    .extend(std::iter::repeat_n(lost_write, count as usize));
+                drive.crash_after_ops = Some(self.rng.within(count..=3 * count) as u32);
             }
         }
         let was = &mut world.machine(victim).condition;
-        *was = Condition {
+        *was = DiskCondition {
             old: was.old || condition.old,
             empty: was.empty || condition.empty,
         };
@@ -315,8 +330,9 @@ impl Nemesis {
 
 impl World {
     /// Whether the guarantees still apply if the victim's disk is put in this condition.
-    pub(super) fn may_worsen(&self, victim: ReplicaId, condition: Condition) -> bool {
-        let (replicas, quorum) = (self.machines.len(), self.setup.quorum());
+    pub(super) fn may_put_in_condition(&self, victim: ReplicaId, condition: DiskCondition) -> bool {
+        let replicas = self.machines.len();
+        let quorum = self.setup.quorum();
         let old = self.those(|machine| machine.condition.old).with(victim);
         let empty = self.those(|machine| machine.condition.empty).with(victim);
         // An old disk is tolerated in every situation only if any two quorums share at least two

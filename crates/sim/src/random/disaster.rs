@@ -12,10 +12,12 @@ use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::recovery::{Plan, RecoveryError, Report};
 use mendlog_store::{Address, FileName, LogBlock};
 
-use super::Clients;
 use super::nemesis::Nemesis;
-use crate::check::{Promise, ensure};
-use crate::{Cluster, Ending, Harm, Mark, Rng, Run, Setup, Trace, World, millis, numbers, seconds};
+use crate::check::{Guarantee, ensure};
+use crate::clients::Clients;
+use crate::{
+    Cluster, Corruption, CrashKind, Mark, Rng, Run, Setup, Trace, World, millis, numbers, seconds,
+};
 
 /// Destroys disks of the cluster that a seed describes, and recovers it. The run ends early if
 /// nothing is left to recover from.
@@ -30,7 +32,8 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
         ..Setup::draw(seed, replicas, &mut rng)
     });
     cluster.start(cluster.all()).assert_serves();
-    let (mut entries_in_storms, mut slowest_recovery) = (0, Duration::ZERO);
+    let mut entries_under_faults = 0;
+    let mut slowest_recovery = Duration::ZERO;
     for _ in 0..rng.of(&[1, 1, 2]) {
         cluster.clients = Some(Clients::draw(rng.fork()));
         let mut nemesis = Nemesis::draw(rng.fork(), replicas);
@@ -39,9 +42,9 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
             .world
             .truth
             .commit_position();
-        nemesis.storm(&mut cluster, rng.span(millis(50), seconds(2)));
-        entries_in_storms += cluster.world.truth.commit_position() - before;
-        nemesis.wreck(&mut cluster);
+        nemesis.random_faults(&mut cluster, rng.span(millis(50), seconds(2)));
+        entries_under_faults += cluster.world.truth.commit_position() - before;
+        nemesis.destroy_disks(&mut cluster);
         let Some(plan) = nemesis.recover(&mut cluster) else {
             break;
         };
@@ -53,18 +56,16 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
         slowest_recovery = slowest_recovery.max(took);
     }
     let world = &cluster.world;
-    let (digest, coverage, entries) = (
-        world.digest(),
-        world.coverage.clone(),
-        world.truth.commit_position().0,
-    );
+    let digest = world.digest();
+    let coverage = world.coverage.clone();
+    let entries = world.truth.commit_position().0;
     let shipped_timeouts = world.setup.has_shipped_timeouts();
     Run {
         digest,
         coverage,
         simulated: world.now(),
         entries,
-        entries_in_storms,
+        entries_under_faults,
         slowest_recovery,
         shipped_timeouts,
     }
@@ -73,27 +74,32 @@ pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
 impl Nemesis {
     /// Crashes every replica, and then damages their disks without regard to the guarantees'
     /// limits.
-    fn wreck(&mut self, cluster: &mut Cluster) {
+    fn destroy_disks(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
-        cluster.world.tell(format_args!("== a disaster"));
+        cluster.world.trace(format_args!("== a disaster"));
         self.stop_all(cluster);
         self.replace_foreign_disks(&mut cluster.world, everyone);
         let odds = self.rng.of(&[1, 2, 2, 4]);
         for victim in everyone.iter() {
             if self.rng.one_in(odds) {
-                self.wreck_disk(cluster, victim);
+                self.destroy_disk(cluster, victim);
             }
         }
         if self.rng.one_in(3) {
             let index = cluster.world.truth.committed().len() as u64 + self.rng.within(0..=3);
-            let harm = self.rng.of(&[
-                Harm::FlipBit,
-                Harm::GarbleSector,
-                Harm::Zero,
-                Harm::Unreadable,
+            let corruption = self.rng.of(&[
+                Corruption::FlipBit,
+                Corruption::GarbleSector,
+                Corruption::Zero,
+                Corruption::Unreadable,
             ]);
             everyone.iter().for_each(|victim| {
-                harm_log(&mut cluster.world, victim, index.saturating_sub(2), harm)
+                corrupt_log(
+                    &mut cluster.world,
+                    victim,
+                    index.saturating_sub(2),
+                    corruption,
+                )
             });
         }
         // An operator usually discovers the damage by starting the replicas. Skip that if they
@@ -119,14 +125,15 @@ impl Nemesis {
     fn stop_all(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         for replica in everyone.iter() {
-            cluster
-                .world
-                .end(replica, self.rng.of(&[Ending::Kill, Ending::PowerCut]));
+            cluster.world.end(
+                replica,
+                self.rng.of(&[CrashKind::Kill, CrashKind::PowerCut]),
+            );
         }
-        self.spare(cluster, everyone);
+        self.end_transient_faults(cluster, everyone);
     }
 
-    fn wreck_disk(&mut self, cluster: &mut Cluster, victim: ReplicaId) {
+    fn destroy_disk(&mut self, cluster: &mut Cluster, victim: ReplicaId) {
         let end = cluster.world.truth.committed().len() as u64;
         let has_whole_superblock = cluster.world.drive(victim).medium.superblock_is_whole();
         match self.rng.below(8) {
@@ -155,11 +162,12 @@ impl Nemesis {
         }
         if self.rng.one_in(3) {
             let index = end.saturating_sub(self.rng.scale(1..=8)) + 1;
-            harm_log(
+            corrupt_log(
                 &mut cluster.world,
                 victim,
                 index,
-                self.rng.of(&[Harm::FlipBit, Harm::GarbleSector]),
+                self.rng
+                    .of(&[Corruption::FlipBit, Corruption::GarbleSector]),
             );
         }
     }
@@ -167,7 +175,8 @@ impl Nemesis {
     /// Recovers from a majority of the disks or more, starting again after each interruption.
     /// Returns `None` if those disks hold no ledger.
     fn recover(&mut self, cluster: &mut Cluster) -> Option<Plan> {
-        let (everyone, quorum) = (cluster.world.setup.everyone(), cluster.world.setup.quorum());
+        let everyone = cluster.world.setup.everyone();
+        let quorum = cluster.world.setup.quorum();
         let count = self
             .rng
             .of(&[quorum, quorum + 1, everyone.len(), everyone.len()]);
@@ -189,8 +198,9 @@ impl Nemesis {
                     cluster.world.wipe(stale);
                     continue;
                 }
-                planned => planned
-                    .unwrap_or_else(|error| Promise::Live.broken(format_args!("no plan: {error}"))),
+                planned => planned.unwrap_or_else(|error| {
+                    Guarantee::Live.broken(format_args!("no plan: {error}"))
+                }),
             };
             members = self.rng.several(members.len(), members);
             if members
@@ -206,17 +216,18 @@ impl Nemesis {
     /// Applies the plan to one disk, possibly crashing partway, and returns whether it finished.
     /// The machine may lose power afterwards in either case.
     fn apply(&mut self, cluster: &mut Cluster, plan: &Plan, member: ReplicaId) -> bool {
-        cluster.world.drive(member).fuse = self.rng.one_in(8).then(|| self.rng.below(12) as u32);
+        cluster.world.drive(member).crash_after_ops =
+            self.rng.one_in(8).then(|| self.rng.below(12) as u32);
         let applied = cluster.apply_recovery(plan, member.0);
         let was_interrupted = cluster.world.drive(member).dead;
         ensure!(
             applied.is_ok() || was_interrupted,
-            Promise::Live,
+            Guarantee::Live,
             "the plan failed on {member}: {applied:?}"
         );
         cluster
             .world
-            .end(member, self.rng.of(&[Ending::Kill, Ending::PowerCut]));
+            .end(member, self.rng.of(&[CrashKind::Kill, CrashKind::PowerCut]));
         applied.is_ok()
     }
 
@@ -255,16 +266,14 @@ impl Nemesis {
             let has_joined = cluster.status(replica.0).founding == Some(report.founding);
             ensure!(
                 is_unharmed && !has_joined,
-                Promise::Durable,
+                Guarantee::Durable,
                 "replica {replica} was left out, and taken over"
             );
             cluster.world.coverage.reach(Mark::RecoveryLeftOutReplica);
         }
         if is_whole {
-            let (everyone, refused) = (
-                cluster.all(),
-                cluster.world.those(|machine| machine.foreign),
-            );
+            let everyone = cluster.all();
+            let refused = cluster.world.those(|machine| machine.foreign);
             cluster.wipe(numbers(refused)).start(everyone.clone());
             cluster.run_until("all replicas count", |cluster| {
                 everyone.iter().all(|&it| cluster.is_confirmed(it))
@@ -273,7 +282,7 @@ impl Nemesis {
             cluster.run_until("the clients are done", |cluster| {
                 cluster.clients.iter().all(Clients::are_done)
             });
-            cluster.assert_serves().assert_promises_kept();
+            cluster.assert_serves().assert_guarantees_hold();
         } else {
             cluster.world.coverage.reach(Mark::RecoveryLeftNoIntactCopy);
         }
@@ -282,9 +291,9 @@ impl Nemesis {
 }
 
 /// Damages a log block, if the victim has written it.
-fn harm_log(world: &mut World, victim: ReplicaId, index: u64, harm: Harm) {
-    let spot = world.setup.geometry.place(Address::Log(index));
-    let Some(block) = world.log_block(victim, spot) else {
+fn corrupt_log(world: &mut World, victim: ReplicaId, index: u64, corruption: Corruption) {
+    let location = world.setup.geometry.place(Address::Log(index));
+    let Some(block) = world.log_block(victim, location) else {
         return;
     };
     let used = block.entries().last().map_or(1, |entry| entry.span.end);
@@ -292,8 +301,8 @@ fn harm_log(world: &mut World, victim: ReplicaId, index: u64, harm: Harm) {
     // nothing shows that the block was ever written.
     let has_whole_superblock = world.drive(victim).medium.superblock_is_whole();
     world.machine(victim).condition.old |=
-        !has_whole_superblock && matches!(harm, Harm::Zero | Harm::GarbleSector);
-    world.harm(victim, harm, spot, 0..used);
+        !has_whole_superblock && matches!(corruption, Corruption::Zero | Corruption::GarbleSector);
+    world.corrupt(victim, corruption, location, 0..used);
 }
 
 /// The blocks, of those given, that are intact on a replica's disk.

@@ -4,48 +4,48 @@
 use mendlog_base::{ReplicaId, ReplicaSet};
 
 use super::nemesis::Nemesis;
-use super::trials::await_health;
-use crate::check::{Promise, ensure};
+use super::special_scenarios::await_health;
+use crate::check::{Guarantee, ensure};
 use crate::{
-    Cluster, Condition, Ending, Fault, Machine, Mark, World, is_superblock, millis, numbers,
+    Cluster, CrashKind, DiskCondition, Fault, Machine, Mark, World, is_superblock, millis, numbers,
     seconds,
 };
 
-const EMPTY: Condition = Condition {
+const EMPTY: DiskCondition = DiskCondition {
     old: false,
     empty: true,
 };
 
 /// The most blocks in the earlier founding's log. Most runs' logs grow past this, so the foreign
 /// log is sometimes longer than the real one and sometimes shorter.
-const REHEARSAL_BLOCKS: u64 = 24;
+const EARLIER_FOUNDING_BLOCKS: u64 = 24;
 
 impl Nemesis {
     /// Crashes, partitions and wipes replicas while they found the cluster, and then lets them
     /// finish.
     pub(super) fn disturb_founding(&mut self, cluster: &mut Cluster) {
-        let (everyone, round_trip) = (
-            cluster.world.setup.everyone(),
-            Self::round_trip(&cluster.world),
-        );
+        let everyone = cluster.world.setup.everyone();
+        let round_trip = Self::round_trip(&cluster.world);
         for _ in 0..self.rng.within(1..=5) {
             cluster
                 .run_for(self.rng.span(round_trip / 8, round_trip * 2))
                 .heal();
             let victim = self.rng.pick(everyone.iter()).expect("there is a replica");
-            let victims = self.company(&cluster.world, victim);
+            let victims = self.victims_with(&cluster.world, victim);
             cluster
                 .world
                 .inject(Fault::InterruptedFounding, format_args!("{victims:?}"));
             match self.rng.below(8) {
-                0 if cluster.world.may_worsen(victim, EMPTY) => cluster.world.wipe(victim),
+                0 if cluster.world.may_put_in_condition(victim, EMPTY) => {
+                    cluster.world.wipe(victim)
+                }
                 1 | 2 => _ = cluster.partition(numbers(victims)),
                 3 | 4 => victims
                     .iter()
-                    .for_each(|victim| cluster.world.end(victim, Ending::Kill)),
+                    .for_each(|victim| cluster.world.end(victim, CrashKind::Kill)),
                 _ => victims
                     .iter()
-                    .for_each(|victim| cluster.world.end(victim, Ending::PowerCut)),
+                    .for_each(|victim| cluster.world.end(victim, CrashKind::PowerCut)),
             }
             cluster.start(cluster.all());
         }
@@ -70,19 +70,20 @@ impl Nemesis {
 
     /// Injects [`Fault::MistakenFormat`], [`Fault::ForeignDisk`] or [`Fault::ForeignBlocks`].
     pub(super) fn mix_foundings(&mut self, cluster: &mut Cluster, fault: Fault, victim: ReplicaId) {
-        if fault != Fault::ForeignBlocks && !cluster.world.may_worsen(victim, EMPTY) {
+        if fault != Fault::ForeignBlocks && !cluster.world.may_put_in_condition(victim, EMPTY) {
             return;
         }
         if fault == Fault::MistakenFormat {
             return cluster.world.format(victim);
         }
-        if self.rehearsal.is_empty() {
-            self.rehearsal = cluster.rehearsal(self.rng.scale(1..=REHEARSAL_BLOCKS) as usize);
+        if self.earlier_founding.is_empty() {
+            self.earlier_founding =
+                cluster.earlier_founding(self.rng.scale(1..=EARLIER_FOUNDING_BLOCKS) as usize);
         }
         if fault == Fault::ForeignDisk {
             cluster
                 .world
-                .mount_foreign(victim, &self.rehearsal[victim.index()]);
+                .mount_foreign(victim, &self.earlier_founding[victim.index()]);
         } else if !cluster.world.machine(victim).condition.empty {
             self.plant_foreign_blocks(&mut cluster.world, victim);
         }
@@ -90,7 +91,7 @@ impl Nemesis {
 
     /// Copies a block or a whole file of the earlier founding over the victim's own.
     fn plant_foreign_blocks(&mut self, world: &mut World, victim: ReplicaId) {
-        let foreign = &self.rehearsal[victim.index()].medium;
+        let foreign = &self.earlier_founding[victim.index()].medium;
         let Some(file) = self.rng.pick(
             foreign
                 .list()
@@ -111,7 +112,7 @@ impl Nemesis {
             }
         }
         self.given_foreign_blocks.insert(victim);
-        if !self.reckless {
+        if !self.may_lose_entries {
             self.keep_a_copy_of_each_entry(world);
         }
     }
@@ -131,7 +132,8 @@ impl Nemesis {
     /// formatted replica may be confirmed or found a new ledger, and nothing may be missing once
     /// the real disks are back.
     pub(super) fn format_a_majority(&mut self, cluster: &mut Cluster) {
-        let (everyone, quorum) = (cluster.world.setup.everyone(), cluster.world.setup.quorum());
+        let everyone = cluster.world.setup.everyone();
+        let quorum = cluster.world.setup.quorum();
         if everyone.len() == quorum {
             return;
         }
@@ -142,14 +144,14 @@ impl Nemesis {
                 .into_iter()
                 .collect(),
         );
-        cluster.world.tell(format_args!(
+        cluster.world.trace(format_args!(
             "== {victims:?} are to be formatted by mistake"
         ));
         let founding = cluster.status(victims[0]).founding;
         cluster.crash(victims.clone());
         let disks: Vec<_> = victims
             .iter()
-            .map(|&victim| cluster.snapshot(victim))
+            .map(|&victim| cluster.disk_image(victim))
             .collect();
         match self.rng.below(3) {
             0 => cluster.crash(cluster.all()),
@@ -168,19 +170,19 @@ impl Nemesis {
             let joined = cluster.status(victim).founding;
             ensure!(
                 joined.is_none() || joined == founding,
-                Promise::Durable,
+                Guarantee::Durable,
                 "a second ledger was founded"
             );
             ensure!(
                 !cluster.is_confirmed(victim),
-                Promise::Wary,
+                Guarantee::Wary,
                 "replica {victim} counts, though formatted"
             );
         }
         for (&victim, disk) in victims.iter().zip(&disks) {
             cluster.roll_back(victim, disk);
         }
-        self.restore(cluster, everyone);
+        self.prepare_core(cluster, everyone);
         await_health(cluster);
         cluster.world.coverage.reach(Mark::SecondFoundingRefused);
     }

@@ -6,30 +6,28 @@
 //! entry. Everything else stays broken, and the core must serve. At the end all replicas must
 //! repair themselves, and every answer is checked against the log.
 
-mod clients;
 mod corruption;
 mod disaster;
 mod foundings;
-mod limits;
 mod nemesis;
 mod quorum_stress;
+mod special_scenarios;
 mod startup;
 mod targeted_faults;
-mod trials;
-mod workload;
 
 use std::time::Duration;
 
-pub(crate) use clients::Clients;
 pub use disaster::simulate_disaster;
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_ledger::{BankId, Caller};
 use mendlog_store::BLOCK_SIZE;
 use nemesis::Nemesis;
 
-use crate::check::{Promise, ensure};
+use crate::check::{Guarantee, ensure};
+use crate::clients::Clients;
 use crate::{
-    Cluster, Coverage, FollowerSpec, Harm, Mark, Rng, Setup, Trace, World, millis, numbers, seconds,
+    Cluster, Corruption, Coverage, FollowerSpec, Mark, Rng, Setup, Trace, World, millis, numbers,
+    seconds,
 };
 
 /// The summary of a run in which every guarantee held.
@@ -44,7 +42,7 @@ pub struct Run {
     /// How many entries were committed.
     pub entries: u64,
     /// How many of those were committed during fault phases.
-    pub entries_in_storms: u64,
+    pub entries_under_faults: u64,
     /// The longest that the cluster took to serve in a liveness phase.
     pub slowest_recovery: Duration,
     /// Whether the run used the server's default timeouts.
@@ -73,13 +71,13 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
         ..Setup::draw(seed, replicas, &mut rng)
     };
     let mut cluster = Cluster::formatted(setup.clone());
-    cluster.world.tell(format_args!("{:?}", setup.geometry));
-    cluster.world.tell(format_args!("{:?}", setup.tuning));
-    cluster.world.tell(format_args!(
+    cluster.world.trace(format_args!("{:?}", setup.geometry));
+    cluster.world.trace(format_args!("{:?}", setup.tuning));
+    cluster.world.trace(format_args!(
         "links take {:?}, and disks {:?}",
         setup.network_latency, setup.disk_latency
     ));
-    cluster.world.tell(format_args!(
+    cluster.world.trace(format_args!(
         "the next site is {:?} away",
         setup.site_latency
     ));
@@ -107,37 +105,36 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
         Duration::ZERO => nemesis.disturb_founding(&mut cluster),
         head_start => _ = cluster.run_for(head_start),
     }
-    let (mut entries_in_storms, mut slowest_recovery) = (0, Duration::ZERO);
+    let mut entries_under_faults = 0;
+    let mut slowest_recovery = Duration::ZERO;
     for _ in 0..rng.within(1..=3) {
         let before = cluster.world.truth.commit_position();
         if rng.one_in(3) {
             nemesis.quorum_stress(&mut cluster, rng.within(8..=24));
         } else {
-            nemesis.storm(&mut cluster, rng.about(seconds(3)));
+            nemesis.random_faults(&mut cluster, rng.about(seconds(3)));
         }
-        entries_in_storms += cluster.world.truth.commit_position() - before;
-        slowest_recovery = slowest_recovery.max(nemesis.calm(&mut cluster));
+        entries_under_faults += cluster.world.truth.commit_position() - before;
+        slowest_recovery = slowest_recovery.max(nemesis.check_liveness(&mut cluster));
         if rng.one_in(4) {
-            nemesis.hold_trial(&mut cluster);
+            nemesis.run_special_scenario(&mut cluster);
         }
     }
     if rng.one_in(4) {
-        nemesis.split_the_clocks(&mut cluster);
+        nemesis.split_clocks(&mut cluster);
     }
     nemesis.finish(&mut cluster);
     let world = &cluster.world;
-    let (digest, coverage, entries) = (
-        world.digest(),
-        world.coverage.clone(),
-        world.truth.commit_position().0,
-    );
+    let digest = world.digest();
+    let coverage = world.coverage.clone();
+    let entries = world.truth.commit_position().0;
     let shipped_timeouts = setup.has_shipped_timeouts();
     Run {
         digest,
         coverage,
         simulated: world.now(),
         entries,
-        entries_in_storms,
+        entries_under_faults,
         slowest_recovery,
         shipped_timeouts,
     }
@@ -165,7 +162,7 @@ fn draw_followers(cluster: &mut Cluster, mut rng: Rng) {
 
 impl Nemesis {
     /// Runs a liveness phase, and returns how long the core took to serve.
-    fn calm(&mut self, cluster: &mut Cluster) -> Duration {
+    fn check_liveness(&mut self, cluster: &mut Cluster) -> Duration {
         let world = &cluster.world;
         let size = world.setup.quorum()
             + if self.rng.one_in(3) {
@@ -176,7 +173,7 @@ impl Nemesis {
         let core = self
             .rng
             .several(size, world.those(|machine| !machine.condition.empty).iter());
-        let core = self.restore(cluster, core.into_iter().collect());
+        let core = self.prepare_core(cluster, core.into_iter().collect());
         let began = cluster.world.now();
         cluster.assert_served_by(numbers(core));
         let took = cluster.world.now() - began;
@@ -191,7 +188,7 @@ impl Nemesis {
 
     /// Makes the smallest changes after which the guarantees require `core` to serve. If `core`
     /// lacks a committed block, a replica that has it is added. Returns the final core.
-    fn restore(&mut self, cluster: &mut Cluster, mut core: ReplicaSet) -> ReplicaSet {
+    fn prepare_core(&mut self, cluster: &mut Cluster, mut core: ReplicaSet) -> ReplicaSet {
         let world = &mut cluster.world;
         for block in world.truth.committed() {
             if world.holders(block, core).is_empty() {
@@ -199,15 +196,15 @@ impl Nemesis {
                     .rng
                     .pick(world.holders(block, world.setup.everyone()).iter());
                 core.insert(holder.unwrap_or_else(|| {
-                    Promise::Durable.broken(format_args!(
+                    Guarantee::Durable.broken(format_args!(
                         "every replica has overwritten {:?}",
                         block.block()
                     ))
                 }));
             }
         }
-        world.tell(format_args!("== a calm among {core:?}"));
-        self.spare(cluster, core);
+        world.trace(format_args!("== liveness check among {core:?}"));
+        self.end_transient_faults(cluster, core);
         self.replace_foreign_disks(&mut cluster.world, core);
         self.put_back_what_is_needed(&mut cluster.world, core);
         core.iter().for_each(|replica| self.start(cluster, replica));
@@ -244,13 +241,13 @@ impl Nemesis {
 
     /// Ends a run: heals everything, lets the clients finish, and makes the final checks.
     fn finish(&mut self, cluster: &mut Cluster) {
-        self.restore(cluster, cluster.world.setup.everyone());
+        self.prepare_core(cluster, cluster.world.setup.everyone());
         cluster.clients.iter_mut().for_each(Clients::wind_down);
         let done = |cluster: &Cluster| cluster.clients.as_ref().is_none_or(Clients::are_done);
         let served = cluster.wait(Cluster::RECOVERY * 2, millis(100), done);
         ensure!(
             served,
-            Promise::Live,
+            Guarantee::Live,
             "some clients were never served\n{}",
             cluster.describe()
         );
@@ -258,7 +255,7 @@ impl Nemesis {
         // A scrub cannot check a table that is still being written, and an armed fault may just
         // have damaged one. So wait for maintenance to finish first.
         cluster.run_for(millis(500)).assert_converges().run_until(
-            "no volume is being written",
+            "no table is being written",
             |cluster| {
                 cluster
                     .all()
@@ -266,8 +263,8 @@ impl Nemesis {
                     .all(|replica| cluster.status(replica).maintenance == 0)
             },
         );
-        let mended = cluster.world.truth.commit_position();
-        cluster.assert_mends();
+        let repaired = cluster.world.truth.commit_position();
+        cluster.assert_repairs();
 
         let now = cluster.world.now();
         let walls = cluster
@@ -278,7 +275,7 @@ impl Nemesis {
         let overdue = walls.min().expect("there is a replica");
         cluster.run_for(seconds(1)).check_history(overdue);
         cluster.stop(cluster.all());
-        self.check_tools(cluster, mended);
+        self.check_tools(cluster, repaired);
 
         // Cut the power, to check that everything a replica relies on has been flushed.
         cluster.crash(cluster.all());
@@ -297,9 +294,9 @@ impl Nemesis {
 
     /// Checks that `inspect` points at an entry's own bytes, and that `verify` notices one flipped
     /// bit in them.
-    fn check_tools(&mut self, cluster: &mut Cluster, mended: Position) {
+    fn check_tools(&mut self, cluster: &mut Cluster, repaired: Position) {
         let replica = ReplicaId(self.rng.below(cluster.all().len()) as u8);
-        let position = Position(self.rng.within(1..=mended.0));
+        let position = Position(self.rng.within(1..=repaired.0));
         let ((file, index), span) = cluster
             .world
             .find_entry(replica, position)
@@ -314,11 +311,11 @@ impl Nemesis {
         );
         ensure!(
             place == Some(truth),
-            Promise::Verified,
+            Guarantee::Verified,
             "inspect puts {position} at {place:?}, not {truth:?}"
         );
 
-        Harm::FlipBit.apply(
+        Corruption::FlipBit.apply(
             &mut cluster.world.drive(replica).medium,
             (file, index),
             span,
@@ -330,7 +327,7 @@ impl Nemesis {
             .any(|finding| (finding.file, finding.offset / BLOCK_SIZE as u64) == (file, index));
         ensure!(
             is_found,
-            Promise::Verified,
+            Guarantee::Verified,
             "verify missed the damage to entry {position}, and found {found:?}"
         );
     }

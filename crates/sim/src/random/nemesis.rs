@@ -10,31 +10,40 @@ use std::time::Duration;
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::{Event, Lane};
 
-use super::targeted_faults::LANES;
 use crate::{
-    Cluster, Ending, Fault, Image, Link, Machine, Mark, Messages, Rng, SimulatedDisk, Weather,
-    World,
+    Cluster, CrashKind, Fault, Image, Link, Machine, Mark, MessageFaultRates, Messages, Rng,
+    SimulatedDisk, World,
 };
 use crate::{millis, numbers, seconds};
 
 /// The faults that the nemesis injects one at a time. A seed tends to enable or disable a family
 /// together. The other kinds happen to messages at random, or result from a crash.
 #[rustfmt::skip]
-const DECK: [&[Fault]; 7] = {
+const FAULT_FAMILIES: [&[Fault]; 7] = {
     use Fault::*;
     [
         &[BitFlip, GarbledSector, ZeroedBlock, UnreadableSector, DamageOnEveryCopy, MissingFile, TruncatedFile,
           OverlongFile],
         &[LostWrite, MisdirectedWrite, MisdirectedRead, GarbledRead, FailedRead, FailedWrite, FailedFlush, FullDisk],
-        &[ReadOutage, UnopenableFiles, UnlistableDirectory, RuinedWrite, MissingMiddleFile, StraySuperblockSector],
-        &[RuinedSuperblock, LostSuperblockWrites, WipedDisk, RolledBackDisk, RolledBackDisk, RolledBackFiles],
-        &[Kill, PowerCut, PowerCut, CrashMidWrite, Blackout, Retirement, Pause, ClockJump, SlowDisk, StalledDisk,
+        &[ReadOutage, UnopenableFiles, UnlistableDirectory, DestroyedWrite, MissingMiddleFile, StraySuperblockSector],
+        &[DestroyedSuperblock, LostSuperblockWrites, WipedDisk, RolledBackDisk, RolledBackDisk, RolledBackFiles],
+        &[Kill, PowerCut, PowerCut, CrashMidWrite, SharedPowerCut, GracefulShutdown, Pause, ClockJump, SlowDisk, StalledDisk,
           StalledJobs],
-        &[Partition, OneWayPartition, FlappingLink, SlowLink, StrandedPrimary, StrandedPrimary, HeldMessages,
+        &[Partition, OneWayPartition, FlappingLink, SlowLink, IsolatedPrimary, IsolatedPrimary, HeldMessages,
           HeldMessages, ReplayedMessage],
         &[MistakenFormat, ForeignDisk, ForeignBlocks],
     ]
 };
+/// The job lanes that can be stalled.
+pub(super) const LANES: [Lane; 6] = [
+    Lane::Log,
+    Lane::Superblock,
+    Lane::Apply,
+    Lane::Resolve,
+    Lane::Read,
+    Lane::Background,
+];
+
 /// How many earlier images of each disk are kept for rollbacks.
 const IMAGES: usize = 5;
 
@@ -42,44 +51,45 @@ const IMAGES: usize = 5;
 pub(super) struct Nemesis {
     pub(super) rng: Rng,
     /// The faults that this seed enables, each repeated in proportion to its probability.
-    hand: Vec<Fault>,
-    weather: Weather,
+    enabled_faults: Vec<Fault>,
+    fault_rates: MessageFaultRates,
     /// The mean time between faults.
     gap: Duration,
     /// The longest that a transient fault lasts.
     longest: Duration,
     /// Whether damage may take an entry's last intact copy.
-    pub(super) reckless: bool,
+    pub(super) may_lose_entries: bool,
     /// Earlier copies of each disk.
     pub(super) images: Vec<Vec<Image>>,
     /// The disks of an earlier founding, made when they are first needed.
-    pub(super) rehearsal: Vec<Image>,
+    pub(super) earlier_founding: Vec<Image>,
     /// The replicas whose disks have been given blocks from the earlier founding.
     pub(super) given_foreign_blocks: ReplicaSet,
-    plans: Vec<(Duration, Plan)>,
+    scheduled: Vec<(Duration, Action)>,
 }
 
 /// Something that the nemesis has scheduled for later, usually the end of a fault.
 #[derive(PartialEq)]
-pub(super) enum Plan {
-    Strike(ReplicaId),
+pub(super) enum Action {
+    InjectFault(ReplicaId),
     Kill(ReplicaId),
     Start(ReplicaId),
     Pause(ReplicaId),
     Resume(ReplicaId),
-    MendLinks(ReplicaSet, ReplicaSet),
-    Hasten(ReplicaId),
+    HealLinks(ReplicaSet, ReplicaSet),
+    EndSlowDisk(ReplicaId),
     MakeRoom(ReplicaId),
     EndOutage(ReplicaId),
     Unstall(ReplicaId, Lane),
     Release(Messages),
-    RuinTail(ReplicaSet),
+    DamageUncommittedTail(ReplicaSet),
 }
 
 impl Nemesis {
     pub(super) fn draw(mut rng: Rng, replicas: u8) -> Self {
-        let mut hand = vec![rng.of(&[Fault::Kill, Fault::PowerCut, Fault::CrashMidWrite])];
-        for family in DECK {
+        let mut enabled_faults =
+            vec![rng.of(&[Fault::Kill, Fault::PowerCut, Fault::CrashMidWrite])];
+        for family in FAULT_FAMILIES {
             let odds = rng.of(&[1, 2, 3, u64::MAX]);
             for &fault in family {
                 let weight = if rng.one_in(odds) {
@@ -87,60 +97,62 @@ impl Nemesis {
                 } else {
                     0
                 };
-                hand.extend(std::iter::repeat_n(fault, weight as usize));
+                enabled_faults.extend(std::iter::repeat_n(fault, weight as usize));
             }
         }
-        let weather = Weather {
+        let fault_rates = MessageFaultRates {
             loss: rng.of(&[0.0, 0.0, 0.005, 0.03, 0.2]),
             repetition: rng.of(&[0.0, 0.02, 0.02, 0.1]),
             delay: rng.of(&[0.0, 0.0, 0.01, 0.1]),
             garbling: rng.of(&[0.0, 0.0, 0.002]),
         };
         Self {
-            hand,
-            weather,
+            enabled_faults,
+            fault_rates,
             gap: rng.span(millis(30), millis(600)),
             longest: millis(rng.of(&[100, 600, 600, 3000])),
-            reckless: rng.one_in(6),
+            may_lose_entries: rng.one_in(6),
             images: vec![Vec::new(); usize::from(replicas)],
-            rehearsal: Vec::new(),
+            earlier_founding: Vec::new(),
             given_foreign_blocks: ReplicaSet::NONE,
-            plans: Vec::new(),
+            scheduled: Vec::new(),
             rng,
         }
     }
 
     /// Injects random faults for `span`. Faults that are still active at the end are left in place.
-    pub(super) fn storm(&mut self, cluster: &mut Cluster, span: Duration) {
-        let (mut next, end) = (cluster.world.now(), cluster.world.now() + span);
+    pub(super) fn random_faults(&mut self, cluster: &mut Cluster, span: Duration) {
+        let mut next = cluster.world.now();
+        let end = cluster.world.now() + span;
         let mut heard = cluster.world.replica_events.len();
-        cluster
-            .world
-            .tell(format_args!("== a storm, with {:?}", self.weather));
-        cluster.world.network.weather = self.weather;
+        cluster.world.trace(format_args!(
+            "== random faults, with {:?}",
+            self.fault_rates
+        ));
+        cluster.world.network.fault_rates = self.fault_rates;
         while cluster.world.now() < end {
-            cluster.step(self.next_plan().min(next).min(end));
+            cluster.step(self.next_action_due().min(next).min(end));
             let now = cluster.world.now();
             for nth in std::mem::replace(&mut heard, cluster.world.replica_events.len())..heard {
-                self.overhear(&cluster.world, nth);
+                self.maybe_target_event(&cluster.world, nth);
             }
             if now >= next {
                 next = now + self.rng.about(self.gap);
-                self.take_aim(cluster);
+                self.schedule_fault(cluster);
             }
-            self.carry_out_plans(cluster);
+            self.carry_out_due_actions(cluster);
             for replica in cluster.world.those(|machine| !machine.is_up()).iter() {
                 if self
-                    .plans
+                    .scheduled
                     .iter()
-                    .all(|(_, plan)| *plan != Plan::Start(replica))
+                    .all(|(_, action)| *action != Action::Start(replica))
                 {
                     // Sometimes restart quickly, so that the new process receives messages meant
                     // for the old one.
                     let longest = self.rng.of(&[self.longest, self.longest, millis(20)]);
-                    self.plans.push((
+                    self.scheduled.push((
                         now + self.rng.span(longest / 64, longest),
-                        Plan::Start(replica),
+                        Action::Start(replica),
                     ));
                 }
             }
@@ -153,45 +165,45 @@ impl Nemesis {
         &mut self,
         cluster: &mut Cluster,
         deadline: Duration,
-        has_come: impl Fn(&World) -> bool,
+        condition: impl Fn(&World) -> bool,
     ) {
-        let stats = Self::round_trip(&cluster.world) / 4;
-        while cluster.world.now() < deadline && !has_come(&cluster.world) {
+        let check_interval = Self::round_trip(&cluster.world) / 4;
+        while cluster.world.now() < deadline && !condition(&cluster.world) {
             cluster.step(
-                self.next_plan()
+                self.next_action_due()
                     .min(deadline)
-                    .min(cluster.world.now() + stats),
+                    .min(cluster.world.now() + check_interval),
             );
-            self.carry_out_plans(cluster);
+            self.carry_out_due_actions(cluster);
         }
     }
 
-    fn next_plan(&self) -> Duration {
-        self.plans
+    fn next_action_due(&self) -> Duration {
+        self.scheduled
             .iter()
             .map(|&(time, _)| time)
             .min()
             .unwrap_or(Duration::MAX)
     }
 
-    fn carry_out_plans(&mut self, cluster: &mut Cluster) {
+    fn carry_out_due_actions(&mut self, cluster: &mut Cluster) {
         let now = cluster.world.now();
-        for (_, plan) in self
-            .plans
+        for (_, action) in self
+            .scheduled
             .extract_if(.., |&mut (time, _)| time <= now)
             .collect::<Vec<_>>()
         {
-            self.carry_out(cluster, plan);
+            self.carry_out(cluster, action);
         }
     }
 
     /// Ends every transient fault on these replicas and on the links between them. Damage to their
     /// disks stays.
-    pub(super) fn spare(&mut self, cluster: &mut Cluster, core: ReplicaSet) {
+    pub(super) fn end_transient_faults(&mut self, cluster: &mut Cluster, core: ReplicaSet) {
         let world = &mut cluster.world;
-        world.network.weather = Weather {
-            repetition: self.weather.repetition,
-            ..Weather::default()
+        world.network.fault_rates = MessageFaultRates {
+            repetition: self.fault_rates.repetition,
+            ..MessageFaultRates::default()
         };
         world
             .network
@@ -206,21 +218,21 @@ impl Nemesis {
             machine.slowness = 1;
             machine.stalled_until = Duration::ZERO;
             let mut drive = world.drive(replica);
-            drive.fuse = None;
-            drive.capacity = SimulatedDisk::ROOMY;
-            drive.lies.clear();
+            drive.crash_after_ops = None;
+            drive.capacity = SimulatedDisk::UNLIMITED;
+            drive.armed_faults.clear();
             drive.outage = None;
         }
         for replica in core.iter() {
             if self
-                .plans
-                .extract_if(.., |(_, plan)| *plan == Plan::Kill(replica))
+                .scheduled
+                .extract_if(.., |(_, action)| *action == Action::Kill(replica))
                 .count()
                 > 0
             {
-                cluster.world.end(replica, Ending::Kill);
+                cluster.world.end(replica, CrashKind::Kill);
             }
-            self.carry_out(cluster, Plan::Resume(replica));
+            self.carry_out(cluster, Action::Resume(replica));
         }
     }
 
@@ -247,8 +259,9 @@ impl Nemesis {
 
     /// Picks a victim, often the primary, and schedules a fault for it, often during a burst of
     /// writes.
-    fn take_aim(&mut self, cluster: &mut Cluster) {
-        let (now, round_trip) = (cluster.world.now(), Self::round_trip(&cluster.world));
+    fn schedule_fault(&mut self, cluster: &mut Cluster) {
+        let now = cluster.world.now();
+        let round_trip = Self::round_trip(&cluster.world);
         let primary = cluster.leader().filter(|_| self.rng.one_in(4));
         let victim = primary.map_or(
             ReplicaId(self.rng.below(self.images.len()) as u8),
@@ -258,11 +271,11 @@ impl Nemesis {
             self.take_image(&cluster.world, victim);
         }
         if let Some(clients) = cluster.clients.as_mut().filter(|_| self.rng.one_in(2)) {
-            clients.rush(now, round_trip, None);
+            clients.burst(now, round_trip, None);
         }
-        self.plans.push((
+        self.scheduled.push((
             now + self.rng.about(round_trip) - round_trip / 2,
-            Plan::Strike(victim),
+            Action::InjectFault(victim),
         ));
     }
 
@@ -271,10 +284,8 @@ impl Nemesis {
         if world.machines[replica.index()].foreign {
             return;
         }
-        let (images, image) = (
-            &mut self.images[replica.index()],
-            world.machines[replica.index()].image(),
-        );
+        let images = &mut self.images[replica.index()];
+        let image = world.machines[replica.index()].image();
         if images.len() == IMAGES {
             images.remove(self.rng.below(IMAGES));
         }
@@ -283,7 +294,7 @@ impl Nemesis {
 
     /// If the `nth` replica event marks a risky step, sometimes schedules a fault on that replica
     /// right after it.
-    fn overhear(&mut self, world: &World, nth: usize) {
+    fn maybe_target_event(&mut self, world: &World, nth: usize) {
         let (replica, event) = &world.replica_events[nth];
         let odds = match event {
             Event::Leading { .. }
@@ -302,33 +313,33 @@ impl Nemesis {
             let delay = self
                 .rng
                 .span(world.setup.disk_latency / 8, Self::round_trip(world));
-            self.plans
-                .push((world.now() + delay, Plan::Strike(*replica)));
+            self.scheduled
+                .push((world.now() + delay, Action::InjectFault(*replica)));
         }
     }
 
     /// Schedules an action for a given time.
-    pub(super) fn at(&mut self, time: Duration, plan: Plan) {
-        self.plans.push((time, plan));
+    pub(super) fn at(&mut self, time: Duration, action: Action) {
+        self.scheduled.push((time, action));
     }
 
     /// Schedules an action after a random fault duration.
-    pub(super) fn later(&mut self, now: Duration, plan: Plan) {
-        self.plans
-            .push((now + self.rng.span(self.longest / 64, self.longest), plan));
+    pub(super) fn later(&mut self, now: Duration, action: Action) {
+        self.scheduled
+            .push((now + self.rng.span(self.longest / 64, self.longest), action));
     }
 
-    fn carry_out(&mut self, cluster: &mut Cluster, plan: Plan) {
+    fn carry_out(&mut self, cluster: &mut Cluster, action: Action) {
         let world = &mut cluster.world;
-        match plan {
-            Plan::Strike(victim) => self.strike(cluster, victim),
-            Plan::Kill(replica) => world.end(replica, Ending::Kill),
-            Plan::Start(replica) => self.start(cluster, replica),
-            Plan::Pause(replica) => world.pause(replica),
-            Plan::Resume(replica) => world.resume(replica, self.rng.one_in(3)),
-            Plan::MendLinks(some, others) => {
-                world.tell(format_args!(
-                    "the links between {some:?} and {others:?} are mended"
+        match action {
+            Action::InjectFault(victim) => self.inject_fault(cluster, victim),
+            Action::Kill(replica) => world.end(replica, CrashKind::Kill),
+            Action::Start(replica) => self.start(cluster, replica),
+            Action::Pause(replica) => world.pause(replica),
+            Action::Resume(replica) => world.resume(replica, self.rng.one_in(3)),
+            Action::HealLinks(some, others) => {
+                world.trace(format_args!(
+                    "the links between {some:?} and {others:?} are healed"
                 ));
                 world
                     .network
@@ -337,28 +348,29 @@ impl Nemesis {
                     .network
                     .change(others, some, |link| *link = Link::default());
             }
-            Plan::Unstall(replica, lane) => world.stall(replica, lane, false),
-            Plan::Release(messages) => {
+            Action::Unstall(replica, lane) => world.stall(replica, lane, false),
+            Action::Release(messages) => {
                 world.network.rules.retain(|(held, _)| *held != messages);
                 cluster.release(messages);
             }
-            Plan::RuinTail(side) => self.ruin_tail(world, side),
-            Plan::EndOutage(replica) => world.drive(replica).outage = None,
-            Plan::Hasten(replica) => world.machine(replica).slowness = 1,
-            Plan::MakeRoom(replica) => world.drive(replica).capacity = SimulatedDisk::ROOMY,
+            Action::DamageUncommittedTail(side) => self.damage_uncommitted_tail(world, side),
+            Action::EndOutage(replica) => world.drive(replica).outage = None,
+            Action::EndSlowDisk(replica) => world.machine(replica).slowness = 1,
+            Action::MakeRoom(replica) => world.drive(replica).capacity = SimulatedDisk::UNLIMITED,
         }
     }
 
     /// Injects one of the enabled faults, chosen at random.
-    pub(super) fn strike(&mut self, cluster: &mut Cluster, victim: ReplicaId) {
+    pub(super) fn inject_fault(&mut self, cluster: &mut Cluster, victim: ReplicaId) {
         use Fault::*;
-        let (fault, now) = (self.rng.of(&self.hand), cluster.world.now());
+        let fault = self.rng.of(&self.enabled_faults);
+        let now = cluster.world.now();
         match fault {
-            Kill | PowerCut | CrashMidWrite | Blackout | Retirement | Pause => {
+            Kill | PowerCut | CrashMidWrite | SharedPowerCut | GracefulShutdown | Pause => {
                 self.interrupt(&mut cluster.world, fault, victim);
             }
             Partition | OneWayPartition | FlappingLink | SlowLink => {
-                self.sever(&mut cluster.world, fault, victim)
+                self.disrupt_links(&mut cluster.world, fault, victim)
             }
             MistakenFormat | ForeignDisk | ForeignBlocks => {
                 self.mix_foundings(cluster, fault, victim)
@@ -366,13 +378,13 @@ impl Nemesis {
             ReadOutage | UnopenableFiles | UnlistableDirectory => {
                 self.begin_outage(&mut cluster.world, fault, victim)
             }
-            RuinedWrite => self.ruin_writes(cluster),
-            StrandedPrimary => self.strand_primary(cluster),
+            DestroyedWrite => self.destroy_writes_in_flight(cluster),
+            IsolatedPrimary => self.isolate_primary(cluster),
             HeldMessages => self.hold_messages(&mut cluster.world, victim),
             StalledJobs => self.stall_jobs(&mut cluster.world, victim),
             ReplayedMessage => {
                 let world = &mut cluster.world;
-                for packet in self.rng.several(12, world.network.echoes.clone()) {
+                for packet in self.rng.several(12, world.network.old_messages.clone()) {
                     world.inject(
                         fault,
                         format_args!("r{} <- r{} {:?}", packet.to, packet.from, packet.message),
@@ -388,7 +400,7 @@ impl Nemesis {
             }
             SlowDisk => {
                 cluster.slow_disk([victim.0], self.rng.of(&[10, 100, 100]));
-                self.later(now, Plan::Hasten(victim));
+                self.later(now, Action::EndSlowDisk(victim));
             }
             StalledDisk => {
                 let stall = self.rng.span(millis(50), seconds(4));
@@ -398,21 +410,19 @@ impl Nemesis {
                 cluster.world.machine(victim).stalled_until = now + stall;
             }
             FullDisk => {
-                let (victims, reserve) = (
-                    self.company(&cluster.world, victim),
-                    cluster.world.setup.tuning.reserve_bytes,
-                );
+                let victims = self.victims_with(&cluster.world, victim);
+                let reserve = cluster.world.setup.tuning.reserve_bytes;
                 cluster.leave_room(numbers(victims), self.rng.of(&[0, 3, 8, 14]) * reserve / 12);
                 victims
                     .iter()
-                    .for_each(|victim| self.later(now, Plan::MakeRoom(victim)));
+                    .for_each(|victim| self.later(now, Action::MakeRoom(victim)));
             }
-            _ => self.vandalize(&mut cluster.world, fault, victim),
+            _ => self.inject_disk_fault(&mut cluster.world, fault, victim),
         }
     }
 
     /// Returns the victim and, half the time, some other replicas to suffer the same fault.
-    pub(super) fn company(&mut self, world: &World, victim: ReplicaId) -> ReplicaSet {
+    pub(super) fn victims_with(&mut self, world: &World, victim: ReplicaId) -> ReplicaSet {
         let others = if self.rng.one_in(2) {
             0
         } else {
@@ -427,40 +437,40 @@ impl Nemesis {
 
     /// Crashes, shuts down or pauses the victim.
     fn interrupt(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
-        let (now, ending) = (
-            world.now(),
-            if fault == Fault::Kill {
-                Ending::Kill
-            } else {
-                Ending::PowerCut
-            },
-        );
+        let now = world.now();
+        let crash_kind = if fault == Fault::Kill {
+            CrashKind::Kill
+        } else {
+            CrashKind::PowerCut
+        };
         match fault {
             Fault::CrashMidWrite => {
-                world.machine(victim).doom =
+                world.machine(victim).crash_kind =
                     self.rng
-                        .of(&[Ending::Kill, Ending::PowerCut, Ending::PowerCut]);
-                world.drive(victim).fuse = Some(self.rng.scale(0..=40) as u32);
+                        .of(&[CrashKind::Kill, CrashKind::PowerCut, CrashKind::PowerCut]);
+                world.drive(victim).crash_after_ops = Some(self.rng.scale(0..=40) as u32);
                 return;
             }
-            Fault::Retirement => {
+            Fault::GracefulShutdown => {
                 world.retire(victim);
-                self.later(now, Plan::Kill(victim));
+                self.later(now, Action::Kill(victim));
             }
             Fault::Pause => {
                 world.pause(victim);
-                self.later(now, Plan::Resume(victim));
+                self.later(now, Action::Resume(victim));
             }
-            Fault::Blackout => {
+            Fault::SharedPowerCut => {
                 let victims = if self.rng.one_in(2) {
                     world.those(Machine::is_up)
                 } else {
-                    self.company(world, victim)
+                    self.victims_with(world, victim)
                 };
-                victims.iter().for_each(|victim| world.end(victim, ending));
+                victims
+                    .iter()
+                    .for_each(|victim| world.end(victim, crash_kind));
                 return world.inject(fault, format_args!("{victims:?}"));
             }
-            _ => world.end(victim, ending),
+            _ => world.end(victim, crash_kind),
         }
         world.inject(fault, format_args!("r{victim}"));
     }

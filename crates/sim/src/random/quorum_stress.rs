@@ -11,11 +11,11 @@ use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::Event;
 
 use super::nemesis::Nemesis;
-use crate::{Cluster, Ending, Fate, Fault, Link, Machine, Messages, numbers};
+use crate::{Cluster, CrashKind, Fault, Link, Machine, Messages, RuleAction, numbers};
 
 /// The kinds of message that do most harm if they arrive after their sender has moved to another
 /// view or lost its state.
-const DELICATE: [&str; 10] = [
+const RISKY_MESSAGES: [&str; 10] = [
     "do-view-change",
     "do-view-change",
     "confirm-view-change-ok",
@@ -29,20 +29,21 @@ const DELICATE: [&str; 10] = [
 ];
 
 impl Nemesis {
-    pub(super) fn quorum_stress(&mut self, cluster: &mut Cluster, bouts: u64) {
-        cluster.world.tell(format_args!("== a siege"));
-        cluster.world.network.weather.repetition = 0.05;
-        let (mut side, violence) = (cluster.world.setup.everyone(), self.rng.of(&[2, 3, 6]));
-        for _ in 0..bouts {
-            self.between_bouts(cluster, side, violence);
+    pub(super) fn quorum_stress(&mut self, cluster: &mut Cluster, steps: u64) {
+        cluster.world.trace(format_args!("== quorum stress"));
+        cluster.world.network.fault_rates.repetition = 0.05;
+        let mut side = cluster.world.setup.everyone();
+        let fault_odds = self.rng.of(&[2, 3, 6]);
+        for _ in 0..steps {
+            self.between_steps(cluster, side, fault_odds);
             side = self.next_side(cluster, side);
-            self.bout(cluster, side);
+            self.run_step(cluster, side);
         }
     }
 
     /// Crashes replicas and rolls back or wipes disks, favouring the last side. A lower
     /// `fault_odds` means more faults.
-    fn between_bouts(&mut self, cluster: &mut Cluster, side: ReplicaSet, violence: u64) {
+    fn between_steps(&mut self, cluster: &mut Cluster, side: ReplicaSet, fault_odds: u64) {
         let world = &mut cluster.world;
         let victim = |nemesis: &mut Self| {
             nemesis
@@ -50,31 +51,31 @@ impl Nemesis {
                 .pick(side.iter())
                 .expect("a side is never empty")
         };
-        if self.rng.one_in(violence) {
+        if self.rng.one_in(fault_odds) {
             let victims = if self.rng.one_in(3) {
                 world.setup.everyone()
             } else {
                 let victim = victim(self);
-                self.company(world, victim)
+                self.victims_with(world, victim)
             };
-            world.inject(Fault::Blackout, format_args!("{victims:?}"));
+            world.inject(Fault::SharedPowerCut, format_args!("{victims:?}"));
             victims
                 .iter()
-                .for_each(|victim| world.end(victim, Ending::PowerCut));
+                .for_each(|victim| world.end(victim, CrashKind::PowerCut));
         }
         for (fault, odds) in [
             (Fault::RolledBackDisk, 2),
-            (Fault::WipedDisk, 2 * violence),
-            (Fault::WipedDisk, 2 * violence),
+            (Fault::WipedDisk, 2 * fault_odds),
+            (Fault::WipedDisk, 2 * fault_odds),
         ] {
             if self.rng.one_in(odds) {
                 let victim = victim(self);
-                self.vandalize(world, fault, victim);
+                self.inject_disk_fault(world, fault, victim);
             }
         }
-        if self.rng.one_in(violence) {
+        if self.rng.one_in(fault_odds) {
             let victim = victim(self);
-            self.strike(cluster, victim);
+            self.inject_fault(cluster, victim);
         }
     }
 
@@ -82,7 +83,8 @@ impl Nemesis {
     /// as little as possible.
     fn next_side(&mut self, cluster: &mut Cluster, last: ReplicaSet) -> ReplicaSet {
         let world = &mut cluster.world;
-        let (everyone, quorum) = (world.setup.everyone(), world.setup.quorum());
+        let everyone = world.setup.everyone();
+        let quorum = world.setup.quorum();
         let size = self
             .rng
             .of(&[quorum, quorum, quorum, quorum + 1, everyone.len()]);
@@ -118,7 +120,7 @@ impl Nemesis {
     }
 
     /// Runs one step with this side connected, until a critical moment or a timeout.
-    fn bout(&mut self, cluster: &mut Cluster, side: ReplicaSet) {
+    fn run_step(&mut self, cluster: &mut Cluster, side: ReplicaSet) {
         let everyone = cluster.world.setup.everyone();
         for replica in everyone.iter() {
             self.start(cluster, replica);
@@ -127,21 +129,21 @@ impl Nemesis {
             }
         }
         self.settle_old_messages(cluster, side);
-        let (now, tuning) = (cluster.world.now(), cluster.world.setup.tuning.clone());
+        let now = cluster.world.now();
+        let tuning = cluster.world.setup.tuning.clone();
         let deposed = cluster
             .leader()
             .map(ReplicaId)
             .filter(|&primary| !side.contains(primary));
         if let (Some(clients), Some(primary)) = (&mut cluster.clients, deposed) {
-            clients.rush(now, tuning.timeout / 4, Some(primary));
+            clients.burst(now, tuning.timeout / 4, Some(primary));
         }
 
-        let (replica_events, held) = (
-            cluster.world.replica_events.len(),
-            cluster.world.network.held.len(),
-        );
+        let replica_events = cluster.world.replica_events.len();
+        let held = cluster.world.network.held.len();
         let committed = cluster.world.truth.commit_position();
-        let (stop_at_view, stop_at_held) = (self.rng.one_in(4), self.rng.one_in(2));
+        let stop_at_view = self.rng.one_in(4);
+        let stop_at_held = self.rng.one_in(2);
         let deadline = now + tuning.grace + tuning.timeout * 3;
         self.pass_time(cluster, deadline, |world| {
             let has_view = || {
@@ -166,11 +168,12 @@ impl Nemesis {
             .iter()
             .filter(|_| self.rng.one_in(3))
         {
-            let (now, seen) = (cluster.world.now(), cluster.world.history.seen());
+            let now = cluster.world.now();
+            let seen = cluster.world.history.seen();
             cluster
                 .clients
                 .iter_mut()
-                .for_each(|clients| clients.look(now, replica, seen));
+                .for_each(|clients| clients.read_at(now, replica, seen));
         }
     }
 
@@ -188,10 +191,8 @@ impl Nemesis {
             }
         }
         if self.rng.one_in(2) {
-            let (kind, count) = (
-                Messages::of(self.rng.of(&DELICATE)),
-                1 + self.rng.below(side.len()),
-            );
+            let kind = Messages::of(self.rng.of(&RISKY_MESSAGES));
+            let count = 1 + self.rng.below(side.len());
             let some = numbers(self.rng.several(count, side.iter()).into_iter().collect());
             let messages = if self.rng.one_in(2) {
                 kind.from(some).to(numbers(side))
@@ -201,11 +202,10 @@ impl Nemesis {
             cluster
                 .world
                 .inject(Fault::HeldMessages, format_args!("{messages:?}"));
-            cluster
-                .world
-                .network
-                .rules
-                .push((messages, self.rng.of(&[Fate::Held, Fate::Copied])));
+            cluster.world.network.rules.push((
+                messages,
+                self.rng.of(&[RuleAction::Held, RuleAction::Copied]),
+            ));
         }
     }
 }

@@ -5,8 +5,10 @@
 use mendlog_base::ReplicaId;
 use mendlog_store::{BLOCK_SIZE, FileName};
 
-use super::nemesis::{Nemesis, Plan};
-use crate::{Cluster, Condition, Ending, Fault, Files, Outage, SECTOR_SIZE, World, is_superblock};
+use super::nemesis::{Action, Nemesis};
+use crate::{
+    Cluster, CrashKind, DiskCondition, Fault, Files, Outage, SECTOR_SIZE, World, is_superblock,
+};
 
 /// The most reads that one outage fails. A starting replica makes more reads than this in the ten
 /// seconds before it gives sectors up as bad, so it must outlast every such outage.
@@ -18,7 +20,7 @@ impl Nemesis {
         let victims = if self.rng.one_in(3) {
             world.setup.everyone()
         } else {
-            self.company(world, victim)
+            self.victims_with(world, victim)
         };
         let files = self.rng.of(&[
             Files::Any,
@@ -27,9 +29,9 @@ impl Nemesis {
             Files::Log,
             Files::Tables,
         ]);
-        let ending = self
+        let crash_kind = self
             .rng
-            .of(&[None, Some(Ending::Kill), Some(Ending::PowerCut)]);
+            .of(&[None, Some(CrashKind::Kill), Some(CrashKind::PowerCut)]);
         for victim in victims.iter() {
             let outage = match fault {
                 Fault::ReadOutage => Outage::Reads {
@@ -40,31 +42,32 @@ impl Nemesis {
                 Fault::UnopenableFiles => Outage::Open(files),
                 _ => Outage::List,
             };
-            if let Some(ending) = ending {
-                world.end(victim, ending);
-                self.at(world.now(), Plan::Start(victim));
+            if let Some(crash_kind) = crash_kind {
+                world.end(victim, crash_kind);
+                self.at(world.now(), Action::Start(victim));
             }
             world.begin_outage(victim, outage);
-            self.later(world.now(), Plan::EndOutage(victim));
+            self.later(world.now(), Action::EndOutage(victim));
         }
     }
 
     /// Lets power cuts destroy the blocks being written on any disk from now on, and arranges one
     /// during a burst of writes.
-    pub(super) fn ruin_writes(&mut self, cluster: &mut Cluster) {
-        let (now, round_trip) = (cluster.world.now(), Self::round_trip(&cluster.world));
+    pub(super) fn destroy_writes_in_flight(&mut self, cluster: &mut Cluster) {
+        let now = cluster.world.now();
+        let round_trip = Self::round_trip(&cluster.world);
         cluster
             .clients
             .iter_mut()
-            .for_each(|clients| clients.rush(now, round_trip, None));
+            .for_each(|clients| clients.burst(now, round_trip, None));
         let world = &mut cluster.world;
         for replica in world.setup.everyone().iter() {
-            world.drive(replica).medium.ruins_writes = true;
+            world.drive(replica).medium.destroys_writes = true;
             // Crash each replica partway through its own writes, so that all of them have something
             // in flight.
             if !self.rng.one_in(4) {
-                world.machine(replica).doom = Ending::PowerCut;
-                world.drive(replica).fuse = Some(self.rng.scale(1..=12) as u32);
+                world.machine(replica).crash_kind = CrashKind::PowerCut;
+                world.drive(replica).crash_after_ops = Some(self.rng.scale(1..=12) as u32);
             }
         }
     }
@@ -72,7 +75,7 @@ impl Nemesis {
     /// Deletes a log file other than the last. If the limits allow another empty disk, deletes the
     /// main superblock file too.
     pub(super) fn lose_middle_file(&mut self, world: &mut World, victim: ReplicaId) {
-        for victim in self.company(world, victim).iter() {
+        for victim in self.victims_with(world, victim).iter() {
             let mut files = world.drive(victim).medium.list();
             files.retain(|file| matches!(file, FileName::LogFile(_)));
             files.pop();
@@ -85,9 +88,9 @@ impl Nemesis {
 
             let is_whole = world.drive(victim).medium.superblock_is_whole();
             if is_whole
-                && world.may_worsen(
+                && world.may_put_in_condition(
                     victim,
-                    Condition {
+                    DiskCondition {
                         old: false,
                         empty: true,
                     },
@@ -99,7 +102,7 @@ impl Nemesis {
                 );
                 world.machine(victim).condition.empty = true;
                 world.drive(victim).medium.lose_file(FileName::Superblock);
-                world.end(victim, Ending::Kill);
+                world.end(victim, CrashKind::Kill);
             }
         }
     }
@@ -108,10 +111,10 @@ impl Nemesis {
     /// peer's, or the one that the victim had in an earlier founding. One copy of each pair stays
     /// intact.
     pub(super) fn plant_stray_sectors(&mut self, world: &mut World, victim: ReplicaId) {
-        for victim in self.company(world, victim).iter() {
+        for victim in self.victims_with(world, victim).iter() {
             let peer = self.rng.pick(world.setup.everyone().without(victim).iter());
             let earlier = self
-                .rehearsal
+                .earlier_founding
                 .get(victim.index())
                 .filter(|_| self.rng.one_in(2));
             let peers = peer.map(|peer| world.drive(peer).medium.clone());
@@ -119,7 +122,7 @@ impl Nemesis {
                 continue;
             };
             let is_whole = world.drive(victim).medium.superblock_is_whole();
-            if !is_whole || !world.drive(victim).lies.is_empty() {
+            if !is_whole || !world.drive(victim).armed_faults.is_empty() {
                 continue;
             }
             let Some(file) = self.rng.pick(
@@ -148,7 +151,7 @@ impl Nemesis {
                 |bytes: &mut [u8]| bytes[span.clone()].copy_from_slice(&stray[span.clone()]);
             world.drive(victim).medium.edit((file, index), overwrite);
             if self.rng.one_in(2) {
-                world.end(victim, Ending::Kill);
+                world.end(victim, CrashKind::Kill);
             }
         }
     }

@@ -2,20 +2,9 @@
 //! about what has happened.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
-use mendlog_replica::Lane;
 
-use super::nemesis::{Nemesis, Plan};
-use crate::{Cluster, Fate, Fault, Link, Messages, World, millis, numbers, seconds};
-
-/// The job lanes that can be stalled.
-pub(super) const LANES: [Lane; 6] = [
-    Lane::Log,
-    Lane::Superblock,
-    Lane::Apply,
-    Lane::Resolve,
-    Lane::Read,
-    Lane::Background,
-];
+use super::nemesis::{Action, LANES, Nemesis};
+use crate::{Cluster, Fault, Link, Messages, RuleAction, World, millis, numbers, seconds};
 
 /// The kinds of message that may be held back. Delaying one leaves a replica between two steps of
 /// the protocol.
@@ -40,8 +29,8 @@ pub(super) const KINDS: [&str; 16] = [
 
 impl Nemesis {
     /// Cuts, slows or flaps the links between the victims and the other replicas, for a while.
-    pub(super) fn sever(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
-        let side = self.company(world, victim);
+    pub(super) fn disrupt_links(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
+        let side = self.victims_with(world, victim);
         let rest = world.setup.everyone().minus(side);
         // Sometimes a few replicas still reach both sides.
         let rest = if self.rng.one_in(3) {
@@ -69,22 +58,20 @@ impl Nemesis {
         if fault != Fault::OneWayPartition {
             world.network.change(to, from, |old| *old = link);
         }
-        self.later(world.now(), Plan::MendLinks(from, to));
+        self.later(world.now(), Action::HealLinks(from, to));
     }
 
     /// Isolates the primary with too few backups to commit, and sends it writes and reads. That
     /// side's logs then have entries that the rest may never see.
-    pub(super) fn strand_primary(&mut self, cluster: &mut Cluster) {
+    pub(super) fn isolate_primary(&mut self, cluster: &mut Cluster) {
         let (Some(primary), Some(clients)) =
             (cluster.leader().map(ReplicaId), &mut cluster.clients)
         else {
             return;
         };
         let world = &mut cluster.world;
-        let (followers, backups) = (
-            self.rng.below(world.setup.quorum()),
-            world.setup.everyone().without(primary),
-        );
+        let followers = self.rng.below(world.setup.quorum());
+        let backups = world.setup.everyone().without(primary);
         let side: ReplicaSet = self
             .rng
             .several(followers.saturating_sub(1), backups.iter())
@@ -92,58 +79,58 @@ impl Nemesis {
             .collect();
         let (side, rest) = (side.with(primary), backups.minus(side));
         world.inject(
-            Fault::StrandedPrimary,
+            Fault::IsolatedPrimary,
             format_args!("r{primary}, with {side:?}"),
         );
         world.network.change(side, rest, |link| link.cut = true);
         world.network.change(rest, side, |link| link.cut = true);
-        let (now, timeout) = (world.now(), world.setup.tuning.timeout);
-        clients.rush(now, timeout / 4, Some(primary));
+        let now = world.now();
+        let timeout = world.setup.tuning.timeout;
+        clients.burst(now, timeout / 4, Some(primary));
         // Sometimes freeze the primary too, so that it wakes to a read without knowing that it has
         // been replaced.
         if self.rng.one_in(3) {
-            let (freezes, wakes) = (
-                now + self.rng.about(timeout / 4),
-                now + self.rng.about(timeout * 3),
-            );
-            self.at(freezes, Plan::Pause(primary));
-            self.at(wakes, Plan::Resume(primary));
-            clients.look(wakes, primary, world.history.seen());
+            let freezes = now + self.rng.about(timeout / 4);
+            let wakes = now + self.rng.about(timeout * 3);
+            self.at(freezes, Action::Pause(primary));
+            self.at(wakes, Action::Resume(primary));
+            clients.read_at(wakes, primary, world.history.seen());
         }
-        let mut mended = now + self.rng.about(timeout * 4);
+        let mut healed = now + self.rng.about(timeout * 4);
         // Sometimes damage the uncommitted tail and heal the partition before the rest have formed
         // a view, while the damaged log is still the best one.
         if self.rng.one_in(4) {
-            mended = now + self.rng.about(timeout / 2);
-            self.at(mended, Plan::RuinTail(side));
+            healed = now + self.rng.about(timeout / 2);
+            self.at(healed, Action::DamageUncommittedTail(side));
         }
-        self.at(mended, Plan::MendLinks(side, rest));
+        self.at(healed, Action::HealLinks(side, rest));
     }
 
     /// Holds back one kind of message to or from the victims, for a while.
     pub(super) fn hold_messages(&mut self, world: &mut World, victim: ReplicaId) {
-        let (kind, some) = (
-            Messages::of(self.rng.of(&KINDS)),
-            numbers(self.company(world, victim)),
-        );
+        let kind = Messages::of(self.rng.of(&KINDS));
+        let some = numbers(self.victims_with(world, victim));
         let messages = if self.rng.one_in(2) {
             kind.from(some)
         } else {
             kind.to(some)
         };
         world.inject(Fault::HeldMessages, format_args!("{messages:?}"));
-        world.network.rules.push((messages.clone(), Fate::Held));
+        world
+            .network
+            .rules
+            .push((messages.clone(), RuleAction::Held));
         let released = world.now() + self.rng.span(millis(20), seconds(2));
-        self.at(released, Plan::Release(messages));
+        self.at(released, Action::Release(messages));
     }
 
     /// Stalls one lane of the victims' jobs, for a while.
     pub(super) fn stall_jobs(&mut self, world: &mut World, victim: ReplicaId) {
         let lane = self.rng.of(&LANES);
-        for victim in self.company(world, victim).iter() {
+        for victim in self.victims_with(world, victim).iter() {
             world.inject(Fault::StalledJobs, format_args!("r{victim}, {lane:?}"));
             world.stall(victim, lane, true);
-            self.later(world.now(), Plan::Unstall(victim, lane));
+            self.later(world.now(), Action::Unstall(victim, lane));
         }
     }
 }

@@ -190,7 +190,8 @@ impl Service {
 impl BucketLink {
     fn begin(&self, is_put: bool) -> Result<MutexGuard<'_, Service>, Outage> {
         let mut service = self.bucket.service();
-        let (latency, timeout) = (service.latency, service.timeout);
+        let latency = service.latency;
+        let timeout = service.timeout;
         if service.hangs_for.contains(self.replica) {
             service.time_spent += timeout;
             return Err(Outage::new(OutageCause::Unreachable, "the call timed out"));

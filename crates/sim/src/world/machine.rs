@@ -7,19 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_replica::{
     ArchiveConfig, CallToken, Config, Job, Lane, Now, Rejection, Replica, Status, Unavailability,
 };
 use parking_lot::MutexGuard;
 
-use super::disk::{Drive, SimulatedDisk};
-use super::medium::Medium;
-use super::{Input, Outage, World, WorldEvent};
-use crate::{Fault, Mark, Rng, millis};
-
-/// The wall-clock time at which every run begins: the start of 2027.
-const EPOCH: Duration = Duration::from_secs(1_798_761_600);
+use super::{Input, World, WorldEvent};
+use crate::{Clock, Drive, Fault, Mark, Medium, Outage, Rng, SimulatedDisk, millis};
 
 /// The hardware of one replica, and its process if that is up.
 pub struct Machine {
@@ -28,13 +23,13 @@ pub struct Machine {
     /// Its clocks.
     pub clock: Clock,
     /// Whether a fault has made its disk old or empty.
-    pub condition: Condition,
+    pub condition: DiskCondition,
     /// How many times longer than usual its disk operations take.
     pub slowness: u32,
     /// No operation on its disk completes before this time.
     pub stalled_until: Duration,
     /// How the replica crashes when [`Drive::crash_after_ops`] runs out.
-    pub doom: Ending,
+    pub crash_kind: CrashKind,
     /// Whether a test has corrupted its state machine on purpose. It may then report that its
     /// checkpoint differs from its peers'.
     pub forged: bool,
@@ -48,7 +43,7 @@ pub struct Machine {
 /// The kinds of state loss that the guarantees tolerate on only a few disks at once. A condition
 /// ends when the replica has been confirmed and has an intact superblock again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Condition {
+pub struct DiskCondition {
     /// The disk may have been rolled back, without the replica being able to tell.
     pub old: bool,
     /// The disk may be blank, or damaged beyond repair.
@@ -57,7 +52,7 @@ pub struct Condition {
 
 /// How a replica's process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
+pub enum CrashKind {
     /// The process is killed. Its unflushed writes stay in the page cache, and its peers see their
     /// connections close.
     Kill,
@@ -72,16 +67,7 @@ pub struct Image {
     /// The disk's contents.
     pub medium: Medium,
     /// The disk's condition when it was copied.
-    pub condition: Condition,
-}
-
-/// How a machine's two clocks differ from real time.
-#[derive(Clone, Copy, Debug)]
-pub struct Clock {
-    /// The speed of the monotonic clock: how many nanoseconds it counts in 1,024 real ones.
-    pub rate: u64,
-    /// Nanoseconds by which the wall clock is ahead.
-    pub skew: i64,
+    pub condition: DiskCondition,
 }
 
 /// A running replica, and the state that the server would keep around it.
@@ -94,7 +80,7 @@ pub(super) struct Process {
     pub(super) committed_at_start: Position,
     pub(super) confirmed: bool,
     /// When the replica is next to be polled.
-    pub(super) alarm: Option<Duration>,
+    pub(super) next_poll: Option<Duration>,
     /// Jobs that have been scheduled but have not run yet, by number.
     pub(super) jobs: BTreeMap<u64, Job>,
     /// The lane of each job whose result the replica has not received yet.
@@ -108,23 +94,6 @@ pub(super) struct Process {
 pub(super) struct Pause {
     since: Duration,
     pub(super) backlog: Vec<WorldEvent>,
-}
-
-impl Clock {
-    /// A clock with no drift and no skew.
-    pub const TRUE: Self = Self {
-        rate: 1024,
-        skew: 0,
-    };
-
-    /// What the wall clock reads at the real time `now`.
-    pub fn wall(&self, now: Duration) -> Timestamp {
-        Timestamp(
-            (Timestamp(0) + EPOCH + now)
-                .0
-                .saturating_add_signed(self.skew),
-        )
-    }
 }
 
 impl Process {
@@ -142,10 +111,10 @@ impl Machine {
         Self {
             disk: Arc::new(SimulatedDisk::new(Medium::default(), rng)),
             clock: Clock::TRUE,
-            condition: Condition::default(),
+            condition: DiskCondition::default(),
             slowness: 1,
             stalled_until: Duration::ZERO,
-            doom: Ending::PowerCut,
+            crash_kind: CrashKind::PowerCut,
             forged: false,
             foreign: false,
             stalled_lanes: Vec::new(),
@@ -198,27 +167,30 @@ impl Machine {
     /// replicas must recover from that. But a replica whose superblock or log also has other damage
     /// may have to count as empty, and only a few may do so. Unless this disk is one of those few,
     /// the destroyed write is turned into a dropped one.
-    pub(super) fn limit_ruin(&mut self) {
+    pub(super) fn limit_destroyed_writes(&mut self) {
         let medium = &mut self.disk.drive().medium;
-        if medium.ruins_writes && !self.condition.empty && medium.has_damage_besides_ruin() {
-            medium.undo_ruin_of_superblock();
+        if medium.destroys_writes
+            && !self.condition.empty
+            && medium.has_damage_besides_destroyed_writes()
+        {
+            medium.undo_destroyed_superblock_writes();
         }
     }
 
     /// Clears the disk's [`DiskCondition`] once the replica is confirmed and its superblock is
     /// intact.
-    pub(super) fn convalesce(&mut self) {
+    pub(super) fn clear_condition_if_recovered(&mut self) {
         let Some(process) = self
             .process
             .as_ref()
-            .filter(|_| self.condition != Condition::default())
+            .filter(|_| self.condition != DiskCondition::default())
         else {
             return;
         };
         let drive = self.disk.drive();
-        let at_rest = !process.busy.contains(&Lane::Superblock) && drive.lies.is_empty();
+        let at_rest = !process.busy.contains(&Lane::Superblock) && drive.armed_faults.is_empty();
         if process.confirmed && at_rest && drive.medium.superblock_is_whole() {
-            self.condition = Condition::default();
+            self.condition = DiskCondition::default();
         }
     }
 }
@@ -248,7 +220,7 @@ impl World {
         if self.machine(me).is_up() {
             return;
         }
-        self.tell(format_args!("r{me} starts"));
+        self.trace(format_args!("r{me} starts"));
         let buckets = self.buckets.iter().map(|bucket| bucket.link(me)).collect();
         let archive = ArchiveConfig {
             buckets,
@@ -260,13 +232,14 @@ impl World {
             tuning: self.setup.tuning.clone(),
             archive,
         };
-        let (seed, origin) = (self.rng.any(), Instant(self.rng.scale(0..=1 << 50)));
+        let seed = self.rng.any();
+        let origin = Instant(self.rng.scale(0..=1 << 50));
         let machine = &mut self.machines[me.index()];
         let now = Now {
             instant: origin,
             wall: machine.clock.wall(self.now),
         };
-        machine.limit_ruin();
+        machine.limit_destroyed_writes();
         let replica =
             Replica::open(config, machine.disk.clone(), seed, now).unwrap_or_else(|error| {
                 panic!("replica {me} would not start on its own disk: {error}")
@@ -279,26 +252,26 @@ impl World {
             origin,
             committed_at_start: self.truth.commit_position(),
             confirmed: false,
-            alarm: None,
+            next_poll: None,
             jobs: BTreeMap::new(),
             busy: Vec::new(),
             calls: BTreeMap::new(),
             pause: None,
         });
         if machine.disk.drive().dead {
-            let doom = machine.doom;
+            let crash_kind = machine.crash_kind;
             self.inject(Fault::CrashMidWrite, format_args!("r{me}, in its start"));
-            return self.end(me, doom);
+            return self.end(me, crash_kind);
         }
         self.poll(me);
     }
 
     /// Crashes a replica in the middle of whatever it is doing. A power cut also affects the disk
     /// of a replica that is already down.
-    pub fn end(&mut self, me: ReplicaId, ending: Ending) {
+    pub fn end(&mut self, me: ReplicaId, crash_kind: CrashKind) {
         let process = self.machine(me).process.take();
         if let Some(process) = process {
-            self.tell(format_args!("r{me} ends: {ending:?}"));
+            self.trace(format_args!("r{me} ends: {crash_kind:?}"));
             let early_answers = process.replica.status().counters.early_answers;
             self.coverage
                 .reach_times(Mark::WriteAnsweredByBackup, early_answers);
@@ -310,8 +283,10 @@ impl World {
             {
                 // In the server each job has its own thread, so let each make a few disk operations
                 // before the crash.
-                (machine.disk.drive().fuse, machine.disk.drive().dead) =
-                    (Some(self.rng.below(6) as u32), false);
+                (
+                    machine.disk.drive().crash_after_ops,
+                    machine.disk.drive().dead,
+                ) = (Some(self.rng.below(6) as u32), false);
                 job.run();
             }
             process.calls.into_keys().for_each(|token| {
@@ -325,7 +300,7 @@ impl World {
                 .everyone()
                 .without(me)
                 .iter()
-                .filter(|_| ending == Ending::Kill)
+                .filter(|_| crash_kind == CrashKind::Kill)
             {
                 let delay = self.rng.span(self.setup.network_latency, millis(20));
                 if !self.network.link(me, peer).cut {
@@ -335,9 +310,9 @@ impl World {
         }
         {
             let drive = &mut *self.drive(me);
-            drive.fuse = None;
+            drive.crash_after_ops = None;
             drive.dead = false;
-            if ending == Ending::PowerCut {
+            if crash_kind == CrashKind::PowerCut {
                 drive.medium.lose_power(&mut drive.rng);
             }
         }
@@ -374,14 +349,15 @@ impl World {
                 since,
                 backlog: Vec::new(),
             });
-            self.tell(format_args!("r{me} is paused"));
+            self.trace(format_args!("r{me} is paused"));
         }
     }
 
     /// Resumes a paused replica. With `clock_stood_still`, its monotonic clock does not count the
     /// pause, as in a suspended virtual machine.
     pub fn resume(&mut self, me: ReplicaId, clock_stood_still: bool) {
-        let (now, patience) = (self.now, self.time_limit());
+        let now = self.now;
+        let patience = self.time_limit();
         let Some(process) = &mut self.machine(me).process else {
             return;
         };
@@ -396,8 +372,8 @@ impl World {
             .values_mut()
             .flatten()
             .for_each(|limit| *limit = now + patience);
-        process.alarm = None;
-        self.tell(format_args!("r{me} resumes"));
+        process.next_poll = None;
+        self.trace(format_args!("r{me} resumes"));
         // A real process's threads wake in no particular order, so shuffle the queued events.
         for event in backlog {
             let delay = self.rng.span(Duration::ZERO, millis(1));
@@ -424,7 +400,7 @@ impl World {
 
     /// Cuts the power, and replaces the disk with a blank one.
     pub fn wipe(&mut self, me: ReplicaId) {
-        self.end(me, Ending::PowerCut);
+        self.end(me, CrashKind::PowerCut);
         self.inject(Fault::WipedDisk, format_args!("r{me}"));
         self.drive(me).medium = Medium::default();
         self.machine(me).condition.empty = true;
@@ -434,7 +410,7 @@ impl World {
     /// Cuts the power, and replaces the disk with a newly formatted one. Once the cluster is
     /// founded, such a disk counts as empty.
     pub fn format(&mut self, me: ReplicaId) {
-        self.end(me, Ending::PowerCut);
+        self.end(me, CrashKind::PowerCut);
         self.inject(Fault::MistakenFormat, format_args!("r{me}"));
         let disk = SimulatedDisk::new(Medium::default(), Rng::new(0));
         mendlog_replica::format(&disk, &self.setup.cluster(), me, self.rng.any())
@@ -447,7 +423,7 @@ impl World {
     /// Cuts the power, and replaces the disk with one that holds another ledger. For the limits on
     /// faults, it counts as empty.
     pub fn mount_foreign(&mut self, me: ReplicaId, image: &Image) {
-        self.end(me, Ending::PowerCut);
+        self.end(me, CrashKind::PowerCut);
         self.inject(Fault::ForeignDisk, format_args!("r{me}"));
         self.drive(me).medium = image.medium.clone();
         self.machine(me).condition.empty = true;
@@ -456,10 +432,10 @@ impl World {
 
     /// Cuts the power, and restores an earlier image of the disk, which makes it an old disk.
     pub fn roll_back(&mut self, me: ReplicaId, image: &Image) {
-        self.end(me, Ending::PowerCut);
+        self.end(me, CrashKind::PowerCut);
         self.inject(Fault::RolledBackDisk, format_args!("r{me}"));
         self.drive(me).medium = image.medium.clone();
-        self.machine(me).condition = Condition {
+        self.machine(me).condition = DiskCondition {
             old: true,
             ..image.condition
         };

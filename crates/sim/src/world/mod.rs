@@ -6,13 +6,11 @@
 //! its disk operations would have taken. The world reports all that happens to the checkers. It
 //! does not choose faults itself: a scripted test or the nemesis does.
 
+mod archive_checker;
 mod bucket;
-mod disk;
+mod copies;
 mod machine;
-mod medium;
 mod network;
-mod outage;
-mod story;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -20,26 +18,20 @@ use std::fmt::Arguments;
 use std::sync::Arc;
 use std::time::Duration;
 
+use archive_checker::ArchiveChecker;
 pub use bucket::{BucketLie, Service, SimulatedBucket};
-pub use disk::{Drive, Files, Lie, SimulatedDisk};
-pub use machine::{Clock, Condition, Ending, Image, Machine};
-pub use medium::{Medium, SECTOR_SIZE, Spot, is_superblock};
+pub use machine::{CrashKind, DiskCondition, Image, Machine};
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_replica::{
-    Call, CallToken, Done, Effect, Event, Founding, Job, Lane, Message, Rejection, Reply, Role,
+    Call, CallToken, Done, Effect, Event, Founding, Job, Lane, Message, Rejection, Role,
     StopReason, Unavailability,
 };
 use mendlog_store::{ClusterId, FileName, TableKind};
-pub use network::{Fate, Link, Messages, Network, Packet, Weather};
-pub use outage::Outage;
-use story::Story;
-pub use story::Trace;
+pub use network::{Link, MessageFaultRates, Messages, Network, Packet, RuleAction};
 
-use crate::check::{ArchiveChecker, Brief, History, Promise, Stopwatch, Truth, ensure};
-use crate::{Coverage, Fault, Mark, Rng, Setup, micros, millis, seconds};
-
-/// What a client gets back. A refused or broken connection is [`Rejection::Unavailable`].
-pub type Response = Result<Reply, Rejection>;
+use crate::check::{Brief, GroundTruth, Guarantee, History, RealTimeChecker, ensure};
+use crate::trace::Tracer;
+use crate::{Coverage, Fault, Mark, Response, Rng, Setup, Trace, micros, millis, seconds};
 
 /// Something that is due to happen to one replica.
 #[allow(clippy::large_enum_variant, reason = "the large one is the common one")]
@@ -69,9 +61,9 @@ enum Input {
 /// The priority queue's key: an event's time, its sequence number and its index in `events`. They
 /// are packed into one integer because queue operations take much of a run's time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Turn(u128);
+struct QueueKey(u128);
 
-impl Turn {
+impl QueueKey {
     fn new(time: Duration, sequence: u64, slot: usize) -> Self {
         Self(time.as_nanos() << 64 | u128::from(sequence) << 32 | slot as u128)
     }
@@ -100,11 +92,11 @@ pub struct World {
     /// The faults injected and the marks reached so far.
     pub coverage: Coverage,
     /// The checker that watches the disks, and knows what is really committed.
-    pub truth: Truth,
+    pub truth: GroundTruth,
     /// The checker that watches clients' calls and responses.
     pub history: History,
-    pub(crate) stopwatch: Stopwatch,
-    pub(crate) archive_checker: ArchiveChecker,
+    pub(crate) real_time: RealTimeChecker,
+    archive_checker: ArchiveChecker,
     /// Every event that any replica has reported, in order.
     pub replica_events: Vec<(ReplicaId, Event)>,
     /// Responses that nobody has collected yet.
@@ -113,12 +105,12 @@ pub struct World {
     /// The identity that the latest offline recovery gave the cluster, if there has been one.
     pub(crate) recovered: Option<Founding>,
     now: Duration,
-    queue: BinaryHeap<Reverse<Turn>>,
+    queue: BinaryHeap<Reverse<QueueKey>>,
     events: Vec<Option<(ReplicaId, WorldEvent)>>,
-    vacant: Vec<usize>,
+    free_slots: Vec<usize>,
     sequence: u64,
     effects: Vec<Effect>,
-    story: Story,
+    tracer: Tracer,
 }
 
 impl World {
@@ -128,7 +120,8 @@ impl World {
 
     /// Creates a world with formatted disks, in which no replica has been started.
     pub fn new(setup: Setup) -> Self {
-        let (mut rng, cluster) = (Rng::new(setup.seed).fork(), setup.cluster());
+        let mut rng = Rng::new(setup.seed).fork();
+        let cluster = setup.cluster();
         let machines: Vec<Machine> = (0..setup.replicas)
             .map(|_| Machine::new(rng.fork()))
             .collect();
@@ -145,9 +138,9 @@ impl World {
                 .collect(),
             rng,
             coverage: Coverage::default(),
-            truth: Truth::new(&setup),
+            truth: GroundTruth::new(&setup),
             history: History::default(),
-            stopwatch: Stopwatch::default(),
+            real_time: RealTimeChecker::default(),
             archive_checker: ArchiveChecker::default(),
             replica_events: Vec::new(),
             responses: BTreeMap::new(),
@@ -156,10 +149,10 @@ impl World {
             now: Duration::ZERO,
             queue: BinaryHeap::new(),
             events: Vec::new(),
-            vacant: Vec::new(),
+            free_slots: Vec::new(),
             sequence: 0,
             effects: Vec::new(),
-            story: Story::new(setup.trace),
+            tracer: Tracer::new(setup.trace),
             setup,
         }
     }
@@ -171,39 +164,39 @@ impl World {
 
     /// A hash of everything that has happened. Two runs of one seed must have the same digest.
     pub fn digest(&self) -> u64 {
-        self.story.digest
+        self.tracer.digest
     }
 
     /// Adds a line to the trace.
-    pub fn tell(&mut self, what: Arguments) {
-        self.story.tell(self.now, what);
+    pub fn trace(&mut self, what: Arguments) {
+        self.tracer.write(self.now, what);
     }
 
     fn detail(&mut self, what: Arguments) {
-        if self.story.trace == Trace::Everything {
-            self.tell(what);
+        if self.tracer.trace == Trace::Everything {
+            self.trace(what);
         }
     }
 
     /// Counts a fault and adds it to the trace. The caller makes it happen.
     pub fn inject(&mut self, fault: Fault, whom: Arguments) {
         self.coverage.inject(fault);
-        self.story.absorb(fault as u64);
-        self.tell(format_args!("!! {}: {whom}", <&str>::from(fault)));
+        self.tracer.absorb(fault as u64);
+        self.trace(format_args!("!! {}: {whom}", <&str>::from(fault)));
     }
 
     /// Runs events until the time `limit`. Returns early when there is a new response or replica
     /// event, so that the caller can react to it.
     pub fn advance(&mut self, limit: Duration) {
         let news = (self.responses.len(), self.replica_events.len());
-        while let Some(&Reverse(turn)) = self.queue.peek().filter(|next| next.0.time() <= limit) {
+        while let Some(&Reverse(key)) = self.queue.peek().filter(|next| next.0.time() <= limit) {
             self.queue.pop();
-            self.vacant.push(turn.slot());
-            self.now = turn.time();
-            let (me, world_event) = self.events[turn.slot()]
+            self.free_slots.push(key.slot());
+            self.now = key.time();
+            let (me, world_event) = self.events[key.slot()]
                 .take()
                 .expect("each event is queued once");
-            self.story
+            self.tracer
                 .absorb(self.now.as_nanos() as u64 ^ u64::from(me.0) << 56);
             self.handle(me, world_event);
             if news != (self.responses.len(), self.replica_events.len()) {
@@ -216,13 +209,11 @@ impl World {
     /// Makes a call as a client would. The response appears later in
     /// [`responses`](Self::responses).
     pub fn call(&mut self, me: ReplicaId, call: Call) -> CallToken {
-        let (token, limit) = (
-            self.history.begin(me, call.clone()),
-            self.now + self.time_limit(),
-        );
-        self.tell(format_args!("call {} to r{me}: {}", token.0, Brief(&call)));
+        let token = self.history.begin(me, call.clone());
+        let limit = self.now + self.time_limit();
+        self.trace(format_args!("call {} to r{me}: {}", token.0, Brief(&call)));
         if let Call::Write(request) = &call {
-            self.stopwatch.observe_sent(request.id(), self.now);
+            self.real_time.observe_sent(request.id(), self.now);
         }
         let Some(process) = &mut self.machine(me).process else {
             self.reply(
@@ -262,16 +253,19 @@ impl World {
         self.sequence += 1;
         ensure!(
             self.sequence < Self::EVENT_LIMIT,
-            Promise::Live,
+            Guarantee::Live,
             "the cluster is busy without end"
         );
-        let slot = self.vacant.pop().unwrap_or_else(|| {
+        let slot = self.free_slots.pop().unwrap_or_else(|| {
             self.events.push(None);
             self.events.len() - 1
         });
         self.events[slot] = Some((me, world_event));
-        self.queue
-            .push(Reverse(Turn::new(self.now + delay, self.sequence, slot)));
+        self.queue.push(Reverse(QueueKey::new(
+            self.now + delay,
+            self.sequence,
+            slot,
+        )));
     }
 
     fn handle(&mut self, me: ReplicaId, world_event: WorldEvent) {
@@ -280,8 +274,8 @@ impl World {
         };
         match (&mut process.pause, world_event) {
             (Some(pause), world_event) => pause.backlog.push(world_event),
-            (None, WorldEvent::Wake) if process.alarm == Some(self.now) => {
-                process.alarm = None;
+            (None, WorldEvent::Wake) if process.next_poll == Some(self.now) => {
+                process.next_poll = None;
                 self.poll(me);
             }
             (None, WorldEvent::Wake) => {}
@@ -307,7 +301,8 @@ impl World {
         let Some(process) = &mut machine.process else {
             return;
         };
-        let (now, replica) = (process.now(machine.clock, self.now), &mut process.replica);
+        let now = process.now(machine.clock, self.now);
+        let replica = &mut process.replica;
         match input {
             Input::Message(from, message) => replica.receive(now, from, message),
             Input::Call(token, call) if process.calls.contains_key(&token) => {
@@ -336,22 +331,20 @@ impl World {
         let Some(process) = &mut self.machine(me).process else {
             return;
         };
-        if process.alarm.is_none_or(|alarm| time < alarm) {
-            process.alarm = Some(time);
+        if process.next_poll.is_none_or(|next_poll| time < next_poll) {
+            process.next_poll = Some(time);
             self.schedule(delay, me, WorldEvent::Wake);
         }
     }
 
     fn poll(&mut self, me: ReplicaId) {
-        let (machine, mut effects) = (
-            &mut self.machines[me.index()],
-            std::mem::take(&mut self.effects),
-        );
+        let machine = &mut self.machines[me.index()];
+        let mut effects = std::mem::take(&mut self.effects);
         let Some(process) = &mut machine.process else {
             return;
         };
         let now = process.now(machine.clock, self.now);
-        self.stopwatch.observe_clock(me, machine.clock);
+        self.real_time.observe_clock(me, machine.clock);
         let ticks = process
             .replica
             .poll(now, &mut effects)
@@ -364,7 +357,7 @@ impl World {
         if let Some((token, &Some(limit))) = process.calls.iter().find(|(_, limit)| limit.is_some())
             && limit < self.now
         {
-            Promise::Prompt.broken(format_args!(
+            Guarantee::Prompt.broken(format_args!(
                 "replica {me} has left call {} unanswered",
                 token.0
             ));
@@ -387,14 +380,14 @@ impl World {
             }
             status.view
         });
-        self.stopwatch
+        self.real_time
             .observe_commit(&self.setup, self.truth.commit_position(), self.now);
         for effect in effects.drain(..) {
             self.carry_out(me, effect);
         }
         self.effects = effects;
         self.check_archive();
-        self.machine(me).convalesce();
+        self.machine(me).clear_condition_if_recovered();
         self.wake(me, wait);
     }
 
@@ -410,7 +403,7 @@ impl World {
                     .and_then(|process| process.calls.remove(&token));
                 ensure!(
                     call.is_some(),
-                    Promise::Prompt,
+                    Guarantee::Prompt,
                     "replica {me} answered call {} twice",
                     token.0
                 );
@@ -418,8 +411,8 @@ impl World {
             }
             Effect::Run(job) => self.start_job(me, job),
             Effect::Write(write) => {
-                let (disk, separately) =
-                    (self.machine(me).disk.clone(), self.setup.separate_flushes);
+                let disk = self.machine(me).disk.clone();
+                let separately = self.setup.separate_flushes;
                 let job = write.into_job(move |data| {
                     if separately {
                         disk.write_separately(data)
@@ -434,8 +427,8 @@ impl World {
     }
 
     fn reply(&mut self, token: CallToken, response: Response) {
-        self.tell(format_args!("call {} gets {}", token.0, Brief(&response)));
-        self.story.absorb(token.0);
+        self.trace(format_args!("call {} gets {}", token.0, Brief(&response)));
+        self.tracer.absorb(token.0);
         self.history.end(token, &response, &mut self.coverage);
         self.responses.insert(token, response);
     }
@@ -452,7 +445,7 @@ impl World {
 
     /// Records a replica's event, and checks it against what the world knows about that replica.
     fn event(&mut self, me: ReplicaId, event: Event) {
-        self.tell(format_args!("r{me}: {event}"));
+        self.trace(format_args!("r{me}: {event}"));
         Mark::of_event(&event)
             .into_iter()
             .for_each(|mark| self.coverage.reach(mark));
@@ -470,7 +463,7 @@ impl World {
             .is_empty();
         let machine = &mut self.machines[me.index()];
         match event {
-            Event::Confirmed(_) if machine.foreign => Promise::Wary.broken(format_args!(
+            Event::Confirmed(_) if machine.foreign => Guarantee::Wary.broken(format_args!(
                 "replica {me} counts, with another ledger on its disk"
             )),
             Event::Stopped(StopReason::Superseded(_))
@@ -481,7 +474,7 @@ impl World {
             Event::Stopped(reason) => {
                 ensure!(
                     machine.foreign,
-                    Promise::Live,
+                    Guarantee::Live,
                     "replica {me} stopped on its own disk: {reason}"
                 )
             }
@@ -493,10 +486,11 @@ impl World {
             }
             Event::Confirmed(_) => {
                 let process = machine.process.as_ref().expect("it has just been polled");
-                let (holds, owes) = (process.replica.status().durable, process.committed_at_start);
+                let holds = process.replica.status().durable;
+                let owes = process.committed_at_start;
                 ensure!(
                     holds >= owes,
-                    Promise::Wary,
+                    Guarantee::Wary,
                     "replica {me} counts at {holds}, but {owes} was committed before it started"
                 );
             }
@@ -504,8 +498,8 @@ impl World {
                 let is_forked = machine.foreign || self.machines[peer.index()].foreign;
                 ensure!(
                     is_forked,
-                    Promise::Live,
-                    "replica {me} shut out replica {peer}, whose log is its own"
+                    Guarantee::Live,
+                    "replica {me} ignored replica {peer}, whose log is its own"
                 );
             }
             Event::Leading {
@@ -521,13 +515,13 @@ impl World {
             Event::Empty | Event::FormattedTooLate => {
                 ensure!(
                     machine.condition.empty,
-                    Promise::Durable,
+                    Guarantee::Durable,
                     "replica {me} gave up a sound disk"
                 )
             }
             Event::Diverged(position) if !machine.forged => {
-                Promise::Convergent.broken(format_args!(
-                    "replica {me} computed its own books at {position}"
+                Guarantee::Convergent.broken(format_args!(
+                    "replica {me} computed a different checkpoint at {position}"
                 ));
             }
             _ => {}
@@ -538,7 +532,8 @@ impl World {
     /// Runs a job inline if it allows that, as the server does. A third of such jobs go to a pool
     /// instead, as they would when the server's loop is busy.
     fn start_job(&mut self, me: ReplicaId, job: Job) {
-        let (name, lane) = (job.name(), job.lane());
+        let name = job.name();
+        let lane = job.lane();
         let machine = &mut self.machines[me.index()];
         if !job.may_run_inline() || machine.stalled_lanes.contains(&lane) || self.rng.one_in(3) {
             return self.hand_out(me, job);
@@ -548,7 +543,7 @@ impl World {
         let (calls, _) = machine.disk.drive().take_work();
         ensure!(
             calls == 0,
-            Promise::Prompt,
+            Guarantee::Prompt,
             "replica {me} called the disk on its own thread, to {name}"
         );
         match result {
@@ -581,7 +576,8 @@ impl World {
 
     /// Schedules a job to run soon, as if on a thread pool.
     fn hand_out(&mut self, me: ReplicaId, job: Job) {
-        let (number, delay) = (self.sequence, self.rng.about(self.setup.disk_latency));
+        let number = self.sequence;
+        let delay = self.rng.about(self.setup.disk_latency);
         let process = self
             .machine(me)
             .process
@@ -605,9 +601,11 @@ impl World {
         let Some(job) = may_start.then(|| process.jobs.remove(&number)).flatten() else {
             return;
         };
-        let (name, lane, boot) = (job.name(), job.lane(), machine.boots);
+        let name = job.name();
+        let lane = job.lane();
+        let boot = machine.boots;
         if name == "recover" {
-            machine.limit_ruin();
+            machine.limit_destroyed_writes();
         }
         take_bucket_time(&self.buckets);
         let done = Box::new(job.run());
@@ -615,7 +613,8 @@ impl World {
 
         let mut drive = machine.disk.drive();
         let (calls, blocks) = drive.take_work();
-        let (dead, doom) = (drive.dead, machine.doom);
+        let dead = drive.dead;
+        let crash_kind = machine.crash_kind;
         drop(drive);
         let work = self.setup.disk_latency * calls + self.setup.block_time * blocks;
         // A job's delay cannot be changed once it is scheduled. Cap the extra delay, so that a slow
@@ -632,7 +631,7 @@ impl World {
         self.observe_disk(me);
         if dead {
             self.inject(Fault::CrashMidWrite, format_args!("r{me}, in {name}"));
-            return self.end(me, doom);
+            return self.end(me, crash_kind);
         }
         let delay = stall + bucket_time + self.rng.about(work + micros(10));
         self.schedule(

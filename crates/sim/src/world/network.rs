@@ -7,7 +7,7 @@ use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::Message;
 
 use super::{Input, World, WorldEvent};
-use crate::check::{Promise, ensure};
+use crate::check::{Guarantee, ensure};
 use crate::{Fault, millis, replicas, seconds};
 
 /// A message in transit.
@@ -34,7 +34,7 @@ pub struct Link {
 
 /// The probability of each random fault, for any one message.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct MessageFaultRates {
     /// The message is dropped.
     pub loss: f64,
     /// The message is delivered twice.
@@ -93,7 +93,7 @@ impl Messages {
 
 /// What a network rule does with the messages that it matches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
+pub enum RuleAction {
     /// They are lost.
     Dropped,
     /// They are kept in [`Network::held`] until they are released.
@@ -115,14 +115,14 @@ pub struct Network {
     /// With limited bandwidth: when the last message on each link arrives.
     last_arrival: [[Duration; LIMIT]; LIMIT],
     /// The rates of random faults on all links.
-    pub weather: Weather,
+    pub fault_rates: MessageFaultRates,
     /// Filters, each with an action. The last that matches a message applies, whatever the state of
     /// the link.
-    pub rules: Vec<(Messages, Fate)>,
+    pub rules: Vec<(Messages, RuleAction)>,
     /// The messages that rules have held back.
     pub held: Vec<Packet>,
     /// A few old messages of each kind, which the nemesis can replay when they are long obsolete.
-    pub(crate) echoes: Vec<Packet>,
+    pub(crate) old_messages: Vec<Packet>,
 }
 
 impl Network {
@@ -148,7 +148,7 @@ impl World {
     pub(super) fn send(&mut self, from: ReplicaId, receivers: ReplicaSet, mut message: Message) {
         if self.rng.chance(self.setup.encoded) {
             let bytes = self.encode(&message);
-            self.story.absorb(xxhash_rust::xxh3::xxh3_64(&bytes));
+            self.tracer.absorb(xxhash_rust::xxh3::xxh3_64(&bytes));
             let decoded = Message::decode(self.cluster, &bytes);
             message = decoded.unwrap_or_else(|_| {
                 panic!("replica {from} sent what no peer can read: {message:?}")
@@ -176,28 +176,28 @@ impl World {
         let flapped = link
             .flaps
             .is_some_and(|half| (self.now.as_nanos() / half.as_nanos()).is_multiple_of(2));
-        match rule.map(|&(_, fate)| fate) {
-            Some(Fate::Dropped) => return,
-            Some(Fate::Held) => return self.network.held.push(packet),
-            Some(Fate::Copied) => self.network.held.push(packet.clone()),
+        match rule.map(|&(_, action)| action) {
+            Some(RuleAction::Dropped) => return,
+            Some(RuleAction::Held) => return self.network.held.push(packet),
+            Some(RuleAction::Copied) => self.network.held.push(packet.clone()),
             None if link.cut || flapped => return,
-            Some(Fate::Delivered) | None => {}
+            Some(RuleAction::Delivered) | None => {}
         }
-        let weather = self.network.weather;
-        if self.rng.chance(weather.loss) {
+        let fault_rates = self.network.fault_rates;
+        if self.rng.chance(fault_rates.loss) {
             return self.coverage.inject(Fault::LostMessage);
         }
-        if self.rng.chance(weather.garbling) {
+        if self.rng.chance(fault_rates.garbling) {
             return self.garble(&packet.message);
         }
-        if self.rng.chance(weather.repetition) {
+        if self.rng.chance(fault_rates.repetition) {
             self.coverage.inject(Fault::RepeatedMessage);
             self.remember(&packet);
             let delay = self.rng.span(self.setup.network_latency, seconds(1));
             self.deliver(packet.clone(), delay);
         }
         let mut delay = link.delay;
-        if self.rng.chance(weather.delay) {
+        if self.rng.chance(fault_rates.delay) {
             self.coverage.inject(Fault::DelayedMessage);
             delay += self.rng.span(millis(1), seconds(2));
         }
@@ -235,14 +235,14 @@ impl World {
     /// all would be heartbeats.
     fn remember(&mut self, packet: &Packet) {
         const EACH: usize = 6;
-        let echoes = &mut self.network.echoes;
-        let alike: Vec<usize> = (0..echoes.len())
-            .filter(|&nth| echoes[nth].message.kind() == packet.message.kind())
+        let old_messages = &mut self.network.old_messages;
+        let alike: Vec<usize> = (0..old_messages.len())
+            .filter(|&nth| old_messages[nth].message.kind() == packet.message.kind())
             .collect();
         if alike.len() < EACH {
-            echoes.push(packet.clone());
+            old_messages.push(packet.clone());
         } else {
-            echoes[self.rng.of(&alike)] = packet.clone();
+            old_messages[self.rng.of(&alike)] = packet.clone();
         }
     }
 
@@ -259,7 +259,7 @@ impl World {
         let refused = Message::decode(self.cluster, &bytes).is_err();
         ensure!(
             refused,
-            Promise::Verified,
+            Guarantee::Verified,
             "{message:?} was garbled at byte {place}, and still accepted"
         );
     }

@@ -9,12 +9,12 @@ use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::{Caller, Control, Operation};
 use mendlog_replica::{Call, Event, Rejection, StopReason};
 use mendlog_sim::{
-    BucketLie, Cluster, Harm, Messages, Paid, Setup, millis, replicas, seconds, transfer,
+    BucketLie, Cluster, Corruption, Messages, Paid, Setup, millis, replicas, seconds, transfer,
 };
 use mendlog_state::Query;
 use mendlog_store::BLOCK_SIZE;
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// The most that the archive may lack of a cluster that has a working bucket.
 const MAX_LAG: Duration = seconds(2);
@@ -186,7 +186,7 @@ fn a_failing_bucket_delays_no_payment_and_no_start_and_then_catches_up() {
 
         cluster.bucket(0).heal();
         cluster.assert_archived();
-        assert!(cluster.noted(|event| matches!(event, Event::BucketRecovered(_))));
+        assert!(cluster.has_event(|event| matches!(event, Event::BucketRecovered(_))));
     }
 }
 
@@ -216,7 +216,7 @@ fn a_batch_that_is_not_committed_is_not_uploaded() {
     cluster.assert_archived().bucket(0).service().hangs_for = replicas([C, D, E, F]);
     let keys = cluster.bucket(0).keys("/log/");
 
-    cluster.strand(A, [B], transfer(1, 2, 7));
+    cluster.write_uncommitted(A, [B], transfer(1, 2, 7));
     cluster.partition([A, B]);
 
     assert_eq!(cluster.run_for(seconds(5)).bucket(0).keys("/log/"), keys);
@@ -249,7 +249,7 @@ fn nothing_is_written_to_another_ledgers_bucket() {
 #[test]
 fn a_disk_of_another_ledger_does_not_claim_an_empty_bucket() {
     let mut cluster = six();
-    let disks = cluster.rehearsal(3);
+    let disks = cluster.earlier_founding(3);
 
     cluster
         .crash(ALL)
@@ -265,11 +265,14 @@ fn a_disk_of_another_ledger_does_not_claim_an_empty_bucket() {
 fn epochs_are_sealed_read_back_by_two_replicas_and_logged_as_archived() {
     let mut cluster = with_epochs(2);
     for _ in 0..4 {
-        cluster.pass_blocks(16).assert_archived();
+        cluster.commit_blocks(16).assert_archived();
     }
 
     assert!(cluster.archive_status(A).archived_epochs >= 4);
-    cluster.reboot(ALL).assert_archived().assert_promises_kept();
+    cluster
+        .reboot(ALL)
+        .assert_archived()
+        .assert_guarantees_hold();
 }
 
 #[test]
@@ -279,7 +282,7 @@ fn a_single_replica_archives_by_itself() {
         ..Setup::of(1).tiny()
     });
 
-    cluster.pass_blocks(40).assert_archived();
+    cluster.commit_blocks(40).assert_archived();
 
     assert!(cluster.archive_status(A).archived_epochs > 0);
 }
@@ -290,7 +293,7 @@ fn nothing_is_archived_until_every_bucket_has_it() {
     cluster.bucket(1).service().outage = Some(OutageCause::Full);
 
     let status = cluster
-        .pass_blocks(40)
+        .commit_blocks(40)
         .run_for(seconds(10))
         .archive_status(A);
 
@@ -306,7 +309,7 @@ fn the_replica_that_uploaded_an_epoch_cannot_vouch_for_it_alone() {
     cluster.bucket(0).service().hangs_for = replicas([A, C, D, E, F]);
 
     let status = cluster
-        .pass_blocks(40)
+        .commit_blocks(40)
         .run_for(seconds(15))
         .archive_status(B);
 
@@ -323,7 +326,7 @@ fn the_replica_that_uploaded_an_epoch_cannot_vouch_for_it_alone() {
 fn the_read_back_repairs_what_was_damaged_after_it_was_uploaded() {
     let mut cluster = with_epochs(1);
     let bucket = cluster.bucket(0);
-    cluster.pass_blocks(18);
+    cluster.commit_blocks(18);
     cluster.run_until("an epoch is sealed", |_| {
         !bucket.keys("/epochs/").is_empty()
     });
@@ -334,19 +337,19 @@ fn the_read_back_repairs_what_was_damaged_after_it_was_uploaded() {
     bucket.service().is_harmed = false;
 
     cluster.assert_archived();
-    assert!(cluster.noted(|event| matches!(event, Event::BucketRepaired { .. })));
+    assert!(cluster.has_event(|event| matches!(event, Event::BucketRepaired { .. })));
 }
 
 #[test]
 fn an_archive_that_is_added_to_an_old_ledger_gets_all_its_history() {
     let mut cluster = six_tiny();
-    cluster.pass_blocks(100).assert_converges().add_bucket();
+    cluster.commit_blocks(100).assert_converges().add_bucket();
 
     for replica in ALL {
         cluster.reboot([replica]).assert_converges();
     }
 
-    cluster.pass_blocks(10).assert_archived();
+    cluster.commit_blocks(10).assert_archived();
     assert!(cluster.archive_status(A).archived_epochs > 5);
 }
 
@@ -354,12 +357,12 @@ fn an_archive_that_is_added_to_an_old_ledger_gets_all_its_history() {
 fn a_bucket_that_is_emptied_is_filled_again() {
     for pattern in ["", "0000000000000000/"] {
         let mut cluster = with_epochs(2);
-        cluster.pass_blocks(40).assert_archived();
+        cluster.commit_blocks(40).assert_archived();
 
         assert!(cluster.bucket(0).remove(pattern).len() > 20);
 
         cluster.assert_archived();
-        assert!(cluster.noted(|event| matches!(event, Event::BucketEmptied(_))));
+        assert!(cluster.has_event(|event| matches!(event, Event::BucketEmptied(_))));
     }
 }
 
@@ -371,13 +374,13 @@ fn the_scrub_finds_and_repairs_damage_to_old_objects() {
     };
     setup.tuning.scrub_period = seconds(10);
     let mut cluster = Cluster::led_by(A, setup);
-    cluster.pass_blocks(40).assert_archived();
+    cluster.commit_blocks(40).assert_archived();
 
     assert!(cluster.bucket(0).corrupt("/log/0000000000/001/") > 0);
     assert!(!cluster.bucket(1).remove("/tables/epoch/").is_empty());
 
     cluster.assert_archived();
-    assert!(cluster.noted(|event| matches!(event, Event::BucketRepaired { .. })));
+    assert!(cluster.has_event(|event| matches!(event, Event::BucketRepaired { .. })));
 }
 
 #[test]
@@ -403,19 +406,22 @@ fn a_hole_in_the_log_since_the_last_seal_is_filled_without_waiting_for_the_epoch
 fn an_entry_that_is_destroyed_on_all_six_is_repaired_from_the_archive() {
     for mut cluster in [with_buckets(1), with_epochs(1)] {
         let x = cluster.commit(transfer(1, 2, 100));
-        cluster.pass_blocks(20).assert_converges().assert_archived();
+        cluster
+            .commit_blocks(20)
+            .assert_converges()
+            .assert_archived();
 
         cluster
             .crash(ALL)
-            .damage_with(ALL, x.position, Harm::Zero)
+            .damage_with(ALL, x.position, Corruption::Zero)
             .start(ALL);
 
-        cluster.assert_holds(x).assert_mends();
+        cluster.assert_holds(x).assert_repairs();
         assert!(
             ALL.iter()
                 .any(|&it| cluster.status(it).counters.blocks_from_archive > 0)
         );
-        assert!(!cluster.noted(|event| matches!(event, Event::Lost(_))));
+        assert!(!cluster.has_event(|event| matches!(event, Event::Lost(_))));
     }
 }
 
@@ -424,7 +430,7 @@ fn the_second_bucket_repairs_an_entry_while_the_first_hangs() {
     let mut cluster = with_buckets(2);
     let x = cluster.commit(transfer(1, 2, 100));
     cluster
-        .pass_blocks(3)
+        .commit_blocks(3)
         .assert_archived()
         .bucket(0)
         .service()
@@ -432,7 +438,7 @@ fn the_second_bucket_repairs_an_entry_while_the_first_hangs() {
     let began = cluster.world.now();
 
     cluster
-        .damage_with(ALL, x.position, Harm::Zero)
+        .damage_with(ALL, x.position, Corruption::Zero)
         .assert_holds(x);
 
     assert!(cluster.world.now() < began + seconds(3));
@@ -450,7 +456,7 @@ fn a_hung_bucket_does_not_keep_an_entry_from_being_spliced() {
     cluster
         .damage([A, B, C], first)
         .damage([D, E, F], first + 1)
-        .assert_mends();
+        .assert_repairs();
 
     assert!(cluster.world.now() < began + seconds(3));
 }
@@ -466,9 +472,11 @@ fn an_outage_is_not_a_loss_but_a_bucket_that_says_no_is() {
     for outage in outages {
         let mut cluster = with_buckets(1);
         let x = cluster.commit(transfer(1, 2, 100));
-        cluster.pass_blocks(3).assert_archived();
+        cluster.commit_blocks(3).assert_archived();
         outage(&cluster);
-        cluster.damage_with(ALL, x.position, Harm::Zero).scrub(C);
+        cluster
+            .damage_with(ALL, x.position, Corruption::Zero)
+            .scrub(C);
 
         let read = Call::Read(
             Caller::Operator,
@@ -514,9 +522,9 @@ fn pruned() -> (Cluster, Paid) {
             ..Setup::of(6).tiny()
         },
     );
-    let x = cluster.pass_blocks(5).commit(transfer(1, 2, 100));
+    let x = cluster.commit_blocks(5).commit(transfer(1, 2, 100));
     while ALL.iter().any(|&it| cluster.status(it).pruned_epochs < 2) {
-        cluster.pass_blocks(8).assert_archived();
+        cluster.commit_blocks(8).assert_archived();
     }
     cluster.run_for(seconds(1));
     (cluster, x)
@@ -561,11 +569,11 @@ fn a_replica_that_kept_an_epoch_puts_back_what_both_buckets_lost() {
             ..Setup::of(6).tiny()
         },
     );
-    let x = cluster.pass_blocks(5).commit(transfer(1, 2, 100));
+    let x = cluster.commit_blocks(5).commit(transfer(1, 2, 100));
     cluster.world.setup.keep = Duration::ZERO;
     cluster.reboot([A, B, C, D, E]);
     while cluster.status(C).pruned_epochs < 2 {
-        cluster.pass_blocks(8).assert_archived();
+        cluster.commit_blocks(8).assert_archived();
     }
     cluster.run_for(seconds(1));
 
@@ -573,7 +581,7 @@ fn a_replica_that_kept_an_epoch_puts_back_what_both_buckets_lost() {
     remove_block(&cluster, 1, x);
 
     cluster.assert_holds(x).assert_archived();
-    assert!(!cluster.noted(|event| matches!(event, Event::ArchivedEntriesLost(_))));
+    assert!(!cluster.has_event(|event| matches!(event, Event::ArchivedEntriesLost(_))));
 }
 
 #[test]
@@ -632,7 +640,7 @@ fn the_operator_can_accept_the_loss_of_archived_entries() {
 
         cluster
             .assert_serves()
-            .pass_blocks(20)
+            .commit_blocks(20)
             .run_until("archiving goes on", |cluster| {
                 cluster.archive_status(A).archived_epochs > archived
             });
@@ -652,7 +660,7 @@ fn a_lost_table_of_an_archived_epoch_does_not_stop_writes() {
     cluster.scrub(C);
 
     assert_eq!(pay_once(cluster.run_for(seconds(20))), Ok(()));
-    assert!(cluster.noted(|event| matches!(event, Event::ArchivedBlockGivenUp(_))));
+    assert!(cluster.has_event(|event| matches!(event, Event::ArchivedBlockGivenUp(_))));
 }
 
 #[test]

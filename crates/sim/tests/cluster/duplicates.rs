@@ -4,14 +4,17 @@
 //! A world has one machine for each replica number, so each test runs two worlds with the same
 //! history.
 
+use mendlog_replica::recovery::RecoveryError;
 use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
 
-use crate::cast::*;
+use crate::fixtures::*;
+use crate::startup::contents;
 
 /// Returns the real cluster and a running copy of it. Replica A leads the same view in both, and
 /// all twelve boot IDs differ.
 fn with_running_copy() -> (Cluster, Cluster) {
-    let (mut real, mut copy) = (six(), six());
+    let mut real = six();
+    let mut copy = six();
     copy.world.rng.any();
     for cluster in [&mut real, &mut copy] {
         cluster
@@ -62,15 +65,91 @@ fn a_view_change_in_a_copy_of_the_cluster_does_not_depose_the_real_primary() {
 /// which then has a majority. No replica hears both copies of C.
 #[test]
 fn a_replica_that_runs_on_both_sides_of_a_partition_causes_no_stale_read() {
-    let (mut first_side, mut second_side) = (six(), six());
+    let mut first_side = six();
+    let mut second_side = six();
     second_side
-        .regroup([A, B])
+        .repartition([A, B])
         .pause([A, B])
         .reboot([C])
         .commit(transfer(1, 2, 100));
     let x = second_side.commit(transfer(1, 2, 100));
 
     // The first side's processes were paused meanwhile, so its primary has yet to time out.
-    let read = first_side.regroup([A, B, C]).look_up(A, x.transfer.id);
+    let read = first_side.repartition([A, B, C]).look_up(A, x.transfer.id);
     first_side.assert_unanswered(read, seconds(1));
+}
+
+/// Returns the real cluster, and a stopped staging cluster that began as a copy of it. Each has
+/// since committed different blocks.
+fn with_staging(
+    start: fn() -> Cluster,
+    real_blocks: usize,
+    staging_blocks: usize,
+) -> (Cluster, Cluster) {
+    let mut cluster = start();
+    let mut staging = start();
+    staging.commit(transfer(2, 1, 7));
+    staging
+        .commit_blocks(staging_blocks)
+        .assert_converges()
+        .run_for(millis(200))
+        .crash(ALL);
+    cluster
+        .commit_blocks(real_blocks)
+        .assert_converges()
+        .run_for(millis(200));
+    (cluster, staging)
+}
+
+/// The staging cluster is started with the real one's `--peers`. Its messages reach the real
+/// replicas, and it receives nothing.
+#[test]
+fn a_forked_copy_that_is_given_the_real_clusters_addresses_does_not_stop_it() {
+    let (mut cluster, mut staging) = with_staging(six, 5, 2);
+    staging.hold(Messages::all()).start(ALL);
+
+    for round in 0..400 {
+        if round == 200 {
+            cluster.reboot(ALL);
+        }
+        cluster
+            .deliver(staging.run_for(millis(20)).take_held(Messages::all()))
+            .run_for(millis(20));
+        assert_eq!(
+            ALL.map(|replica| cluster.status(replica).stopped),
+            [None; 6]
+        );
+    }
+    assert!(cluster.leader().is_some());
+    cluster.assert_serves();
+}
+
+#[test]
+fn a_recovery_does_not_take_a_forked_disk_for_the_most_recent_one() {
+    for start in [six, six_tiny] {
+        let (mut cluster, staging) = with_staging(start, 10, 30);
+        let disks = ALL.map(|replica| staging.disk_image(replica));
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster
+            .settle()
+            .crash(ALL)
+            .wipe([A, B, C])
+            .mount_foreign([D], &disks);
+
+        let before = contents(&cluster, D);
+
+        let plan = cluster.plan_recovery(ALL).unwrap();
+        for replica in [A, B, C, E, F] {
+            cluster.apply_recovery(&plan, replica).unwrap();
+        }
+        let applied = cluster.apply_recovery(&plan, D);
+        assert!(
+            matches!(applied, Err(RecoveryError::Conflict(..))),
+            "{applied:?}"
+        );
+        assert!(contents(&cluster, D) == before);
+
+        cluster.wipe([D]).recover(ALL);
+        cluster.start(ALL).assert_serves().assert_holds(x);
+    }
 }

@@ -4,7 +4,7 @@ use mendlog_sim::evaluation::{Experiment, Layout, Verdict, repair_cost};
 use mendlog_store::BLOCK_SIZE;
 
 /// Runs these cases, and returns how many recovered and how many refused writes.
-fn coverage(experiment: Experiment, cases: impl Iterator<Item = u64>) -> (usize, usize) {
+fn count_verdicts(experiment: Experiment, cases: impl Iterator<Item = u64>) -> (usize, usize) {
     let run = |&case: &u64| {
         let verdict = std::panic::catch_unwind(|| experiment.run(case));
         verdict.unwrap_or_else(|_| panic!("case {case} of {experiment:?} went wrong"))
@@ -25,7 +25,7 @@ fn patterns(replicas: u8, entries: u8, layout: Layout) -> Experiment {
 #[test]
 fn every_pattern_of_damage_to_four_entries_on_three_replicas() {
     assert_eq!(
-        coverage(patterns(3, 4, Layout::BlockEach), 0..4096),
+        count_verdicts(patterns(3, 4, Layout::BlockEach), 0..4096),
         (2401, 1695)
     );
 }
@@ -33,26 +33,27 @@ fn every_pattern_of_damage_to_four_entries_on_three_replicas() {
 #[test]
 fn every_pattern_of_damage_to_two_entries_on_six_replicas() {
     assert_eq!(
-        coverage(patterns(6, 2, Layout::OneBlock), 0..4096),
+        count_verdicts(patterns(6, 2, Layout::OneBlock), 0..4096),
         (3969, 127)
     );
 }
 
 #[test]
 fn some_patterns_of_damage_to_entries_that_share_a_block() {
-    let (recovered, refused) = coverage(patterns(3, 4, Layout::OneBlock), (0..4096).step_by(131));
+    let (recovered, refused) =
+        count_verdicts(patterns(3, 4, Layout::OneBlock), (0..4096).step_by(131));
     assert!(recovered > 0 && refused > 0);
 }
 
 #[test]
 fn a_sample_of_each_random_experiment_recovers() {
     for experiment in Experiment::SAMPLED {
-        assert_eq!(coverage(experiment, 0..20), (20, 0));
+        assert_eq!(count_verdicts(experiment, 0..20), (20, 0));
     }
 }
 
 #[test]
-fn mending_one_entry_among_thirty_thousand_takes_one_block_and_one_round_trip() {
+fn repairing_one_entry_among_thirty_thousand_takes_one_block_and_one_round_trip() {
     let cost = repair_cost();
     assert!(
         cost.messages == 2 && cost.bytes < BLOCK_SIZE + 200,

@@ -7,7 +7,7 @@ use mendlog_replica::{Event, Lane, Reason, ReasonCounts};
 use mendlog_sim::{Cluster, Messages, Setup, micros, millis, seconds, transfer};
 use mendlog_store::{FileName, TableKind};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// The labels of the reasons that have been counted.
 fn labels(counts: ReasonCounts) -> Vec<&'static str> {
@@ -66,10 +66,8 @@ fn settled(round_trip: Duration) -> Cluster {
 
 /// Sends a payment through this replica, and returns how long it takes to be answered.
 fn time_to_pay(cluster: &mut Cluster, replica: u8) -> Duration {
-    let (began, token) = (
-        cluster.world.now(),
-        cluster.submit(replica, transfer(1, 2, 1)),
-    );
+    let began = cluster.world.now();
+    let token = cluster.submit(replica, transfer(1, 2, 1));
     cluster.run_until("it is answered", |cluster| cluster.is_answered(token));
     assert!(cluster.response(token).is_ok());
     cluster.world.now() - began
@@ -188,7 +186,7 @@ fn a_new_primary_gets_the_whole_timeout() {
 }
 
 #[test]
-fn a_deaf_backup_gets_no_support_between_two_heartbeats() {
+fn a_backup_that_cannot_hear_the_primary_wins_no_pre_vote_between_two_heartbeats() {
     let mut cluster = settled(Duration::ZERO);
     cluster.cut([A], [B]).run_for(seconds(5));
     assert_eq!(views_started(&cluster), 1);
@@ -200,7 +198,7 @@ fn with_long_log() -> Cluster {
     let mut setup = Setup::of(6);
     setup.tuning.window_blocks = 128;
     let mut cluster = Cluster::led_by(A, setup);
-    cluster.pass_blocks(3900).run_for(seconds(1));
+    cluster.commit_blocks(3900).run_for(seconds(1));
     cluster.world.setup.block_time = micros(800);
     cluster
 }
@@ -210,21 +208,24 @@ fn a_restarted_replica_counts_once_it_has_checked_the_end_of_its_log() {
     let mut cluster = with_long_log();
     cluster
         .stop([E, F])
-        .pass_blocks(10)
+        .commit_blocks(10)
         .start([E, F])
         .run_for(millis(300));
     let pause = time_to_pay(cluster.crash([A]), C);
     assert!(pause < millis(200), "{pause:?}");
-    cluster.start([A]).assert_converges().assert_promises_kept();
+    cluster
+        .start([A])
+        .assert_converges()
+        .assert_guarantees_hold();
 }
 
 #[test]
-fn damage_that_a_restarted_replica_finds_after_it_counts_is_mended() {
+fn damage_that_a_restarted_replica_finds_after_it_counts_is_repaired() {
     let mut cluster = six();
     cluster.world.setup.tuning.window_blocks = 4;
     let paid = cluster.commit(transfer(1, 2, 100));
     cluster
-        .pass_blocks(100)
+        .commit_blocks(100)
         .run_for(millis(200))
         .stop([F])
         .damage([F], paid.position);
@@ -234,7 +235,7 @@ fn damage_that_a_restarted_replica_finds_after_it_counts_is_mended() {
         .run_until_confirmed(F)
         .run_for(millis(100));
     assert_eq!(cluster.status(F).damaged_blocks, 1);
-    cluster.heal().assert_mends().assert_holds(paid);
+    cluster.heal().assert_repairs().assert_holds(paid);
 }
 
 #[test]
@@ -252,7 +253,7 @@ fn a_cold_start_with_a_long_replay_takes_one_view() {
     cluster.commit(transfer(1, 2, 1));
     cluster.run_for(seconds(5)).assert_converges();
     assert_eq!(views_started(&cluster), before + 1);
-    assert!(!cluster.noted(|event| matches!(event, Event::Resigned { .. })));
+    assert!(!cluster.has_event(|event| matches!(event, Event::Resigned { .. })));
 }
 
 #[test]
@@ -277,7 +278,7 @@ fn a_payment_that_meets_a_damaged_index_does_not_wait_for_the_repair_to_be_writt
     let paid = cluster.commit(transfer(1, 2, 100));
     // Restart, to empty the caches.
     cluster
-        .pass_blocks(9)
+        .commit_blocks(9)
         .assert_converges()
         .settle()
         .nominate(A)
@@ -295,7 +296,7 @@ fn a_payment_that_meets_a_damaged_index_does_not_wait_for_the_repair_to_be_writt
     let duplicate = cluster.stall([A], Lane::Read).submit(A, paid.transfer);
     assert!(cluster.run_for(millis(10)).is_answered(duplicate));
     assert!(cluster.status(A).damaged_blocks > 0);
-    cluster.unstall([A], Lane::Read).heal().assert_mends();
+    cluster.unstall([A], Lane::Read).heal().assert_repairs();
 }
 
 #[test]

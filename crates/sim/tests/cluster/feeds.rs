@@ -6,12 +6,13 @@ use std::time::Duration;
 use mendlog_base::Position;
 use mendlog_ledger::{Account, BankId, Caller, Operation};
 use mendlog_replica::{Call, Reply};
-use mendlog_sim::{Cluster, FollowerSpec, Harm, Mark, Setup, account, millis, seconds, transfer};
+use mendlog_sim::{
+    Cluster, Corruption, FollowerSpec, Mark, Setup, account, millis, seconds, transfer,
+};
 use mendlog_state::{Found, Query};
 use mendlog_store::TableKind;
 
-use crate::cast::*;
-use crate::found::tables;
+use crate::fixtures::*;
 
 fn bank(number: u32) -> Caller {
     Caller::Bank(BankId(number))
@@ -61,7 +62,7 @@ fn followers_that_keep_up_get_their_entries_from_the_tail() {
     follow_all(cluster.keep_in_tails(1000), millis(50), None);
     pay(&mut cluster, 40);
 
-    cluster.assert_followers_catch_up().assert_promises_kept();
+    cluster.assert_followers_catch_up().assert_guarantees_hold();
     assert!(cluster.world.coverage.reached(Mark::FeedReadTail) > 20);
 }
 
@@ -71,7 +72,7 @@ fn a_slow_follower_falls_back_to_history_and_rejoins_with_no_gap_or_repeat() {
     follow_all(cluster.keep_in_tails(40), millis(200), None);
     pay(&mut cluster, 100);
 
-    cluster.assert_followers_catch_up().assert_promises_kept();
+    cluster.assert_followers_catch_up().assert_guarantees_hold();
     assert!(cluster.world.coverage.reached(Mark::FeedFellBack) > 0);
     assert!(cluster.world.coverage.reached(Mark::FeedReadTail) > 0);
 }
@@ -89,7 +90,7 @@ fn a_page_that_is_cut_short_by_a_limit_is_resumed_at_the_next_entry() {
         cluster.run_for(millis(200));
     }
 
-    cluster.assert_followers_catch_up().assert_promises_kept();
+    cluster.assert_followers_catch_up().assert_guarantees_hold();
 }
 
 #[test]
@@ -98,7 +99,7 @@ fn followers_that_start_far_behind_read_history_in_small_pages() {
     pay(&mut cluster, 40);
     follow_all(&mut cluster, millis(10), Some(7));
 
-    cluster.assert_followers_catch_up().assert_promises_kept();
+    cluster.assert_followers_catch_up().assert_guarantees_hold();
 }
 
 #[test]
@@ -107,7 +108,7 @@ fn a_tail_that_was_overtaken_by_the_segments_starts_again_and_skips_nothing() {
     follow_all(cluster.keep_in_tails(1000), millis(100), None);
     pay(&mut cluster, 60);
 
-    cluster.assert_followers_catch_up().assert_promises_kept();
+    cluster.assert_followers_catch_up().assert_guarantees_hold();
 }
 
 #[test]
@@ -123,7 +124,7 @@ fn followers_go_on_through_crashes_and_a_rebuild() {
     cluster
         .run_for(seconds(1))
         .assert_followers_catch_up()
-        .assert_promises_kept();
+        .assert_guarantees_hold();
 }
 
 #[test]
@@ -133,7 +134,7 @@ fn a_transfer_that_was_refused_before_an_account_was_opened_never_joins_its_bank
     let opened = cluster.commit_all([open(2)]).first;
 
     assert_eq!(first_page(&mut cluster, A, bank(2)), [opened]);
-    cluster.assert_promises_kept();
+    cluster.assert_guarantees_hold();
 }
 
 #[test]
@@ -147,11 +148,11 @@ fn a_damaged_bank_index_is_repaired_by_the_read_that_meets_it() {
     // directory, and its keys. Damage the last two.
     let segment = tables(&cluster, TableKind::SegmentIndex)[1];
     for leaf in [2, 3] {
-        cluster.damage_block([F], (segment, leaf), Harm::FlipBit);
+        cluster.damage_block([F], (segment, leaf), Corruption::FlipBit);
     }
     assert_eq!(first_page(&mut cluster, F, bank(3)), expected);
-    assert_eq!(cluster.world.coverage.reached(Mark::TableBlockMended), 2);
-    cluster.assert_promises_kept();
+    assert_eq!(cluster.world.coverage.reached(Mark::TableBlockRepaired), 2);
+    cluster.assert_guarantees_hold();
 }
 
 fn first_page(cluster: &mut Cluster, replica: u8, feed: Caller) -> Vec<Position> {
@@ -198,5 +199,5 @@ fn a_follower_gets_through_history_on_disks_too_slow_for_a_full_page() {
         limit: None,
     });
 
-    cluster.assert_followers_catch_up().assert_promises_kept();
+    cluster.assert_followers_catch_up().assert_guarantees_hold();
 }

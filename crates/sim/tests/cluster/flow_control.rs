@@ -6,7 +6,7 @@ use mendlog_replica::{Call, CallToken, Overload, Rejection, Unavailability};
 use mendlog_sim::flow::{Requirement, Scenario};
 use mendlog_sim::{Cluster, Messages, Setup, micros, millis, seconds, transfer};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// The seed of a scenario with three sites, whose disks are slow enough that a run has few
 /// transfers to simulate.
@@ -34,13 +34,13 @@ fn the_backlog_of_an_outage_drains_at_nearly_the_best_rate() {
 
 /// Sends a request with this many transfers as a bank, and does not wait.
 fn send(cluster: &mut Cluster, replica: u8, bank: u32, transfers: usize) -> CallToken {
-    let open_segment = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); transfers]);
+    let numbered = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); transfers]);
     let id = RequestId {
         caller: Caller::Bank(BankId(bank)),
         client: ClientId(1),
-        number: open_segment.id().number,
+        number: numbered.id().number,
     };
-    let request = Request::new(id, &open_segment.operations().collect::<Vec<_>>()).unwrap();
+    let request = Request::new(id, &numbered.operations().collect::<Vec<_>>()).unwrap();
     cluster.call(replica, Call::Write(request))
 }
 
@@ -54,7 +54,7 @@ fn a_replica_with_a_backlog_of_large_writes_still_forwards_small_ones() {
         10_000
     );
 
-    cluster.lift("forward");
+    cluster.clear_rules_for("forward");
     for bank in [1, 2] {
         let small = send(&mut cluster, F, bank, 1);
         assert!(cluster.run_for(millis(20)).is_answered(small));
@@ -74,7 +74,7 @@ fn a_backlog_that_does_not_move_is_shed_and_only_its_own_bank_is_refused() {
     cluster.hold(Messages::of("forward"));
     let flood: Vec<_> = (0..80).map(|_| send(&mut cluster, F, 1, 200)).collect();
     let last = *flood.last().unwrap();
-    cluster.run_for(millis(10)).lift("forward");
+    cluster.run_for(millis(10)).clear_rules_for("forward");
 
     let other = send(&mut cluster, F, 2, 200);
     assert!(cluster.run_for(millis(20)).is_answered(other));
@@ -135,7 +135,7 @@ fn a_lost_forward_is_sent_again_in_time_however_long_the_timeout_is() {
     assert!(
         cluster
             .run_for(millis(10))
-            .lift("forward")
+            .clear_rules_for("forward")
             .response(token)
             .is_ok()
     );
@@ -145,7 +145,7 @@ fn a_lost_forward_is_sent_again_in_time_however_long_the_timeout_is() {
 /// flood fills several before that rate has risen. Applying must not stop to wait for them to be
 /// flushed.
 #[test]
-fn a_sudden_flood_on_a_quiet_ledger_does_not_stop_payments_for_the_pace_of_maintenance_tasks() {
+fn a_sudden_flood_on_a_quiet_ledger_does_not_make_payments_wait_for_maintenance() {
     let setup = Setup {
         disk_latency: micros(50),
         block_time: micros(10),

@@ -8,7 +8,7 @@ use mendlog_replica::{Call, Rejection, Reply};
 use mendlog_sim::{Cluster, Response, account, hold, millis, seconds, transfer};
 use mendlog_state::{Found, Query};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// Opens account 10 for bank 2. Accounts 1 to 4 are bank 1's.
 fn with_two_banks(mut cluster: Cluster) -> Cluster {
@@ -65,10 +65,8 @@ fn a_bank_over_its_rate_is_refused_before_anything_is_logged_and_others_are_not(
     set_limit(&mut cluster, 1, Limit::TransfersPerSecond, 100);
     assert!(pay(&mut cluster, 1, 1, 90).is_ok());
 
-    let (end, refused) = (
-        cluster.settle().status(A).durable,
-        request(&mut cluster, 1, 1, transfer(1, 2, 1), 50),
-    );
+    let end = cluster.settle().status(A).durable;
+    let refused = request(&mut cluster, 1, 1, transfer(1, 2, 1), 50);
     assert_eq!(
         cluster.ask(F, Call::Write(refused.clone())),
         Err(Rejection::TransferRateLimit)
@@ -144,7 +142,7 @@ fn limits_and_counts_of_holds_come_back_from_a_checkpoint_and_reach_an_empty_dis
     let first = request(&mut cluster, 1, 1, hold(1, 2, 1, 3600), 2);
     let position = cluster.write(&first).first;
     cluster
-        .pass_blocks(12)
+        .commit_blocks(12)
         .assert_converges()
         .run_for(seconds(1));
     assert!(

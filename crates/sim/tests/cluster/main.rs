@@ -1,49 +1,42 @@
-//! Whole clusters, in scripted stories and in random runs.
+//! Tests of whole simulated clusters, with one module for each subject.
+//!
+//! Tests named `rule_N_…` and `case_N_…` cover the numbered rules and fault cases of
+//! `docs/design/protocol.md`. Many of the others reproduce a bug that a random run once found.
+//! `journal/simulator-bugs.md` describes those.
 
+mod account_tables;
+mod adaptive_timeout;
 mod archive;
-mod disk_errors;
+mod basics;
+mod bounded_queues;
+mod checkpoints;
+mod clocks;
+mod disk_faults;
 mod duplicates;
 mod evaluation;
 mod failover;
 mod feeds;
+mod fixtures;
 mod flow_control;
-mod found;
-mod harness;
-mod hindered;
+mod full_disks;
+mod leadership;
 mod limits;
-mod measurements;
-mod mistakes;
+mod lost_entries;
 mod offline_tools;
+mod recompute;
 mod recovery;
 mod relays;
-mod reviewed;
+mod repair;
+mod restored_files;
+mod retries;
 mod rules;
+mod scrub;
 mod sealing;
 mod seeds;
 mod sites;
-mod stalls;
-mod starts;
-mod survival;
-
-/// The six replicas, as `docs/design/protocol.md` names them.
-mod cast {
-    use mendlog_sim::{Cluster, Setup};
-
-    pub const A: u8 = 0;
-    pub const B: u8 = 1;
-    pub const C: u8 = 2;
-    pub const D: u8 = 3;
-    pub const E: u8 = 4;
-    pub const F: u8 = 5;
-    pub const ALL: [u8; 6] = [A, B, C, D, E, F];
-
-    /// Six, led by A.
-    pub fn six() -> Cluster {
-        Cluster::led_by(A, Setup::of(6))
-    }
-
-    /// The same, with a checkpoint every few payments.
-    pub fn six_tiny() -> Cluster {
-        Cluster::led_by(A, Setup::of(6).tiny())
-    }
-}
+mod splicing;
+mod startup;
+mod state_transfer;
+mod status_timings;
+mod superblock;
+mod view_change;

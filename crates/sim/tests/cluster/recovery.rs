@@ -12,12 +12,12 @@ use mendlog_replica::recovery::{
 };
 use mendlog_replica::{Event, OpenError};
 use mendlog_sim::{
-    Cluster, Coverage, Ending, Files, Harm, Mark, Messages, Outage, Setup, Trace, replicas,
-    seconds, simulate_disaster, transfer,
+    Cluster, Corruption, Coverage, CrashKind, Files, Mark, Messages, Outage, Setup, Trace,
+    replicas, seconds, simulate_disaster, transfer,
 };
 use mendlog_store::FileName;
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 const PROVEN_BY_THREE: Verdict = Verdict::Proven {
     old_disks_tolerated: 0,
@@ -40,7 +40,7 @@ fn assert_stuck(cluster: &mut Cluster) {
 
 /// The contents of every file on a replica's disk.
 fn contents(cluster: &Cluster, replica: u8) -> Vec<(FileName, Vec<u8>)> {
-    let medium = cluster.snapshot(replica).medium;
+    let medium = cluster.disk_image(replica).medium;
     let read = |file| (file, medium.read(file, 0, 1024).unwrap().to_vec());
     medium.list().into_iter().map(read).collect()
 }
@@ -65,13 +65,13 @@ fn three_replicas_lose_their_superblocks_and_the_other_three_prove_that_nothing_
         .start(ALL)
         .assert_serves()
         .assert_holds(paid)
-        .assert_mends();
+        .assert_repairs();
 }
 
 #[test]
 fn with_every_superblock_lost_the_log_and_its_checkpoint_are_found_and_nothing_is_called_proven() {
     let mut cluster = six_tiny();
-    let paid = cluster.pass_blocks(20).commit(transfer(1, 2, 100));
+    let paid = cluster.commit_blocks(20).commit(transfer(1, 2, 100));
     cluster
         .settle()
         .lose_superblocks(ALL)
@@ -93,14 +93,14 @@ fn with_every_superblock_lost_the_log_and_its_checkpoint_are_found_and_nothing_i
         .start(ALL)
         .assert_serves()
         .assert_holds(paid)
-        .assert_mends();
-    assert!(!cluster.noted(|event| matches!(event, Event::Recomputing(_))));
+        .assert_repairs();
+    assert!(!cluster.has_event(|event| matches!(event, Event::Recomputing(_))));
 }
 
 #[test]
 fn one_surviving_disk_is_enough_and_formatted_ones_are_no_witnesses() {
     let mut cluster = six_tiny();
-    let paid = cluster.pass_blocks(20).commit(transfer(1, 2, 100));
+    let paid = cluster.commit_blocks(20).commit(transfer(1, 2, 100));
     cluster.settle().crash(ALL).format([A, B, C, D]).wipe([E]);
     assert_stuck(&mut cluster);
 
@@ -117,7 +117,7 @@ fn one_surviving_disk_is_enough_and_formatted_ones_are_no_witnesses() {
         .start(ALL)
         .assert_serves()
         .assert_holds(paid)
-        .assert_mends();
+        .assert_repairs();
 }
 
 #[test]
@@ -137,11 +137,13 @@ fn disks_that_lack_the_kept_log_form_no_view_without_one_that_has_it() {
 fn a_damaged_tail_that_three_never_held_is_proven_unacknowledged_and_dropped() {
     let mut cluster = six();
     let paid = cluster.commit(transfer(1, 2, 100));
-    let stranded = cluster.settle().strand(A, [B, C], transfer(1, 2, 7));
+    let uncommitted = cluster
+        .settle()
+        .write_uncommitted(A, [B, C], transfer(1, 2, 7));
     cluster
         .crash(ALL)
         .heal()
-        .damage_with([A, B, C], stranded.position, Harm::Zero);
+        .damage_with([A, B, C], uncommitted.position, Corruption::Zero);
     assert_stuck(&mut cluster);
 
     let report = cluster.recover(ALL);
@@ -151,14 +153,14 @@ fn a_damaged_tail_that_three_never_held_is_proven_unacknowledged_and_dropped() {
     );
     assert_eq!(
         report.disks[1].dropped.recorded_end,
-        Some(stranded.position)
+        Some(uncommitted.position)
     );
     cluster
         .start(ALL)
         .assert_serves()
         .assert_holds(paid)
-        .assert_mends();
-    assert_eq!(cluster.position_of(stranded.transfer.id), None);
+        .assert_repairs();
+    assert_eq!(cluster.position_of(uncommitted.transfer.id), None);
 }
 
 #[test]
@@ -166,12 +168,16 @@ fn a_damaged_tail_that_four_held_is_said_to_be_at_risk_and_its_bytes_are_saved()
     let mut cluster = six();
     cluster.stop([E, F]);
     let doomed = cluster.commit_and_crash(A, transfer(1, 2, 100));
-    let (spot, _) = cluster
+    let (location, _) = cluster
         .world
         .find_entry(ReplicaId(B), doomed.position)
         .unwrap();
     cluster.crash(ALL).damage([A, B, C, D], doomed.position);
-    let damaged = cluster.snapshot(B).medium.read(spot.0, spot.1, 1).unwrap();
+    let damaged = cluster
+        .disk_image(B)
+        .medium
+        .read(location.0, location.1, 1)
+        .unwrap();
 
     // Wipe the primary. Its superblock may say that the entry was committed, and the entry would
     // then be kept as a lost entry instead of being dropped.
@@ -185,13 +191,13 @@ fn a_damaged_tail_that_four_held_is_said_to_be_at_risk_and_its_bytes_are_saved()
         (dropped.damaged_blocks, dropped.recorded_end),
         (1, Some(doomed.position))
     );
-    cluster.start(ALL).assert_serves().assert_mends();
+    cluster.start(ALL).assert_serves().assert_repairs();
     let backup = FileName::Recovery(report.founding.incarnation);
     assert_eq!(
         cluster
-            .snapshot(B)
+            .disk_image(B)
             .medium
-            .read(backup, 1 + spot.1 - report.committed.blocks, 1)
+            .read(backup, 1 + location.1 - report.committed.blocks, 1)
             .unwrap(),
         damaged
     );
@@ -220,12 +226,12 @@ fn a_tail_that_is_damaged_everywhere_in_different_entries_is_spliced_and_kept() 
     cluster
         .start(ALL)
         .assert_serves()
-        .assert_mends()
-        .assert_promises_kept();
+        .assert_repairs()
+        .assert_guarantees_hold();
 }
 
 #[test]
-fn a_committed_entry_with_no_intact_copy_is_reported_and_never_cut() {
+fn a_committed_entry_with_no_intact_copy_is_reported_and_never_truncated() {
     let mut cluster = six();
     let early = cluster.commit(transfer(1, 2, 100));
     let late = cluster.commit(transfer(1, 2, 200));
@@ -253,7 +259,8 @@ fn a_committed_entry_with_no_intact_copy_is_reported_and_never_cut() {
 #[test]
 fn a_later_view_outranks_a_longer_log() {
     let mut cluster = six();
-    let stranded = [1, 2, 3].map(|amount| cluster.strand(A, [B], transfer(1, 2, amount)));
+    let uncommitted =
+        [1, 2, 3].map(|amount| cluster.write_uncommitted(A, [B], transfer(1, 2, amount)));
     let paid = cluster.crash([A, B]).heal().commit(transfer(1, 2, 100));
     let primary = cluster.primary();
     let others = cluster.all_but([A, B, primary]);
@@ -263,19 +270,19 @@ fn a_later_view_outranks_a_longer_log() {
     assert_eq!(report.kept.position, paid.position);
     assert_eq!(
         report.disks[0].dropped.positions,
-        Some(stranded[0].position..=stranded[2].position)
+        Some(uncommitted[0].position..=uncommitted[2].position)
     );
     cluster
         .start(ALL)
         .assert_serves()
         .assert_holds(paid)
-        .assert_mends();
+        .assert_repairs();
 }
 
 #[test]
 fn an_old_disk_among_three_witnesses_defeats_the_proof_as_the_report_says_it_would() {
     let mut cluster = six();
-    let image = cluster.settle().stop([E, F]).snapshot(D);
+    let image = cluster.settle().stop([E, F]).disk_image(D);
     cluster.commit(transfer(1, 2, 100));
     cluster.crash(ALL).wipe([A, B, C]).roll_back(D, &image);
     assert_eq!(
@@ -300,7 +307,7 @@ fn a_replica_that_was_left_out_with_a_longer_log_stops_and_is_not_overwritten() 
         let lost = cluster
             .settle()
             .stop([C, D])
-            .pass_blocks(5)
+            .commit_blocks(5)
             .commit(transfer(1, 2, 200));
         cluster.run_for(seconds(1)).crash(ALL).wipe([A, B]);
         if !has_superblock {
@@ -338,7 +345,7 @@ fn a_replica_that_was_left_out_with_a_longer_log_stops_and_is_not_overwritten() 
             ),
             "{refusal}"
         );
-        cluster.wipe([E, F]).start(ALL).assert_mends();
+        cluster.wipe([E, F]).start(ALL).assert_repairs();
     }
 }
 
@@ -359,32 +366,37 @@ fn a_replica_that_loses_its_superblock_after_a_recovery_still_rebuilds_by_itself
         .settle()
         .lose_superblocks([F])
         .start([F])
-        .assert_mends();
+        .assert_repairs();
 }
 
 #[test]
 fn a_recovery_that_is_interrupted_at_any_write_comes_out_the_same_when_run_again() {
     let mut cluster = six_tiny();
-    let paid = cluster.pass_blocks(6).commit(transfer(1, 2, 100));
-    let stranded = [1, 2].map(|amount| cluster.settle().strand(A, [], transfer(1, 2, amount)));
+    let paid = cluster.commit_blocks(6).commit(transfer(1, 2, 100));
+    let uncommitted = [1, 2].map(|amount| {
+        cluster
+            .settle()
+            .write_uncommitted(A, [], transfer(1, 2, amount))
+    });
     cluster
         .crash(ALL)
         .heal()
-        .damage([A], stranded[0].position)
+        .damage([A], uncommitted[0].position)
         .lose_superblocks([B])
         .wipe([C])
         .format([D]);
-    let (disks, plan) = (
-        ALL.map(|it| cluster.snapshot(it)),
-        cluster.plan_recovery(ALL).unwrap(),
-    );
+    let disks = ALL.map(|it| cluster.disk_image(it));
+    let plan = cluster.plan_recovery(ALL).unwrap();
     assert_eq!(plan.report().disks[0].dropped.intact_blocks, 1);
 
     for victim in ALL {
         for calls in 0.. {
-            ALL.into_iter()
-                .for_each(|it| _ = cluster.roll_back(it, &disks[usize::from(it)]));
-            (0..victim).for_each(|done| _ = cluster.apply_recovery(&plan, done).unwrap());
+            for it in ALL {
+                cluster.roll_back(it, &disks[usize::from(it)]);
+            }
+            for done in 0..victim {
+                cluster.apply_recovery(&plan, done).unwrap();
+            }
             let finished = cluster
                 .crash_after([victim], calls)
                 .apply_recovery(&plan, victim)
@@ -402,8 +414,9 @@ fn a_recovery_that_is_interrupted_at_any_write_comes_out_the_same_when_run_again
                 facts(&plan),
                 "replica {victim}, after {calls} calls"
             );
-            ALL.into_iter()
-                .for_each(|it| _ = cluster.apply_recovery(&again, it).unwrap());
+            for it in ALL {
+                cluster.apply_recovery(&again, it).unwrap();
+            }
             if finished {
                 assert_eq!(again.token(), plan.token());
                 break;
@@ -415,18 +428,18 @@ fn a_recovery_that_is_interrupted_at_any_write_comes_out_the_same_when_run_again
         .start(ALL)
         .assert_serves()
         .assert_holds(paid)
-        .assert_mends();
+        .assert_repairs();
 }
 
 #[test]
 fn a_blank_disk_whose_first_superblock_was_cut_short_counts_once_the_plan_is_applied_again() {
     // A kill leaves the unflushed writes in place. A power cut here destroys them, in a way that
     // depends on the seed.
-    for (seed, ending) in (0..4).zip([
-        Ending::Kill,
-        Ending::PowerCut,
-        Ending::PowerCut,
-        Ending::PowerCut,
+    for (seed, crash_kind) in (0..4).zip([
+        CrashKind::Kill,
+        CrashKind::PowerCut,
+        CrashKind::PowerCut,
+        CrashKind::PowerCut,
     ]) {
         for calls in 0.. {
             let mut cluster = Cluster::with(Setup {
@@ -438,12 +451,12 @@ fn a_blank_disk_whose_first_superblock_was_cut_short_counts_once_the_plan_is_app
                 .wipe([B, C, D])
                 .plan_recovery([A, B, C, D])
                 .unwrap();
-            cluster.tamper([D], |drive| drive.medium.ruins_writes = true);
+            cluster.tamper([D], |drive| drive.medium.destroys_writes = true);
             let finished = cluster
                 .crash_after([D], calls)
                 .apply_recovery(&plan, D)
                 .is_ok();
-            cluster.world.end(ReplicaId(D), ending);
+            cluster.world.end(ReplicaId(D), crash_kind);
             cluster.recover([A, B, C, D]);
             cluster.start([A, B, C, D]).assert_serves();
             if finished {
@@ -465,7 +478,7 @@ fn disks_of_a_second_founding_that_took_no_entry_count_as_blank() {
     cluster
         .settle()
         .crash(ALL)
-        .mount_foreign([A, B, C, D, E], &ALL.map(|it| second.snapshot(it)));
+        .mount_foreign([A, B, C, D, E], &ALL.map(|it| second.disk_image(it)));
 
     let report = cluster.recover(ALL);
     assert_eq!(
@@ -485,9 +498,9 @@ fn a_plan_that_has_led_to_no_view_can_be_replaced_when_a_better_disk_turns_up() 
         .plan_recovery([A, B, C, D])
         .unwrap();
     assert!(hasty.report().kept.position < paid.position);
-    [A, B, C, D]
-        .into_iter()
-        .for_each(|it| _ = cluster.apply_recovery(&hasty, it).unwrap());
+    for it in [A, B, C, D] {
+        cluster.apply_recovery(&hasty, it).unwrap();
+    }
 
     let report = cluster.recover(ALL);
     assert_eq!(
@@ -597,8 +610,8 @@ fn disks_that_are_given_twice_or_do_not_belong_together_are_refused() {
         Err(RecoveryError::MalformedSurvey)
     ));
 
-    let rehearsal = cluster.rehearsal(10);
-    cluster.mount_foreign([F], &rehearsal);
+    let earlier_founding = cluster.earlier_founding(10);
+    cluster.mount_foreign([F], &earlier_founding);
     assert!(matches!(
         cluster.plan_recovery(ALL),
         Err(RecoveryError::OtherFounding(..))
@@ -620,7 +633,8 @@ fn files_that_cannot_be_read_are_an_error_and_not_an_empty_disk() {
         failures: u32::MAX,
         spared: u64::MAX,
     };
-    let (superblock, log) = (Files::Superblock, Files::Log);
+    let superblock = Files::Superblock;
+    let log = Files::Log;
     for outage in [
         reads(superblock),
         reads(log),

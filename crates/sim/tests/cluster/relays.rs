@@ -5,7 +5,7 @@ use mendlog_ledger::Operation;
 use mendlog_replica::Call;
 use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// Starts six replicas that relay every batch, however small.
 fn six_relaying() -> Cluster {

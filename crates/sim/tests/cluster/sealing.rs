@@ -7,7 +7,7 @@ use mendlog_replica::Lane;
 use mendlog_sim::{Cluster, Setup, micros, millis, transfer};
 use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Block, Disk, FileName};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 const SPAN: Duration = millis(150);
 
@@ -23,10 +23,8 @@ fn batches_and_padding(disk_latency: Duration, per_second: u32) -> (u64, usize) 
     );
     let log = FileName::LogFile(0);
     let first_block = cluster.world.drive(ReplicaId(A)).medium.written(log).len();
-    let (end, earlier_batches) = (
-        cluster.world.now() + SPAN,
-        cluster.status(A).counters.batches,
-    );
+    let end = cluster.world.now() + SPAN;
+    let earlier_batches = cluster.status(A).counters.batches;
     while cluster.world.now() < end {
         cluster.submit(A, transfer(1, 2, 1));
         cluster.run_for(Duration::from_secs(1) / per_second);

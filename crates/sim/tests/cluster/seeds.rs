@@ -19,7 +19,7 @@ fn run(seeds: Range<u64>, replicas: u8) -> Vec<Run> {
 }
 
 #[test]
-fn clusters_of_six_keep_every_promise_through_every_kind_of_fault() {
+fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
     let runs = run(0..200, 6);
     let cross_site = runs
         .iter()
@@ -44,7 +44,7 @@ fn clusters_of_six_keep_every_promise_through_every_kind_of_fault() {
         Mark::BlockSpliced,
         Mark::ColdStartWithOldDisk,
         Mark::StateMachineRecomputed,
-        Mark::AccountTableBlockMended,
+        Mark::AccountTableBlockRepaired,
         Mark::AdoptedLackingAccountTables,
         Mark::JobRunInline,
         Mark::InlineJobHandedOut,
@@ -64,7 +64,7 @@ fn clusters_of_six_keep_every_promise_through_every_kind_of_fault() {
 }
 
 #[test]
-fn smaller_clusters_keep_every_promise() {
+fn smaller_clusters_keep_every_guarantee() {
     for replicas in [1, 3, 5] {
         run(0..40, replicas);
     }

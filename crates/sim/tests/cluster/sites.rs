@@ -6,7 +6,7 @@ use mendlog_replica::{Call, Lane, Rejection, Reply};
 use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
 use mendlog_state::{Found, Query};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// Starts sites of A and B, C and D, and E and F, with a round trip of 10 ms between any two.
 fn three_sites() -> Cluster {
@@ -36,7 +36,7 @@ fn a_payment_through_any_site_takes_one_round_trip_and_not_two() {
         );
         cluster.run_for(millis(20));
     }
-    cluster.assert_converges().assert_promises_kept();
+    cluster.assert_converges().assert_guarantees_hold();
 }
 
 #[test]
@@ -106,7 +106,7 @@ fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_k
     );
     cluster
         .assert_unanswered(read, millis(40))
-        .lift("prepare-ok");
+        .clear_rules_for("prepare-ok");
 
     let Ok(Reply::Read(answer)) = cluster.response(read) else {
         panic!("the read was refused")
@@ -115,7 +115,7 @@ fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_k
 }
 
 #[test]
-fn reads_go_on_when_full_disks_strand_a_batch_whose_ack_the_primary_has_shared() {
+fn reads_go_on_when_full_disks_block_a_batch_whose_ack_the_primary_has_shared() {
     let mut cluster = three_sites();
     let view = cluster.status(A).view;
     let write = cluster
@@ -133,7 +133,7 @@ fn reads_go_on_when_full_disks_strand_a_batch_whose_ack_the_primary_has_shared()
 }
 
 #[test]
-fn a_stranded_batch_that_a_silent_replica_may_have_acked_is_settled_by_a_new_view() {
+fn an_uncommitted_batch_that_a_silent_replica_may_have_acked_is_settled_by_a_new_view() {
     let mut cluster = three_sites();
     let little = cluster.world.setup.tuning.reserve_bytes / 4;
     for kind in ["prepare", "pulled"] {
@@ -145,7 +145,11 @@ fn a_stranded_batch_that_a_silent_replica_may_have_acked_is_settled_by_a_new_vie
     assert_eq!(cluster.response(write), Err(Rejection::DisksFull));
 
     assert_eq!(
-        cluster.stop([F]).lift("prepare").lift("pulled").balance(2),
+        cluster
+            .stop([F])
+            .clear_rules_for("prepare")
+            .clear_rules_for("pulled")
+            .balance(2),
         1
     );
 }
@@ -176,8 +180,8 @@ fn rule_12_a_backup_counts_no_ack_from_an_earlier_view() {
     let mut cluster = three_sites();
     // A and B ack two batches that no other replica gets. Their acks to F are held back.
     cluster.hold(Messages::of("ack").from([A, B]).to([F]));
-    cluster.strand(A, [B], transfer(1, 2, 7));
-    cluster.strand(A, [B], transfer(1, 2, 7));
+    cluster.write_uncommitted(A, [B], transfer(1, 2, 7));
+    cluster.write_uncommitted(A, [B], transfer(1, 2, 7));
     let old_acks = cluster.run_for(millis(20)).take_held(Messages::of("ack"));
     assert!(
         [A, B]
@@ -188,8 +192,8 @@ fn rule_12_a_backup_counts_no_ack_from_an_earlier_view() {
     // The next view leaves those batches out. Run it for long enough that its backups count acks.
     cluster
         .crash([A, B])
-        .lift("prepare")
-        .lift("pulled")
+        .clear_rules_for("prepare")
+        .clear_rules_for("pulled")
         .nominate(C)
         .run_until_leading(C)
         .run_for(seconds(2));
@@ -226,8 +230,8 @@ fn a_frontend_does_not_answer_from_another_views_batch_of_the_same_length() {
     // B puts another payment at the same position, and C applies it. C's own write has not reached
     // B yet.
     cluster
-        .lift("prepare")
-        .lift("pulled")
+        .clear_rules_for("prepare")
+        .clear_rules_for("pulled")
         .lose(Messages::of("forward").from([C]));
     let other = cluster
         .nominate(B)
@@ -238,5 +242,5 @@ fn a_frontend_does_not_answer_from_another_views_batch_of_the_same_length() {
     assert_eq!(cluster.status(C).applied, cluster.status(B).applied);
 
     assert!(cluster.heal().response(write).is_ok());
-    assert_eq!(cluster.assert_promises_kept().balance(2), 7);
+    assert_eq!(cluster.assert_guarantees_hold().balance(2), 7);
 }

@@ -3,8 +3,8 @@
 use mendlog_replica::{Event, Lane};
 use mendlog_sim::{Messages, millis, seconds, transfer};
 
-use super::{commit_and_forget, commit_behind_their_backs};
-use crate::cast::*;
+use super::{commit_and_forget, commit_in_new_view};
+use crate::fixtures::*;
 
 #[test]
 fn rule_12_three_acks_commit_nothing() {
@@ -16,11 +16,14 @@ fn rule_12_three_acks_commit_nothing() {
 }
 
 #[test]
-fn rule_12_a_deposed_primary_answers_no_read_on_its_own_word() {
+fn rule_12_a_deposed_primary_answers_no_read_without_confirmation() {
     let mut cluster = six();
-    let x = commit_behind_their_backs(&mut cluster);
+    let x = commit_in_new_view(&mut cluster);
 
-    let read = cluster.regroup([A]).resume([A]).look_up(A, x.transfer.id);
+    let read = cluster
+        .repartition([A])
+        .resume([A])
+        .look_up(A, x.transfer.id);
     cluster
         .assert_unanswered(read, seconds(1))
         .heal()
@@ -29,9 +32,9 @@ fn rule_12_a_deposed_primary_answers_no_read_on_its_own_word() {
 }
 
 #[test]
-fn rule_12_two_replicas_cannot_vouch_for_a_read() {
+fn rule_12_two_replicas_cannot_confirm_a_read() {
     let mut cluster = six();
-    let x = commit_behind_their_backs(&mut cluster);
+    let x = commit_in_new_view(&mut cluster);
 
     let read = cluster.resume([A, B]).look_up(B, x.transfer.id);
     cluster
@@ -41,12 +44,12 @@ fn rule_12_two_replicas_cannot_vouch_for_a_read() {
 }
 
 #[test]
-fn rule_12_a_suspect_cannot_vouch_for_a_read() {
+fn rule_12_a_suspect_cannot_confirm_a_read() {
     let mut cluster = six();
     let x = commit_and_forget(&mut cluster, [C]);
 
     let read = cluster
-        .regroup([A, B, C])
+        .repartition([A, B, C])
         .start([C])
         .resume([A, B])
         .look_up(A, x.transfer.id);
@@ -63,7 +66,9 @@ fn rule_12_suspects_that_make_up_a_majority_cannot_confirm_a_read() {
 
     // Prevent a view change. Two of these four have old disks, so a cold start among them would be
     // outside the guarantees.
-    cluster.regroup([A, B, C, D]).lose(Messages::of("pre-vote"));
+    cluster
+        .repartition([A, B, C, D])
+        .lose(Messages::of("pre-vote"));
     let read = cluster
         .start([C, D])
         .resume([A, B])
@@ -105,13 +110,13 @@ fn rule_12_a_backup_answers_no_read_before_it_has_applied_what_was_committed() {
 }
 
 #[test]
-fn rule_12_a_grant_serves_only_the_reads_that_came_before_its_question() {
+fn rule_12_a_read_index_serves_only_the_reads_that_came_before_its_request() {
     let mut cluster = six();
     let first = cluster.commit(transfer(1, 2, 1));
     cluster
         .tap(Messages::of("read-index-ok").to([F]))
         .assert_holds(first)
-        .regroup([F]);
+        .repartition([F]);
     let x = cluster.commit(transfer(1, 2, 100));
 
     let read = cluster.look_up(F, x.transfer.id);

@@ -9,7 +9,7 @@ use mendlog_sim::{Cluster, Image, Messages, Paid, Rng, Setup, micros, millis, se
 use mendlog_state::Query;
 use mendlog_store::FileName;
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// Creates two clusters with the same founding, and commits different entries on them. The staging
 /// cluster also goes through `views` more view changes. Returns the real cluster, its last payment,
@@ -20,23 +20,24 @@ fn fork(
     staging: usize,
     views: usize,
 ) -> (Cluster, Paid, Vec<Image>) {
-    let (mut cluster, mut copy) = (start(), start());
+    let mut cluster = start();
+    let mut copy = start();
     for _ in 0..views {
         let primary = copy.primary();
         copy.reboot([primary]).assert_converges();
     }
     copy.commit(transfer(2, 1, 7));
-    copy.pass_blocks(staging)
+    copy.commit_blocks(staging)
         .assert_converges()
         .run_for(millis(200))
         .crash(ALL);
-    let x = cluster.pass_blocks(real).commit(transfer(1, 2, 100));
+    let x = cluster.commit_blocks(real).commit(transfer(1, 2, 100));
     cluster.assert_converges().run_for(millis(200));
     assert_eq!(cluster.verify(A).founding, copy.verify(A).founding);
     (
         cluster,
         x,
-        ALL.map(|replica| copy.snapshot(replica)).to_vec(),
+        ALL.map(|replica| copy.disk_image(replica)).to_vec(),
     )
 }
 
@@ -56,10 +57,8 @@ fn every_fork() -> impl Iterator<Item = (Cluster, Paid, Vec<Image>)> {
 /// never began state sync.
 #[track_caller]
 fn assert_not_overwritten(cluster: &Cluster, replica: u8, staging: &[Image]) {
-    let (before, after) = (
-        &staging[usize::from(replica)].medium,
-        cluster.snapshot(replica).medium,
-    );
+    let before = &staging[usize::from(replica)].medium;
+    let after = cluster.disk_image(replica).medium;
     for file in before
         .list()
         .into_iter()
@@ -165,7 +164,7 @@ fn rule_17_a_forked_replica_that_hears_only_its_primary_never_counts() {
 }
 
 #[test]
-fn rule_17_a_forked_replica_does_not_leap_over_its_own_log_to_a_checkpoint() {
+fn rule_17_a_forked_replica_does_not_skip_over_its_own_log_to_a_checkpoint() {
     let (mut cluster, _, staging) = fork(six_tiny, 60, 2, 0);
     cluster.lose(Messages::of("gossip").from([E]));
     cluster
@@ -176,20 +175,21 @@ fn rule_17_a_forked_replica_does_not_leap_over_its_own_log_to_a_checkpoint() {
 }
 
 #[test]
-fn rule_17_nobody_leaps_to_the_checkpoint_of_a_replica_that_has_run_ahead_of_the_primary() {
-    let (mut cluster, mut copy) = (six_tiny(), six_tiny());
-    copy.pass_blocks(60)
+fn rule_17_nobody_skips_to_the_checkpoint_of_a_replica_that_has_run_ahead_of_the_primary() {
+    let mut cluster = six_tiny();
+    let mut copy = six_tiny();
+    copy.commit_blocks(60)
         .assert_converges()
         .run_for(millis(200))
         .crash(ALL);
-    let staging = ALL.map(|replica| copy.snapshot(replica));
+    let staging = ALL.map(|replica| copy.disk_image(replica));
 
     // The real log is a prefix of the staging log, so no hash differs until the real log grows.
     cluster
         .mount_foreign([E], &staging)
         .start([E])
         .assert_stay_suspect([E], seconds(2));
-    assert!(!cluster.noted(|event| matches!(event, Event::Adopting(_))));
+    assert!(!cluster.has_event(|event| matches!(event, Event::Adopting(_))));
     let x = cluster.commit(transfer(1, 2, 100));
     assert_stops(&mut cluster, E);
     cluster.stop([E]).assert_holds(x);
@@ -198,15 +198,16 @@ fn rule_17_nobody_leaps_to_the_checkpoint_of_a_replica_that_has_run_ahead_of_the
 #[test]
 fn rule_17_a_backup_that_is_behind_takes_neither_batches_nor_a_checkpoint_from_a_forked_replica() {
     for start in [six, six_tiny] {
-        let (mut cluster, mut copy) = (start(), start());
+        let mut cluster = start();
+        let mut copy = start();
         copy.commit(transfer(2, 1, 7));
-        copy.pass_blocks(30)
+        copy.commit_blocks(30)
             .assert_converges()
             .run_for(millis(200))
             .crash(ALL);
         let x = cluster
             .stop([F])
-            .pass_blocks(40)
+            .commit_blocks(40)
             .commit(transfer(1, 2, 100));
 
         // F stopped before the fork. It is the only replica that E can reach, and no other replica
@@ -215,7 +216,7 @@ fn rule_17_a_backup_that_is_behind_takes_neither_batches_nor_a_checkpoint_from_a
         cluster
             .cut([E], real)
             .cut(real, [E])
-            .mount_foreign([E], &ALL.map(|replica| copy.snapshot(replica)));
+            .mount_foreign([E], &ALL.map(|replica| copy.disk_image(replica)));
         cluster
             .lose(Messages::of("pulled").from(real))
             .lose(Messages::of("gossip").from(real).to([F]));
@@ -231,7 +232,8 @@ fn rule_17_a_backup_that_is_behind_takes_neither_batches_nor_a_checkpoint_from_a
 
 #[test]
 fn rule_17_acks_of_another_log_of_the_same_length_commit_nothing() {
-    let (mut cluster, mut copy) = (six(), six());
+    let mut cluster = six();
+    let mut copy = six();
     copy.tap(Messages::of("prepare-ok").from([C, D]))
         .commit(transfer(2, 1, 7));
     let acks = copy.settle().take_held(Messages::all());
@@ -248,27 +250,27 @@ fn rule_17_acks_of_another_log_of_the_same_length_commit_nothing() {
 fn fork_at_random(seed: u64) {
     let mut rng = Rng::new(seed);
     let setup = Setup::draw(seed, 6, &mut rng);
-    let (mut cluster, mut copy) = (Cluster::with(setup.clone()), Cluster::with(setup));
+    let mut cluster = Cluster::with(setup.clone());
+    let mut copy = Cluster::with(setup);
     for _ in 0..rng.below(3) {
         let primary = copy.primary();
         copy.reboot([primary]).assert_converges();
     }
     copy.commit(transfer(2, 1, 7));
-    copy.pass_blocks(rng.below(40))
+    copy.commit_blocks(rng.below(40))
         .assert_converges()
         .run_for(seconds(1))
         .crash(ALL);
-    let staging = ALL.map(|replica| copy.snapshot(replica));
+    let staging = ALL.map(|replica| copy.disk_image(replica));
     let x = cluster
-        .pass_blocks(rng.below(40))
+        .commit_blocks(rng.below(40))
         .commit(transfer(1, 2, 100));
     cluster.assert_converges().run_for(seconds(1));
 
-    let (forked_count, restarted_count) = (1 + rng.below(2), rng.below(7));
-    let (forked, restarted) = (
-        rng.several(forked_count, ALL),
-        rng.several(restarted_count, ALL),
-    );
+    let forked_count = 1 + rng.below(2);
+    let restarted_count = rng.below(7);
+    let forked = rng.several(forked_count, ALL);
+    let restarted = rng.several(restarted_count, ALL);
     cluster
         .crash(restarted)
         .mount_foreign(forked.clone(), &staging);
@@ -292,11 +294,12 @@ fn rule_17_forked_disks_stop_whatever_the_sizes_and_the_order_of_starts() {
 
 #[test]
 fn rule_17_a_candidate_that_stopped_before_the_fork_does_not_start_from_the_forked_log() {
-    let (mut cluster, mut copy) = (six(), six());
+    let mut cluster = six();
+    let mut copy = six();
     copy.reboot([A])
         .assert_converges()
         .commit(transfer(2, 1, 7));
-    copy.pass_blocks(9)
+    copy.commit_blocks(9)
         .assert_converges()
         .run_for(millis(200))
         .crash(ALL);
@@ -304,7 +307,7 @@ fn rule_17_a_candidate_that_stopped_before_the_fork_does_not_start_from_the_fork
     cluster.assert_converges().run_for(millis(200)).crash(ALL);
 
     // E has the best log by both view and length, and only F can hear it.
-    cluster.mount_foreign([E], &ALL.map(|replica| copy.snapshot(replica)));
+    cluster.mount_foreign([E], &ALL.map(|replica| copy.disk_image(replica)));
     cluster
         .cut([E], [A, B, C, D])
         .cut([A, B, C, D], [E])

@@ -8,7 +8,7 @@ use mendlog_sim::{
 };
 use mendlog_store::{BLOCK_SIZE, FileName, Flaw};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// The contents of every file on a disk.
 fn contents(medium: &Medium) -> Vec<(FileName, Bytes)> {
@@ -61,7 +61,7 @@ fn rule_16_each_founding_has_an_identity_of_its_own_which_all_its_replicas_share
 #[test]
 fn rule_16_a_disk_of_an_earlier_founding_is_refused_and_left_as_it_was() {
     for mut cluster in [six(), six_tiny()] {
-        let earlier = cluster.rehearsal(30);
+        let earlier = cluster.earlier_founding(30);
         let x = cluster.commit(transfer(1, 2, 100));
         let view = cluster.status(A).view;
 
@@ -74,7 +74,9 @@ fn rule_16_a_disk_of_an_earlier_founding_is_refused_and_left_as_it_was() {
             assert!(cluster.ask(E, call).is_err());
         }
         assert_stops(&mut cluster, E);
-        assert!(contents(&cluster.snapshot(E).medium) == contents(&earlier[usize::from(E)].medium));
+        assert!(
+            contents(&cluster.disk_image(E).medium) == contents(&earlier[usize::from(E)].medium)
+        );
         assert_eq!(
             (cluster.status(A).view, cluster.status(A).foreign_peers),
             (view, replicas([E]))
@@ -103,7 +105,7 @@ fn cluster_without(replica: u8) -> impl Iterator<Item = u8> {
 #[test]
 fn rule_16_a_foreign_disk_that_started_alone_is_ignored_when_the_others_come_back() {
     let mut cluster = six();
-    let earlier = cluster.rehearsal(30);
+    let earlier = cluster.earlier_founding(30);
     let x = cluster.commit(transfer(1, 2, 100));
 
     cluster
@@ -119,7 +121,7 @@ fn rule_16_a_foreign_disk_that_started_alone_is_ignored_when_the_others_come_bac
 #[test]
 fn rule_16_foreign_disks_do_not_make_up_the_four_of_a_cold_start() {
     let mut cluster = six();
-    let earlier = cluster.rehearsal(30);
+    let earlier = cluster.earlier_founding(30);
     let x = cluster.commit(transfer(1, 2, 100));
 
     cluster
@@ -138,7 +140,7 @@ fn rule_16_foreign_disks_do_not_make_up_the_four_of_a_cold_start() {
     for replica in [A, B] {
         assert_stops(&mut cluster, replica);
         assert!(
-            contents(&cluster.snapshot(replica).medium)
+            contents(&cluster.disk_image(replica).medium)
                 == contents(&earlier[usize::from(replica)].medium)
         );
     }
@@ -148,7 +150,7 @@ fn rule_16_foreign_disks_do_not_make_up_the_four_of_a_cold_start() {
 #[test]
 fn rule_16_an_empty_replica_does_not_join_the_first_founding_that_it_hears_of() {
     let mut cluster = six();
-    let earlier = cluster.rehearsal(30);
+    let earlier = cluster.earlier_founding(30);
     let x = cluster.commit(transfer(1, 2, 100));
 
     cluster
@@ -169,7 +171,7 @@ fn rule_16_an_empty_replica_does_not_join_the_first_founding_that_it_hears_of() 
 #[test]
 fn rule_16_a_foreign_disk_that_has_lost_its_superblock_is_not_overwritten() {
     let mut cluster = six();
-    let earlier = cluster.rehearsal(5);
+    let earlier = cluster.earlier_founding(5);
     cluster.mount_foreign([E], &earlier).tamper([E], |drive| {
         drive
             .medium
@@ -178,17 +180,17 @@ fn rule_16_a_foreign_disk_that_has_lost_its_superblock_is_not_overwritten() {
             .filter(|&it| is_superblock(it))
             .for_each(|it| drive.medium.lose_file(it));
     });
-    let before = contents(&cluster.snapshot(E).medium);
+    let before = contents(&cluster.disk_image(E).medium);
 
     assert_stops(cluster.start([E]), E);
-    assert!(contents(&cluster.snapshot(E).medium) == before);
+    assert!(contents(&cluster.disk_image(E).medium) == before);
 }
 
 #[test]
 fn rule_16_files_copied_from_an_earlier_founding_are_damage() {
     let mut cluster = six_tiny();
-    let earlier = cluster.rehearsal(12);
-    let x = cluster.pass_blocks(11).commit(transfer(1, 2, 100));
+    let earlier = cluster.earlier_founding(12);
+    let x = cluster.commit_blocks(11).commit(transfer(1, 2, 100));
 
     cluster.assert_converges().settle().stop([E]);
     cluster.tamper([E], |drive| {
@@ -204,18 +206,17 @@ fn rule_16_files_copied_from_an_earlier_founding_are_damage() {
             .any(|finding| finding.what.contains("another founding"))
     );
 
-    cluster.start([E]).assert_mends().assert_holds(x);
-    assert!(
-        cluster
-            .noted(|event| matches!(event, Event::Damaged(damage) if damage.flaw == Flaw::Foreign))
-    );
+    cluster.start([E]).assert_repairs().assert_holds(x);
+    assert!(cluster.has_event(
+        |event| matches!(event, Event::Damaged(damage) if damage.flaw == Flaw::Foreign)
+    ));
 }
 
 #[test]
 fn rule_16_up_to_three_replicas_that_are_formatted_by_mistake_rebuild() {
     for formatted in [&[A][..], &[E, F], &[A, B, C]] {
         let mut cluster = six_tiny();
-        let x = cluster.pass_blocks(8).commit(transfer(1, 2, 100));
+        let x = cluster.commit_blocks(8).commit(transfer(1, 2, 100));
 
         cluster
             .assert_converges()
@@ -232,7 +233,7 @@ fn rule_16_up_to_three_replicas_that_are_formatted_by_mistake_rebuild() {
 }
 
 #[test]
-fn rule_16_a_formatted_replica_does_not_vouch_that_nothing_was_committed() {
+fn rule_16_a_formatted_replica_is_no_evidence_that_nothing_was_committed() {
     let mut cluster = six();
     let x = super::commit_on_four(&mut cluster);
 
@@ -243,8 +244,8 @@ fn rule_16_a_formatted_replica_does_not_vouch_that_nothing_was_committed() {
         .start([C, D, E, F])
         .assert_refuses_writes();
     let before_x = {
-        let mut twin = six();
-        twin.crash(ALL).snapshot(B)
+        let mut copy = six();
+        copy.crash(ALL).disk_image(B)
     };
     cluster
         .roll_back(B, &before_x)
@@ -268,7 +269,7 @@ fn rule_16_a_formatted_majority_founds_no_second_ledger_wherever_the_survivors_a
     {
         let mut cluster = six();
         let x = cluster.commit(transfer(1, 2, 100));
-        let disks = ALL.map(|replica| cluster.assert_converges().snapshot(replica));
+        let disks = ALL.map(|replica| cluster.assert_converges().disk_image(replica));
         let survivors = cluster.all_but(formatted.to_vec());
 
         fate(&mut cluster, survivors);
@@ -315,7 +316,7 @@ fn rule_16_messages_from_the_real_founding_do_not_help_to_found_another() {
 
     let formatted = [A, B, C, D, E];
     let disks =
-        |cluster: &Cluster| formatted.map(|replica| contents(&cluster.snapshot(replica).medium));
+        |cluster: &Cluster| formatted.map(|replica| contents(&cluster.disk_image(replica).medium));
     let before = disks(cluster.stop([F]).format(formatted));
     cluster.start(formatted).settle();
     for packet in old {
@@ -343,7 +344,7 @@ fn rule_16_founding_survives_a_power_cut_at_any_moment() {
             .reboot(victims.to_vec())
             .assert_converges();
         assert!(
-            !cluster.noted(|event| matches!(event, Event::Joined(_))),
+            !cluster.has_event(|event| matches!(event, Event::Joined(_))),
             "a founder was taken for empty"
         );
     }
@@ -354,7 +355,7 @@ fn rule_16_founders_that_crash_after_one_has_finished_still_count() {
     let mut cluster = Cluster::formatted(Setup::of(6));
     cluster
         .start(ALL)
-        .run_until_noted(F, "has founded it", |event| {
+        .run_until_event(F, "has founded it", |event| {
             matches!(event, Event::Founded(_))
         });
     let others = cluster.all_but([F]);
@@ -373,7 +374,7 @@ fn rule_16_founders_that_crash_after_one_has_finished_still_count() {
 #[test]
 fn rule_16_founding_waits_for_every_replica_and_never_takes_an_empty_or_foreign_one() {
     let mut cluster = Cluster::formatted(Setup::of(6));
-    let earlier = cluster.rehearsal(1);
+    let earlier = cluster.earlier_founding(1);
     let assert_waits = |cluster: &mut Cluster, because: &str| {
         let trouble = cluster.run_for(seconds(2)).status(A).trouble;
         assert!(
@@ -399,7 +400,7 @@ fn rule_16_founding_waits_for_every_replica_and_never_takes_an_empty_or_foreign_
 #[test]
 fn rule_16_a_disk_that_is_rolled_back_to_its_formatting_counts_as_empty() {
     let mut cluster = Cluster::formatted(Setup::of(6));
-    let formatted = cluster.snapshot(A);
+    let formatted = cluster.disk_image(A);
     cluster
         .start(ALL)
         .assert_converges()

@@ -5,21 +5,21 @@
 //! has not. The patches in `testing/planted-bugs/` remove the rules, and `make planted-bugs` shows
 //! that these tests then fail.
 
+mod cluster_sizes;
 mod committing;
 mod divergence;
-mod electing;
+mod durability;
 mod founding;
-mod keeping;
 mod rejoining;
-mod sizes;
+mod view_change;
 
 use mendlog_sim::{Cluster, Paid, transfer};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// Freezes A and B, and commits a payment in a new view of the other four. When A is resumed, it
 /// still believes that it is the primary.
-fn commit_behind_their_backs(cluster: &mut Cluster) -> Paid {
+fn commit_in_new_view(cluster: &mut Cluster) -> Paid {
     cluster
         .partition([A, B])
         .pause([A, B])
@@ -29,8 +29,8 @@ fn commit_behind_their_backs(cluster: &mut Cluster) -> Paid {
 /// Like [`commit_in_new_view`], and then rolls these replicas back to before that view. They are
 /// left stopped.
 fn commit_and_forget<const N: usize>(cluster: &mut Cluster, forgetful: [u8; N]) -> Paid {
-    let images = forgetful.map(|replica| (replica, cluster.snapshot(replica)));
-    let x = commit_behind_their_backs(cluster);
+    let images = forgetful.map(|replica| (replica, cluster.disk_image(replica)));
+    let x = commit_in_new_view(cluster);
     images
         .iter()
         .for_each(|(replica, image)| _ = cluster.roll_back(*replica, image));

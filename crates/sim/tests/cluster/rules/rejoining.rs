@@ -4,12 +4,12 @@ use mendlog_replica::Lane;
 use mendlog_sim::{Cluster, Messages, Paid, millis, seconds, transfer};
 
 use super::commit_and_forget;
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// Asserts that the deposed primary A, among replicas that know of no later view, commits nothing
 /// during the grace period, and that x survives.
 #[track_caller]
-fn assert_the_old_primary_is_powerless(cluster: &mut Cluster, x: Paid) {
+fn assert_old_primary_commits_nothing(cluster: &mut Cluster, x: Paid) {
     let y = cluster.submit(A, transfer(1, 2, 7));
     cluster
         .assert_unanswered(y, millis(300))
@@ -23,8 +23,8 @@ fn rule_1_two_promisers_that_forget_do_not_help_the_old_primary_commit() {
     let mut cluster = six();
     let x = commit_and_forget(&mut cluster, [C, D]);
 
-    cluster.regroup([E, F]).start([C, D]).resume([A, B]);
-    assert_the_old_primary_is_powerless(&mut cluster, x);
+    cluster.repartition([E, F]).start([C, D]).resume([A, B]);
+    assert_old_primary_commits_nothing(&mut cluster, x);
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn rule_1_what_a_replica_finds_on_its_disk_counts_for_nothing_until_it_is_flushe
 #[test]
 fn rule_1_a_replica_takes_nothing_into_its_log_until_it_has_seen_what_is_there() {
     let mut cluster = six();
-    cluster.strand(A, [], transfer(1, 2, 7));
+    cluster.write_uncommitted(A, [], transfer(1, 2, 7));
     let x = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
 
     // Stall A's check of its log. If A accepted batches before that check, it would mistake its own
@@ -63,7 +63,7 @@ fn rule_1_a_replica_takes_nothing_into_its_log_until_it_has_seen_what_is_there()
 }
 
 #[test]
-fn rule_4_a_rejoiner_does_not_trust_the_answers_to_an_earlier_poll() {
+fn rule_4_a_rejoiner_does_not_trust_recovery_responses_for_an_earlier_boot() {
     let mut cluster = six();
     cluster
         .tap(Messages::of("recovery-response"))
@@ -73,13 +73,13 @@ fn rule_4_a_rejoiner_does_not_trust_the_answers_to_an_earlier_poll() {
     let x = commit_and_forget(&mut cluster, [C, D]);
 
     cluster
-        .regroup([E, F])
+        .repartition([E, F])
         .allow(Messages::of("announce"))
         .start([C, D])
         .resume([A, B])
         .settle()
         .release(Messages::of("recovery-response"));
-    assert_the_old_primary_is_powerless(&mut cluster, x);
+    assert_old_primary_commits_nothing(&mut cluster, x);
 }
 
 #[test]
@@ -92,7 +92,7 @@ fn rule_10_a_rolled_back_replica_is_not_confirmed_by_replaying_an_obsolete_view_
     let x = commit_and_forget(&mut cluster, [C]);
 
     cluster
-        .regroup([C])
+        .repartition([C])
         .allow(Messages::of("announce"))
         .start([C])
         .resume([A, B])
@@ -107,7 +107,7 @@ fn rule_10_a_rolled_back_replica_is_not_confirmed_by_replaying_an_obsolete_view_
 }
 
 #[test]
-fn rule_10_those_counted_in_a_view_change_need_no_poll() {
+fn rule_10_those_counted_in_a_view_change_need_no_recovery_request() {
     let mut cluster = six();
     let x = cluster.commit(transfer(1, 2, 100));
 
@@ -125,7 +125,7 @@ fn rule_11_two_confirmed_peers_do_not_let_a_replica_rejoin_a_deposed_primary() {
     let x = commit_and_forget(&mut cluster, [C]);
 
     cluster
-        .regroup([A, B, C])
+        .repartition([A, B, C])
         .start([C])
         .resume([A, B])
         .assert_stay_suspect([C], seconds(1));
@@ -138,7 +138,7 @@ fn rule_11_suspects_do_not_confirm_one_another() {
     let x = commit_and_forget(&mut cluster, [C, D]);
 
     cluster
-        .regroup([E, F])
+        .repartition([E, F])
         .start([C, D])
         .resume([A, B])
         .assert_stay_suspect([C, D], millis(300));
@@ -146,12 +146,12 @@ fn rule_11_suspects_do_not_confirm_one_another() {
 }
 
 #[test]
-fn rule_11_a_peer_in_a_later_view_does_not_count_toward_a_poll() {
+fn rule_11_a_recovery_response_from_a_later_view_does_not_count() {
     let mut cluster = six();
     let x = commit_and_forget(&mut cluster, [C]);
 
     cluster
-        .regroup([A, B, C])
+        .repartition([A, B, C])
         .allow(Messages::of("announce"))
         .allow(Messages::of("recovery"))
         .allow(Messages::of("recovery-response"));
@@ -165,7 +165,7 @@ fn rule_11_a_peer_in_a_later_view_does_not_count_toward_a_poll() {
 #[test]
 fn rule_11_a_rejoiner_counts_only_once_it_holds_the_log_that_the_primary_reported() {
     let mut cluster = six();
-    let before = cluster.snapshot(C);
+    let before = cluster.disk_image(C);
     cluster
         .lose(Messages::of("prepare").to([E, F]))
         .lose(Messages::of("pulled"))
@@ -195,7 +195,7 @@ fn rule_11_the_head_of_an_earlier_views_primary_confirms_nobody() {
         .nominate(C)
         .run_until_leading(C)
         .run_for(millis(100));
-    let before = cluster.snapshot(F);
+    let before = cluster.disk_image(F);
     let x = cluster.commit(transfer(1, 2, 100));
 
     // F forgets x, and cannot fetch it again. It also misses the `RecoveryResponse` of the new
@@ -224,7 +224,7 @@ fn rule_11_the_head_of_an_earlier_views_primary_confirms_nobody() {
 }
 
 #[test]
-fn rule_04_an_answer_for_an_earlier_boot_answers_no_call() {
+fn rule_4_an_answer_for_an_earlier_boot_answers_no_call() {
     let mut cluster = six();
     cluster
         .reboot([F])

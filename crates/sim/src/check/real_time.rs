@@ -1,0 +1,105 @@
+//! The checker of the log's times against real time, which no replica can know.
+//!
+//! A hold can last its full timeout by the log's times and still expire early in real time, if the
+//! log's time stood still and then jumped. This checker detects that. It applies only until a third
+//! of six clocks has been wrong, because the guarantee ends there.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use mendlog_base::{Position, ReplicaId, ReplicaSet};
+use mendlog_ledger::{Operation, Outcome, RequestId, TransferKind};
+use mendlog_state::Entry;
+
+use super::model::hold_name;
+use super::{Guarantee, ensure};
+use crate::{Clock, Coverage, Mark, Setup, millis, seconds};
+
+/// A clock whose error is greater than this counts as wrong.
+const MAX_RIGHT_ERROR: Duration = millis(250);
+/// A hold may expire early by this much, plus the difference between right clocks.
+const TOLERANCE: Duration = millis(50);
+/// How far the log's time may be ahead of a right clock.
+const MAX_AHEAD: Duration = seconds(2);
+
+/// Records when requests were really sent and committed, and which clocks have been wrong.
+#[derive(Default)]
+pub(crate) struct RealTimeChecker {
+    /// The replicas that have ever run with a wrong clock.
+    pub(crate) wrong: ReplicaSet,
+    /// The largest error that any right clock has had.
+    error: Duration,
+    first_sent: BTreeMap<RequestId, Duration>,
+    /// When each commit position was first reached. Recording stops once too many clocks have been
+    /// wrong.
+    committed: BTreeMap<Position, Duration>,
+}
+
+impl RealTimeChecker {
+    /// Whether few enough clocks have been wrong for the guarantee on expiry to apply.
+    pub(crate) fn is_running(&self, setup: &Setup) -> bool {
+        setup.everyone().minus(self.wrong).len() >= setup.quorum()
+    }
+
+    pub(crate) fn observe_clock(&mut self, replica: ReplicaId, clock: Clock) {
+        match Duration::from_nanos(clock.skew.unsigned_abs()) {
+            error if error > MAX_RIGHT_ERROR => self.wrong.insert(replica),
+            error => self.error = self.error.max(error),
+        }
+    }
+
+    pub(crate) fn observe_sent(&mut self, request: RequestId, now: Duration) {
+        self.first_sent.entry(request).or_insert(now);
+    }
+
+    pub(crate) fn observe_commit(&mut self, setup: &Setup, position: Position, now: Duration) {
+        if self.is_running(setup) {
+            self.committed.entry(position).or_insert(now);
+        }
+    }
+
+    /// Forgets the commits from position `lost` on. An offline recovery has given those entries up,
+    /// and their positions will be reused.
+    pub(crate) fn forget_from(&mut self, lost: Position) {
+        self.committed.split_off(&lost);
+    }
+
+    /// Checks that no entry's time is too far ahead of real time, and that no hold expired early.
+    pub(crate) fn check(&self, log: &[Entry], coverage: &mut Coverage) {
+        let mut deadlines = BTreeMap::new();
+        for entry in log {
+            let Some((_, &committed)) = self.committed.range(entry.position..).next() else {
+                return;
+            };
+            let lead = entry.time - Clock::TRUE.wall(committed);
+            ensure!(
+                lead <= MAX_AHEAD + self.error,
+                Guarantee::Ledger,
+                "{entry:?} is {lead:?} ahead of real time"
+            );
+
+            let Some((Operation::Transfer(transfer), Outcome::Accepted)) = entry.result else {
+                continue;
+            };
+            match (transfer.kind, entry.request) {
+                (TransferKind::Hold { timeout_seconds }, Some(request)) => {
+                    deadlines.insert(
+                        hold_name(transfer),
+                        self.first_sent[&request] + seconds(timeout_seconds.into()),
+                    );
+                }
+                (TransferKind::Expire { .. }, _) => {
+                    let early = deadlines[&hold_name(transfer)].saturating_sub(committed);
+                    ensure!(
+                        early <= TOLERANCE + self.error * 2,
+                        Guarantee::Ledger,
+                        "entry {} expired a hold {early:?} early in real time",
+                        entry.position
+                    );
+                    coverage.reach(Mark::ExpiryTimed);
+                }
+                _ => {}
+            }
+        }
+    }
+}

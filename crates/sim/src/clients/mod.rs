@@ -1,0 +1,263 @@
+//! The background clients of a random run. They call any replica, miss replies, send duplicates,
+//! and retry long after they were answered. [`Workload`] supplies the contents of their calls.
+
+mod limits;
+mod workload;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use mendlog_base::{Position, ReplicaId};
+use mendlog_ledger::{Caller, Request};
+use mendlog_replica::{Call, CallToken, Rejection, Reply};
+use mendlog_state::{Found, Query};
+
+use crate::{Fault, Response, Rng, World, micros, millis, seconds};
+use limits::LimitChanges;
+use workload::Workload;
+
+/// With this many calls waiting or in flight, the clients start no new ones.
+const MAX_OUTSTANDING: usize = 48;
+
+/// All the background clients, with their scheduled and outstanding calls.
+pub(crate) struct Clients {
+    rng: Rng,
+    workload: Workload,
+    /// The mean time between new calls.
+    gap: Duration,
+    /// When the next new call is due, or `None` once the clients have been told to stop.
+    next: Option<Duration>,
+    /// Scheduled calls, by due time and sequence number. Each may name the replica to call.
+    waiting: BTreeMap<(Duration, u64), (ClientTask, Option<ReplicaId>)>,
+    in_flight: BTreeMap<CallToken, ClientTask>,
+    answered: Vec<Request>,
+    tasks: u64,
+    /// The operator who changes limits, in the runs that have one.
+    limits: Option<LimitChanges>,
+}
+
+/// A call, and what to do once it is answered.
+#[derive(Clone)]
+enum ClientTask {
+    /// A write, which is retried until it is answered.
+    Write(Request),
+    /// A change of limits. It is sent until it is answered, and only then is the next one made.
+    Limits(Request),
+    /// A call that is made once, and not retried.
+    Once(Call),
+    /// A reader of the log that has reached this position. The call reads the next page, or waits
+    /// for new entries.
+    Feed(Call, Position),
+}
+
+impl Clients {
+    pub(crate) fn draw(mut rng: Rng) -> Self {
+        let mut clients = Self {
+            workload: Workload::draw(rng.fork()),
+            gap: millis(rng.of(&[25, 60, 60, 150])),
+            next: Some(Duration::ZERO),
+            waiting: BTreeMap::new(),
+            in_flight: BTreeMap::new(),
+            answered: Vec::new(),
+            tasks: 0,
+            limits: None,
+            rng,
+        };
+        if clients.rng.one_in(2) {
+            clients.plan(Duration::ZERO, Self::page_after(Position(0)));
+        }
+        clients
+    }
+
+    /// Adds an operator who keeps changing the banks' limits.
+    pub(crate) fn change_limits(&mut self, rng: Rng) {
+        let mut limits = LimitChanges::new(rng);
+        self.plan(Duration::ZERO, ClientTask::Limits(limits.next_change()));
+        self.limits = Some(limits);
+    }
+
+    /// When the clients next need to act, if no response arrives before then.
+    pub(crate) fn next_due(&self) -> Duration {
+        self.waiting
+            .keys()
+            .next()
+            .map(|&(time, _)| time)
+            .into_iter()
+            .chain(self.next)
+            .min()
+            .unwrap_or(Duration::MAX)
+    }
+
+    /// Stops starting new calls. Those already started are still retried.
+    pub(crate) fn wind_down(&mut self) {
+        self.next = None;
+    }
+
+    pub(crate) fn are_done(&self) -> bool {
+        self.next.is_none() && self.waiting.is_empty() && self.in_flight.is_empty()
+    }
+
+    /// Schedules several writes close together, so that queues fill and a fault finds work in
+    /// flight.
+    pub(crate) fn burst(&mut self, now: Duration, over: Duration, frontend: Option<ReplicaId>) {
+        for _ in 0..self.rng.scale(1..=8) {
+            if self.waiting.len() + self.in_flight.len() < MAX_OUTSTANDING {
+                let time = now + self.rng.span(Duration::ZERO, over);
+                let request = self.workload.write();
+                self.plan_at(time, ClientTask::Write(request), frontend);
+            }
+        }
+    }
+
+    /// Schedules a read at a given time and replica.
+    pub(crate) fn read_at(&mut self, time: Duration, frontend: ReplicaId, end: Position) {
+        let (caller, query) = self.workload.read(end);
+        self.plan_at(
+            time,
+            ClientTask::Once(Call::Read(caller, query)),
+            Some(frontend),
+        );
+    }
+
+    /// Schedules one request of the largest allowed size.
+    pub(crate) fn send_largest(&mut self, time: Duration) {
+        let request = self.workload.largest_write();
+        self.plan(time, ClientTask::Write(request));
+    }
+
+    /// Handles the responses that have arrived, and makes the calls that are due.
+    pub(crate) fn act(&mut self, world: &mut World) {
+        let now = world.now();
+        let ours = world
+            .responses
+            .extract_if(.., |token, _| self.in_flight.contains_key(token));
+        for (token, response) in ours.collect::<Vec<_>>() {
+            let task = self.in_flight.remove(&token).expect("it is ours");
+            self.on_response(world, task, response);
+        }
+        if self.next.is_some_and(|next| next <= now) {
+            self.next = Some(now + self.rng.about(self.gap));
+            if self.waiting.len() + self.in_flight.len() < MAX_OUTSTANDING {
+                self.plan_new_call(world);
+            }
+        }
+        while let Some(due) = self
+            .waiting
+            .first_entry()
+            .filter(|first| first.key().0 <= now)
+        {
+            let (task, frontend) = due.remove();
+            let call = match &task {
+                ClientTask::Write(request) | ClientTask::Limits(request) => {
+                    Call::Write(request.clone())
+                }
+                ClientTask::Once(call) | ClientTask::Feed(call, _) => call.clone(),
+            };
+            let replica = frontend.unwrap_or(ReplicaId(self.rng.below(world.machines.len()) as u8));
+            let token = world.call(replica, call);
+            match world.responses.remove(&token) {
+                Some(refused) => self.on_response(world, task, refused),
+                None => drop(self.in_flight.insert(token, task)),
+            }
+        }
+    }
+
+    fn plan(&mut self, time: Duration, task: ClientTask) {
+        self.plan_at(time, task, None);
+    }
+
+    fn plan_at(&mut self, time: Duration, task: ClientTask, frontend: Option<ReplicaId>) {
+        self.tasks += 1;
+        self.waiting.insert((time, self.tasks), (task, frontend));
+    }
+
+    fn plan_new_call(&mut self, world: &World) {
+        let old = (!self.answered.is_empty())
+            .then(|| self.answered[self.rng.below(self.answered.len())].clone());
+        let task = match (self.rng.below(40), old) {
+            (0..=2, Some(old)) => ClientTask::Write(old),
+            (3, Some(old)) => ClientTask::Write(self.workload.conflicting_request(&old)),
+            (4, _) if self.rng.one_in(4) => ClientTask::Once(Call::Scrub),
+            (4, _) => ClientTask::Once(Call::StateHash),
+            (5..=18, _) => self.read(world),
+            _ => {
+                let request = self.workload.write();
+                self.maybe_send_beside(world.now(), &request);
+                ClientTask::Write(request)
+            }
+        };
+        self.plan(world.now(), task);
+    }
+
+    /// Sometimes schedules a concurrent request under the same number: either an early retry, or
+    /// one with different contents.
+    fn maybe_send_beside(&mut self, now: Duration, request: &Request) {
+        let copy = match self.rng.below(30) {
+            0..=3 => request.clone(),
+            4 => self.workload.conflicting_request(request),
+            _ => return,
+        };
+        let time = now + self.rng.span(micros(10), millis(200));
+        self.plan(time, ClientTask::Write(copy));
+    }
+
+    fn read(&mut self, world: &World) -> ClientTask {
+        let (caller, query) = self.workload.read(world.history.seen());
+        ClientTask::Once(Call::Read(caller, query))
+    }
+
+    /// Schedules a read of the limits, and the next change to them. The last change lifts the rate
+    /// limits, so that every request can succeed in the end.
+    fn plan_next_limits(&mut self, now: Duration, later: Duration) {
+        let Some(mut limits) = self.limits.take() else {
+            return;
+        };
+        let (caller, query) = limits.read();
+        self.plan(later, ClientTask::Once(Call::Read(caller, query)));
+        if self.next.is_some() {
+            self.plan(later, ClientTask::Limits(limits.next_change()));
+            self.limits = Some(limits);
+        } else {
+            self.plan(now, ClientTask::Limits(limits.lift_rates()));
+        }
+    }
+
+    fn page_after(after: Position) -> ClientTask {
+        ClientTask::Feed(
+            Call::Read(Caller::Operator, Query::Log { after, limit: 500 }),
+            after,
+        )
+    }
+
+    fn on_response(&mut self, world: &mut World, task: ClientTask, response: Response) {
+        let now = world.now();
+        let later = world.now() + self.rng.span(millis(20), seconds(1));
+        match (task, response) {
+            (ClientTask::Write(_), Err(Rejection::NumberUsed)) | (ClientTask::Once(_), _) => {}
+            (task @ ClientTask::Write(_), Ok(_)) if self.rng.one_in(20) => {
+                world.coverage.inject(Fault::LostReply);
+                self.plan(later, task);
+            }
+            (ClientTask::Write(request), Ok(_)) => {
+                self.answered.push(request);
+                // A read straight after an acknowledgment is the one most likely to be stale.
+                if self.rng.one_in(5) {
+                    let read = self.read(world);
+                    self.plan(now, read);
+                }
+            }
+            (ClientTask::Limits(_), Ok(_)) => self.plan_next_limits(now, later),
+            (task @ (ClientTask::Write(_) | ClientTask::Limits(_)), Err(_)) => {
+                self.plan(later, task)
+            }
+            (ClientTask::Feed(..), _) if self.next.is_none() => {}
+            (ClientTask::Feed(_, after), Ok(Reply::Read(answer))) => match answer.found {
+                Found::Log { through, .. } if through > after => {
+                    self.plan(later, Self::page_after(through))
+                }
+                _ => self.plan(now, ClientTask::Feed(Call::Tail(Some(after)), after)),
+            },
+            (ClientTask::Feed(_, after), _) => self.plan(later, Self::page_after(after)),
+        }
+    }
+}

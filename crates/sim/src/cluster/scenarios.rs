@@ -1,0 +1,203 @@
+//! Multi-step operations that many protocol tests share, such as choosing the primary or leaving a
+//! write uncommitted.
+
+use std::time::Duration;
+
+use mendlog_base::{Position, ReplicaId};
+use mendlog_ledger::{Caller, Transfer, TransferId};
+use mendlog_replica::{Call, CallToken, Event};
+use mendlog_state::{Found, Query};
+
+use super::{Cluster, Paid, transfer};
+use crate::check::{Brief, Guarantee, ensure};
+use crate::{Messages, Setup};
+
+impl Cluster {
+    /// Starts a cluster in which this replica is the primary.
+    pub fn led_by(primary: u8, setup: Setup) -> Self {
+        let mut cluster = Self::formatted(setup);
+        cluster.nominate(primary).open_accounts().heal();
+        cluster
+    }
+
+    /// Makes this replica the only one that can become a candidate, by dropping the others'
+    /// pre-votes.
+    pub fn nominate(&mut self, candidate: u8) -> &mut Self {
+        let rivals = self.all_but([candidate]);
+        self.clear_rules_for("pre-vote")
+            .lose(Messages::of("pre-vote").from(rivals))
+    }
+
+    /// Removes the network rules for one kind of message.
+    pub fn clear_rules_for(&mut self, kind: &'static str) -> &mut Self {
+        self.world
+            .network
+            .rules
+            .retain(|(messages, _)| messages.kind != Some(kind));
+        self
+    }
+
+    /// Heals the network, and then partitions these replicas from the rest.
+    pub fn repartition(&mut self, side: impl IntoIterator<Item = u8>) -> &mut Self {
+        self.heal().partition(side)
+    }
+
+    /// Cuts these replicas' power, and starts them again.
+    pub fn reboot(&mut self, whom: impl IntoIterator<Item = u8> + Clone) -> &mut Self {
+        self.crash(whom.clone()).start(whom)
+    }
+
+    /// Wipes a replica, and runs it until it has chosen a peer's checkpoint to rebuild from.
+    #[track_caller]
+    pub fn begin_rebuild(&mut self, replica: u8) -> &mut Self {
+        // A test's log is so short that the replica could pull all of it before any peer offers a
+        // checkpoint, so block pulls until then.
+        self.wipe([replica])
+            .lose(Messages::of("pulled").to([replica]))
+            .start([replica]);
+        self.run_until_event(replica, "takes a checkpoint", |event| {
+            matches!(event, Event::Adopting(_))
+        })
+        .clear_rules_for("pulled")
+    }
+
+    /// Commits `count` small payments, each in a log block of its own.
+    #[track_caller]
+    pub fn commit_blocks(&mut self, count: usize) -> &mut Self {
+        for _ in 0..count {
+            self.commit(transfer(3, 4, 1));
+        }
+        self
+    }
+
+    /// Commits a transfer, and cuts the primary's power before any backup learns of the commit. The
+    /// client has its acknowledgment, but the backups cannot tell.
+    #[track_caller]
+    pub fn commit_and_crash(&mut self, primary: u8, transfer: Transfer) -> Paid {
+        let request = self.request(transfer);
+        let response = self
+            .lose(Messages::of("heartbeat"))
+            .ask(primary, Call::Write(request.clone()));
+        ensure!(
+            response.is_ok(),
+            Guarantee::Live,
+            "the primary answered {}",
+            Brief(&response)
+        );
+        self.crash([primary]).clear_rules_for("heartbeat");
+        Paid::of(&request, self.world.truth.commit_position())
+    }
+
+    /// Makes the primary write a transfer that reaches only these backups, too few to commit it.
+    /// Returns the transfer and the position that it would have. The network keeps blocking it from
+    /// the other backups.
+    #[track_caller]
+    pub fn write_uncommitted(
+        &mut self,
+        primary: u8,
+        backups: impl IntoIterator<Item = u8>,
+        transfer: Transfer,
+    ) -> Paid {
+        let request = self.request(transfer);
+        let others = self.all_but(backups);
+        self.lose(Messages::of("prepare").to(others.clone()))
+            .lose(Messages::of("pulled").to(others));
+        let token = self.call(primary, Call::Write(request.clone()));
+        assert!(
+            !self.settle().is_answered(token),
+            "an uncommitted transfer was answered"
+        );
+        Paid::of(&request, self.status(primary).durable)
+    }
+
+    /// Starts a look-up of a transfer at one replica, and does not wait.
+    pub fn look_up(&mut self, replica: u8, id: TransferId) -> CallToken {
+        self.call(
+            replica,
+            Call::Read(Caller::Operator, Query::Transfers(vec![id])),
+        )
+    }
+
+    /// The position of a transfer in the log, if it is there.
+    #[track_caller]
+    pub fn position_of(&mut self, id: TransferId) -> Option<Position> {
+        let Found::Transfers(entries) = self.read(Query::Transfers(vec![id])) else {
+            unreachable!()
+        };
+        entries.first().map(|entry| entry.position)
+    }
+
+    /// Whether a replica has been confirmed since it last started.
+    pub fn is_confirmed(&self, replica: u8) -> bool {
+        self.world.machines[usize::from(replica)].is_confirmed()
+    }
+
+    /// Runs until a replica is confirmed.
+    #[track_caller]
+    pub fn run_until_confirmed(&mut self, replica: u8) -> &mut Self {
+        self.run_until(&format!("{replica} is confirmed"), |cluster| {
+            cluster.is_confirmed(replica)
+        })
+    }
+
+    /// Runs until a replica reports a new matching event.
+    #[track_caller]
+    pub fn run_until_event(
+        &mut self,
+        replica: u8,
+        what: &str,
+        wanted: impl Fn(&Event) -> bool,
+    ) -> &mut Self {
+        let known = self.world.replica_events.len();
+        self.run_until(&format!("replica {replica} {what}"), |cluster| {
+            cluster.world.replica_events[known..]
+                .iter()
+                .any(|(by, event)| *by == ReplicaId(replica) && wanted(event))
+        })
+    }
+
+    /// Runs until a replica starts a new view as its primary.
+    #[track_caller]
+    pub fn run_until_leading(&mut self, replica: u8) -> &mut Self {
+        self.run_until_event(replica, "leads", |event| {
+            matches!(event, Event::Leading { .. })
+        })
+    }
+
+    /// Runs for `span`, and asserts that a call has had no response, or only a refusal.
+    #[track_caller]
+    pub fn assert_unanswered(&mut self, token: CallToken, span: Duration) -> &mut Self {
+        let response = self
+            .run_for(span)
+            .world
+            .responses
+            .get(&token)
+            .filter(|response| response.is_ok());
+        if let Some(response) = response {
+            Guarantee::Wary.broken(format_args!(
+                "call {} got {} too soon",
+                token.0,
+                Brief(response)
+            ));
+        }
+        self
+    }
+
+    /// Runs for `span`, and asserts that none of these replicas has been confirmed.
+    #[track_caller]
+    pub fn assert_stay_suspect(
+        &mut self,
+        whom: impl IntoIterator<Item = u8>,
+        span: Duration,
+    ) -> &mut Self {
+        self.run_for(span);
+        for replica in whom {
+            ensure!(
+                !self.is_confirmed(replica),
+                Guarantee::Wary,
+                "replica {replica} has been confirmed"
+            );
+        }
+        self
+    }
+}

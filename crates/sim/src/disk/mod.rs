@@ -1,0 +1,304 @@
+//! The [`Disk`] implementation that simulated replicas use.
+//!
+//! A [`Medium`] holds the stored bytes. This module adds the faults of individual operations: lost,
+//! misdirected and failed reads and writes, running out of space, and crashing partway through a
+//! job.
+
+mod medium;
+mod outage;
+
+use std::io;
+
+use bytes::Bytes;
+use mendlog_store::{BLOCK_SIZE, Disk, DurableWrite, FileName};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::{Fault, Rng};
+pub use medium::{BlockLocation, Files, Medium, SECTOR_SIZE, is_superblock};
+use outage::Access;
+pub use outage::Outage;
+
+/// A fault that is set up in advance, and affects one later disk operation.
+#[derive(Clone, Copy, Debug)]
+pub struct ArmedFault {
+    /// Which fault it is: a lost, misdirected, garbled or failed read, write or flush.
+    pub fault: Fault,
+    /// How many matching operations succeed before the fault fires.
+    pub after: u32,
+    /// The files whose operations it can affect.
+    pub files: Files,
+}
+
+/// A misdirected write of fewer blocks than this cannot hit both copies of a superblock.
+const LESS_THAN_COPIES_APART: usize = 200;
+
+/// The state of a [`SimulatedDisk`], which tests may read and change.
+pub struct Drive {
+    /// The stored bytes.
+    pub medium: Medium,
+    /// The faults that are waiting for a matching operation.
+    pub armed_faults: Vec<ArmedFault>,
+    /// The outage in progress, if any.
+    pub outage: Option<Outage>,
+    /// The disk's size in bytes.
+    pub capacity: u64,
+    /// If set, how many more writes, flushes and removals succeed. After those, every operation
+    /// fails and the world crashes the replica.
+    pub crash_after_ops: Option<u32>,
+    /// Whether `crash_after_ops` has run out.
+    pub(crate) dead: bool,
+    calls: u32,
+    blocks: u32,
+    pub(crate) rng: Rng,
+}
+
+/// A disk in memory that can be made to fail in every way that the store must tolerate.
+pub struct SimulatedDisk(Mutex<Drive>);
+
+impl SimulatedDisk {
+    /// The default capacity, which no run can fill.
+    pub const UNLIMITED: u64 = 2 << 40;
+
+    /// Creates a healthy disk with these contents.
+    pub fn new(medium: Medium, rng: Rng) -> Self {
+        let armed_faults = Vec::new();
+        let capacity = Self::UNLIMITED;
+        Self(Mutex::new(Drive {
+            medium,
+            armed_faults,
+            outage: None,
+            capacity,
+            crash_after_ops: None,
+            dead: false,
+            calls: 0,
+            blocks: 0,
+            rng,
+        }))
+    }
+
+    /// Locks the disk's state, to inspect it or to inject faults.
+    pub fn drive(&self) -> MutexGuard<'_, Drive> {
+        self.0.lock()
+    }
+
+    /// Performs a write as io_uring would. Its extents become durable one by one in any order, and
+    /// the failure of one does not stop the others.
+    pub fn write_separately(&self, write: &DurableWrite) -> io::Result<()> {
+        let mut extents = write.extents.clone();
+        let mut result = Ok(());
+        while !extents.is_empty() {
+            let next = self.drive().rng.below(extents.len());
+            result = result.and(
+                DurableWrite {
+                    extents: vec![extents.swap_remove(next)],
+                }
+                .perform(self),
+            );
+        }
+        result
+    }
+
+    /// Starts any operation: counts it, and fails it if the machine has crashed or an outage
+    /// applies. `changes` says whether it modifies the disk.
+    fn begin(
+        &self,
+        access: Option<Access>,
+        blocks: usize,
+        changes: bool,
+    ) -> io::Result<MutexGuard<'_, Drive>> {
+        let mut drive = self.drive();
+        if let (true, Some(left)) = (changes, drive.crash_after_ops) {
+            drive.crash_after_ops = left.checked_sub(1);
+            drive.dead |= left == 0;
+        }
+        drive.calls += 1;
+        drive.blocks += blocks as u32;
+        if drive.dead {
+            return Err(io::Error::other("the machine has stopped"));
+        }
+        let Drive { outage, rng, .. } = &mut *drive;
+        if outage
+            .as_mut()
+            .zip(access)
+            .is_some_and(|(outage, access)| outage.strikes(access, rng))
+        {
+            return Err(io::Error::other("input/output error"));
+        }
+        Ok(drive)
+    }
+}
+
+impl Drive {
+    /// Returns and resets the counts of operations and of blocks transferred, from which the world
+    /// works out how long a job took.
+    pub(crate) fn take_work(&mut self) -> (u32, u32) {
+        (
+            std::mem::take(&mut self.calls),
+            std::mem::take(&mut self.blocks),
+        )
+    }
+
+    /// Whether an armed fault of this kind fires on this operation. One that fires is removed.
+    fn fires(&mut self, fault: Fault, file: FileName) -> bool {
+        let reports_error = matches!(fault, Fault::FailedWrite | Fault::FailedFlush);
+        let matches_file = |armed: &ArmedFault| match armed.files {
+            Files::Any => {
+                reports_error || !is_superblock(file) || self.medium.superblock_is_whole()
+            }
+            files => files.include(file),
+        };
+        let Some(nth) = self
+            .armed_faults
+            .iter()
+            .position(|armed| armed.fault == fault && matches_file(armed))
+        else {
+            return false;
+        };
+        if let Some(after) = self.armed_faults[nth].after.checked_sub(1) {
+            self.armed_faults[nth].after = after;
+            return false;
+        }
+        self.armed_faults.remove(nth);
+        self.medium.struck.push((fault, file));
+        true
+    }
+
+    /// Chooses where a misdirected operation goes: to a nearby block, or to any written block
+    /// outside the superblock.
+    fn misdirect(&mut self, (file, index): BlockLocation) -> Option<BlockLocation> {
+        if !is_superblock(file) && self.rng.one_in(2) {
+            return Some((file, index ^ 1 << self.rng.below(3)));
+        }
+        let file = self.rng.pick(
+            self.medium
+                .list()
+                .into_iter()
+                .filter(|&file| !is_superblock(file)),
+        )?;
+        Some((file, self.rng.pick(self.medium.written(file))?))
+    }
+
+    /// Chooses where a misdirected write goes. Sometimes that is onto the superblock, but it always
+    /// leaves one copy of each pair intact.
+    fn misdirect_write(&mut self, location: BlockLocation, blocks: usize) -> Option<BlockLocation> {
+        let leaves_a_copy = self.medium.superblock_is_whole()
+            && self.armed_faults.is_empty()
+            && blocks < LESS_THAN_COPIES_APART;
+        let file = self.rng.of(&[
+            FileName::Superblock,
+            FileName::Superblock,
+            FileName::SpareSuperblock,
+        ]);
+        let index = self.rng.of(&[0, 1, 255, 256, 257]);
+        // If a superblock write landed on its own second copy, both copies would be lost, and the
+        // disk would become an old one.
+        let is_own_copy = location.0 == file && location.1 % 256 == index % 256;
+        if !leaves_a_copy || is_own_copy || self.rng.one_in(2) {
+            return self.misdirect(location);
+        }
+        self.medium.struck.push((Fault::WriteOntoSuperblock, file));
+        Some((file, index))
+    }
+
+    /// Corrupts the result of a read, without changing the stored data.
+    fn garble(&mut self, bytes: &[u8]) -> Bytes {
+        let mut bytes = bytes.to_vec();
+        let at = self.rng.below(bytes.len().max(1));
+        match self.rng.below(4) {
+            _ if bytes.is_empty() => {}
+            0 => bytes[at] ^= 1 << self.rng.below(8),
+            1 => bytes[at - at % SECTOR_SIZE..].fill(0),
+            2 => bytes.truncate(at),
+            _ => self.rng.fill(&mut bytes),
+        }
+        bytes.into()
+    }
+
+    pub(crate) fn free_bytes(&self) -> u64 {
+        if self.capacity == SimulatedDisk::UNLIMITED {
+            return self.capacity;
+        }
+        self.capacity.saturating_sub(self.medium.used_bytes())
+    }
+}
+
+impl Disk for SimulatedDisk {
+    fn read(&self, file: FileName, first_block: u64, blocks: usize) -> io::Result<Bytes> {
+        if blocks == 0 {
+            return self
+                .begin(Some(Access::Open(file)), 0, false)
+                .map(|_| Bytes::new());
+        }
+        let mut drive = self.begin(Some(Access::Read(file)), blocks, false)?;
+        if drive.fires(Fault::FailedRead, file) {
+            return Err(io::Error::other("input/output error"));
+        }
+        if drive.fires(Fault::GarbledRead, file) {
+            let bytes = drive.medium.read(file, first_block, blocks)?;
+            return Ok(drive.garble(&bytes));
+        }
+        let target = drive
+            .fires(Fault::MisdirectedRead, file)
+            .then(|| drive.misdirect((file, first_block)));
+        let (file, first_block) = target.flatten().unwrap_or((file, first_block));
+        drive.medium.read(file, first_block, blocks)
+    }
+
+    fn write(&self, file: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
+        let drive = &mut *self.begin(Some(Access::Open(file)), blocks.len(), true)?;
+        if first_block == 0 && drive.capacity == Self::UNLIMITED {
+            drive.medium.reuse(file);
+        }
+        let fails_at = drive
+            .fires(Fault::FailedWrite, file)
+            .then(|| drive.rng.below(blocks.len().max(1)));
+        let misdirected = drive.fires(Fault::MisdirectedWrite, file);
+        let target = if misdirected {
+            drive.misdirect_write((file, first_block), blocks.len())
+        } else {
+            None
+        };
+        let lands = !misdirected && !drive.fires(Fault::LostWrite, file);
+        for (nth, bytes) in blocks.iter().enumerate() {
+            let location = (file, first_block + nth as u64);
+            if fails_at == Some(nth) {
+                return Err(io::Error::other("input/output error"));
+            }
+            if drive.medium.intended(location).is_none() && drive.free_bytes() < BLOCK_SIZE as u64 {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            drive.medium.write(location, bytes, lands);
+            if let Some((file, first)) = target {
+                drive.medium.edit((file, first + nth as u64), |victim| {
+                    victim.copy_from_slice(bytes)
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn flush(&self, file: FileName) -> io::Result<()> {
+        let drive = &mut *self.begin(Some(Access::Open(file)), 0, true)?;
+        if drive.fires(Fault::FailedFlush, file) {
+            drive.medium.abandon_writes(file, &mut drive.rng);
+            return Err(io::Error::other("the flush failed"));
+        }
+        drive.medium.flush(file);
+        Ok(())
+    }
+
+    fn remove(&self, file: FileName) -> io::Result<()> {
+        self.begin(Some(Access::Remove(file)), 0, true)?
+            .medium
+            .remove(file);
+        Ok(())
+    }
+
+    fn list(&self) -> io::Result<Vec<FileName>> {
+        Ok(self.begin(Some(Access::List), 0, false)?.medium.list())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.begin(None, 0, false)?.free_bytes())
+    }
+}

@@ -1,0 +1,74 @@
+//! Disk outages: periods in which operations fail although the stored data is unharmed.
+//!
+//! The guarantees put no limit on outages. They may affect any number of replicas, during startup
+//! too, and the cluster must lose nothing because of them.
+
+use mendlog_store::FileName;
+
+use super::medium::Files;
+use crate::{Fault, Rng};
+
+/// The operations that are failing on a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outage {
+    /// Reads fail as they would on bad sectors, while writes succeed.
+    Reads {
+        /// The files whose reads fail.
+        files: Files,
+        /// How many more reads fail before the outage ends.
+        failures: u32,
+        /// One read in this many succeeds anyway.
+        spared: u64,
+    },
+    /// These files cannot be opened, so every operation on them fails.
+    Open(Files),
+    /// The directory cannot be listed.
+    List,
+    /// No file can be removed.
+    Remove,
+}
+
+/// A disk operation, classified by which outages affect it.
+#[derive(Clone, Copy)]
+pub(super) enum Access {
+    /// A read of at least one block.
+    Read(FileName),
+    /// A write, a flush or an empty read: it only needs the file to open.
+    Open(FileName),
+    Remove(FileName),
+    List,
+}
+
+impl Outage {
+    /// The kind of fault that it counts as.
+    pub fn fault(self) -> Fault {
+        match self {
+            Self::Reads { .. } => Fault::ReadOutage,
+            Self::Open(_) | Self::Remove => Fault::UnopenableFiles,
+            Self::List => Fault::UnlistableDirectory,
+        }
+    }
+
+    /// Whether the outage makes this operation fail.
+    pub(super) fn strikes(&mut self, access: Access, rng: &mut Rng) -> bool {
+        match (self, access) {
+            (
+                Self::Reads {
+                    files,
+                    failures: failures @ 1..,
+                    spared,
+                },
+                Access::Read(file),
+            ) => {
+                let fails = files.include(file) && !rng.one_in(*spared);
+                *failures -= u32::from(fails);
+                fails
+            }
+            (Self::Open(files), Access::Read(file) | Access::Open(file) | Access::Remove(file)) => {
+                files.include(file)
+            }
+            (Self::List, Access::List) | (Self::Remove, Access::Remove(_)) => true,
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! Special scenarios: faults that the guarantees cover only when nothing else is wrong. Each is
+//! therefore staged on a healthy cluster, under the run's usual load.
+
+use mendlog_base::ReplicaSet;
+use mendlog_ledger::AccountId;
+use mendlog_replica::{Call, Rejection, Role, Status};
+use mendlog_state::Query;
+use mendlog_store::BLOCK_SIZE;
+
+use super::nemesis::Nemesis;
+use crate::check::{Guarantee, ensure};
+use crate::{
+    Cluster, Corruption, DiskCondition, Mark, SimulatedDisk, millis, numbers, seconds, transfer,
+};
+
+impl Nemesis {
+    /// Heals the cluster, and runs one special scenario chosen at random.
+    pub(super) fn run_special_scenario(&mut self, cluster: &mut Cluster) {
+        self.prepare_core(cluster, cluster.world.setup.everyone());
+        await_health(cluster);
+        match self.rng.below(6) {
+            0 | 1 => self.lose_an_entry(cluster),
+            2 | 3 => self.roll_several_back(cluster),
+            4 => self.format_a_majority(cluster),
+            _ => fill_every_disk(cluster),
+        }
+    }
+
+    /// Destroys an entry on every disk. The cluster must refuse writes and say why, and must resume
+    /// when the bytes are restored on one running replica.
+    fn lose_an_entry(&mut self, cluster: &mut Cluster) {
+        let everyone = cluster.world.setup.everyone();
+        let committed = cluster.world.truth.committed();
+        let block = committed[self.rng.below(committed.len())].clone();
+        let position = self
+            .rng
+            .pick(block.entries())
+            .expect("a block has an entry")
+            .position;
+        cluster
+            .world
+            .trace(format_args!("== entry {position} is to be lost"));
+        let holders = cluster.world.holders(&block, everyone);
+        let scrubber = self.rng.pick(holders.iter()).expect("it is committed").0;
+        // Wait until the replica that will scrub has the entry in its superblock's head, because a
+        // scrub goes no further.
+        let has_recorded = |status: Status| status.applied.min(status.durable) >= position;
+        cluster
+            .run_until("it is durable", |cluster| {
+                has_recorded(cluster.status(scrubber))
+            })
+            .settle();
+        for holder in cluster.world.holders(&block, everyone).iter() {
+            cluster.damage_with(
+                [holder.0],
+                position,
+                self.rng
+                    .of(&[Corruption::FlipBit, Corruption::FlipBit, Corruption::Zero]),
+            );
+        }
+        cluster.scrub(scrubber);
+        cluster.run_for(seconds(2));
+        // The loss must still be known after a view change or a restart, even of all replicas.
+        let restarted = match self.rng.below(4) {
+            0 => cluster.leader().into_iter().collect(),
+            1 => vec![scrubber],
+            2 => cluster.all(),
+            _ => Vec::new(),
+        };
+        if !restarted.is_empty() {
+            cluster
+                .crash(restarted.clone())
+                .start(restarted)
+                .run_for(seconds(3));
+        }
+        let request = cluster.request(transfer(1, 2, 1));
+        let response = cluster.ask(self.rng.of(&cluster.all()), Call::Write(request));
+
+        // Some replica may have had the block in its cache, and repaired the others from that.
+        let losses = cluster.world.losses(&block, everyone);
+        if losses.is_empty() {
+            return;
+        }
+        let refused =
+            response == Err(Rejection::DataLoss) && !cluster.status(scrubber).trouble.is_empty();
+        ensure!(
+            refused,
+            Guarantee::Verified,
+            "{position} is lost, yet a write got {response:?}\n{}",
+            cluster.describe()
+        );
+        self.put_back_what_is_needed(&mut cluster.world, everyone);
+        cluster
+            .assert_serves()
+            .world
+            .coverage
+            .reach(Mark::ResumedAfterLoss);
+    }
+
+    /// Sets as many clocks wrong as the guarantee allows, all in the same way, and silences as many
+    /// right ones as a quorum can spare. The remaining replicas must serve, and the real-time
+    /// checker judges the holds that they accept.
+    pub(super) fn split_clocks(&mut self, cluster: &mut Cluster) {
+        let everyone = cluster.world.setup.everyone();
+        self.prepare_core(cluster, everyone);
+        await_health(cluster);
+        let already = cluster.world.real_time.wrong;
+        let minority = everyone.len() - cluster.world.setup.quorum();
+        if !cluster.world.real_time.is_running(&cluster.world.setup) {
+            return;
+        }
+        let more = self
+            .rng
+            .several(minority - already.len(), everyone.minus(already).iter());
+        let wrong: ReplicaSet = already.iter().chain(more).collect();
+        let silent: ReplicaSet = self
+            .rng
+            .several(minority, everyone.minus(wrong).iter())
+            .into_iter()
+            .collect();
+        cluster.world.trace(format_args!(
+            "== the clocks of {wrong:?} are to be wrong, and {silent:?} silent"
+        ));
+
+        let set_right = |cluster: &mut Cluster| {
+            wrong
+                .iter()
+                .for_each(|it| cluster.world.machine(it).clock.skew = 0)
+        };
+        let most = self.rng.of(&[15, 15, 100_000]);
+        set_right(cluster);
+        cluster.jump_clock(
+            numbers(wrong),
+            self.rng.scale(1..=most) as i64 * self.rng.of(&[-1, -1, 1]),
+        );
+        cluster.run_for(self.rng.span(millis(100), seconds(2)));
+        if self.rng.one_in(3) {
+            cluster.partition(numbers(silent));
+        } else {
+            cluster
+                .crash(numbers(everyone))
+                .run_for(self.rng.span(seconds(1), seconds(16)));
+        }
+        let core = self.prepare_core(cluster, everyone.minus(silent));
+        cluster
+            .assert_served_by(numbers(core))
+            .run_for(self.rng.about(seconds(2)));
+        self.prepare_core(cluster, everyone);
+        set_right(cluster.run_for(seconds(3)));
+    }
+
+    /// Commits writes on as few replicas as a quorum, possibly in a new view, and returns those
+    /// replicas. After most of them are rolled back, a single one may have the writes.
+    fn commit_on_some(&mut self, cluster: &mut Cluster) -> ReplicaSet {
+        let everyone = cluster.world.setup.everyone();
+        let quorum = cluster.world.setup.quorum();
+        let size = self.rng.of(&[quorum, quorum, quorum + 1, everyone.len()]);
+        let holders = self
+            .rng
+            .several(size, everyone.iter())
+            .into_iter()
+            .collect();
+        let holders = self.prepare_core(cluster, holders);
+        if let Some(primary) = cluster.leader().filter(|_| self.rng.one_in(2)) {
+            cluster.stop([primary]).start([primary]);
+        }
+        cluster
+            .partition(numbers(holders))
+            .assert_served_by(numbers(holders));
+        cluster.run_for(self.rng.span(millis(1), seconds(1)));
+        holders
+    }
+
+    /// Rolls back as many disks as the guarantees allow: three while the others keep running or,
+    /// after a power cut, three among six or two among five.
+    fn roll_several_back(&mut self, cluster: &mut Cluster) {
+        let everyone = cluster.world.setup.everyone();
+        everyone
+            .iter()
+            .for_each(|replica| self.take_image(&cluster.world, replica));
+        let holders = self.commit_on_some(cluster);
+        let all_lose_power = self.rng.one_in(2);
+        let most = cluster.world.setup.quorum() - 1;
+        let mut chosen = self.rng.several(most, holders.iter());
+        let absent = if all_lose_power && everyone.len() == 6 && self.rng.one_in(2) {
+            chosen.pop()
+        } else {
+            None
+        };
+        let absent: ReplicaSet = absent.into_iter().collect();
+        let victims: ReplicaSet = chosen.into_iter().collect();
+        if victims.is_empty() || !cluster.world.can_spare(victims) {
+            cluster.heal();
+            return;
+        }
+        cluster.world.trace(format_args!(
+            "== {victims:?} are to be rolled back together"
+        ));
+        cluster.crash(numbers(if all_lose_power { everyone } else { victims }));
+        for victim in victims.iter() {
+            let images = self.images[victim.index()]
+                .iter()
+                .filter(|image| !image.condition.empty);
+            cluster.world.roll_back(
+                victim,
+                self.rng.pick(images).expect("one has just been taken"),
+            );
+        }
+        let witnesses = self.prepare_core(cluster, everyone.minus(absent));
+        cluster.assert_served_by(numbers(witnesses));
+        self.prepare_core(cluster, everyone);
+        await_health(cluster);
+        cluster.world.coverage.reach(Mark::SeveralOldDisks);
+    }
+}
+
+/// Fills every disk. Writes must be refused as such, reads must continue, and freeing space must be
+/// enough to resume.
+fn fill_every_disk(cluster: &mut Cluster) {
+    cluster
+        .world
+        .trace(format_args!("== every disk is to fill"));
+    let reserve = cluster.world.setup.tuning.reserve_bytes;
+    cluster
+        .leave_room(cluster.all(), reserve * 7 / 8)
+        .run_for(seconds(3));
+    let frontend = cluster.leader().unwrap_or(0);
+    let request = cluster.request(transfer(1, 2, 1));
+    let response = cluster.ask(frontend, Call::Write(request));
+    let everyone = cluster.world.setup.everyone();
+    let quorum = cluster.world.setup.quorum();
+    let with_room = |bytes: u64| {
+        everyone
+            .iter()
+            .filter(|&replica| cluster.world.drive(replica).free_bytes() >= bytes)
+            .count()
+    };
+    // A small reserve can be used up, or freed again, by one burst of writes between two checks of
+    // the free space.
+    let is_small = reserve < 1 << 20;
+    // Removing an old checkpoint may have freed space, so require a refusal only if every disk is
+    // still full.
+    if with_room(reserve * 7 / 8 + BLOCK_SIZE as u64) == 0 {
+        let refused = response == Err(Rejection::DisksFull) || is_small && response.is_ok();
+        ensure!(
+            refused,
+            Guarantee::Prompt,
+            "the disks are full, and a write got {response:?}\n{}",
+            cluster.describe()
+        );
+    }
+    // A replica stops writing when half its reserve is gone. If that leaves no quorum, a new view
+    // may have no room for its log. That is the only case in which the read may fail.
+    let has_run_out = is_small && with_room(reserve / 2) < quorum;
+    if !has_run_out {
+        cluster.read(Query::Accounts(vec![AccountId(1)]));
+    }
+    cluster
+        .tamper(cluster.all(), |drive| {
+            drive.capacity = SimulatedDisk::UNLIMITED
+        })
+        .assert_serves();
+}
+
+/// Waits until every replica is confirmed and has all the history, and no disk is old or empty.
+pub(super) fn await_health(cluster: &mut Cluster) {
+    let is_healthy = |cluster: &Cluster| {
+        cluster
+            .all()
+            .into_iter()
+            .map(|replica| cluster.status(replica))
+            .all(|status| {
+                matches!(status.role, Role::Primary | Role::Backup) && status.missing_blocks == 0
+            })
+    };
+    let healthy = cluster.wait(Cluster::RECOVERY * 2, millis(50), is_healthy);
+    ensure!(
+        healthy,
+        Guarantee::Convergent,
+        "not every replica caught up\n{}",
+        cluster.describe()
+    );
+    for replica in cluster
+        .world
+        .those(|machine| machine.condition != DiskCondition::default())
+        .iter()
+    {
+        // Only a scrub is sure to find a damaged copy of the superblock.
+        cluster.scrub(replica.0);
+    }
+    let sound = |cluster: &Cluster| {
+        cluster
+            .world
+            .those(|machine| machine.condition != DiskCondition::default())
+            .is_empty()
+    };
+    let sound = cluster.wait(Cluster::RECOVERY, millis(50), sound);
+    ensure!(
+        sound,
+        Guarantee::Convergent,
+        "a scrub left a superblock damaged\n{}",
+        cluster.describe()
+    );
+}

@@ -1,0 +1,189 @@
+//! Checks what replicas put in the archive, and what the log says about it.
+//!
+//! It looks at the buckets' real contents, past any lies, and compares them with the committed log
+//! that the world has observed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use mendlog_archive::{Archive, Identity, Reader, incarnations};
+use mendlog_ledger::{Control, Operation};
+use mendlog_state::{Checkpoint, Manifest};
+use mendlog_store::{Block, BlockRef, Damage, LogBlock, MemoryDisk, Store, Table};
+
+use super::World;
+use crate::Mark;
+use crate::check::{Guarantee, ensure};
+
+/// How far the checks have got.
+#[derive(Default)]
+pub(crate) struct ArchiveChecker {
+    /// Committed blocks that have been searched for `Archived` entries.
+    blocks: usize,
+    /// The epochs that the last such entry covered.
+    archived: u32,
+    /// For each bucket, how many of its puts have been checked.
+    puts: Vec<usize>,
+}
+
+impl World {
+    /// Checks the puts and the `Archived` entries that are new since the last call.
+    pub(crate) fn check_archive(&mut self) {
+        self.archive_checker.puts.resize(self.buckets.len(), 0);
+        for nth in 0..self.buckets.len() {
+            self.check_puts(nth);
+        }
+        let committed = self.truth.committed();
+        let unseen = committed
+            .get(self.archive_checker.blocks..)
+            .filter(|_| !self.buckets.is_empty());
+        let archived = unseen
+            .unwrap_or_default()
+            .iter()
+            .filter_map(archived_epochs)
+            .max();
+        self.archive_checker.blocks = committed.len();
+        if let Some(epochs) = archived {
+            self.coverage.reach(Mark::ArchivedLogged);
+            for nth in (0..self.buckets.len()).filter(|&nth| !self.buckets[nth].service().is_harmed)
+            {
+                if let Err(flaw) = self.audit_epochs(nth, self.archive_checker.archived, epochs) {
+                    Guarantee::Durable.broken(format_args!(
+                        "the log calls {epochs} epochs archived, but in bucket {nth} {flaw}"
+                    ));
+                }
+            }
+            self.archive_checker.archived = epochs;
+        }
+    }
+
+    /// Only committed blocks may be uploaded, and only by a replica of this ledger.
+    fn check_puts(&mut self, nth: usize) {
+        let service = self.buckets[nth].service();
+        let checked = std::mem::replace(&mut self.archive_checker.puts[nth], service.puts.len());
+        for (replica, key, _) in service.puts.get(checked..).unwrap_or_default() {
+            ensure!(
+                !self.machines[replica.index()].foreign,
+                Guarantee::Wary,
+                "replica {replica} has another ledger on its disk, and wrote {key}"
+            );
+            if key.contains("/log/") {
+                let mut fields = key.rsplit('-');
+                let (hash, end) = (
+                    fields.next(),
+                    fields.next().and_then(|end| end.parse::<usize>().ok()),
+                );
+                let last = end.and_then(|end| self.truth.committed().get(end - 1));
+                ensure!(
+                    last.map(|block| block.block().hash().to_string())
+                        .as_deref()
+                        == hash,
+                    Guarantee::Durable,
+                    "replica {replica} uploaded {key}, which is not committed"
+                );
+            }
+        }
+    }
+
+    /// One bucket's real contents, as its newest incarnation sees them. `None` if it has no
+    /// identity.
+    pub fn archive(&self, nth: usize) -> Option<Archive> {
+        let objects = self.buckets[nth].objects.clone();
+        let identity = Identity::read(&*objects).ok()?;
+        let newest = incarnations(&*objects).ok()?.pop()?;
+        Some(Archive::new(
+            objects,
+            identity.ledger,
+            newest.incarnation,
+            identity.geometry,
+        ))
+    }
+
+    /// How many committed blocks, from the first, a restore would get from one bucket without
+    /// meeting a hole.
+    pub fn archived_blocks(&self, nth: usize) -> usize {
+        let Some(archive) = self.archive(nth) else {
+            return 0;
+        };
+        let parts = self
+            .truth
+            .committed()
+            .chunks(archive.part_blocks() as usize)
+            .zip(0..);
+        let present = parts.flat_map(|(blocks, part)| {
+            let found = archive.log_part(part).expect("the objects are in memory");
+            let found: BTreeSet<BlockRef> = found.iter().map(Block::name).collect();
+            blocks
+                .iter()
+                .map(move |block| found.contains(&block.block().name()))
+        });
+        present.take_while(|&is_present| is_present).count()
+    }
+
+    /// Checks that one bucket alone has a base checkpoint of at least `epochs` epochs that enough
+    /// replicas have read back, with all its tables and with the history from epoch `from` on.
+    pub fn audit_epochs(&self, nth: usize, from: u32, epochs: u32) -> Result<(), String> {
+        let archive = self.archive(nth).ok_or("there is no identity")?;
+        let geometry = self.setup.geometry;
+        let seals = archive
+            .seals(epochs * geometry.epoch_segments())
+            .expect("the objects are in memory");
+        let readers = usize::from(self.setup.replicas).min(2);
+        let listed = seals
+            .iter()
+            .rfind(|seal| seal.readers.len() >= readers)
+            .ok_or("they have not been read back")?;
+        let seal = archive
+            .read_seal(listed)
+            .map_err(|error| format!("the seal cannot be read: {error}"))?;
+
+        let ledger = self.truth.committed()[0].block().ledger();
+        let empty = Store::new(Arc::new(MemoryDisk::default()), ledger, geometry, 0);
+        let store = empty.read_through(Arc::new(Reader::new(vec![archive])), 600);
+        let base = Checkpoint {
+            head: seal.head,
+            manifest: seal.manifest,
+        };
+        self.read_history(&store, base, from)
+            .map_err(|damage| damage.to_string())
+    }
+
+    fn read_history(&self, store: &Store, base: Checkpoint, from: u32) -> Result<(), Damage> {
+        let read = |table: Table| {
+            store
+                .read_all(&table.names(store, 0..table.blocks())?)
+                .map(drop)
+        };
+        let manifest = Manifest::read_listing(store, base)?;
+        manifest
+            .tables()
+            .chain(manifest.epochs.iter().filter_map(|epoch| epoch.run))
+            .try_for_each(read)?;
+        for epoch in manifest.epochs.iter().skip(from as usize) {
+            read(epoch.table)?;
+            epoch
+                .segments(store)?
+                .iter()
+                .try_for_each(|segment| read(segment.table))?;
+            let log =
+                &self.truth.committed()[epoch.start.blocks as usize..epoch.end.blocks as usize];
+            store.read_all(
+                &log.iter()
+                    .map(|block| block.block().name())
+                    .collect::<Vec<_>>(),
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// What a block says is archived, if it holds such an entry. That entry has a batch to itself, and
+/// no request.
+fn archived_epochs(block: &LogBlock) -> Option<u32> {
+    const CLUSTER_WRITTEN: u8 = 2;
+    let entry = block.entries().next()?;
+    match Operation::decode(entry.payload.strip_prefix(&[CLUSTER_WRITTEN])?)? {
+        Operation::Control(Control::Archived { epochs }) => Some(epochs),
+        _ => None,
+    }
+}

@@ -1,0 +1,160 @@
+//! Questions about the copies of log blocks on the replicas' disks: who holds a block, whose copy
+//! is intact, and which entries are lost. Tests and the nemesis use the answers to aim faults, and
+//! to know when the guarantees require the cluster to serve.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use mendlog_base::{Position, ReplicaId, ReplicaSet};
+use mendlog_store::{Address, FileName, LogBlock};
+
+use super::World;
+use crate::check::{is_copy, parse};
+use crate::{BlockLocation, Loss};
+
+impl World {
+    /// The replicas of `among` that wrote a block and have not overwritten it, even if it is now
+    /// damaged.
+    pub fn holders(&self, block: &LogBlock, among: ReplicaSet) -> ReplicaSet {
+        let location = self.truth.location(block);
+        let holds = |replica| {
+            self.drive(replica)
+                .medium
+                .intended(location)
+                .is_some_and(|it| is_copy(it, block))
+        };
+        among.iter().filter(|&replica| holds(replica)).collect()
+    }
+
+    /// The replicas of `among` that have an intact copy of a block.
+    pub fn intact(&self, block: &LogBlock, among: ReplicaSet) -> ReplicaSet {
+        among
+            .iter()
+            .filter(|&replica| is_copy(&self.copy(block, replica), block))
+            .collect()
+    }
+
+    fn copy(&self, block: &LogBlock, replica: ReplicaId) -> Bytes {
+        let (file, index) = self.truth.location(block);
+        self.drive(replica)
+            .medium
+            .read(file, index, 1)
+            .unwrap_or_default()
+    }
+
+    /// The entries of a block that are intact on no replica of `among`.
+    pub fn losses(&self, block: &LogBlock, among: ReplicaSet) -> Vec<Loss> {
+        let right = block.block().bytes();
+        if among
+            .iter()
+            .any(|replica| is_copy(&self.copy(block, replica), block))
+        {
+            return Vec::new();
+        }
+        let copies: Vec<Bytes> = among
+            .iter()
+            .map(|replica| self.copy(block, replica))
+            .collect();
+        let location = self.truth.location(block);
+        let holders = self.holders(block, among);
+        let survives = |span: &Range<usize>| {
+            copies
+                .iter()
+                .any(|copy| copy.get(span.clone()) == right.get(span.clone()))
+        };
+        let lost = block.entries().filter(|entry| !survives(&entry.span));
+        lost.map(|entry| Loss {
+            position: entry.position,
+            location,
+            span: entry.span,
+            holders,
+        })
+        .collect()
+    }
+
+    /// Restores a lost entry's bytes on one replica, as an operator with a backup would.
+    pub fn put_back(&mut self, holder: ReplicaId, loss: &Loss) {
+        self.trace(format_args!(
+            "entry {} is put back on r{holder}",
+            loss.position
+        ));
+        self.drive(holder)
+            .medium
+            .put_back(loss.location, loss.span.clone());
+    }
+
+    /// The committed entries that are intact on no replica of `among`.
+    pub fn committed_losses(&self, among: ReplicaSet) -> Vec<Loss> {
+        self.truth
+            .committed()
+            .iter()
+            .flat_map(|block| self.losses(block, among))
+            .collect()
+    }
+
+    /// The blocks that any replica of `among` has written beyond the committed log.
+    pub fn uncommitted(&self, among: ReplicaSet) -> Vec<LogBlock> {
+        let mut found = BTreeMap::new();
+        for replica in among.iter() {
+            let medium = &self.drive(replica).medium;
+            let locations = (self.truth.committed().len() as u64..)
+                .map(|index| self.setup.geometry.place(Address::Log(index)));
+            let written = locations
+                .map_while(|location| medium.intended(location).cloned())
+                .filter_map(parse);
+            found.extend(written.map(|block| (block.block().hash(), block)));
+        }
+        found.into_values().collect()
+    }
+
+    /// The log block that a replica has written at a location, if any.
+    pub fn log_block(&self, replica: ReplicaId, location: BlockLocation) -> Option<LogBlock> {
+        let FileName::LogFile(_) = location.0 else {
+            return None;
+        };
+        parse(self.drive(replica).medium.intended(location)?.clone())
+    }
+
+    /// Finds an entry on a replica's disk, committed or not. Returns its block, and its bytes
+    /// within that block.
+    pub fn find_entry(
+        &self,
+        replica: ReplicaId,
+        position: Position,
+    ) -> Option<(BlockLocation, Range<usize>)> {
+        let only = ReplicaSet::NONE.with(replica);
+        // After a lost write or a rollback, the committed block can be intact at a location where
+        // the replica last wrote another.
+        let has = |block: &&LogBlock| {
+            !self.holders(block, only).is_empty() || !self.intact(block, only).is_empty()
+        };
+        let committed = self.truth.committed().iter().filter(has);
+        let blocks = self.uncommitted(only);
+        let mut blocks = committed
+            .chain(&blocks)
+            .filter(|block| block.last() >= position);
+        blocks.find_map(|block| {
+            Some((
+                self.truth.location(block),
+                block
+                    .entries()
+                    .find(|entry| entry.position == position)?
+                    .span,
+            ))
+        })
+    }
+
+    /// Whether every committed block would still be on some disk, even if damaged, without the
+    /// victims' disks.
+    pub fn can_spare(&self, victims: ReplicaSet) -> bool {
+        let others = self.setup.everyone().minus(victims);
+        self.truth.committed().iter().all(|block| {
+            let location = self.truth.location(block);
+            let holds = |bytes: Option<&Bytes>| bytes.is_some_and(|bytes| is_copy(bytes, block));
+            others
+                .iter()
+                .any(|other| holds(self.drive(other).medium.durably_intended(location)))
+        })
+    }
+}

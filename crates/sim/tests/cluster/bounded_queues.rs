@@ -1,0 +1,199 @@
+//! Bounds on queues and on work in progress, which only a flood reaches.
+
+use mendlog_base::ReplicaId;
+use mendlog_ledger::{AccountId, Caller};
+use mendlog_replica::{Call, Event, Lane, Overload, Rejection, Unavailability};
+use mendlog_sim::{Cluster, Corruption, Messages, Setup, millis, seconds, transfer};
+use mendlog_state::Query;
+
+use crate::fixtures::*;
+
+#[test]
+fn a_peer_that_is_flooded_serves_a_few_keeps_some_waiting_and_drops_the_rest() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster
+        .assert_converges()
+        .tap(Messages::of("request-blocks"))
+        .damage([F], x.position)
+        .scrub(F);
+    let ask = cluster.take_held(Messages::all()).remove(0);
+    let source_peer = ask.to.0;
+
+    cluster
+        .heal()
+        .stall([source_peer], Lane::Read)
+        .tap(Messages::of("blocks"));
+    for _ in 0..200 {
+        cluster.deliver([ask.clone()]).run_for(millis(1));
+    }
+    assert_eq!(
+        cluster
+            .unstall([source_peer], Lane::Read)
+            .run_for(millis(100))
+            .held(&Messages::all()),
+        6 + 64
+    );
+}
+
+#[test]
+fn a_page_of_a_statement_does_not_wait_behind_floods_of_large_look_ups() {
+    let mut cluster = six();
+    let id = cluster.commit(transfer(1, 2, 100)).transfer.id;
+    let read = |cluster: &mut Cluster, query| cluster.call(F, Call::Read(Caller::Operator, query));
+    let large = [
+        Query::Transfers(vec![id; 1000]),
+        Query::Accounts(vec![AccountId(1); 1000]),
+    ];
+
+    cluster.assert_converges().stall([F], Lane::Read);
+    let flood: Vec<_> = large
+        .iter()
+        .cycle()
+        .take(60)
+        .map(|it| read(&mut cluster, it.clone()))
+        .collect();
+    let page = read(
+        &mut cluster,
+        Query::Statement {
+            account: AccountId(1),
+            before: None,
+            limit: 100,
+        },
+    );
+    assert!(
+        cluster
+            .run_for(millis(100))
+            .unstall([F], Lane::Read)
+            .response(page)
+            .is_ok()
+    );
+
+    assert!(flood.iter().filter(|&&it| cluster.is_answered(it)).count() < 30);
+    assert!(flood.into_iter().all(|it| cluster.response(it).is_ok()));
+}
+
+#[test]
+fn a_search_that_has_waited_too_long_is_shed_and_a_newer_one_gets_its_turn() {
+    let mut cluster = six();
+    let id = cluster.commit(transfer(1, 2, 100)).transfer.id;
+    let search = Call::Read(Caller::Operator, Query::Transfers(vec![id; 1000]));
+
+    cluster.assert_converges().stall([F], Lane::Read);
+    let [first, .., stale] = [(); 9].map(|()| cluster.call(F, search.clone()));
+    let newer = cluster.run_for(millis(500)).call(F, search);
+    assert!(cluster.run_for(millis(500)).is_answered(stale));
+    cluster.unstall([F], Lane::Read);
+
+    let refusals = [first, stale, newer].map(|it| cluster.response(it).err());
+    assert_eq!(
+        refusals,
+        [None, Some(Rejection::Overloaded(Overload::Scans)), None]
+    );
+}
+
+#[test]
+fn a_queued_statement_whose_caller_has_gone_is_not_run() {
+    let mut cluster = six();
+    cluster.commit(transfer(1, 2, 100));
+    let page = Query::Statement {
+        account: AccountId(1),
+        before: None,
+        limit: 100,
+    };
+    let read = |cluster: &mut Cluster| {
+        let token = cluster.call(F, Call::Read(Caller::Operator, page.clone()));
+        cluster.run_for(millis(10));
+        token
+    };
+
+    // These eight reads take every job that the budget allows, so later ones must queue.
+    cluster.assert_converges().stall([F], Lane::Read);
+    let running = [(); 8].map(|()| read(&mut cluster));
+    let [gone, waiting] = [(); 2].map(|()| read(&mut cluster));
+    cluster.world.cancel_read(ReplicaId(F), gone);
+    // A reply would release the read's memory quota. So there must be none while the read is still
+    // in the queue.
+    assert!(!cluster.run_for(millis(10)).is_answered(gone));
+
+    cluster.unstall([F], Lane::Read);
+    assert_eq!(
+        cluster.response(gone).err(),
+        Some(Rejection::Unavailable(Unavailability::Disconnected))
+    );
+    assert!(
+        running
+            .into_iter()
+            .chain([waiting])
+            .all(|it| cluster.response(it).is_ok())
+    );
+}
+
+#[test]
+fn a_backup_keeps_only_two_windows_of_batches_that_come_before_their_turn() {
+    for (early, taken) in [(8, 9), (9, 0)] {
+        let mut cluster = six();
+        cluster.world.setup.tuning.window_blocks = 4;
+        let before = cluster.reboot([F]).assert_converges().status(F).durable;
+        cluster
+            .lose(Messages::of("pull"))
+            .hold(Messages::of("prepare").to([F]))
+            .commit_blocks(1 + early);
+
+        // Deliver the batches in reverse. Once the buffer of early batches is full, even the first
+        // batch is dropped and must be pulled.
+        for batch in cluster.take_held(Messages::all()).into_iter().rev() {
+            cluster.deliver([batch]).run_for(millis(1));
+        }
+        assert_eq!(cluster.settle().status(F).durable, before + taken);
+    }
+}
+
+#[test]
+fn neighbours_of_damage_beyond_the_queues_limit_are_left_to_the_scrub() {
+    for (hits, neighbour_is_found) in [(100, true), (140, false)] {
+        let mut cluster = six();
+        let [x, y, neighbour] =
+            [63, 150, 0].map(|blocks| cluster.commit_blocks(blocks).commit(transfer(1, 2, 1)));
+        cluster
+            .run_for(seconds(1))
+            .damage([F], neighbour.position)
+            .stall([F], Lane::Background);
+
+        // Each hit queues 127 neighbouring blocks to be checked.
+        for paid in std::iter::repeat_n(x, hits).chain([y]) {
+            let read = cluster
+                .damage([F], paid.position)
+                .look_up(F, paid.transfer.id);
+            assert!(cluster.response(read).is_ok());
+        }
+        let found = cluster
+            .unstall([F], Lane::Background)
+            .run_for(seconds(1))
+            .status(F)
+            .counters;
+        assert_eq!(
+            found.found_damaged_blocks,
+            hits as u64 + 1 + u64::from(neighbour_is_found)
+        );
+    }
+}
+
+#[test]
+fn a_catch_up_goes_past_lost_blocks_but_does_not_pile_them_up() {
+    let mut cluster = Cluster::led_by(A, Setup::of(6).tiny());
+    let paid: Vec<_> = (0..80).map(|_| cluster.commit(transfer(1, 2, 1))).collect();
+    cluster.run_for(seconds(1));
+    paid[1..70]
+        .iter()
+        .for_each(|paid| _ = cluster.damage_with([A, B, C, D, E], paid.position, Corruption::Zero));
+
+    // State sync tolerates four times as many lost steps as it runs at once. It runs six steps, of
+    // two blocks each.
+    let lost = cluster
+        .begin_rebuild(F)
+        .run_for(seconds(3))
+        .replica_events(F)
+        .filter(|it| matches!(it, Event::Lost(_)));
+    assert_eq!(lost.count(), 4 * 6 * 2);
+}

@@ -1,0 +1,411 @@
+//! Checkpoints that are interrupted, damaged, superseded or wrong.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_base::{Position, ReplicaId};
+use mendlog_ledger::Operation;
+use mendlog_replica::{Call, Event, Lane};
+use mendlog_sim::{Cluster, Corruption, Messages, Setup, millis, seconds, transfer};
+use mendlog_store::superblock::{self, Change};
+use mendlog_store::{Address, FileName, Store, TableKind, TableWriter};
+
+use crate::fixtures::*;
+
+/// Stalls F's next checkpoint, and damages every file that it is being built from. Returns F's
+/// commit position at that moment.
+fn damage_under_a_checkpoint(cluster: &mut Cluster) -> Position {
+    cluster
+        .stall([F], Lane::Background)
+        .commit_blocks(4)
+        .settle()
+        .tamper([F], |drive| {
+            for file in drive
+                .medium
+                .list()
+                .into_iter()
+                .filter(|&file| !mendlog_sim::is_superblock(file))
+            {
+                drive.medium.edit((file, 0), |bytes| bytes[100] ^= 1);
+            }
+        });
+
+    let damaged_at = cluster.status(F).commit;
+    cluster.unstall([F], Lane::Background).commit_blocks(8);
+    damaged_at
+}
+
+#[test]
+fn case_9_a_checkpoint_that_met_damage_is_finished_by_the_time_that_all_is_repaired() {
+    let (mut cluster, x) = six_with_history();
+    let damaged_at = damage_under_a_checkpoint(&mut cluster);
+
+    cluster.assert_repairs().assert_holds(x);
+    assert!(cluster.status(F).checkpoint > damaged_at);
+}
+
+#[test]
+fn case_9_damage_to_all_that_a_checkpoint_is_being_made_from_is_repaired() {
+    let (mut cluster, x) = six_with_history();
+    let damaged_at = damage_under_a_checkpoint(&mut cluster);
+
+    // No scrub has run yet, so it was the checkpoint's own reads that found the damage and had it
+    // repaired.
+    let status = cluster.run_for(millis(500)).status(F);
+    assert!(
+        status.checkpoint > damaged_at && status.counters.repaired_blocks > 0,
+        "{status:?}"
+    );
+    cluster.assert_repairs().assert_holds(x);
+}
+
+#[test]
+fn case_10_the_power_may_fail_at_any_write_of_a_checkpoint() {
+    // Use a single replica, so that no peer can repair what the power cut breaks.
+    for writes in 0.. {
+        let mut cluster = Cluster::with(Setup {
+            seed: writes.into(),
+            ..Setup::of(1).tiny()
+        });
+        cluster.commit_blocks(6).settle();
+        let before = cluster.status(0).checkpoint;
+        let x = cluster
+            .stall([0], Lane::Background)
+            .commit(transfer(1, 2, 100));
+        cluster
+            .crash_after([0], writes)
+            .unstall([0], Lane::Background)
+            .run_for(millis(200));
+        if cluster.world.machine(ReplicaId(0)).is_up() {
+            assert!(
+                cluster.status(0).checkpoint > before && writes > 10,
+                "only {writes} writes"
+            );
+            break;
+        }
+
+        cluster
+            .assert_verifies(0)
+            .start([0])
+            .assert_holds(x)
+            .assert_serves()
+            .assert_repairs();
+    }
+}
+
+#[test]
+fn case_10_a_new_checkpoint_that_is_damaged_on_every_replica_is_made_again() {
+    for kind in [
+        TableKind::Manifest,
+        TableKind::Snapshot,
+        TableKind::Run,
+        TableKind::SegmentIndex,
+    ] {
+        let (mut cluster, x) = six_with_history();
+        let file = newest(&cluster, A, kind);
+
+        cluster
+            .crash(ALL)
+            .damage_block(ALL, (file, 0), Corruption::Zero)
+            .start(ALL);
+        cluster.assert_serves().assert_holds(x).assert_repairs();
+        assert!(
+            cluster.has_event(|event| matches!(event, Event::Recomputing(_))),
+            "{file}"
+        );
+    }
+}
+
+#[test]
+fn case_11_a_block_that_the_peers_have_compacted_away_or_replaced_is_done_without() {
+    for kind in [TableKind::Manifest, TableKind::Snapshot, TableKind::Run] {
+        // Use a large window, so that F is not so far behind that it would take a peer's checkpoint
+        // anyway.
+        let mut setup = Setup::of(6).tiny();
+        setup.tuning.window_blocks = 4096;
+        let mut cluster = Cluster::led_by(A, setup);
+        let x = cluster.commit(transfer(1, 2, 100));
+        let file = newest(
+            cluster.commit_blocks(9).assert_converges().settle(),
+            F,
+            kind,
+        );
+        outrun(
+            cluster
+                .crash([F])
+                .damage_block([F], (file, 0), Corruption::Zero),
+            file,
+        );
+
+        cluster.start([F]).assert_repairs().assert_holds(x);
+    }
+}
+
+#[test]
+fn case_11_a_checkpoint_that_is_replaced_while_it_is_being_fetched_is_given_up_for_the_next() {
+    let (mut cluster, x) = six_with_history();
+    let wanted = newest(&cluster, A, TableKind::Snapshot);
+    outrun(
+        cluster
+            .lose(Messages::of("blocks"))
+            .begin_rebuild(F)
+            .pause([F]),
+        wanted,
+    );
+
+    cluster.heal().resume([F]).assert_repairs().assert_holds(x);
+}
+
+#[test]
+fn a_replica_takes_a_checkpoint_that_it_has_the_log_for_when_the_newest_is_beyond_its_commit_point()
+{
+    let mut setup = Setup::of(6).tiny();
+    setup.tuning.window_blocks = 4096;
+    let mut cluster = Cluster::led_by(A, setup);
+    let file = newest(
+        cluster.commit_blocks(9).assert_converges().settle(),
+        F,
+        TableKind::Snapshot,
+    );
+    outrun(
+        cluster
+            .crash([F])
+            .damage_block([F], (file, 0), Corruption::Zero),
+        file,
+    );
+    cluster
+        .lose(Messages::of("blocks").to([F]))
+        .lose(Messages::of("gossip").to([F]));
+    cluster.start([F]).run_for(millis(300));
+
+    // B and F receive no more of the log. So only B offers a checkpoint that is within F's log.
+    for kind in ["heartbeat", "prepare", "pulled"] {
+        cluster.lose(Messages::of(kind).to([B, F]));
+    }
+    let reachable = cluster.commit_blocks(10).settle().status(B).checkpoint;
+    assert!(cluster.status(A).checkpoint > cluster.status(F).commit);
+
+    cluster
+        .clear_rules_for("blocks")
+        .clear_rules_for("gossip")
+        .run_for(millis(600));
+    assert!(
+        cluster
+            .replica_events(F)
+            .any(|event| *event == Event::Adopting(reachable))
+    );
+    cluster.heal().assert_repairs();
+}
+
+#[test]
+fn a_primary_whose_full_window_is_skipped_by_a_peers_checkpoint_seals_again() {
+    let mut setup = Setup::of(6).tiny();
+    setup.tuning.window_blocks = 4096;
+    setup.tuning.min_window_transfers = 2;
+    let mut cluster = Cluster::led_by(A, setup);
+    let file = newest(
+        cluster.commit_blocks(9).assert_converges().settle(),
+        A,
+        TableKind::Snapshot,
+    );
+    let view = cluster.status(A).view;
+    // Tell the backups that they are shutting down. None will then lead, so the primary stays while
+    // it reloads its state.
+    [B, C, D, E, F]
+        .into_iter()
+        .for_each(|backup| cluster.world.retire(ReplicaId(backup)));
+
+    // One request fills the window. The backups apply it and take a checkpoint, but the primary
+    // does not.
+    let request = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); 256]);
+    cluster
+        .stall([A], Lane::Apply)
+        .call(A, Call::Write(request));
+    cluster
+        .run_for(millis(50))
+        .damage_block(ALL, (file, 0), Corruption::Zero)
+        .call(A, Call::Scrub);
+    cluster.run_until_event(A, "takes a checkpoint", |event| {
+        matches!(event, Event::Adopting(_))
+    });
+
+    let token = cluster
+        .unstall([A], Lane::Apply)
+        .submit(B, transfer(1, 2, 1));
+    assert!(cluster.response(token).is_ok());
+    assert_eq!(cluster.status(A).view, view);
+}
+
+/// Commits without F until no other replica has this file any more.
+fn outrun(cluster: &mut Cluster, file: FileName) {
+    // Peers keep a file for a while after offering it to F or being asked for it, so wait for that
+    // to expire too.
+    cluster
+        .commit_blocks(20)
+        .run_for(millis(600))
+        .commit_blocks(10)
+        .settle();
+    assert!(
+        cluster
+            .all_but([F])
+            .into_iter()
+            .all(|peer| !cluster.files(peer).contains(&file))
+    );
+}
+
+#[test]
+fn a_replica_whose_checkpoint_differs_from_the_rest_rebuilds() {
+    let (mut cluster, x) = six_with_history();
+    let right = cluster.ask(F, Call::StateHash);
+    forge_checkpoint(cluster.run_for(millis(100)).crash([F]), F);
+    let forged = cluster.partition([F]).start([F]).ask(F, Call::StateHash);
+    assert!(forged.is_ok() && forged != right);
+
+    cluster
+        .heal()
+        .run_until_event(F, "diverges", |event| matches!(event, Event::Diverged(_)));
+    cluster.assert_repairs().assert_holds(x);
+    assert_eq!(cluster.ask(F, Call::StateHash), right);
+}
+
+/// Changes an account's currency in the checkpoint from GBP to USD, as a memory error might have,
+/// and recomputes every hash to match.
+fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
+    let files =
+        [TableKind::Snapshot, TableKind::Manifest].map(|kind| newest(cluster, replica, kind));
+    let ledger = cluster.verify(replica).founding.unwrap().ledger;
+    let setup = cluster.world.setup.cluster();
+    let machine = cluster.world.machine(ReplicaId(replica));
+    let store = Store::new(Arc::clone(&machine.disk) as _, ledger, setup.geometry, 0);
+    machine.forged = true;
+
+    let mut old = b"GBP".to_vec();
+    let mut new = b"USD".to_vec();
+    for file in files {
+        let FileName::Table(name) = file else {
+            unreachable!()
+        };
+        let count = machine.disk.drive().medium.written(file).len();
+        let blocks: Vec<_> = store
+            .survey(Address::Table(name, 0), count)
+            .into_iter()
+            .flatten()
+            .collect();
+        let mut writer = TableWriter::new(&store, name);
+        // A table this small is either one leaf, or a few leaves and a root.
+        blocks[..(count - 1).max(1)]
+            .iter()
+            .for_each(|leaf| writer.push(&replace(leaf.body(), &old, &new)));
+        old = blocks[count - 1].hash().0.to_vec();
+        new = writer.finish().unwrap().root.0.to_vec();
+    }
+    let newest = superblock::read(store.disk()).newest.unwrap();
+    superblock::write(
+        store.disk(),
+        newest.sequence + 1,
+        &replace(&newest.contents, &old, &new),
+        Change::Other,
+    )
+    .unwrap();
+}
+
+fn replace(bytes: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
+    match bytes.windows(old.len()).position(|window| window == old) {
+        Some(at) => [&bytes[..at], new, &bytes[at + old.len()..]].concat(),
+        None => bytes.to_vec(),
+    }
+}
+
+/// Otherwise the backup would ack that checkpoint to its deposed primary, which would take it for
+/// an ack of its own log.
+#[test]
+fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view() {
+    let mut cluster = six_tiny();
+    let x = cluster
+        .partition([A, B])
+        .pause([A, B])
+        .commit(transfer(1, 2, 100));
+    let view = cluster.status(B).view;
+    let checkpoint = cluster.commit_blocks(60).status(C).checkpoint;
+    assert!(checkpoint > x.position + 30);
+
+    // B still follows A. All that it hears from the later view is gossip, which offers the
+    // checkpoint, and confirmation that the checkpoint's log extends B's own.
+    cluster
+        .allow(Messages::of("gossip").from([B]))
+        .allow(Messages::of("commit-hash").to([B]));
+    cluster
+        .tap(Messages::of("gossip").to([B]))
+        .resume([B])
+        .run_for(millis(300));
+    assert!(cluster.held(&Messages::of("gossip")) > 0);
+    assert_eq!(cluster.status(B).view, view);
+    assert!(cluster.status(B).durable < x.position);
+
+    cluster
+        .heal()
+        .resume([A])
+        .assert_converges()
+        .assert_holds(x);
+}
+
+#[test]
+fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view_even_if_that_continues_its_log() {
+    let mut cluster = six_tiny();
+    let x = cluster
+        .partition([A, B])
+        .pause([A, B])
+        .commit(transfer(1, 2, 100));
+    let view = cluster.commit_blocks(60).status(B).view;
+
+    // B still follows A. Its peers offer their checkpoint, and confirm the hash of B's commit
+    // point.
+    cluster
+        .allow(Messages::of("gossip"))
+        .tap(Messages::of("commit-hash").to([B]));
+    cluster.resume([B]).run_for(millis(300));
+    assert!(cluster.held(&Messages::of("commit-hash")) > 0);
+    assert_eq!(cluster.status(B).view, view);
+    assert!(cluster.status(B).durable < x.position);
+
+    cluster
+        .heal()
+        .resume([A])
+        .assert_converges()
+        .assert_holds(x);
+}
+
+#[test]
+fn a_checkpoint_that_is_reported_late_does_not_replace_a_newer_one() {
+    let mut cluster = six_tiny();
+    let manifests = |cluster: &Cluster| {
+        let is_manifest =
+            |file: &FileName| matches!(file, FileName::Table(it) if it.kind == TableKind::Manifest);
+        cluster.files(F).into_iter().rfind(is_manifest)
+    };
+    let before = manifests(cluster.run_for(seconds(1)));
+    cluster
+        .stall([F], Lane::Background)
+        .commit_blocks(1)
+        .run_for(seconds(1));
+
+    // A job does its work at once, but reports only when the disk's stall ends. Keep stalling until
+    // the manifest, which is the checkpoint's last job, has been written.
+    cluster.unstall([F], Lane::Background);
+    while manifests(&cluster) == before {
+        cluster.world.machine(ReplicaId(F)).stalled_until = cluster.world.now() + millis(100);
+        assert!(cluster.run_for(millis(1)).world.now() < seconds(10));
+    }
+    cluster.world.machine(ReplicaId(F)).stalled_until = Duration::ZERO;
+    cluster.commit_blocks(8).run_for(millis(200));
+
+    let made = |event: &Event| {
+        if let Event::Checkpointed(position) = *event {
+            Some(position)
+        } else {
+            None
+        }
+    };
+    let made: Vec<_> = cluster.replica_events(F).filter_map(made).collect();
+    assert!(!made.is_empty() && made.is_sorted(), "{made:?}");
+}

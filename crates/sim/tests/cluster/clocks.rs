@@ -1,0 +1,375 @@
+//! The cluster clock: holds must expire on time although some clocks are wrong.
+//! `assert_guarantees_hold` checks each expiry against real time.
+
+use mendlog_base::ReplicaId;
+use mendlog_ledger::Outcome;
+use mendlog_replica::{Call, Event, Rejection, Reply, Unavailability};
+use mendlog_sim::{Cluster, Messages, RuleAction, hold, millis, seconds, transfer};
+
+use crate::fixtures::*;
+
+/// Restarts only A to D after an outage, with the clocks of C and D wrong by `error` seconds. The
+/// replicas have no way to tell which pair is right.
+fn split(cluster: &mut Cluster, error: i64) -> &mut Cluster {
+    cluster
+        .stop(ALL)
+        .jump_clock([C, D], error)
+        .run_for(seconds(20))
+        .start([A, B, C, D])
+        .run_for(seconds(3))
+}
+
+/// Asserts that the one open hold, which has four seconds left, expires neither early nor late.
+#[track_caller]
+fn assert_it_expires_on_time(cluster: &mut Cluster) {
+    assert_eq!(
+        cluster.run_for(millis(3700)).status(B).open_holds,
+        1,
+        "the hold expired early"
+    );
+    assert_eq!(
+        cluster.run_for(millis(1500)).status(B).open_holds,
+        0,
+        "the hold is overdue"
+    );
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn case_13_holds_wait_while_two_pairs_of_clocks_disagree_and_payments_do_not() {
+    for error in [-10, 10, 86_400] {
+        let mut cluster = six();
+        split(&mut cluster, error).commit(transfer(1, 2, 100));
+        let request = cluster.request(hold(1, 2, 100, 4));
+        assert_eq!(
+            cluster.ask(B, Call::Write(request.clone())),
+            Err(Rejection::Unavailable(Unavailability::ClockInDoubt))
+        );
+        assert!(cluster.has_event(|event| *event == Event::TimeInDoubt));
+
+        cluster.start([E]).write(&request);
+        assert_it_expires_on_time(&mut cluster);
+    }
+}
+
+#[test]
+fn case_13_holds_do_not_wait_if_two_pairs_of_clocks_differ_only_a_little() {
+    for error in [-1, 1] {
+        let mut cluster = six();
+        split(&mut cluster, error).commit(hold(1, 2, 100, 4));
+
+        assert_it_expires_on_time(cluster.start([E, F]));
+    }
+}
+
+#[test]
+fn case_13_two_fast_clocks_against_two_neither_hasten_an_expiry_nor_delay_it() {
+    for error in [1, 86_400] {
+        let mut cluster = six();
+        cluster.commit(hold(1, 2, 100, 27));
+
+        assert_it_expires_on_time(split(&mut cluster, error));
+    }
+}
+
+#[test]
+fn case_13_one_wrong_clock_among_four_or_one_each_way_holds_up_nothing() {
+    for (slow, fast) in [(-10, 0), (0, 10), (-10, 10)] {
+        let mut cluster = six();
+        split(cluster.jump_clock([A], slow).jump_clock([B], fast), 0).commit(hold(1, 2, 100, 4));
+
+        assert_it_expires_on_time(&mut cluster);
+    }
+}
+
+#[test]
+fn case_13_old_gossip_does_not_put_a_new_primarys_time_back() {
+    let mut cluster = six();
+    let gossip = Messages::of("gossip").to([B]);
+    cluster
+        .world
+        .network
+        .rules
+        .push((gossip.clone(), RuleAction::Copied));
+    cluster.run_for(seconds(1)).world.network.rules.clear();
+    cluster
+        .run_for(seconds(2))
+        .lose(gossip.clone())
+        .release(gossip)
+        .stop([A]);
+    assert_eq!(cluster.primary(), B);
+
+    let token = cluster.submit(B, hold(1, 2, 100, 4));
+    assert!(
+        cluster
+            .run_for(millis(100))
+            .clear_rules_for("gossip")
+            .response(token)
+            .is_ok()
+    );
+    assert_it_expires_on_time(&mut cluster);
+}
+
+#[test]
+fn case_13_a_pause_that_stops_the_monotonic_clocks_expires_no_hold_early() {
+    let mut cluster = six();
+    cluster.run_for(seconds(1)).pause(ALL).run_for(seconds(2));
+    ALL.into_iter()
+        .for_each(|replica| cluster.world.resume(ReplicaId(replica), true));
+    cluster.commit(hold(1, 2, 100, 4));
+
+    assert_it_expires_on_time(&mut cluster);
+}
+
+#[test]
+fn case_13_a_pause_hidden_by_setting_the_wall_clock_back_expires_no_hold_early() {
+    let mut cluster = six();
+    cluster
+        .run_for(seconds(1))
+        .lose(Messages::of("pre-vote"))
+        .lose(Messages::of("gossip").to([A]));
+    cluster
+        .pause([A])
+        .run_for(seconds(2))
+        .jump_clock([A], -100)
+        .world
+        .resume(ReplicaId(A), true);
+    cluster.submit(A, hold(1, 2, 100, 4));
+    cluster.run_for(millis(20)).heal().commit(transfer(1, 2, 1));
+
+    // The hold may have been delayed, so its expiry time is unknown. Rely on the real-time checker.
+    cluster.run_for(seconds(6)).assert_guarantees_hold();
+    assert_eq!(cluster.balance(2), 1);
+    assert!(
+        cluster
+            .read_log()
+            .iter()
+            .any(|entry| entry.request.is_none()),
+        "no hold expired"
+    );
+}
+
+#[test]
+fn case_13_silent_peers_clock_samples_are_not_trusted_after_a_suspension() {
+    let mut cluster = six();
+    cluster
+        .run_for(seconds(1))
+        .cut([E, F], [B])
+        .pause([B])
+        .run_for(seconds(1));
+    cluster
+        .jump_clock([B, C], -1)
+        .world
+        .resume(ReplicaId(B), true);
+    cluster
+        .run_for(seconds(2))
+        .nominate(B)
+        .stop([A])
+        .start([A])
+        .run_until_leading(B)
+        .clear_rules_for("pre-vote");
+
+    cluster.run_for(seconds(1)).commit(hold(1, 2, 100, 4));
+    assert_it_expires_on_time(cluster.heal());
+}
+
+#[test]
+fn case_13_silent_peers_clock_samples_are_not_trusted_after_a_suspension_even_if_they_are_the_only_ones()
+ {
+    let mut cluster = six();
+    cluster
+        .cut([A, C, D], [B])
+        .cut([B], [A, C, D])
+        .stop([B])
+        .start([B])
+        .run_for(seconds(1));
+    cluster
+        .cut([E, F], [B])
+        .run_for(millis(50))
+        .pause([B])
+        .run_for(seconds(1));
+    cluster
+        .jump_clock([B, C], -1)
+        .world
+        .resume(ReplicaId(B), true);
+    cluster.heal().cut([E, F], [B]).run_for(seconds(2));
+    cluster
+        .nominate(B)
+        .stop([A])
+        .start([A])
+        .run_until_leading(B)
+        .clear_rules_for("pre-vote");
+
+    cluster.run_for(seconds(1)).commit(hold(1, 2, 100, 4));
+    assert_it_expires_on_time(cluster.heal());
+}
+
+#[test]
+fn case_13_clock_samples_from_before_a_suspension_are_not_trusted_when_their_peers_return() {
+    let mut cluster = six();
+    cluster
+        .run_for(seconds(1))
+        .cut([E, F], [B])
+        .pause([B])
+        .run_for(seconds(10));
+    cluster
+        .jump_clock([B, C], -10)
+        .world
+        .resume(ReplicaId(B), true);
+    cluster
+        .run_for(seconds(2))
+        .nominate(B)
+        .stop([A])
+        .start([A])
+        .run_until_leading(B)
+        .clear_rules_for("pre-vote");
+    cluster
+        .run_for(seconds(10))
+        .heal()
+        .lose(Messages::of("gossip").from([E, F]))
+        .commit(transfer(1, 2, 1));
+
+    let request = cluster.run_for(millis(50)).request(hold(1, 2, 100, 4));
+    assert_eq!(
+        cluster.ask(B, Call::Write(request.clone())),
+        Err(Rejection::Unavailable(Unavailability::ClockInDoubt))
+    );
+    cluster.heal().write(&request);
+    assert_it_expires_on_time(&mut cluster);
+}
+
+#[test]
+fn case_13_holds_are_refused_at_once_when_the_time_is_in_doubt_on_and_off() {
+    let mut cluster = six();
+    let primary = split(&mut cluster, 10).primary();
+    cluster.start([E]).run_for(seconds(3));
+    for _ in 0..3 {
+        cluster
+            .heal()
+            .run_for(millis(200))
+            .cut([E], [primary])
+            .run_for(millis(800));
+    }
+
+    let token = cluster.submit(primary, hold(1, 2, 100, 4));
+    assert!(cluster.run_for(millis(10)).is_answered(token));
+    assert_eq!(
+        cluster.response(token),
+        Err(Rejection::Unavailable(Unavailability::ClockInDoubt))
+    );
+}
+
+/// Places a hold while only four replicas are up, two of which have slow clocks. Asserts that it
+/// does not expire early when the other two return.
+fn assert_a_hold_lasts(cluster: &mut Cluster) {
+    cluster.run_for(seconds(1)).commit(transfer(1, 2, 100));
+    let held = cluster.commit(hold(1, 2, 100, 8));
+
+    let x = cluster
+        .start([E, F])
+        .run_for(seconds(3))
+        .commit(transfer(1, 2, 100));
+    assert_eq!(x.position, held.position + 1, "the hold expired early");
+}
+
+#[test]
+fn case_13_a_clock_that_jumps_either_way_changes_no_view_and_expires_no_hold() {
+    for jump in [-86_400, 86_400] {
+        let mut cluster = six();
+        let held = cluster.commit(hold(1, 2, 100, 3600));
+        let view = cluster.status(A).view;
+
+        let x = cluster
+            .jump_clock([A], jump)
+            .run_for(seconds(1))
+            .commit(transfer(1, 2, 100));
+        assert_eq!(
+            (x.position, cluster.status(A).view),
+            (held.position + 1, view)
+        );
+        cluster.stop([A]).assert_serves().assert_holds(x);
+    }
+}
+
+#[test]
+fn case_13_a_primary_that_has_heard_no_other_clock_does_not_trust_its_own() {
+    let mut cluster = six();
+    let held = cluster.commit(hold(1, 2, 100, 3600));
+    cluster
+        .lose(Messages::of("gossip"))
+        .reboot(ALL)
+        .jump_clock([A], 86_400)
+        .nominate(A)
+        .run_for(seconds(2));
+
+    let x = cluster
+        .heal()
+        .clear_rules_for("gossip")
+        .commit(transfer(1, 2, 100));
+    assert_eq!(
+        x.position,
+        held.position + 1,
+        "the hold expired a day early"
+    );
+}
+
+#[test]
+fn case_13_two_slow_clocks_expire_no_hold_early_when_two_right_ones_fall_silent() {
+    let mut cluster = six();
+    // Move all clocks forward, so that the log's time is behind even the slow clocks. Then only the
+    // silent replicas' last samples show which clocks are right.
+    cluster
+        .jump_clock(ALL, 86_400)
+        .jump_clock([C, D], -3600)
+        .run_for(seconds(2));
+    cluster.stop([E, F]).run_for(seconds(10));
+
+    assert_a_hold_lasts(&mut cluster);
+}
+
+#[test]
+fn case_13_two_slow_clocks_expire_no_hold_early_if_the_primary_never_heard_the_silent_ones() {
+    let mut cluster = six();
+    cluster.stop([E, F]).commit(transfer(1, 2, 100));
+    cluster
+        .jump_clock([C, D], -3600)
+        .reboot([A, B, C, D])
+        .run_for(seconds(10));
+
+    assert_a_hold_lasts(&mut cluster);
+}
+
+#[test]
+fn case_13_two_slow_clocks_expire_no_hold_early_after_an_outage_if_the_last_two_start_soon() {
+    let mut cluster = six();
+    cluster
+        .jump_clock([C, D], -5)
+        .stop(ALL)
+        .run_for(seconds(10))
+        .start([A, B, C, D]);
+    let token = cluster.submit(A, hold(1, 2, 100, 4));
+    let answer = cluster.run_for(millis(700)).start([E, F]).response(token);
+    let Ok(Reply::Written(held)) = answer else {
+        panic!("{answer:?}")
+    };
+    assert_eq!(*held.outcomes, [Outcome::Accepted]);
+
+    let x = cluster.run_for(seconds(2)).commit(transfer(1, 2, 100));
+    assert_eq!(x.position, held.first + 1, "the hold expired early");
+}
+
+#[test]
+fn case_13_two_fast_clocks_among_four_expire_no_hold() {
+    let mut cluster = six();
+    let held = cluster.commit(hold(1, 2, 100, 600));
+    cluster
+        .stop([E, F])
+        .jump_clock([C, D], 3600)
+        .reboot([A, B, C, D])
+        .run_for(seconds(2));
+
+    assert_eq!(
+        cluster.commit(transfer(1, 2, 100)).position,
+        held.position + 1
+    );
+}

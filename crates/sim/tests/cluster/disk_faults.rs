@@ -1,0 +1,351 @@
+//! Disk faults: misdirected, lost and failed writes, flipped bits, and missing files. These are
+//! fault cases 1 to 9 of `docs/design/protocol.md`.
+
+use mendlog_base::ReplicaId;
+use mendlog_replica::Event;
+use mendlog_sim::{
+    Cluster, Corruption, Fault, Files, Medium, Messages, Rng, Setup, is_superblock, millis,
+    transfer,
+};
+use mendlog_store::{BLOCK_SIZE, FileName, Flaw, TableKind};
+
+use crate::fixtures::*;
+
+const LOG: FileName = FileName::LogFile(0);
+
+fn found(cluster: &Cluster, flaw: Flaw) -> bool {
+    cluster.has_event(|event| matches!(event, Event::Damaged(damage) if damage.flaw == flaw))
+}
+
+#[test]
+fn case_1_a_block_that_lands_in_anothers_slot_is_repaired_in_both_places() {
+    let mut cluster = six();
+    let [x, misdirected] = [100, 200].map(|amount| cluster.commit(transfer(1, 2, amount)));
+    cluster.assert_converges().tamper([F], |drive| {
+        let bytes = drive.medium.intended((LOG, 2)).unwrap().clone();
+        drive
+            .medium
+            .edit((LOG, 1), |victim| victim.copy_from_slice(&bytes));
+        drive.medium.edit((LOG, 2), |unwritten| unwritten.fill(0));
+    });
+
+    let report = cluster.scrub(F);
+    assert_eq!((report.damaged, report.repaired), (2, 2));
+    assert!(found(&cluster, Flaw::Misplaced) && found(&cluster, Flaw::Absent));
+    cluster
+        .assert_repairs()
+        .assert_holds(x)
+        .assert_holds(misdirected);
+}
+
+#[test]
+fn case_2_a_lost_overwrite_is_not_applied_after_a_restart() {
+    let mut cluster = six();
+    let y = cluster.write_uncommitted(A, [], transfer(1, 2, 7));
+    let x = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
+    cluster
+        .arm_fault([A], Fault::LostWrite, Files::Log)
+        .start([A])
+        .assert_converges()
+        .settle();
+
+    cluster.reboot([A]).assert_converges().assert_holds(x);
+    assert!(found(&cluster, Flaw::Stale));
+    assert_eq!(cluster.position_of(y.transfer.id), None);
+}
+
+#[test]
+fn case_2_a_lost_overwrite_is_not_served_years_later() {
+    let mut cluster = six_tiny();
+    let y = cluster.write_uncommitted(A, [], transfer(1, 2, 7));
+    let (location, _) = cluster.world.find_entry(ReplicaId(A), y.position).unwrap();
+    let abandoned = cluster
+        .world
+        .drive(ReplicaId(A))
+        .medium
+        .intended(location)
+        .unwrap()
+        .clone();
+    let x = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
+    cluster
+        .start([A])
+        .commit_blocks(20)
+        .assert_converges()
+        .settle();
+
+    cluster.tamper([A], |drive| {
+        drive
+            .medium
+            .edit(location, |bytes| bytes.copy_from_slice(&abandoned))
+    });
+    cluster.assert_holds(x);
+    assert!(found(&cluster, Flaw::Stale));
+}
+
+#[test]
+fn case_3_a_disk_whose_newest_writes_look_unwritten_is_old_and_not_short() {
+    let mut cluster = six();
+    let before = cluster.disk_image(C);
+    let x = cluster
+        .stop([E, F])
+        .commit_and_crash(A, transfer(1, 2, 100));
+    cluster.crash([B, C, D]).tamper([C], |drive| {
+        drive.medium.roll_back(&before.medium, |_| true)
+    });
+
+    // C reports that it never had x. That must not be trusted while D, which has it, is down.
+    cluster
+        .wipe([B])
+        .start([B, C, E, F])
+        .assert_refuses_writes();
+    cluster.start([D]).assert_repairs().assert_holds(x);
+}
+
+#[test]
+fn case_4_a_flipped_bit_in_any_header_body_or_padding_does_no_harm() {
+    let (mut cluster, x) = six_with_history();
+    for byte in [0, 20, 40, 64, 80, BLOCK_SIZE - 1] {
+        cluster.crash([F]).tamper([F], |drive| {
+            for file in drive.medium.list() {
+                for index in drive.medium.written(file) {
+                    drive.medium.edit((file, index), |bytes| bytes[byte] ^= 1);
+                }
+            }
+        });
+        assert!(!cluster.verify(F).damage.is_empty());
+        cluster.start([F]).assert_holds(x).assert_repairs();
+    }
+}
+
+#[test]
+fn case_5_a_read_that_fails_once_is_made_again() {
+    let mut cluster = Cluster::of(1);
+    let x = cluster.commit(transfer(1, 2, 100));
+
+    cluster
+        .crash([0])
+        .arm_fault([0], Fault::FailedRead, Files::Log)
+        .arm_fault([0], Fault::FailedRead, Files::Superblock);
+    cluster.start([0]).assert_holds(x);
+    assert_eq!(cluster.world.coverage.injected(Fault::FailedRead), 2);
+    assert_eq!(cluster.status(0).counters.found_damaged_blocks, 0);
+}
+
+#[test]
+fn case_5_a_block_that_can_never_be_read_is_rewritten() {
+    let (mut cluster, x) = six_with_history();
+
+    cluster
+        .damage_with([F], x.position, Corruption::Unreadable)
+        .assert_holds(x)
+        .settle()
+        .assert_verifies(F);
+    let counters = cluster.status(F).counters;
+    assert_eq!(
+        (counters.repaired_blocks, counters.repair_bytes),
+        (1, BLOCK_SIZE as u64)
+    );
+}
+
+#[test]
+fn case_6_nothing_that_a_failed_flush_covered_is_acknowledged_until_it_is_written_again() {
+    for files in [Files::Log, Files::Superblock] {
+        let mut cluster = six();
+        cluster.stop([E, F]);
+        for round in 1..=6 {
+            cluster.assert_converges().run_for(millis(100)).arm_fault(
+                [D],
+                Fault::FailedFlush,
+                files,
+            );
+            let x = cluster.commit(transfer(1, 2, 100));
+            assert_eq!(cluster.world.coverage.injected(Fault::FailedFlush), round);
+
+            cluster.crash([D]).assert_verifies(D).start([D]);
+            assert!(cluster.status(D).durable >= x.position);
+        }
+    }
+}
+
+#[test]
+fn case_7_any_file_may_be_missing_cut_short_or_too_long() {
+    let faults: [fn(&mut Medium, FileName); 3] = [
+        |medium, file| medium.lose_file(file),
+        |medium, file| medium.truncate(file, medium.length(file).saturating_sub(1000)),
+        |medium, file| medium.lengthen(file, &mut Rng::new(0)),
+    ];
+    let (mut cluster, x) = six_with_history();
+    for file in cluster.files(F) {
+        for fault in faults {
+            cluster
+                .crash([F])
+                .tamper([F], |drive| fault(&mut drive.medium, file));
+            cluster.start([F]).assert_converges().scrub(F);
+            cluster.assert_verifies(F);
+        }
+    }
+    cluster.assert_repairs().assert_holds(x);
+}
+
+#[test]
+fn case_7_one_bad_copy_of_the_superblock_is_renewed_running_or_not() {
+    let mut cluster = six();
+    for file in [FileName::Superblock, FileName::SpareSuperblock] {
+        let blocks = cluster.world.drive(ReplicaId(F)).medium.written(file);
+        for block in blocks {
+            cluster
+                .run_for(millis(100))
+                .damage_block([F], (file, block), Corruption::Zero);
+            let report = cluster.scrub(F);
+            assert_eq!((report.damaged, report.repaired), (1, 1));
+
+            cluster.assert_verifies(F).crash([F]).damage_block(
+                [F],
+                (file, block),
+                Corruption::Unreadable,
+            );
+            cluster.start([F]).assert_converges().assert_verifies(F);
+            assert_eq!(cluster.status(F).counters.repaired_blocks, 1);
+        }
+    }
+}
+
+#[test]
+fn case_7_a_replica_with_no_superblock_left_counts_as_empty_and_rebuilds() {
+    let (mut cluster, x) = six_with_history();
+    cluster.crash([F]).may_be_empty([F]).tamper([F], |drive| {
+        [FileName::Superblock, FileName::SpareSuperblock]
+            .into_iter()
+            .for_each(|file| drive.medium.lose_file(file));
+    });
+
+    cluster.start([F]).assert_repairs().assert_holds(x);
+    assert!(
+        cluster
+            .replica_events(F)
+            .any(|event| *event == Event::Empty)
+    );
+}
+
+#[test]
+fn case_7_a_superblock_that_is_older_than_the_other_files_is_only_an_old_disk() {
+    let (mut cluster, _) = six_with_history();
+    let before = cluster.disk_image(D);
+    let x = cluster
+        .stop([E, F])
+        .commit_blocks(20)
+        .commit(transfer(1, 2, 100));
+    cluster.crash(ALL).tamper([D], |drive| {
+        drive.medium.roll_back(&before.medium, is_superblock)
+    });
+
+    cluster.start([C, D, E, F]).assert_repairs().assert_holds(x);
+}
+
+#[test]
+fn case_8_a_crash_in_the_middle_of_a_repair_never_turns_damage_into_a_gap() {
+    for writes in 0..24 {
+        let mut cluster = Cluster::led_by(
+            A,
+            Setup {
+                seed: writes.into(),
+                ..Setup::of(6)
+            },
+        );
+        let x = cluster
+            .stop([E, F])
+            .commit_and_crash(A, transfer(1, 2, 100));
+        cluster
+            .crash([B, C, D])
+            .damage([C], x.position)
+            .start([A, B, D])
+            .crash_after([C], writes)
+            .start([C]);
+        cluster.run_for(millis(800)).crash(ALL).start([C]);
+
+        assert_eq!(
+            cluster.status(C).durable,
+            x.position,
+            "C no longer reports x, after {writes} writes"
+        );
+        cluster.start([D, E, F]).assert_repairs().assert_holds(x);
+    }
+}
+
+#[test]
+fn case_8_a_torn_write_never_harms_its_acknowledged_neighbours() {
+    let mut cluster = Cluster::of(1);
+    for round in 0..60 {
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster
+            .crash_after([0], round % 6)
+            .submit(0, transfer(1, 2, 7));
+
+        cluster
+            .settle()
+            .crash([0])
+            .assert_verifies(0)
+            .start([0])
+            .assert_holds(x);
+    }
+    assert!(cluster.world.coverage.injected(Fault::TornWrite) > 0);
+}
+
+#[test]
+fn case_9_damage_in_the_moment_of_a_view_change_is_repaired() {
+    for moment in [
+        "start-view-change",
+        "do-view-change",
+        "confirm-view-change",
+        "confirm-view-change-ok",
+        "heartbeat",
+    ] {
+        let mut cluster = six();
+        let x = cluster
+            .stop([E, F])
+            .commit_and_crash(A, transfer(1, 2, 100));
+        cluster
+            .crash([B, C, D])
+            .nominate(F)
+            .tap(Messages::of(moment))
+            .start([B, C, D, E, F]);
+
+        cluster
+            .run_until_held(Messages::of(moment))
+            .damage([B, C], x.position);
+        cluster
+            .heal()
+            .assert_serves()
+            .assert_repairs()
+            .assert_holds(x);
+    }
+}
+
+#[test]
+fn case_9_damage_on_the_peers_in_the_middle_of_a_catch_up_is_gone_around() {
+    let (mut cluster, x) = six_with_history();
+    cluster.begin_rebuild(F);
+
+    // Leave each block intact on only one peer, and choose a different peer for each.
+    cluster.damage(cluster.all_but([A, F]), x.position);
+    for (spared, kind) in [B, C, D, E].into_iter().zip(KINDS) {
+        let file = newest(&cluster, spared, kind);
+        cluster.damage_block(
+            cluster.all_but([spared, F]),
+            (file, 0),
+            Corruption::GarbleSector,
+        );
+    }
+    cluster
+        .assert_converges()
+        .assert_verifies(F)
+        .assert_repairs()
+        .assert_holds(x);
+}
+
+const KINDS: [TableKind; 4] = [
+    TableKind::Manifest,
+    TableKind::Snapshot,
+    TableKind::Run,
+    TableKind::SegmentIndex,
+];

@@ -1,0 +1,169 @@
+//! Full disks: writes are refused for the right reason, while reads and repair continue.
+
+use mendlog_ledger::Operation;
+use mendlog_replica::{Call, Event, Rejection};
+use mendlog_sim::{Cluster, Messages, Setup, SimulatedDisk, millis, seconds, transfer};
+
+use crate::fixtures::*;
+
+fn make_room(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>) -> &mut Cluster {
+    cluster.tamper(whom, |drive| drive.capacity = SimulatedDisk::UNLIMITED)
+}
+
+#[test]
+fn a_primary_that_hears_too_few_disks_with_room_resigns_for_one_that_hears_enough() {
+    let mut cluster = Cluster::of(6);
+    let primary = cluster.primary();
+    let others = cluster.all_but([primary]);
+    cluster
+        .leave_room([others[0]], 0)
+        .cut(others[3..].to_vec(), [primary])
+        .run_for(seconds(1));
+
+    cluster.assert_served_by(others[1..].to_vec());
+}
+
+#[test]
+fn when_every_disk_fills_writes_are_told_why_and_a_failover_is_no_slower() {
+    let mut cluster = Cluster::of(6);
+    let primary = cluster.primary();
+    let nearly_full = cluster.world.setup.tuning.reserve_bytes - 1;
+    cluster
+        .leave_room(cluster.all(), nearly_full)
+        .run_for(seconds(2));
+    let primary = cluster.leader().unwrap_or(primary);
+    let began = cluster.world.now();
+    cluster.stop([primary]).primary();
+    assert!(cluster.world.now() - began < cluster.world.setup.tuning.timeout * 2);
+
+    let frontend = cluster.all_but([primary])[0];
+    let token = cluster
+        .lose(Messages::of("forward"))
+        .lose(Messages::of("answer"))
+        .submit(frontend, transfer(1, 2, 1));
+    assert_eq!(cluster.response(token), Err(Rejection::DisksFull));
+}
+
+#[test]
+fn a_burst_of_writes_does_not_use_up_the_reserve_between_two_looks_at_it() {
+    let mut setup = Setup::of(6);
+    setup.tuning.reserve_bytes = 1 << 20;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.leave_room(ALL, 1 << 20);
+
+    let refusal = std::iter::repeat_with(|| {
+        let request = cluster.request_all([Operation::Transfer(transfer(1, 2, 1)); 500]);
+        cluster.ask(A, Call::Write(request))
+    })
+    .find_map(Result::err);
+    assert_eq!(refusal, Some(Rejection::DisksFull));
+    assert!(
+        ALL.iter()
+            .all(|&replica| cluster.status(replica).free_bytes > 1 << 19)
+    );
+    assert!(!cluster.has_event(|event| matches!(event, Event::WriteFailed(_))));
+}
+
+#[test]
+fn a_cluster_that_starts_with_full_disks_serves_reads_and_takes_writes_once_there_is_room() {
+    for start in [six, six_tiny] {
+        let mut cluster = start();
+        let x = cluster.commit_blocks(20).commit(transfer(1, 2, 100));
+        cluster
+            .settle()
+            .crash(ALL)
+            .leave_room(ALL, 0)
+            .start(ALL)
+            .run_for(seconds(2));
+
+        assert_eq!(cluster.position_of(x.transfer.id), Some(x.position));
+        cluster.assert_refuses_writes();
+        cluster
+            .leave_room(ALL, 1 << 40)
+            .assert_serves()
+            .assert_repairs()
+            .assert_holds(x);
+    }
+}
+
+#[test]
+fn a_full_disk_takes_the_little_that_it_needs_to_join_a_view_and_no_more() {
+    let mut cluster = six();
+    let x = cluster
+        .leave_room([F], 1 << 20)
+        .run_for(millis(500))
+        .commit(transfer(1, 2, 100));
+    assert!(cluster.run_for(millis(100)).status(F).durable < x.position);
+
+    cluster
+        .nominate(B)
+        .stop([A])
+        .run_until_leading(B)
+        .settle()
+        .commit_blocks(2)
+        .run_for(millis(100));
+    assert_eq!(cluster.status(F).durable, x.position);
+}
+
+#[test]
+fn full_disks_refuse_writes_while_reads_and_repair_go_on_and_resume_when_there_is_room() {
+    let (mut cluster, x) = six_with_history();
+    let request = cluster
+        .leave_room([A, B, C], 1 << 20)
+        .run_for(seconds(1))
+        .request(transfer(1, 2, 7));
+
+    assert_eq!(
+        cluster.ask(D, Call::Write(request.clone())),
+        Err(Rejection::DisksFull)
+    );
+    assert!(cluster.status(D).trouble.contains("full"));
+    cluster.damage([B], x.position).assert_holds(x);
+    assert_eq!(cluster.status(B).counters.repaired_blocks, 1);
+
+    make_room(&mut cluster, [C]).write(&request);
+    make_room(&mut cluster, [A, B])
+        .assert_repairs()
+        .assert_holds(x);
+}
+
+#[test]
+fn a_primary_that_is_first_to_hear_of_full_disks_stays_to_confirm_reads() {
+    for (full, pause) in [[A, B, C], [D, E, F]]
+        .into_iter()
+        .flat_map(|full| (0..8).map(move |it| (full, it)))
+    {
+        // Restart the replicas one by one, so that they measure their free space at different
+        // moments. If the primary resigned, no new view would have room for the uncommitted batch.
+        let mut cluster = six();
+        for replica in full {
+            cluster
+                .reboot([replica].into_iter().filter(|&it| it != A))
+                .run_for(millis(330));
+        }
+        let write = cluster
+            .run_for(millis(25) * pause)
+            .leave_room(full, 0)
+            .submit(A, transfer(1, 2, 1));
+
+        assert_eq!(cluster.response(write), Err(Rejection::DisksFull));
+        assert_eq!(cluster.balance(2), 0);
+    }
+}
+
+#[test]
+fn one_full_replica_does_not_stop_the_other_five_even_if_it_leads() {
+    for full in [A, F] {
+        let (mut cluster, _) = six_with_history();
+        let x = cluster
+            .leave_room([full], 0)
+            .commit_blocks(20)
+            .run_for(seconds(1))
+            .commit(transfer(1, 2, 100));
+        assert!(cluster.status(full).trouble.contains("full") && cluster.primary() != full);
+
+        make_room(&mut cluster, [full])
+            .assert_repairs()
+            .assert_holds(x);
+    }
+}

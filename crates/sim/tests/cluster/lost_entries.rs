@@ -1,0 +1,274 @@
+//! Committed entries with no intact copy in reach: when the cluster reports a loss, and how it
+//! finds a copy and resumes.
+
+use mendlog_base::Position;
+use mendlog_ledger::{Caller, Operation};
+use mendlog_replica::{Call, Event, Lane, Rejection};
+use mendlog_sim::{Cluster, Messages, Setup, millis, seconds, transfer};
+use mendlog_state::Query;
+
+use crate::fixtures::*;
+
+#[test]
+fn a_peer_fetches_a_lost_entry_for_a_replica_that_cannot_reach_its_last_copy() {
+    let mut cluster = Cluster::of(6);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    let primary = cluster.primary();
+    let [holder, loser, ..] = cluster.assert_converges().all_but([primary])[..] else {
+        unreachable!()
+    };
+    cluster
+        .cut([holder], [loser])
+        .cut([loser], [holder])
+        .run_for(seconds(1));
+    cluster
+        .damage(cluster.all_but([holder]), paid.position)
+        .scrub(loser);
+    assert!(
+        cluster
+            .replica_events(loser)
+            .any(|event| matches!(event, Event::Lost(_)))
+    );
+
+    cluster
+        .settle()
+        .assert_served_by([primary])
+        .assert_converges();
+}
+
+#[test]
+fn peers_that_never_had_a_lost_entry_fetch_it_for_a_primary_that_cannot_reach_its_last_copy() {
+    // Also try restarting the holder, after which it does not know that its copy belongs to the
+    // current view.
+    for holder_restarts in [false, true] {
+        let mut cluster = Cluster::led_by(A, Setup::of(6));
+        let before = cluster.disk_image(D);
+        // A to D commit the payment, and C is cut off before it learns of the commit.
+        cluster
+            .lose(Messages::of("prepare").to([E, F]))
+            .lose(Messages::of("pulled"));
+        cluster.lose(Messages::of("heartbeat").to([C]));
+        let paid = cluster.commit(transfer(1, 2, 100));
+        cluster
+            .partition([C])
+            .clear_rules_for("heartbeat")
+            .roll_back(D, &before)
+            .run_for(millis(30));
+        cluster
+            .damage([A, B], paid.position)
+            .start([D])
+            .clear_rules_for("pulled");
+        cluster.run_until_event(A, "gives the entry up for lost", |event| {
+            matches!(event, Event::Lost(_))
+        });
+        if holder_restarts {
+            cluster.reboot([C]);
+        }
+
+        // C to F are a quorum with an intact copy on C. But D, E and F follow A, which cannot reach
+        // C.
+        cluster
+            .heal()
+            .cut([C], [A, B])
+            .cut([A, B], [C])
+            .assert_served_by([C, D, E, F]);
+        cluster.heal().assert_converges().assert_holds(paid);
+    }
+}
+
+#[test]
+fn a_queue_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload() {
+    let mut setup = Setup::of(6);
+    setup.tuning.min_window_transfers = 1;
+    let mut cluster = Cluster::with(setup);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    let primary = cluster.primary();
+    let frontend = cluster.assert_converges().all_but([primary])[0];
+    // Recent answers raise a replica's admission limit. Wait until they are forgotten, so that one
+    // write fills it.
+    cluster.run_for(seconds(1));
+    cluster
+        .lose(Messages::of("forward"))
+        .submit(frontend, transfer(1, 2, 1));
+    cluster.damage(cluster.all(), paid.position).scrub(frontend);
+
+    let token = cluster.submit(frontend, transfer(1, 2, 1));
+    assert_eq!(
+        cluster
+            .run_for(millis(10))
+            .status(frontend)
+            .flow
+            .admission
+            .items,
+        1,
+        "it should be queued"
+    );
+    assert_eq!(cluster.response(token), Err(Rejection::DataLoss));
+
+    // The primary's queue can fill too, if writes from several frontends arrive between two polls.
+    cluster.heal().run_for(seconds(5));
+    for _ in 0..200 {
+        let tokens = cluster
+            .all()
+            .into_iter()
+            .map(|frontend| cluster.submit(frontend, transfer(1, 2, 1)));
+        for token in tokens.collect::<Vec<_>>() {
+            assert_eq!(cluster.response(token), Err(Rejection::DataLoss));
+        }
+    }
+}
+
+#[test]
+fn a_reported_loss_expires_if_its_reporters_gossip_stops_arriving() {
+    let mut cluster = Cluster::led_by(0, Setup::of(6));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster
+        .assert_converges()
+        .settle()
+        .damage(0..6, paid.position)
+        .scrub(1);
+
+    cluster
+        .settle()
+        .lose(Messages::of("gossip").from([1]).to([0]))
+        .put_back([1], paid.position);
+    cluster.assert_serves();
+}
+
+#[test]
+fn a_replica_whose_disk_hangs_stops_calling_an_entry_lost_once_a_peer_has_it() {
+    let mut cluster = Cluster::led_by(0, Setup::of(6));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster
+        .assert_converges()
+        .settle()
+        .damage(0..6, paid.position)
+        .scrub(1);
+
+    cluster
+        .stall([1], Lane::Read)
+        .run_for(seconds(2))
+        .put_back([2], paid.position)
+        .assert_serves();
+}
+
+#[test]
+fn a_lost_request_for_a_lost_entry_does_not_keep_the_cluster_halted_for_long() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster
+        .assert_converges()
+        .settle()
+        .damage(ALL, x.position)
+        .scrub(F);
+    cluster
+        .run_for(seconds(3))
+        .hold(Messages::of("request-blocks").from([F]))
+        .run_until_held(Messages::all());
+
+    let gossip_period = cluster.world.setup.tuning.heartbeat * 4;
+    cluster
+        .heal()
+        .put_back(A..=E, x.position)
+        .run_for(gossip_period * 2);
+    assert_eq!(cluster.status(F).damaged_blocks, 0);
+}
+
+#[test]
+fn a_copy_that_only_the_backups_can_reach_ends_the_primarys_loss() {
+    let mut cluster = Cluster::of(6);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    let primary = cluster.assert_converges().primary();
+    let holder = (primary + 3) % 6;
+    let others = cluster.all_but([holder]);
+    cluster
+        .cut([primary], [holder])
+        .cut([holder], [primary])
+        .run_for(millis(600));
+    cluster.damage(others.clone(), paid.position);
+
+    cluster.call(
+        primary,
+        Call::Read(Caller::Operator, Query::Transfers(vec![paid.transfer.id])),
+    );
+    cluster.run_until("the primary gives it up", |it| {
+        it.has_event(|event| matches!(event, Event::Lost(_)))
+    });
+    cluster
+        .assert_served_by(others)
+        .heal()
+        .assert_repairs()
+        .assert_holds(paid);
+}
+
+#[test]
+fn a_lost_entry_is_named_by_its_position_and_its_bytes_can_still_be_found() {
+    let mut cluster = Cluster::of(3);
+    let first = cluster
+        .commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); 5])
+        .first;
+    for lost in [first, first + 2, first + 4] {
+        let place = cluster
+            .assert_converges()
+            .run_for(millis(100))
+            .inspect(0, lost);
+        let request = cluster.damage([0, 1, 2], lost).request(transfer(1, 2, 7));
+        cluster.scrub(0);
+
+        assert_eq!(
+            cluster.settle().ask(0, Call::Write(request)),
+            Err(Rejection::DataLoss)
+        );
+        assert!(
+            cluster
+                .status(0)
+                .trouble
+                .contains(&format!("position {lost} ")),
+            "{}",
+            cluster.describe()
+        );
+        assert!(place.is_some() && cluster.inspect(0, lost) == place);
+        cluster.put_back([1], lost).assert_repairs();
+    }
+    assert_eq!(cluster.inspect(0, Position(100)), None);
+}
+
+#[test]
+fn an_entry_is_not_called_lost_while_too_few_peers_have_said_so_or_one_is_slow_to() {
+    let (mut cluster, x) = six_with_history();
+    let is_lost = |event: &Event| matches!(event, Event::Lost(_));
+    cluster
+        .damage([B, C, D, E, F], x.position)
+        .partition([D, E, F])
+        .run_for(seconds(1))
+        .call(F, Call::Scrub);
+    assert!(!cluster.run_for(seconds(5)).has_event(is_lost));
+
+    cluster
+        .heal()
+        .lose(Messages::of("blocks").from([A]))
+        .run_for(seconds(3));
+    assert!(!cluster.has_event(is_lost));
+    // But a peer that never answers must not keep the loss from being reported indefinitely.
+    cluster
+        .run_until_event(F, "calls it lost", is_lost)
+        .heal()
+        .assert_repairs();
+}
+
+#[test]
+fn an_entry_is_called_lost_at_once_if_all_say_so_and_after_a_second_round_if_only_a_majority_is_there()
+ {
+    for (away, at_once) in [(vec![], true), (vec![B, C], false)] {
+        let (mut cluster, x) = six_with_history();
+        let is_lost = |event: &Event| matches!(event, Event::Lost(_));
+        cluster
+            .damage(ALL, x.position)
+            .stop(away)
+            .run_for(millis(100))
+            .look_up(F, x.transfer.id);
+
+        assert_eq!(cluster.run_for(millis(50)).has_event(is_lost), at_once);
+        assert!(cluster.run_for(millis(150)).has_event(is_lost));
+    }
+}

@@ -1,0 +1,124 @@
+//! Retried requests run at most once. Each request here pays 100, so the payee's balance shows how
+//! often it ran.
+
+use mendlog_ledger::{Operation, Request};
+use mendlog_replica::{Call, Reply};
+use mendlog_sim::{Cluster, Messages, Paid, transfer};
+use mendlog_state::Receipt;
+
+use crate::fixtures::*;
+
+#[track_caller]
+fn assert_ran_once(cluster: &mut Cluster, frontend: u8, request: &Request, receipt: Receipt) {
+    assert_eq!(
+        cluster.ask(frontend, Call::Write(request.clone())),
+        Ok(Reply::Written(receipt))
+    );
+    assert_eq!(cluster.assert_guarantees_hold().balance(2), 100);
+}
+
+#[test]
+fn case_17_a_retry_crosses_a_failover() {
+    let mut cluster = six();
+    let request = cluster.request(transfer(1, 2, 100));
+    let Ok(Reply::Written(receipt)) = cluster
+        .lose(Messages::of("heartbeat"))
+        .ask(A, Call::Write(request.clone()))
+    else {
+        panic!("it was refused")
+    };
+
+    // No backup has applied the request yet, so the retry is logged too, as a placeholder.
+    assert_ran_once(cluster.crash([A]).heal(), C, &request, receipt);
+}
+
+#[test]
+fn case_17_a_retry_crosses_checkpoints_and_a_restart() {
+    let mut cluster = six_tiny();
+    let request = cluster.request(transfer(1, 2, 100));
+    let receipt = cluster.write(&request);
+
+    cluster.commit_blocks(20).reboot(ALL).assert_converges();
+    assert!(cluster.status(C).checkpoint > receipt.first);
+    assert_ran_once(&mut cluster, C, &request, receipt);
+}
+
+#[test]
+fn case_17_a_retry_crosses_the_rebuilding_of_every_replica() {
+    let mut cluster = six_tiny();
+    let request = cluster.request(transfer(1, 2, 100));
+    let receipt = cluster.write(&request);
+
+    for replica in ALL {
+        cluster
+            .commit_blocks(3)
+            .wipe([replica])
+            .start([replica])
+            .assert_converges();
+    }
+    assert_ran_once(&mut cluster, F, &request, receipt);
+}
+
+#[test]
+fn case_17_a_retry_arrives_beside_its_original_through_every_other_replica() {
+    let mut cluster = six();
+    let request = cluster.request(transfer(1, 2, 100));
+    let tokens = ALL.map(|frontend| cluster.call(frontend, Call::Write(request.clone())));
+
+    let responses = tokens.map(|token| cluster.response(token));
+    let receipt = cluster.write(&request);
+    assert_eq!(responses, ALL.map(|_| Ok(Reply::Written(receipt.clone()))));
+    assert_ran_once(&mut cluster, A, &request, receipt);
+}
+
+#[test]
+fn case_18_a_request_that_a_view_change_dropped_is_retried_and_runs_once() {
+    let mut cluster = six();
+    let request = cluster.request(transfer(1, 2, 100));
+    cluster.partition([A]).call(A, Call::Write(request.clone()));
+    let dropped = Paid::of(&request, cluster.settle().status(A).durable);
+    let other = cluster.crash([A]).heal().commit(transfer(3, 4, 1));
+    assert_eq!(other.position, dropped.position);
+
+    let receipt = cluster.start([A]).write(&request);
+    assert_eq!(receipt.first, other.position + 1);
+    assert_ran_once(&mut cluster, A, &request, receipt);
+}
+
+#[test]
+fn case_18_a_frontend_sends_a_dropped_request_again_and_its_client_never_knows() {
+    let mut cluster = six();
+    let request = cluster.request(transfer(1, 2, 100));
+    let token = cluster
+        .lose(Messages::of("prepare"))
+        .call(C, Call::Write(request.clone()));
+    cluster
+        .lose(Messages::of("pulled"))
+        .settle()
+        .crash([A])
+        .heal();
+
+    let Ok(Reply::Written(receipt)) = cluster.response(token) else {
+        panic!("it was refused")
+    };
+    assert_ran_once(&mut cluster, D, &request, receipt);
+}
+
+#[test]
+fn a_large_request_that_is_sent_again_before_it_has_run_is_logged_once() {
+    let mut cluster = Cluster::of(6);
+    let before = cluster.commit(transfer(1, 2, 1)).position;
+    let request = cluster
+        .assert_converges()
+        .request_all([Operation::Transfer(transfer(1, 2, 1)); 300]);
+
+    let tokens =
+        [0, 1, 2, 3, 4, 5].map(|frontend| cluster.call(frontend, Call::Write(request.clone())));
+    let responses = tokens.map(|token| cluster.response(token));
+    assert!(
+        responses
+            .iter()
+            .all(|response| response.is_ok() && *response == responses[0])
+    );
+    assert_eq!(cluster.commit(transfer(1, 2, 1)).position, before + 301);
+}

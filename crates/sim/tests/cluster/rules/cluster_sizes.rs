@@ -1,0 +1,94 @@
+//! The quorum rules in clusters of one, three, five and six replicas.
+
+use mendlog_replica::Event;
+use mendlog_sim::{Cluster, Setup, transfer};
+
+/// Starts a cluster led by replica 0, and stops all but a bare majority. Returns it with the
+/// replicas that are up.
+fn bare_majority(replicas: u8) -> (Cluster, Vec<u8>) {
+    let mut cluster = Cluster::led_by(0, Setup::of(replicas));
+    cluster.stop(replicas / 2 + 1..replicas);
+    (cluster, (0..=replicas / 2).collect())
+}
+
+#[test]
+fn a_majority_serves_and_one_fewer_does_not() {
+    for replicas in [3, 5, 6] {
+        let (mut cluster, _) = bare_majority(replicas);
+        let x = cluster.commit(transfer(1, 2, 100));
+
+        cluster
+            .stop([0])
+            .assert_refuses_writes()
+            .assert_refuses_reads();
+        cluster
+            .start([replicas - 1])
+            .assert_serves()
+            .assert_holds(x);
+    }
+}
+
+#[test]
+fn an_empty_disk_does_not_make_up_a_majority() {
+    for replicas in [3, 5, 6] {
+        let (mut cluster, holders) = bare_majority(replicas);
+        let x = cluster.commit_and_crash(0, transfer(1, 2, 100));
+        let wiped = holders[(replicas as usize - 1) / 2..].to_vec();
+
+        cluster.crash(holders.clone()).wipe(wiped.clone());
+        cluster
+            .start(cluster.all_but(holders))
+            .start(wiped)
+            .assert_refuses_writes();
+        cluster
+            .start(cluster.all())
+            .assert_converges()
+            .assert_holds(x);
+    }
+}
+
+#[test]
+fn an_old_disk_in_a_cold_start_of_all_loses_nothing() {
+    for replicas in [3, 5, 6] {
+        for old in 0..=replicas / 2 {
+            let (mut cluster, _) = bare_majority(replicas);
+            let before = cluster.disk_image(old);
+            let x = cluster.commit_and_crash(0, transfer(1, 2, 100));
+
+            cluster.crash(cluster.all()).roll_back(old, &before);
+            cluster.start(cluster.all()).assert_serves().assert_holds(x);
+        }
+    }
+}
+
+#[test]
+fn one_intact_copy_is_enough_and_none_is_refused() {
+    for replicas in [1, 3, 5, 6] {
+        let mut cluster = Cluster::of(replicas);
+        let x = cluster.commit(transfer(1, 2, 100));
+        let all = cluster.all();
+        cluster
+            .assert_converges()
+            .crash(all.clone())
+            .damage(all.clone(), x.position);
+
+        cluster.start(all).assert_refuses_writes();
+        cluster
+            .put_back([replicas - 1], x.position)
+            .assert_serves()
+            .assert_repairs()
+            .assert_holds(x);
+    }
+}
+
+#[test]
+fn a_lone_replica_whose_disk_is_wiped_does_not_found_a_new_cluster() {
+    let mut cluster = Cluster::of(1);
+
+    cluster
+        .wipe([0])
+        .start([0])
+        .assert_refuses_writes()
+        .assert_refuses_reads();
+    assert!(cluster.has_event(|event| *event == Event::Empty));
+}

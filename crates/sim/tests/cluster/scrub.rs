@@ -1,0 +1,139 @@
+//! The scrubber, which reads the whole disk in the background or on request to find damage.
+
+use mendlog_base::ReplicaId;
+use mendlog_sim::{Cluster, Corruption, Setup, millis, seconds, transfer};
+
+use crate::fixtures::*;
+
+fn six_scrubbing_every(period: u64) -> Cluster {
+    let mut setup = Setup::of(6).tiny();
+    setup.tuning.scrub_period = seconds(period);
+    Cluster::led_by(A, setup)
+}
+
+#[test]
+fn a_scrub_during_a_catch_up_reads_what_has_been_fetched() {
+    let mut setup = Setup::of(6).tiny();
+    setup.geometry.segment_blocks = 40;
+    let mut cluster = Cluster::led_by(A, setup);
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster
+        .commit_blocks(45)
+        .run_for(seconds(1))
+        .begin_rebuild(F);
+    cluster.run_until("F has fetched it", |it| {
+        it.world.find_entry(ReplicaId(F), x.position).is_some()
+    });
+    assert!(cluster.status(F).catch_up.is_some());
+
+    assert_eq!(
+        cluster
+            .damage_with([F], x.position, Corruption::FlipBit)
+            .scrub(F)
+            .repaired,
+        1
+    );
+}
+
+#[test]
+fn the_background_scrub_finds_within_its_period_what_nobody_reads() {
+    let mut cluster = six_scrubbing_every(4);
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster
+        .commit_blocks(20)
+        .run_for(seconds(4))
+        .damage([F], x.position);
+    let before = cluster.status(F).counters.scrubbed_blocks;
+
+    let after = cluster.run_for(seconds(4)).assert_verifies(F).status(F);
+    let scrubbed = after.counters.scrubbed_blocks - before;
+    let stored = after.stored_bytes / 4096;
+    assert!(
+        (stored..stored * 2).contains(&scrubbed),
+        "{scrubbed} blocks scrubbed, of {stored}"
+    );
+}
+
+#[test]
+fn the_background_scrub_resumes_where_it_was_after_a_restart() {
+    let mut cluster = six_scrubbing_every(8);
+    cluster.commit_blocks(40).run_until("F is half way", |it| {
+        (0.5..0.8).contains(&it.status(F).scrub_progress)
+    });
+    let reached = cluster.run_for(millis(100)).status(F).scrub_progress;
+
+    let resumed = cluster
+        .reboot([F])
+        .run_for(seconds(1))
+        .status(F)
+        .scrub_progress;
+    assert!(
+        resumed > reached,
+        "it had reached {reached}, and is at {resumed}"
+    );
+}
+
+#[test]
+fn the_background_scrub_reaches_the_end_of_the_log_and_its_progress_only_grows_until_then() {
+    let mut setup = Setup::of(6);
+    setup.tuning.scrub_period = seconds(4);
+    setup.tuning.stride_blocks = 2;
+    let mut cluster = Cluster::led_by(A, setup);
+    let x = cluster.commit_blocks(20).commit(transfer(1, 2, 100));
+    cluster.assert_converges().damage([F], x.position);
+
+    let mut progress = vec![0.0];
+    while cluster
+        .run_for(millis(50))
+        .status(F)
+        .counters
+        .repaired_blocks
+        == 0
+    {
+        assert!(cluster.world.now() < seconds(5), "it was not found in time");
+        progress.push(cluster.status(F).scrub_progress);
+    }
+    assert!(
+        progress.is_sorted() && (0.8..=1.0).contains(progress.last().unwrap()),
+        "{progress:?}"
+    );
+}
+
+#[test]
+fn a_read_that_meets_damage_has_the_blocks_around_it_checked() {
+    let mut setup = Setup::of(6);
+    setup.tuning.stride_blocks = 6;
+    let mut cluster = Cluster::led_by(A, setup);
+    let [before, x, after] =
+        [1, 2, 3].map(|amount| cluster.commit_blocks(2).commit(transfer(1, 2, amount)));
+    cluster
+        .assert_converges()
+        .damage([F], before.position)
+        .damage([F], x.position)
+        .damage([F], after.position);
+
+    let read = cluster.look_up(F, x.transfer.id);
+    assert!(cluster.response(read).is_ok());
+    cluster.run_for(millis(100)).assert_verifies(F);
+}
+
+#[test]
+fn the_background_scrub_counts_as_done_the_tables_that_were_dropped_before_it_came_to_them() {
+    let mut setup = Setup::of(6).tiny();
+    setup.tuning.scrub_period = seconds(8);
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster
+        .commit_blocks(24)
+        .run_until("F is past its 12 segments", |it| {
+            it.status(F).scrub_progress > 12.0 / 13.0
+        });
+
+    // There are now 24 segments. Compaction has removed every other table that the scrub had
+    // listed, so only the log's last block is left to read.
+    cluster.commit_blocks(24).run_for(millis(20));
+    let most = (0..2000)
+        .map(|_| cluster.run_for(millis(1)).status(F).scrub_progress)
+        .take_while(|&it| it > 0.0)
+        .fold(0.0, f64::max);
+    assert!((12.9..13.0).contains(&(most * 25.0)), "{most}");
+}

@@ -1,0 +1,181 @@
+//! Keeping the superblock intact, and recovering the head of the log when it is not.
+
+use mendlog_base::ReplicaId;
+use mendlog_replica::{Event, Lane};
+use mendlog_sim::{
+    Cluster, Corruption, Fault, Files, Setup, is_superblock, millis, seconds, transfer,
+};
+use mendlog_store::{FileName, superblock};
+
+use crate::fixtures::*;
+
+#[test]
+fn a_failed_flush_while_a_superblock_is_rebuilt_does_not_stop_the_start() {
+    let mut cluster = Cluster::of(6);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster
+        .assert_converges()
+        .stop([0])
+        .tamper([0], |drive| drive.medium.lose_file(FileName::Superblock));
+
+    cluster
+        .arm_fault([0], Fault::FailedFlush, Files::Log)
+        .start([0])
+        .assert_converges()
+        .assert_holds(paid);
+    assert_eq!(cluster.world.coverage.injected(Fault::FailedFlush), 1);
+}
+
+#[test]
+fn a_disk_that_has_lost_its_newest_superblock_and_its_log_is_not_taken_for_one_with_a_shorter_log()
+{
+    let mut cluster = Cluster::led_by(0, Setup::of(6));
+    let image = cluster.run_for(millis(200)).disk_image(0);
+    let paid = cluster
+        .crash([4, 5])
+        .commit_and_crash(0, transfer(1, 2, 100));
+    cluster.crash(0..4).roll_back(0, &image).may_be_empty([1]);
+    let newest = superblock::read(&*cluster.world.machines[1].disk)
+        .newest
+        .unwrap()
+        .sequence
+        % 2;
+    for copy in [newest, newest + 256] {
+        cluster.damage_block([1], (FileName::Superblock, copy), Corruption::Zero);
+    }
+
+    cluster.tamper([1], |drive| drive.medium.lose_file(FileName::LogFile(0)));
+    cluster
+        .start([0, 1, 4, 5])
+        .assert_refuses_writes()
+        .start([2])
+        .assert_holds(paid);
+}
+
+#[test]
+fn a_copy_of_the_superblock_that_missed_a_write_is_rewritten() {
+    let mut cluster = six();
+    let copy = (FileName::SpareSuperblock, 256);
+    let old = cluster
+        .disk_image(F)
+        .medium
+        .intended(copy)
+        .cloned()
+        .unwrap();
+    cluster.stop([A]).assert_converges().run_for(seconds(1));
+
+    cluster
+        .tamper([F], |drive| {
+            drive.medium.edit(copy, |bytes| bytes.copy_from_slice(&old))
+        })
+        .scrub(F);
+    assert!(
+        cluster
+            .world
+            .drive(ReplicaId(F))
+            .medium
+            .superblock_is_whole()
+    );
+}
+
+#[test]
+fn a_spare_superblock_whose_copies_both_missed_a_write_is_rewritten() {
+    let mut cluster = six();
+    let before = cluster.disk_image(F);
+    cluster
+        .stop([A])
+        .commit_blocks(2)
+        .assert_converges()
+        .run_for(seconds(1));
+
+    cluster
+        .tamper([F], |drive| {
+            drive
+                .medium
+                .roll_back(&before.medium, |file| file == FileName::SpareSuperblock)
+        })
+        .scrub(F);
+    assert!(
+        cluster
+            .world
+            .drive(ReplicaId(F))
+            .medium
+            .superblock_is_whole()
+    );
+}
+
+#[test]
+fn a_head_is_recovered_past_damage_when_every_superblock_file_is_gone() {
+    let mut cluster = Cluster::of(6);
+    let paid: Vec<_> = (0..7)
+        .map(|_| cluster.commit(transfer(1, 2, 100)))
+        .collect();
+    let all = cluster.assert_converges().all();
+    cluster.crash(all.clone()).tamper(all.clone(), |drive| {
+        drive.medium.lose_file(FileName::Superblock)
+    });
+    for replica in all.clone() {
+        cluster.damage([replica], paid[usize::from(replica)].position);
+    }
+
+    cluster
+        .may_be_empty(all.clone())
+        .start(all)
+        .assert_repairs()
+        .assert_holds(paid[6]);
+    assert!(!cluster.has_event(|event| *event == Event::Empty));
+}
+
+#[test]
+fn a_replica_unsure_of_its_head_counts_only_beside_a_log_as_long_as_it_may_have_held() {
+    let mut cluster = Cluster::of(6);
+    let paid = cluster.stop([4, 5]).commit(transfer(1, 2, 100));
+    cluster
+        .crash([0, 1, 2, 3])
+        .damage([1, 2, 3], paid.position)
+        .may_be_empty([1, 2, 3]);
+    cluster.tamper([1, 2, 3], |drive| {
+        drive.medium.lose_file(FileName::Superblock)
+    });
+
+    cluster.start([1, 2, 3, 4, 5]).assert_refuses_writes();
+    cluster
+        .crash([1, 2, 3])
+        .start([1, 2, 3])
+        .assert_refuses_writes();
+    cluster.start([0]).assert_repairs().assert_holds(paid);
+}
+
+#[test]
+fn the_superblock_is_left_alone_while_it_is_sound_and_renewed_when_its_writes_were_lost() {
+    let mut cluster = six();
+    let disk = cluster.world.machine(ReplicaId(F)).disk.clone();
+    let sequence = || superblock::read(&*disk).newest.map(|copy| copy.sequence);
+    let before = cluster.disk_image(F);
+    cluster.commit_blocks(3).run_for(millis(200));
+    let at_rest = sequence();
+    cluster.run_for(seconds(6));
+    assert_eq!(sequence(), at_rest);
+
+    cluster
+        .tamper([F], |drive| {
+            drive.medium.roll_back(&before.medium, is_superblock)
+        })
+        .run_for(seconds(5));
+    assert!(sequence() > at_rest && disk.drive().medium.superblock_is_whole());
+}
+
+#[test]
+fn a_damaged_superblock_counts_as_damage_until_it_has_been_rewritten() {
+    let mut cluster = six();
+    cluster
+        .crash([F])
+        .damage_block([F], (FileName::SpareSuperblock, 0), Corruption::Zero)
+        .stall([F], Lane::Superblock);
+
+    assert_eq!(damage_counts(cluster.start([F]).settle(), F), [1, 1, 0]);
+    assert_eq!(
+        damage_counts(cluster.unstall([F], Lane::Superblock).settle(), F),
+        [0, 1, 1]
+    );
+}
