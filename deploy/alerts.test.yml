@@ -288,3 +288,23 @@ tests:
         exp_samples:
           - {labels: '{alertname="MendlogCertificateExpiring"}', value: 1}
           - {labels: '{alertname="MendlogTlsFileUnusable"}', value: 1}
+
+  - name: One store that refuses every replica, and one that only replica 1 cannot reach
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_archive_lag_seconds{cluster="h",replica="0",store="0"}', values: 0+60x30}
+      - {series: 'mendlog_archive_lag_seconds{cluster="h",replica="1",store="0"}', values: 0+60x30}
+      - {series: 'mendlog_archive_lag_seconds{cluster="h",replica="0",store="1"}', values: 0.4x30}
+      - {series: 'mendlog_archive_lag_seconds{cluster="h",replica="1",store="1"}', values: 0+60x30}
+      - {series: 'mendlog_archive_failing{cluster="h",replica="1",store="1",reason="unreachable"}', values: 1x30}
+      - {series: 'mendlog_archive_repaired_blocks_total{cluster="h",replica="0",store="1"}', values: 0x5 9x25}
+      - {series: 'mendlog_closed{cluster="h",replica="0"}', values: 1x30}
+    promql_expr_test:
+      - expr: group by (alertname, store) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="MendlogArchiveLagging",store="0"}', value: 1}
+          - {labels: '{alertname="MendlogArchiveFailing",store="1"}', value: 1}
+          - {labels: '{alertname="MendlogArchiveDamaged",store="1"}', value: 1}
+          - {labels: '{alertname="MendlogLedgerClosed"}', value: 1}

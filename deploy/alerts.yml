@@ -121,6 +121,38 @@ groups:
           summary: "The log has used half of its positions. Plan the move to a new ledger."
           runbook: docs/sizing.md#the-end-of-the-log
 
+      # The replicas take turns to upload, so the one that sees the least lag is right.
+      - alert: MendlogArchiveLagging
+        expr: min by (cluster, store) (mendlog_archive_lag_seconds) > 30
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Store {{ $labels.store }} of the archive is {{ $value | humanizeDuration }} behind, and no history can be deleted."
+          runbook: docs/archive.md#when-the-archive-lags
+
+      - alert: MendlogArchiveFailing
+        expr: mendlog_archive_failing == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} cannot use store {{ $labels.store }} of the archive: {{ $labels.reason }}."
+          runbook: docs/archive.md#when-the-archive-lags
+
+      - alert: MendlogArchiveDamaged
+        expr: increase(mendlog_archive_repaired_blocks_total[1d]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Store {{ $labels.store }} of the archive had lost or damaged blocks, which were put back."
+          runbook: docs/archive.md#checking-the-archive
+
+      - alert: MendlogLedgerClosed
+        expr: max by (cluster) (mendlog_closed) == 1
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.cluster }} has been restored, and refuses writes until it is opened."
+          runbook: docs/archive.md#restoring
+
       - alert: MendlogSlowWrites
         expr: histogram_quantile(0.99, sum by (cluster, le) (rate(mendlog_call_duration_seconds_bucket{kind="write"}[5m]))) > 0.1
         for: 5m

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Geometry, LedgerId};
 use parking_lot::Mutex;
@@ -127,6 +128,16 @@ impl Archive {
     /// Reads where this incarnation comes from.
     pub fn origin(&self) -> Result<Origin, MetadataError> {
         metadata::read(self.bucket(), &self.prefix.origin())
+    }
+
+    /// Stores the plan of the restore that makes this incarnation, unless one is stored already.
+    pub fn put_plan<P: BorshSerialize + BorshDeserialize>(&self, plan: &P) -> Result<(), Outage> {
+        metadata::write(self.bucket(), &self.prefix.plan(), plan).map(drop)
+    }
+
+    /// Reads the plan of the restore that made this incarnation.
+    pub fn plan<P: BorshDeserialize>(&self) -> Result<P, MetadataError> {
+        metadata::read(self.bucket(), &self.prefix.plan())
     }
 
     /// Tells this incarnation's cluster to stop, because incarnation `by` replaces it.
@@ -414,6 +425,45 @@ impl Archive {
                 end = self
                     .listed_log_end(ancestor.prefix, end)?
                     .min(ancestor.shared_blocks);
+            }
+        }
+        Ok(end)
+    }
+
+    /// Where the last log object ends that begins before `blocks.end`, whether or not there are
+    /// holes before it. It gives `blocks.start` if no object reaches beyond that.
+    pub fn last_listed(&self, blocks: Range<u64>) -> Result<u64, Outage> {
+        let mut end = blocks.start;
+        for Ancestor {
+            prefix,
+            shared_blocks,
+        } in self.ancestry()?
+        {
+            let limit = blocks.end.min(shared_blocks);
+            if limit <= blocks.start {
+                continue;
+            }
+            let mut after = prefix.directory(self.geometry, Address::Log(blocks.start));
+            loop {
+                let page = self
+                    .bucket
+                    .list(&prefix.log(), &after, LIST_PAGE)
+                    .map_err(BucketError::into_outage)?;
+                let next = page
+                    .last()
+                    .filter(|last| page.len() == LIST_PAGE && **last > after)
+                    .cloned();
+                let objects = page.into_iter().filter_map(Object::parse);
+                let (within, beyond): (Vec<_>, Vec<_>) =
+                    objects.partition(|it| it.blocks.start < limit);
+                end = within
+                    .iter()
+                    .map(|it| it.blocks.end.min(shared_blocks))
+                    .fold(end, u64::max);
+                match next {
+                    Some(next) if beyond.is_empty() => after = next,
+                    _ => break,
+                }
             }
         }
         Ok(end)

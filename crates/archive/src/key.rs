@@ -4,6 +4,7 @@
 //! identity                                     whose bucket this is
 //! incarnations/L-I                             where incarnation I of ledger L came from
 //! incarnations/L-I-superseded                  a restore has replaced it
+//! incarnations/L-I-plan                        the plan of the restore that made it
 //! L-I/log/GROUP/PART/FIRST-END-HASH            log blocks FIRST..END
 //! L-I/tables/KIND/GROUP/NAME/FIRST-END-HASH    blocks FIRST..END of a table
 //! L-I/epochs/COUNT-ROOT                        the seal of a base checkpoint
@@ -49,6 +50,10 @@ impl Prefix {
 
     pub fn origin(self) -> String {
         format!("{INCARNATIONS}{}", self.name())
+    }
+
+    pub fn plan(self) -> String {
+        self.origin() + "-plan"
     }
 
     pub fn superseded(self) -> String {

@@ -65,7 +65,7 @@ impl GeometryName {
     }
 
     /// What to pass to `--geometry` for these sizes, if anything gives them.
-    fn flag_for(sizes: Geometry) -> Option<String> {
+    pub fn flag_for(sizes: Geometry) -> Option<String> {
         let found = Self::value_variants()
             .iter()
             .find(|name| name.sizes() == sizes)?;

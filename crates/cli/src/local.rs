@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use futures::future::{join_all, select_all};
 use mendlog_client::api::{GetStatusResponse, Role};
 use mendlog_client::{Client, Options, Replica};
+use mendlog_server::ArchiveUrl;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tokio::process::{Child, Command};
 
@@ -32,6 +33,8 @@ pub struct LocalCluster {
     ports: Vec<Ports>,
     replicas: Vec<Replica>,
     children: Vec<Option<Child>>,
+    /// The URLs that the replicas are given with `--archive`.
+    pub archive: Vec<String>,
 }
 
 impl LocalCluster {
@@ -39,6 +42,7 @@ impl LocalCluster {
         let replica = |ports: &Ports| Replica::new(&ports.clients.to_string(), &Options::default());
         let replicas = ports.iter().map(replica).collect::<Result<_, _>>()?;
         Ok(Self {
+            archive: Vec::new(),
             name,
             root,
             children: ports.iter().map(|_| None).collect(),
@@ -64,6 +68,13 @@ impl LocalCluster {
 
     pub fn data(&self, replica: usize) -> PathBuf {
         self.root.join(format!("replica-{replica}"))
+    }
+
+    /// Has the replicas archive to a directory beside their own.
+    pub fn archive_locally(&mut self) -> Result {
+        let directory = std::path::absolute(self.root.join("archive"))?;
+        self.archive = vec![ArchiveUrl::spell_directory(&directory)];
+        Ok(())
     }
 
     pub fn log(&self, replica: usize) -> PathBuf {
@@ -123,8 +134,16 @@ impl LocalCluster {
             "--http",
             &self.ports[replica].http.to_string(),
         ]);
+        command.args(self.archive.iter().flat_map(|url| ["--archive", url]));
         // These may be set for some real cluster.
-        for name in ["CONFIG", "TLS_CA", "TLS_CERT", "TLS_KEY", "DENY_LIST"] {
+        for name in [
+            "CONFIG",
+            "ARCHIVE",
+            "TLS_CA",
+            "TLS_CERT",
+            "TLS_KEY",
+            "DENY_LIST",
+        ] {
             command.env_remove(format!("MENDLOG_{name}"));
         }
         // In a group of its own, it does not hear the Ctrl-C that is meant for us.
@@ -139,6 +158,52 @@ impl LocalCluster {
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         self.children[replica] = Some(command.spawn().context("cannot start a replica")?);
         Ok(())
+    }
+
+    /// Waits until the archive has all that is committed now, and gives the position that it has.
+    pub async fn until_archived(&mut self) -> Result<u64> {
+        let committed = self.settle().await?.commit_position;
+        let began = Instant::now();
+        while began.elapsed() < PATIENCE {
+            let uploaded = self.settle().await?.archive.uploaded_position;
+            if uploaded >= committed {
+                return Ok(uploaded);
+            }
+        }
+        Err(Error::new(format!(
+            "the archive did not catch up within {PATIENCE:?}"
+        )))
+    }
+
+    /// Runs `mendlog restore`, to make every replica's directory anew.
+    pub async fn restore(&self) -> Result {
+        let mut command = Command::new(std::env::current_exe()?);
+        // These may be set for some real cluster.
+        for (name, _) in
+            std::env::vars_os().filter(|it| it.0.to_string_lossy().starts_with("MENDLOG_"))
+        {
+            command.env_remove(name);
+        }
+        command.args([
+            "restore",
+            "--yes",
+            "--archive",
+            &self.archive.join(","),
+            "--data",
+        ]);
+        command.args((0..self.ports.len()).map(|replica| self.data(replica)));
+        let output = command
+            .stdin(Stdio::null())
+            .kill_on_drop(true)
+            .output()
+            .await?;
+        if output.status.success() {
+            return Ok(());
+        }
+        Err(Error::new(format!(
+            "the restore failed:\n{}",
+            String::from_utf8_lossy(&output.stderr).trim_end()
+        )))
     }
 
     /// SIGKILL.

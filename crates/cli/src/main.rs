@@ -4,6 +4,7 @@
 //! [`error::Result`]. This file only parses the command line and turns the result into an exit
 //! code.
 
+mod archive;
 mod commands;
 mod connect;
 mod data;

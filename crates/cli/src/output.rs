@@ -118,6 +118,21 @@ pub fn time(nanoseconds: u64) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_nanos(nanoseconds)).to_string()
 }
 
+/// A length of time, in the one unit that suits it.
+pub fn span(length: Duration) -> String {
+    let units = [
+        ("years", 365.0 * 86_400.0),
+        ("days", 86_400.0),
+        ("hours", 3600.0),
+        ("minutes", 60.0),
+    ];
+    let seconds = length.as_secs_f64();
+    match units.into_iter().find(|&(_, size)| seconds >= 2.0 * size) {
+        Some((unit, size)) => format!("{:.0} {unit}", seconds / size),
+        None => format!("{seconds:.1} s"),
+    }
+}
+
 pub fn kind(kind: TransferKind) -> &'static str {
     match kind {
         TransferKind::Immediate => "pay",

@@ -37,6 +37,7 @@ pub mod recovery;
 mod repair;
 mod replica;
 mod request;
+pub mod restore;
 mod status;
 mod superblock;
 

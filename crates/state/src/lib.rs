@@ -45,7 +45,7 @@ pub use epoch::Epoch;
 pub use limits::{BankLimits, HoldCounts, LimitValue};
 pub use maintenance::{MaintenanceKind, MaintenanceTask};
 pub use manifest::{Checkpoint, Manifest};
-pub use payload::{MAX_BATCH_WEIGHT, MAX_EXPIRIES, seal, seal_control, weight};
+pub use payload::{MAX_BATCH_WEIGHT, MAX_EXPIRIES, seal, seal_control, seal_prefix, weight};
 pub use query::{Answer, Found, Query};
 pub use reader::Entry;
 pub use resolve::Resolved;

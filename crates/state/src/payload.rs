@@ -82,6 +82,33 @@ pub fn seal_control(
     writer.finish()
 }
 
+/// Seals the start of a batch as a batch of its own, for a restore to a position inside it.
+///
+/// `blocks` follow `parent`, and `through` comes before the end of the batch that they begin. The
+/// result has each request that ends at or before `through`, with the same positions and time.
+/// It is `None` if there is no such request.
+pub fn seal_prefix(parent: Head, blocks: &[LogBlock], through: Position) -> Option<Batch> {
+    let ends_request = |payload: &Payload| payload.label.and_then(Label::next).is_none();
+    let reached = blocks
+        .iter()
+        .flat_map(payloads)
+        .take_while(|it| it.position <= through);
+    let last = reached.filter(ends_request).last()?.position;
+    let count = (last - parent.position) as usize;
+    let stamp = blocks[0].stamp();
+    let mut writer = BatchWriter::new(
+        blocks[0].block().ledger(),
+        parent,
+        stamp.view,
+        stamp.time,
+        count,
+    );
+    for entry in blocks.iter().flat_map(LogBlock::entries).take(count) {
+        writer.push(&[entry.payload]);
+    }
+    Some(writer.finish())
+}
+
 /// Identifies an entry as item `index` of a request that has `count` items.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Label {

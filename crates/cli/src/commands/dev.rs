@@ -6,6 +6,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::archive::ArchiveFlags;
 use crate::error::{Context, Error, Result};
 use crate::local::{LocalCluster, Ports};
 use crate::output::{print, table};
@@ -38,6 +39,11 @@ pub struct Args {
     /// and consoles those 200 higher
     #[arg(long, value_name = "IP:PORT", default_value = DEFAULT_LISTEN, value_parser = listen)]
     listen: SocketAddr,
+    #[command(flatten)]
+    archive: ArchiveFlags,
+    /// Run without an archive. Otherwise it is the directory `archive` in --data, unless --archive is given
+    #[arg(long)]
+    no_archive: bool,
 }
 
 fn listen(text: &str) -> Result<SocketAddr, &'static str> {
@@ -99,7 +105,13 @@ impl Args {
                 http: self.port(replica + HTTP_PORTS_ABOVE)?,
             })
         });
-        let cluster = LocalCluster::new("dev", self.data.clone(), ports.collect::<Result<_>>()?)?;
+        let mut cluster =
+            LocalCluster::new("dev", self.data.clone(), ports.collect::<Result<_>>()?)?;
+        match (self.no_archive, self.archive.urls()?.is_empty()) {
+            (true, _) => {}
+            (false, true) => cluster.archive_locally()?,
+            (false, false) => cluster.archive.clone_from(&self.archive.archive),
+        }
         if last_time.is_none() {
             cluster
                 .format()
@@ -111,7 +123,8 @@ impl Args {
                 "{} has lost the directories of all its replicas",
                 self.data.display()
             );
-            return Err(Error::new(error).help(afresh));
+            let restore = "to get the ledger back from its archive, see `mendlog restore --help`";
+            return Err(Error::new(error).help(afresh).help(restore));
         }
         Ok(cluster)
     }

@@ -1,6 +1,7 @@
 //! The commands, one to a file. A command's help is the doc comment on its `Args`.
 
 mod account;
+mod archive;
 mod bench;
 mod certs;
 mod completions;
@@ -17,6 +18,7 @@ mod open;
 mod pay;
 mod post;
 mod recover;
+mod restore;
 mod scrub;
 mod simulate;
 mod start;
@@ -49,6 +51,8 @@ pub enum Command {
     Verify(verify::Args),
     Inspect(inspect::Args),
     Recover(recover::Args),
+    Archive(archive::Args),
+    Restore(restore::Args),
     Open(open::Args),
     Bench(bench::Args),
     Simulate(simulate::Args),
@@ -78,6 +82,8 @@ impl Command {
             Self::Verify(args) => verify::run(args),
             Self::Inspect(args) => inspect::run(args),
             Self::Recover(args) => recover::run(args),
+            Self::Archive(args) => block_on(archive::run(args)),
+            Self::Restore(args) => restore::run(args),
             Self::Open(args) => block_on(open::run(args)),
             Self::Bench(args) => block_on(bench::run(args)),
             Self::Simulate(args) => simulate::run(args),

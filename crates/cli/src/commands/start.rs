@@ -2,10 +2,12 @@
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use mendlog_replica::{Cluster, Config};
-use mendlog_server::{Options, Security, Server, StartError, TlsFiles};
+use mendlog_replica::{ArchiveConfig, Cluster, Config};
+use mendlog_server::{IfAbsent, Options, Security, Server, StartError, TlsFiles};
 
+use crate::archive::{ArchiveFlags, find_foreign_store};
 use crate::data::{self, Member};
 use crate::error::{Error, Exit, Result};
 use crate::logging::Logging;
@@ -46,6 +48,12 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT", env = "MENDLOG_HTTP", value_parser = address)]
     http: Option<String>,
     #[command(flatten)]
+    archive: ArchiveFlags,
+    /// How long archived history also stays on this disk, unless room is short
+    #[arg(long, value_name = "TIME", env = "MENDLOG_KEEP", default_value = "24h")]
+    #[arg(value_parser = humantime::parse_duration)]
+    keep: Duration,
+    #[command(flatten)]
     security: SecurityFlags,
     #[command(flatten)]
     tuning: TuningFlags,
@@ -83,6 +91,7 @@ pub async fn run(args: Args) -> Result {
         );
     }
     let cluster = options.config.cluster.clone();
+    let buckets = options.config.archive.buckets.clone();
     let stop = signals::stop()?;
 
     let server = Server::start(options)
@@ -95,6 +104,7 @@ pub async fn run(args: Args) -> Result {
 
     tokio::select! {
         () = stop => {}
+        error = find_foreign_store(&buckets, server.handle()) => return Err(error),
         reason = server.stopped() => {
             let error = Error::new(format!("cannot use {}: {reason}", args.member.data.display()));
             return Err(error.help(reason.advice()));
@@ -106,6 +116,23 @@ pub async fn run(args: Args) -> Result {
 }
 
 impl Args {
+    fn archive(&self) -> Result<ArchiveConfig> {
+        let data = std::path::absolute(&self.member.data)?;
+        for url in self.archive.urls()? {
+            if url.directory().is_some_and(|path| path.starts_with(&data)) {
+                return Err(Error::new(format!(
+                    "{url} is inside --data, and would be lost with it"
+                ))
+                .help("put the archive on another disk, which all the replicas can reach")
+                .exit(Exit::Usage));
+            }
+        }
+        Ok(ArchiveConfig {
+            buckets: self.archive.open(IfAbsent::Create)?,
+            keep: self.keep,
+        })
+    }
+
     fn options(&self) -> Result<Options> {
         let (cluster, me) = (
             self.member.cluster(self.peers.len(), "--peers")?,
@@ -128,7 +155,7 @@ impl Args {
                 cluster,
                 me,
                 tuning: self.tuning.tuning()?,
-                archive: Default::default(),
+                archive: self.archive()?,
             },
             data: self.member.data.clone(),
             peers: self.peers.clone(),

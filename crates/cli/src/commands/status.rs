@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use futures::future::join_all;
 use mendlog_client::Replica;
-use mendlog_client::api::{GetStatusResponse, Role};
+use mendlog_client::api::{GetStatusResponse, Role, StoreStatus};
 use serde::Serialize;
 
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
-use crate::output::{Format, table};
+use crate::output::{self, Format, table};
 
 /// A replica answers from memory, so one that takes longer is worth showing as silent.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -122,9 +122,71 @@ fn describe(reports: &[Report]) -> String {
     [table]
         .into_iter()
         .chain(remarks)
+        .chain(archive_lines(reports))
+        .chain(disk_forecast(reports))
         .chain(mismatches(reports))
         .collect::<Vec<_>>()
         .join("\n")
+}
+
+/// A line for each store of the archive, and one for each way in which its calls fail.
+fn archive_lines(reports: &[Report]) -> Vec<String> {
+    let mut stores = BTreeMap::<&str, Vec<(u32, &StoreStatus)>>::new();
+    let mut without = BTreeSet::new();
+    for status in reports.iter().flat_map(|report| &report.status) {
+        if status.archive.stores.is_empty() {
+            without.insert(status.replica);
+        }
+        for store in &status.archive.stores {
+            stores
+                .entry(&store.url)
+                .or_default()
+                .push((status.replica, store));
+        }
+    }
+    let mut lines = Vec::new();
+    for (url, views) in &stores {
+        // The replicas take turns, so the one that knows of the latest upload is right.
+        let best = views.iter().map(|(_, store)| store);
+        let best = best.max_by_key(|store| (store.uploaded_position, store.lag_milliseconds));
+        lines.extend(best.map(|store| {
+            let lag = output::span(Duration::from_millis(store.lag_milliseconds));
+            format!(
+                "archive {url}: has position {}, and is {lag} behind",
+                store.uploaded_position
+            )
+        }));
+        let mut failures = BTreeMap::<_, BTreeSet<u32>>::new();
+        for (replica, store) in views.iter().filter(|(_, store)| !store.detail.is_empty()) {
+            failures
+                .entry((&store.health, &store.detail))
+                .or_default()
+                .insert(*replica);
+        }
+        for ((health, detail), replicas) in failures {
+            lines.push(format!(
+                "archive {url}: {health} for replicas {replicas:?}: {detail}"
+            ));
+        }
+    }
+    if !stores.is_empty() && !without.is_empty() {
+        lines.push(format!(
+            "replicas {without:?} were started without --archive"
+        ));
+    }
+    lines
+}
+
+/// When the first disk will be full, if any is filling.
+fn disk_forecast(reports: &[Report]) -> Option<String> {
+    let statuses = reports.iter().flat_map(|report| &report.status);
+    let (seconds, replica) = statuses
+        .filter_map(|it| Some((it.disk_seconds_left?, it.replica)))
+        .min()?;
+    let left = output::span(Duration::from_secs(seconds));
+    Some(format!(
+        "disks: at the recent rate, the first to fill will be replica {replica}'s, in {left}"
+    ))
 }
 
 /// A line for each sign that the replicas do not all hold the same ledger. Empty in good health.

@@ -112,6 +112,7 @@ pub fn signal(child: &Child, signal: Signal) {
 pub struct Cluster {
     root: TempDir,
     ports: u16,
+    member_flags: &'static [&'static str],
     children: Vec<Option<Child>>,
     /// What a replica is started with besides its place in the cluster: `--insecure`, unless
     /// changed.
@@ -131,19 +132,12 @@ impl Cluster {
     }
 
     pub fn formatted(replicas: usize) -> Self {
-        let parent =
-            std::env::var_os("TEST_CLUSTERS_DIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
-        let cluster = Self {
-            root: TempDir::new_in(parent).unwrap(),
-            ports: ports(),
-            children: (0..replicas).map(|_| None).collect(),
-            flags: Box::new(|_| vec!["--insecure".into()]),
-            options: Options {
-                deadline: PATIENCE,
-                ..Options::default()
-            },
-            open_files: None,
-        };
+        Self::formatted_with(replicas, &[])
+    }
+
+    /// `member_flags` are given to both `format` and `start`.
+    pub fn formatted_with(replicas: usize, member_flags: &'static [&'static str]) -> Self {
+        let cluster = Self::unformatted(replicas, member_flags);
         for replica in cluster.all() {
             Ran::of(
                 cluster
@@ -153,6 +147,32 @@ impl Cluster {
             .assert_ok();
         }
         cluster
+    }
+
+    /// A cluster whose directories do not exist yet.
+    pub fn unformatted(replicas: usize, member_flags: &'static [&'static str]) -> Self {
+        let parent =
+            std::env::var_os("TEST_CLUSTERS_DIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
+        Self {
+            member_flags,
+            root: TempDir::new_in(parent).unwrap(),
+            ports: ports(),
+            children: (0..replicas).map(|_| None).collect(),
+            flags: Box::new(|_| vec!["--insecure".into()]),
+            options: Options {
+                deadline: PATIENCE,
+                ..Options::default()
+            },
+            open_files: None,
+        }
+    }
+
+    /// Gives more flags to the replicas that are started from now on.
+    pub fn add_flags(&mut self, more: impl IntoIterator<Item = String>) -> &mut Self {
+        let more: Vec<String> = more.into_iter().collect();
+        let earlier = std::mem::replace(&mut self.flags, Box::new(|_| Vec::new()));
+        self.flags = Box::new(move |replica| [earlier(replica), more.clone()].concat());
+        self
     }
 
     pub fn all(&self) -> std::ops::Range<usize> {
@@ -220,6 +240,7 @@ impl Cluster {
         let mut command = mendlog();
         command.arg(verb).arg("--data").arg(self.data(replica));
         command.args(["--cluster", NAME, "--replica", &replica.to_string()]);
+        command.args(self.member_flags);
         command
     }
 
@@ -300,6 +321,15 @@ impl Cluster {
             .iter_mut()
             .map(|child| child.wait().unwrap())
             .collect()
+    }
+
+    /// Waits for a replica to end by itself.
+    pub async fn wait_for_exit(&mut self, replica: usize) -> ExitStatus {
+        let child = self.children[replica].as_mut().expect("it is running");
+        let exit =
+            eventually(async || child.try_wait().unwrap().ok_or("it still runs".into())).await;
+        self.children[replica] = None;
+        exit
     }
 
     fn assert_alive(&mut self) {

@@ -105,5 +105,9 @@ fn the_demo_mends_all_that_it_breaks_and_leaves_nothing_behind() {
 
     assert_eq!(said.matches("repaired it").count(), 6, "{said}");
     assert_eq!(said.matches("has state hash").count(), 6, "{said}");
+    assert!(
+        said.contains("payments are back at their positions"),
+        "{said}"
+    );
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }

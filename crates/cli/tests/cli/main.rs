@@ -1,6 +1,7 @@
 //! Tests of the `mendlog` binary, against real processes, sockets and files.
 
 mod api;
+mod archive;
 mod attacks;
 mod bench;
 mod certificates;
@@ -23,6 +24,7 @@ mod permissions;
 mod power_cuts;
 mod readme;
 mod recover;
+mod s3;
 mod simulate;
 mod tls;
 mod transfer_ids;

@@ -55,7 +55,12 @@ async fn a_replica_without_a_quorum_is_live_but_not_ready_and_says_why() {
 
 #[tokio::test]
 async fn the_metrics_count_what_happened_and_have_all_that_the_alerts_ask_for() {
-    let cluster = Cluster::secure(1).await;
+    let mut cluster = Cluster::certified(1);
+    cluster.add_flags([format!(
+        "--archive=file://{}/archive",
+        cluster.root().display()
+    )]);
+    let cluster = cluster.start_with_banks().await;
     let (bank, payment) = (cluster.client_as("certs/bank-1"), || {
         Transfer::new(AccountId(1), AccountId(2), 1)
     });

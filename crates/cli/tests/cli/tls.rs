@@ -40,7 +40,12 @@ impl Cluster {
 
     /// Certified, started and whole, with an account N for each bank N.
     pub async fn secure(replicas: usize) -> Self {
-        let mut cluster = Self::certified(replicas);
+        Self::certified(replicas).start_with_banks().await
+    }
+
+    /// Starts a [`certified`](Self::certified) cluster, and opens an account for each of three banks.
+    pub async fn start_with_banks(self) -> Self {
+        let mut cluster = self;
         cluster.start(cluster.all()).settle().await;
         let accounts = (1..=3).map(|bank| {
             Account::new(AccountId(bank.into()), bank, "GBP").with_overdraft_limit(1 << 40)

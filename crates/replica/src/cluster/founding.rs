@@ -50,6 +50,9 @@ const VERIFIED_BOOTS: usize = 4;
 /// The low bits of an incarnation name the plan that made it. The rest count recoveries.
 const PLAN_BITS: u32 = 48;
 
+/// The highest of those bits is set for a rehearsal, and for all that descends from one.
+const REHEARSAL_BIT: u64 = 1 << (PLAN_BITS - 1);
+
 /// Each recovery moves the view to the next multiple of this, so the view in a block's stamp shows
 /// whether it was ordered before or after. Ten view changes a second would take three years to use
 /// so many.
@@ -79,11 +82,23 @@ impl Founding {
 
     /// The identity of a ledger after a recovery. `plan` tells it from any other of the same
     /// `generation`.
-    pub(crate) fn recovered(ledger: LedgerId, generation: u64, plan: u64) -> Self {
+    pub(crate) fn recovered(
+        ledger: LedgerId,
+        generation: u64,
+        plan: u64,
+        is_rehearsal: bool,
+    ) -> Self {
+        let plan =
+            plan >> (u64::BITS - PLAN_BITS + 1) | if is_rehearsal { REHEARSAL_BIT } else { 0 };
         Self {
             ledger,
-            incarnation: generation << PLAN_BITS | plan >> (u64::BITS - PLAN_BITS),
+            incarnation: generation << PLAN_BITS | plan,
         }
+    }
+
+    /// Whether this is a copy that was restored for a drill, beside the real ledger.
+    pub fn is_rehearsal(self) -> bool {
+        self.incarnation & REHEARSAL_BIT != 0
     }
 
     /// How many recoveries the ledger has been through.

@@ -129,9 +129,16 @@ impl Plan {
             Founding::generation_of(disk.highest_view()).max(disk.metadata.marked_generation)
         };
         let generation = evidence.iter().map(traces).max().unwrap_or(0) + 1;
+        let previous = newest.metadata.founding();
         let report = Report {
             cluster: cluster.clone(),
-            founding: Founding::recovered(ledger, generation, token.0),
+            founding: Founding::recovered(
+                ledger,
+                generation,
+                token.0,
+                previous.is_some_and(Founding::is_rehearsal),
+            ),
+            previous,
             recovered_before: generation_of(newest) > 0,
             kept,
             holders: steps

@@ -14,6 +14,8 @@ pub struct Report {
     pub cluster: Cluster,
     /// What the recovered disks will belong to: the same ledger, in a new incarnation.
     pub founding: Founding,
+    /// What they belonged to before, unless no disk has a superblock to say.
+    pub previous: Option<Founding>,
     /// Whether the ledger has been recovered before. The verdict then says nothing of what was
     /// given up that time.
     pub recovered_before: bool,

@@ -27,6 +27,10 @@ use super::{Caller, IfAbsent, unreachable};
 /// The subdirectory for files that are still being written.
 const INCOMING: &str = ".incoming";
 
+/// The archive holds every payment, so only its owner and its group may read it.
+const FILE_MODE: u32 = 0o640;
+const DIRECTORY_MODE: u32 = 0o750;
+
 /// A temporary file of this age was left by a process that died.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
@@ -187,7 +191,10 @@ impl Files {
             .ancestors()
             .take_while(|path| !path.exists())
             .count();
-        create_directories(&self.root)?;
+        DirBuilder::new()
+            .recursive(true)
+            .mode(DIRECTORY_MODE)
+            .create(&self.root)?;
         self.root
             .ancestors()
             .skip(1)
@@ -199,12 +206,12 @@ impl Files {
         if self.flushed.lock().contains(directory) && directory.is_dir() {
             return Ok(());
         }
-        create_directories(directory)?;
-        let parents = directory
-            .ancestors()
-            .skip(1)
-            .take_while(|parent| parent.starts_with(&self.root));
-        parents.into_iter().try_for_each(flush_directory)?;
+        // One level at a time, so that a root which has just vanished is not made again.
+        if let Some(parent) = directory.parent().filter(|_| directory != self.root) {
+            self.create_durable_directory(parent)?;
+            create_directory(directory)?;
+            flush_directory(parent)?;
+        }
         let mut flushed = self.flushed.lock();
         if flushed.len() >= MAX_FLUSHED_DIRECTORIES {
             flushed.clear();
@@ -215,7 +222,7 @@ impl Files {
 
     fn temporary_path(&self) -> io::Result<PathBuf> {
         let incoming = self.root.join(INCOMING);
-        create_directories(&incoming)?;
+        create_directory(&incoming)?;
         if !self.is_swept.swap(true, Ordering::Relaxed) {
             for entry in fs::read_dir(&incoming)?.flatten() {
                 let age = entry
@@ -270,8 +277,11 @@ impl Files {
     }
 }
 
-fn create_directories(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o750).create(path)
+fn create_directory(path: &Path) -> io::Result<()> {
+    match DirBuilder::new().mode(DIRECTORY_MODE).create(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        result => result,
+    }
 }
 
 fn flush_directory(path: &Path) -> io::Result<()> {
@@ -282,7 +292,7 @@ fn write_flushed(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = File::options()
         .write(true)
         .create_new(true)
-        .mode(0o640)
+        .mode(FILE_MODE)
         .open(path)?;
     file.write_all(bytes)?;
     file.sync_all()?;

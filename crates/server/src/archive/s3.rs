@@ -51,9 +51,6 @@ impl S3Bucket {
             builder = builder.with_region(region);
         }
         if let Some(path) = &location.credentials {
-            // The path is not quoted, in case somebody has put the keys themselves there.
-            read_credentials(path)
-                .map_err(|why| ArchiveUrlError::new(format!("its credentials file {why}")))?;
             builder = builder.with_credentials(Arc::new(CredentialsFile(path.clone())));
         }
         let store = builder
@@ -197,6 +194,7 @@ fn classify(error: &object_store::Error) -> BucketError {
 }
 
 /// Keys in a file, which is read for each call so that they can be rotated without a restart.
+/// Errors do not quote its path, in case somebody has put the keys themselves there.
 #[derive(Debug)]
 struct CredentialsFile(PathBuf);
 

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use mendlog_replica::{Role, Status};
+use mendlog_replica::{BucketHealth, Role, Status};
 use serde::{Deserialize, Serialize};
 
 /// The time constant of the moving average from which the time until the disk fills is estimated.
@@ -48,6 +48,10 @@ pub struct ConsoleSample {
     pub free_bytes: u64,
     /// The estimated time until the disk is full. `None` if the data is not growing.
     pub disk_seconds_left: Option<f64>,
+    /// `None` without an archive.
+    pub archive_lag_seconds: Option<f64>,
+    /// Why calls to a store of the archive fail, if they do.
+    pub archive_trouble: Option<String>,
     /// The latencies of the entries acknowledged in the last second, as pairs of microseconds and a
     /// count.
     pub waits: Vec<(u64, u64)>,
@@ -76,9 +80,25 @@ impl ConsoleSample {
             stored_bytes: status.stored_bytes,
             free_bytes: status.free_bytes,
             disk_seconds_left,
+            archive_lag_seconds: status.archive.as_ref().map(|it| it.lag.as_secs_f64()),
+            archive_trouble: archive_trouble(status),
             waits,
         }
     }
+}
+
+/// Describes the first store of the archive whose calls fail.
+pub fn archive_trouble(status: &Status) -> Option<String> {
+    let buckets = status.archive.iter().flat_map(|archive| &archive.buckets);
+    buckets
+        .enumerate()
+        .find_map(|(nth, bucket)| match &bucket.health {
+            BucketHealth::Failing(outage) => Some(format!(
+                "store {nth} of the archive is failing ({})",
+                outage.cause.label()
+            )),
+            _ => None,
+        })
 }
 
 /// The name of a role in metrics and on the console.
@@ -107,6 +127,8 @@ pub fn lag(status: &Status) -> u64 {
 pub struct Growth {
     last: Option<(Instant, u64)>,
     bytes: f64,
+    /// Like `bytes`, but leaving out each moment at which it shrank.
+    added_bytes: f64,
     seconds: f64,
 }
 
@@ -118,6 +140,7 @@ impl Growth {
             let passed = now - then;
             let kept = (-passed.div_duration_f64(HORIZON)).exp();
             self.bytes = self.bytes * kept + (stored as f64 - before as f64);
+            self.added_bytes = self.added_bytes * kept + stored.saturating_sub(before) as f64;
             self.seconds = self.seconds * kept + passed.as_secs_f64();
         }
         self.last = stored.map(|stored| (now, stored));
@@ -128,11 +151,30 @@ impl Growth {
     pub fn seconds_to_fill(&self, room: u64) -> Option<f64> {
         (self.bytes >= 1.0).then(|| room as f64 * self.seconds / self.bytes)
     }
+
+    /// [`seconds_to_fill`](Self::seconds_to_fill), if nothing more is ever deleted.
+    pub fn seconds_to_fill_without_deleting(&self, room: u64) -> Option<f64> {
+        (self.added_bytes >= 1.0).then(|| room as f64 * self.seconds / self.added_bytes)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_disk_that_is_pruned_as_it_grows_fills_only_if_the_pruning_stops() {
+        let (mut growth, start) = (Growth::default(), Instant::now());
+        for second in 0..=100 {
+            growth.observe(
+                start + Duration::from_secs(second),
+                Some(1000 * (second % 10)),
+            );
+        }
+        assert_eq!(growth.seconds_to_fill(900_000), None);
+        let left = growth.seconds_to_fill_without_deleting(900_000).unwrap();
+        assert!((990.0..1010.0).contains(&left), "{left}");
+    }
 
     #[test]
     fn the_forecast_follows_the_log_and_not_a_catch_up() {

@@ -7,7 +7,9 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
-use mendlog_replica::{DurationHistogram, ReasonCounts, Role, Status};
+use mendlog_replica::{
+    BucketCounters, BucketHealth, BucketStatus, DurationHistogram, ReasonCounts, Role, Status,
+};
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -124,6 +126,7 @@ pub fn scrape(monitor: &Monitor, status: &Status) -> String {
     ));
     replication(&mut page, monitor, status);
     disk(&mut page, monitor, status);
+    archive(&mut page, status);
     flow_control(&mut page, status);
     queues(&mut page, monitor, status);
     clocks(&mut page, status);
@@ -353,6 +356,93 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
             left,
         );
     }
+}
+
+/// The archive's metrics are absent if there is none. A store is labelled with its place in
+/// `--archive`, since anyone may read these and a URL can name internal hosts.
+fn archive(page: &mut Page, status: &Status) {
+    page.level(
+        "closed",
+        "1 from a restore until the operator opens the ledger",
+        status.closed,
+    );
+    let Some(archive) = &status.archive else {
+        return;
+    };
+    let epochs = "Epochs that have been read back from every store, and may be deleted here";
+    page.level("archived_epochs", epochs, archive.archived_epochs);
+
+    let label = |nth: usize| [("store", nth.to_string())];
+    let stores = archive.buckets.iter().enumerate();
+    let mut gauge = |name: &str, help: &str, value: fn(&BucketStatus) -> f64| {
+        page.gauges(
+            name,
+            help,
+            stores
+                .clone()
+                .map(|(nth, store)| (label(nth), value(store))),
+        );
+    };
+    gauge(
+        "archive_lag_seconds",
+        "How long the oldest committed entry that a store lacks has waited",
+        |it| it.lag.as_secs_f64(),
+    );
+    gauge(
+        "archive_uploaded_position",
+        "A store has the log up to here",
+        |it| it.uploaded.0 as f64,
+    );
+    gauge(
+        "archive_sealed_epochs",
+        "Epochs that a store's newest base checkpoint covers",
+        |it| it.sealed_epochs.into(),
+    );
+    gauge(
+        "archive_verified_epochs",
+        "Epochs that have been read back from a store",
+        |it| it.verified_epochs.into(),
+    );
+
+    let failing = stores.clone().map(|(nth, store)| {
+        let labels = [
+            ("store", nth.to_string()),
+            ("reason", store.health.label().into()),
+        ];
+        (
+            labels,
+            f64::from(matches!(store.health, BucketHealth::Failing(_))),
+        )
+    });
+    page.gauges("archive_failing", "1 while calls to a store fail", failing);
+
+    let mut counter = |name: &str, help: &str, value: fn(&BucketCounters) -> u64| {
+        let family = Family::<Labels<1>, Counter>::default();
+        for (nth, store) in stores.clone() {
+            family
+                .get_or_create(&label(nth))
+                .inc_by(value(&store.counters));
+        }
+        page.0.register(name, help, family);
+    };
+    counter("archive_uploaded_blocks", "Blocks put in a store", |it| {
+        it.uploaded_blocks
+    });
+    counter(
+        "archive_checked_blocks",
+        "Blocks read back from a store, or scrubbed there",
+        |it| it.checked_blocks,
+    );
+    counter(
+        "archive_repaired_blocks",
+        "Blocks found missing or damaged in a store, and put there again",
+        |it| it.repaired_blocks,
+    );
+    counter(
+        "archive_failures",
+        "Jobs that a store's outage ended",
+        |it| it.failures,
+    );
 }
 
 /// Adds the current limit of each flow controller.

@@ -174,12 +174,17 @@ impl Monitor {
         }
     }
 
-    fn disk_seconds_left(&self, status: &Status) -> Option<f64> {
-        self.growth.lock().seconds_to_fill(
-            status
-                .free_bytes
-                .saturating_sub(self.config.tuning.reserve_bytes),
-        )
+    /// How long the disk will last. History cannot be deleted while a store of the archive is
+    /// failing, so the forecast then leaves out what was deleted before.
+    pub fn disk_seconds_left(&self, status: &Status) -> Option<f64> {
+        let room = status
+            .free_bytes
+            .saturating_sub(self.config.tuning.reserve_bytes);
+        let growth = self.growth.lock();
+        match console_sample::archive_trouble(status) {
+            Some(_) => growth.seconds_to_fill_without_deleting(room),
+            None => growth.seconds_to_fill(room),
+        }
     }
 
     fn console(&self) -> String {

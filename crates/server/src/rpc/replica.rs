@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use connectrpc::{ConnectError, RequestContext, Response, ServiceRequest, ServiceResult};
 use mendlog_api as api;
-use mendlog_replica::{Call, CatchUp, Config, PeerStatus, Reply, Role, Status};
+use mendlog_replica::{
+    ArchiveStatus, BucketHealth, BucketStatus, Call, CatchUp, PeerStatus, Reply, Role, Status,
+};
 
 use super::dispatch::Dispatcher;
 use super::{CallerContext, Shared, encode};
@@ -44,7 +46,7 @@ impl api::ReplicaService for Replica {
         _: ServiceRequest<'_, api::GetStatusRequest>,
     ) -> ServiceResult<api::GetStatusResponse> {
         Response::ok(status(
-            &self.shared.config,
+            &self.shared,
             Arc::unwrap_or_clone(self.status.fresh().await),
         ))
     }
@@ -81,7 +83,12 @@ impl api::ReplicaService for Replica {
     }
 }
 
-fn status(config: &Config, status: Status) -> api::GetStatusResponse {
+fn status(shared: &Shared, status: Status) -> api::GetStatusResponse {
+    let config = &shared.config;
+    let disk_seconds_left = shared
+        .monitor
+        .disk_seconds_left(&status)
+        .map(|left| left as u64);
     api::GetStatusResponse {
         cluster: config.cluster.name.clone(),
         replica: config.me.0.into(),
@@ -102,6 +109,8 @@ fn status(config: &Config, status: Status) -> api::GetStatusResponse {
         incarnation: status.incarnation,
         restored_position: status.restored_at.unwrap_or_default().0,
         closed: status.closed,
+        archive: status.archive.map(archive).into(),
+        disk_seconds_left,
         catch_up: status.catch_up.map(catch_up).into(),
         scrub_progress: status.scrub_progress,
         stored_bytes: status.stored_bytes,
@@ -121,6 +130,27 @@ fn status(config: &Config, status: Status) -> api::GetStatusResponse {
             .iter()
             .map(|peer| peer.0.into())
             .collect(),
+        ..Default::default()
+    }
+}
+
+fn archive(archive: ArchiveStatus) -> api::ArchiveStatus {
+    let store = |bucket: BucketStatus| api::StoreStatus {
+        url: bucket.name,
+        health: bucket.health.label().to_owned(),
+        detail: match bucket.health {
+            BucketHealth::Failing(outage) => outage.detail,
+            _ => String::new(),
+        },
+        lag_milliseconds: bucket.lag.as_millis() as u64,
+        uploaded_position: bucket.uploaded.0,
+        ..Default::default()
+    };
+    api::ArchiveStatus {
+        lag_milliseconds: archive.lag.as_millis() as u64,
+        uploaded_position: archive.uploaded.0,
+        archived_epochs: archive.archived_epochs,
+        stores: archive.buckets.into_iter().map(store).collect(),
         ..Default::default()
     }
 }

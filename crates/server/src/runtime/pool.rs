@@ -44,7 +44,8 @@ fn priority(lane: Lane) -> ThreadPriority {
     match lane {
         Lane::Log | Lane::Superblock | Lane::Apply => ThreadPriority::Commit,
         Lane::Resolve | Lane::Read => ThreadPriority::Live,
-        Lane::Background | Lane::Archive | Lane::OldRead => ThreadPriority::Background,
+        Lane::Background => ThreadPriority::Background,
+        Lane::Archive | Lane::OldRead => ThreadPriority::Archive,
     }
 }
 

@@ -89,6 +89,18 @@ test("it shows damage that a peer found and mended", async () => {
   await page.screenshot({ path: path.join(OUT, "console.png") });
 });
 
+test("it says when the archive falls behind, and when it has caught up", async () => {
+  const archive = path.join(data, "archive");
+  await sees(card(0).locator("[data-field=archive]"), "up to date");
+  fs.renameSync(archive, `${archive}-unmounted`);
+  await sees(page.locator("#verdict"), "The archive is behind");
+  await sees(page.locator("#troubles li"), "store 0 of the archive is failing");
+  await sees(card(0).locator("[data-field=archive]"), /\d s behind/);
+
+  fs.renameSync(`${archive}-unmounted`, archive);
+  await sees(page.locator("#verdict"), "Healthy");
+});
+
 test("it says when a replica falls silent, when writes stop, and when all is well again", async () => {
   process.kill(replicas[5], "SIGSTOP");
   await sees(card(5), "Silent");

@@ -78,8 +78,8 @@ impl Banks {
         std::mem::take(&mut memory.longest_pause).max(memory.last_answer.elapsed())
     }
 
-    /// Looks up every acknowledged payment and every balance. Gives the number of payments.
-    pub async fn close_and_check(self) -> Result<usize> {
+    /// Stops paying, once the payments that are under way have been answered.
+    pub async fn close(self) -> Result<Payments> {
         self.memory.lock().closing = true;
         self.payers
             .join_all()
@@ -87,7 +87,23 @@ impl Banks {
             .into_iter()
             .collect::<Result>()?;
         let paid = std::mem::take(&mut self.memory.lock().paid);
+        Ok(Payments {
+            client: self.client,
+            paid,
+        })
+    }
+}
 
+/// Every payment that was acknowledged, with its position.
+pub struct Payments {
+    client: Client,
+    paid: Vec<(Transfer, u64)>,
+}
+
+impl Payments {
+    /// Looks up every payment and every balance. Gives the number of payments.
+    pub async fn check(&self) -> Result<usize> {
+        let paid = &self.paid;
         let mut balances: BTreeMap<_, i64> = account_ids().map(|id| (id, 0)).collect();
         for page in paid.chunks(MAX_ITEMS) {
             let ids: Vec<_> = page.iter().map(|(transfer, _)| transfer.id).collect();

@@ -10,13 +10,14 @@ use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
+use mendlog_client::{AccountId, Control, Transfer};
 use tokio::time::sleep;
 
 use crate::error::{Context, Error, Result};
 use crate::local::{LocalCluster, Ports};
 use crate::output::print;
 use crate::signals;
-use banks::Banks;
+use banks::{Banks, Payments};
 use corruption::Wound;
 
 const REPLICAS: usize = 6;
@@ -26,8 +27,8 @@ const BREATH: Duration = Duration::from_secs(1);
 
 /// Watch six replicas take payments while their disks are damaged and their primary is killed
 ///
-/// It runs in a temporary directory, on free ports, and ends by checking every acknowledged
-/// payment.
+/// It runs in a temporary directory, on free ports, and checks every acknowledged payment. It ends
+/// by destroying all six disks, restoring them from the archive, and checking again.
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -78,6 +79,7 @@ fn tell(line: String) -> Result {
 async fn perform(cluster: &mut LocalCluster) -> Result {
     let began = Instant::now();
     print("1. Start six replicas, each a process with a directory of its own")?;
+    cluster.archive_locally()?;
     cluster.format()?;
     cluster.start_all().await?;
     let primary = cluster.settle().await?.replica as usize;
@@ -88,7 +90,7 @@ async fn perform(cluster: &mut LocalCluster) -> Result {
         cluster.console((primary + REPLICAS - 1) % REPLICAS)
     ))?;
 
-    step("2. Open accounts, and keep paying from here to the end")?;
+    step("2. Open accounts, and keep paying through every fault")?;
     let banks = Banks::open(cluster.client()?).await?;
     sleep(2 * BREATH).await;
     tell(format!(
@@ -101,11 +103,13 @@ async fn perform(cluster: &mut LocalCluster) -> Result {
     kill_the_primary(cluster, &banks).await?;
 
     step("6. Stop paying, and check")?;
-    let checked = banks.close_and_check().await?;
+    let payments = banks.close().await?;
+    let checked = payments.check().await?;
     tell(format!(
         "all {checked} acknowledged payments are at their positions, and every balance agrees"
     ))?;
     compare_hashes(cluster).await?;
+    destroy_and_restore(cluster, &payments).await?;
     print(format!(
         "\nNothing was lost, in {:.0?}. For a cluster of your own, run `mendlog dev`.",
         began.elapsed()
@@ -171,6 +175,44 @@ async fn kill_the_primary(cluster: &mut LocalCluster, banks: &Banks) -> Result {
     ))?;
     sleep(BREATH).await;
     Ok(())
+}
+
+async fn destroy_and_restore(cluster: &mut LocalCluster, payments: &Payments) -> Result {
+    step("7. Destroy all six disks, and restore them from the archive")?;
+    let archived = cluster.until_archived().await?;
+    tell(format!(
+        "the archive, which here is a directory, has the log up to position {archived}"
+    ))?;
+    for replica in 0..REPLICAS {
+        cluster.kill(replica).await?;
+        std::fs::remove_dir_all(cluster.data(replica))
+            .context("cannot delete a replica's directory")?;
+    }
+    tell("every replica has been killed, and its directory deleted".to_owned())?;
+
+    cluster.restore().await?;
+    cluster.start_all().await?;
+    tell(
+        "`mendlog restore` has made six new directories, and the cluster is up, closed to writes"
+            .to_owned(),
+    )?;
+    let checked = payments.check().await?;
+    tell(format!(
+        "all {checked} payments are back at their positions, and every balance agrees"
+    ))?;
+
+    let incarnation = cluster.settle().await?.incarnation;
+    let client = cluster.client()?;
+    client
+        .apply_controls(vec![Control::Open { incarnation }])
+        .await?
+        .all_accepted()?;
+    let position = client
+        .pay(Transfer::new(AccountId(1), AccountId(2), 1))
+        .await?;
+    tell(format!(
+        "the ledger has been opened, and has taken a new payment at position {position}"
+    ))
 }
 
 async fn compare_hashes(cluster: &mut LocalCluster) -> Result {

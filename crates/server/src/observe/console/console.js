@@ -2,6 +2,8 @@
 
 const SILENT_SECONDS = 3;
 const DAY = 86400;
+// The archive is normally under a second behind.
+const ARCHIVE_LATE_SECONDS = 10;
 const ROLES = {
   primary: ["Primary", "lead"],
   backup: ["Backup", "good"],
@@ -31,6 +33,7 @@ function span(seconds) {
 }
 
 const isBehind = (it) => it.catch_up_progress !== null || it.role === "recovering" || (!it.ready && it.lag > 0);
+const isArchiveLate = (it) => Boolean(it.archive_trouble) || it.archive_lag_seconds > ARCHIVE_LATE_SECONDS;
 const diskTone = (seconds) => (seconds === null || seconds > 3 * DAY ? "" : seconds > DAY ? "note" : "bad");
 
 function put(element, text, tone = "") {
@@ -45,6 +48,7 @@ function verdict(live, replicas) {
   if (!live.some((it) => it.role === "primary")) return ["No primary", "bad"];
   if (live.length < replicas) return [`${live.length} of ${replicas} replicas in touch`, "note"];
   if (live.some((it) => it.trouble)) return ["Needs attention", "note"];
+  if (live.some(isArchiveLate)) return ["The archive is behind", "note"];
   if (live.some((it) => it.damaged_blocks > 0)) return ["Mending", "note"];
   if (live.some(isBehind)) return ["Catching up", "note"];
   return ["Healthy", "good"];
@@ -99,6 +103,10 @@ function drawReplica(card, replica, number) {
   field("scrub", `${percent(it.scrub_progress)} of a round`);
   bar("scrub", it.scrub_progress, "lead");
 
+  const archiveLag = it.archive_lag_seconds ?? null;
+  const archived = archiveLag < 2 && !it.archive_trouble ? "up to date" : `${span(archiveLag)} behind`;
+  field("archive", archiveLag === null ? "none" : archived, isArchiveLate(it) ? "bad" : "");
+
   const seconds = it.disk_seconds_left;
   field("disk", seconds === null ? "not growing" : seconds ? `${span(seconds)} left` : "full", diskTone(seconds));
   field("bytes", `${size(it.stored_bytes)} stored, ${size(it.free_bytes)} free`);
@@ -148,7 +156,8 @@ function drawChart(svg, history, series, label, least) {
 }
 
 function drawTroubles(live) {
-  const troubles = Map.groupBy(live.filter((it) => it.trouble), (it) => it.trouble);
+  const troubleOf = (it) => it.trouble || it.archive_trouble;
+  const troubles = Map.groupBy(live.filter(troubleOf), troubleOf);
   const lines = [...troubles].map(([text, by]) => `Replica${by[1] ? "s" : ""} ${by.map((it) => it.number).join(", ")}: ${text}`);
   if (lines.join("") === $("#troubles").textContent) return;
   $("#troubles").replaceChildren(...lines.map((textContent) => Object.assign(document.createElement("li"), { textContent })));

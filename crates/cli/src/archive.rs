@@ -1,0 +1,296 @@
+//! What the commands that use the archive have in common: the `--archive` flag, the check that a
+//! replica makes of its stores when it starts, and the retries, threads, progress and errors of
+//! `restore` and `archive verify`.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use bytesize::ByteSize;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use indicatif::ProgressBar;
+use mendlog_archive::{Bucket, BucketError, Identity, MetadataError, OutageCause, PutMode, Task};
+use mendlog_replica::ArchiveConfig;
+use mendlog_replica::restore::{Host, RestoreError, Stage};
+use mendlog_server::{ArchiveUrl, Handle, IfAbsent};
+use mendlog_store::BLOCK_SIZE;
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+
+use crate::error::{Error, Exit, Result};
+use crate::output;
+
+/// The waits between a command's tries at a store that cannot be reached. They outlast a blip, and
+/// keep nobody waiting long to hear of a wrong URL.
+const RETRY_PAUSES: [Duration; 3] = [
+    Duration::from_millis(100),
+    Duration::from_millis(500),
+    Duration::from_secs(2),
+];
+
+/// How often progress is printed if standard error is not a terminal.
+const PROGRESS_LINE_PERIOD: Duration = Duration::from_secs(10);
+
+/// How often a starting replica is asked whether it knows its ledger yet.
+const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(50);
+
+/// The stores of the archive. The URLs are parsed here and not by clap, which would quote a
+/// malformed one in its error, keys and all.
+#[derive(clap::Args, Clone, Default)]
+pub struct ArchiveFlags {
+    /// A store of the archive: file:///PATH, or s3://BUCKET/PREFIX with any of
+    /// ?endpoint=URL&region=NAME&credentials=FILE&ca=FILE. Give it twice for two independent stores
+    #[arg(
+        long,
+        value_name = "URL",
+        env = "MENDLOG_ARCHIVE",
+        value_delimiter = ','
+    )]
+    #[arg(hide_env_values = true)]
+    pub archive: Vec<String>,
+}
+
+impl ArchiveFlags {
+    /// The URLs that were given, of which there may be none.
+    pub fn urls(&self) -> Result<Vec<ArchiveUrl>> {
+        let mut urls: Vec<ArchiveUrl> = Vec::new();
+        for text in self.archive.iter().filter(|text| !text.is_empty()) {
+            let url: ArchiveUrl = text.parse().map_err(|error| {
+                let which = if urls.is_empty() { "" } else { "the second " };
+                usage(format!("cannot use {which}--archive: {error}"))
+            })?;
+            if urls
+                .iter()
+                .any(|other| other.to_string() == url.to_string())
+            {
+                return Err(usage(format!("--archive gives {url} twice")));
+            }
+            urls.push(url);
+        }
+        if urls.len() > ArchiveConfig::MAX_BUCKETS {
+            return Err(usage(format!(
+                "--archive gives {} stores, and the most is {}",
+                urls.len(),
+                ArchiveConfig::MAX_BUCKETS
+            )));
+        }
+        Ok(urls)
+    }
+
+    /// Prepares to use the stores, without calling them.
+    pub fn open(&self, if_absent: IfAbsent) -> Result<Vec<Arc<dyn Bucket>>> {
+        let open = |url: &ArchiveUrl| {
+            url.open(if_absent)
+                .map_err(|error| usage(format!("cannot use {url}: {error}")))
+        };
+        self.urls()?.iter().map(open).collect()
+    }
+
+    /// Prepares to use stores that must exist, for a command that has nothing to do without them.
+    pub fn open_patiently(&self) -> Result<Vec<Arc<dyn Bucket>>> {
+        let patient = |bucket| Arc::new(Patient(bucket)) as Arc<dyn Bucket>;
+        Ok(self
+            .open(IfAbsent::Fail)?
+            .into_iter()
+            .map(patient)
+            .collect())
+    }
+}
+
+fn usage(message: String) -> Error {
+    Error::new(message)
+        .help("docs/archive.md shows the forms of URL, and where keys go")
+        .exit(Exit::Usage)
+}
+
+/// Ends only if a store's first answer shows that it belongs to another ledger.
+///
+/// It runs beside the replica, so a store that is slow or down delays nothing. The replica never
+/// writes to such a store in any case: this only turns a line in the status into an error that the
+/// operator cannot miss. A store that turns out to be wrong later does not stop a running replica.
+pub async fn find_foreign_store(buckets: &[Arc<dyn Bucket>], replica: Handle) -> Error {
+    let read = |bucket: &Arc<dyn Bucket>| {
+        let bucket = bucket.clone();
+        spawn_blocking(move || (Identity::read(&*bucket), bucket))
+    };
+    let mut answers: FuturesUnordered<_> = buckets.iter().map(read).collect();
+    while let Some(answer) = answers.next().await {
+        let (why, bucket) = match answer {
+            Ok((Err(error @ MetadataError::Version(_)), bucket)) => (error.to_string(), bucket),
+            Ok((Ok(identity), bucket)) => {
+                let ours = loop {
+                    match replica.status().await.founding {
+                        Some(founding) => break founding.ledger,
+                        None => tokio::time::sleep(FOUNDING_CHECK_PERIOD).await,
+                    }
+                };
+                if identity.ledger == ours {
+                    continue;
+                }
+                let why = format!(
+                    "it holds another ledger, {} of cluster {:?}, and this replica's is {ours}",
+                    identity.ledger, identity.cluster
+                );
+                (why, bucket)
+            }
+            _ => continue,
+        };
+        return Error::new(format!("cannot use {}: {why}", bucket.name()))
+            .help("nothing was written to it; give --archive an unused bucket, prefix or directory")
+            .help("to make a cluster from the ledger that it holds, see `mendlog restore --help`")
+            .exit(Exit::Usage);
+    }
+    std::future::pending().await
+}
+
+/// Says what to do about a restore or a check that failed.
+pub fn explain(error: RestoreError) -> Error {
+    let failure = Error::new(&error);
+    match error {
+        RestoreError::Unavailable(_) => failure
+            .help("once it works, run this again; if one of two stores is gone for good, leave it out")
+            .exit(Exit::NoAnswer),
+        RestoreError::EmptyArchive => failure.help("check the URL and its prefix against the replicas' --archive"),
+        RestoreError::MixedLedgers => failure.help("`mendlog archive verify` and `mendlog verify` show which each holds"),
+        RestoreError::Ambiguous(_) | RestoreError::UnknownIncarnation(_) => {
+            failure.help("name the one that you want; `mendlog archive verify --incarnation N` shows what it holds")
+        }
+        RestoreError::StaleDisks(_) => failure.help(
+            "leave out --salvage, or name the disks' own incarnation with --from-incarnation, which gives up the later ones",
+        ),
+        RestoreError::Salvage(..) | RestoreError::Forked(_) => {
+            failure.help("a disk or a store may be from a copy of the cluster; try without each in turn")
+        }
+        RestoreError::BeyondEnd(_) => failure.help("give an earlier position, or the other store, or disks with --salvage"),
+        RestoreError::Missing(_) => failure.help("give every store and every disk that you have, or choose an earlier point"),
+        RestoreError::Overtaken(incarnation) => failure.help(format!(
+            "do not start these directories; restore to empty ones, with --confirm {incarnation} or with a new plan"
+        )),
+        RestoreError::HasRun => failure
+            .help("to add a replica to it, start that on an empty directory, and it rebuilds from its peers")
+            .help("to restore again, give only empty directories, and no --confirm"),
+        RestoreError::UnknownEntry(_) => failure.help("run the version of mendlog that the replicas run"),
+        RestoreError::Diverged(_) => {
+            failure.help("if this is the version that the replicas ran, that is a bug in mendlog: please report it")
+        }
+        RestoreError::NotEmpty(_) | RestoreError::Io(_) => failure.help("once the cause is gone, it is safe to run this again"),
+    }
+}
+
+/// A store that is tried several times, so that one dropped connection does not end a long command.
+/// Its errors name it.
+struct Patient(Arc<dyn Bucket>);
+
+impl Patient {
+    fn retry<T>(&self, call: impl Fn() -> Result<T, BucketError>) -> Result<T, BucketError> {
+        let mut pauses = RETRY_PAUSES.into_iter();
+        loop {
+            let mut outage = match call() {
+                Err(BucketError::Unavailable(outage)) => outage,
+                answer => return answer,
+            };
+            let Some(pause) = pauses
+                .next()
+                .filter(|_| outage.cause == OutageCause::Unreachable)
+            else {
+                outage.detail = format!("{}: {}", self.name(), outage.detail);
+                return Err(outage.into());
+            };
+            std::thread::sleep(pause);
+        }
+    }
+}
+
+impl Bucket for Patient {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn run_concurrently(&self, tasks: Vec<Task<'_>>) {
+        self.0.run_concurrently(tasks);
+    }
+
+    fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {
+        self.retry(|| self.0.put(key, bytes.clone(), mode))
+    }
+
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.retry(|| self.0.get(key, range.clone()))
+    }
+
+    fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
+        self.retry(|| self.0.list(prefix, after, limit))
+    }
+}
+
+/// Runs a restore's tasks on threads, and shows its progress on standard error: as a bar on a
+/// terminal, and otherwise as a line now and then.
+#[derive(Default)]
+pub struct Progress {
+    /// The stage, its bar, and when a line was last printed for it.
+    shown: Mutex<Option<(Stage, ProgressBar, Instant)>>,
+}
+
+impl Progress {
+    /// Removes the bar, so that something else can be printed.
+    pub fn clear(&self) {
+        if let Some((_, bar, _)) = self.shown.lock().take() {
+            bar.finish_and_clear();
+        }
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.clear();
+    }
+}
+
+impl Host for Progress {
+    fn run_all(&self, count: usize, task: &(dyn Fn(usize) + Sync)) {
+        std::thread::scope(|scope| {
+            for nth in 0..count {
+                scope.spawn(move || task(nth));
+            }
+        });
+    }
+
+    fn progress(&self, stage: Stage, done: u64, total: u64) {
+        let doing = match stage {
+            Stage::CheckingCheckpoint => "checking the checkpoint",
+            Stage::FollowingLog => "following the log",
+            Stage::Salvaging => "reading the salvaged disks",
+            Stage::Publishing => "uploading what was salvaged",
+            Stage::CopyingCheckpoint => "copying the checkpoint",
+            Stage::CopyingLog => "copying the log",
+            Stage::Verifying => "reading back",
+            Stage::Replaying => "replaying",
+        };
+        if self
+            .shown
+            .lock()
+            .as_ref()
+            .is_some_and(|shown| shown.0 != stage)
+        {
+            self.clear();
+        }
+        let mut shown = self.shown.lock();
+        let is_first = shown.is_none();
+        let begin = || {
+            (
+                stage,
+                output::progress(doing, total).with_message("(blocks)"),
+                Instant::now(),
+            )
+        };
+        let (_, bar, printed_at) = shown.get_or_insert_with(begin);
+        bar.set_position(done);
+        if bar.is_hidden() && (is_first || printed_at.elapsed() > PROGRESS_LINE_PERIOD) {
+            *printed_at = Instant::now();
+            let [done, total] = [done, total].map(|blocks| ByteSize(blocks * BLOCK_SIZE as u64));
+            eprintln!("{doing}: {done} of {total}");
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! `mendlog archive verify`: reads the archive back, and can replay it.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use mendlog_archive::Bucket;
+use mendlog_base::{Head, Position};
+use mendlog_replica::restore::{ArchiveCheck, Checked, Replay};
+use mendlog_server::FileDisk;
+use serde_json::json;
+
+use crate::archive::{ArchiveFlags, Progress, explain};
+use crate::error::{Context, Error, Exit, Result};
+use crate::output::{self, Format};
+use crate::{data, signals};
+
+/// The most stretches of damage that are listed for one epoch.
+const MAX_LISTED: usize = 10;
+
+/// Check the archive
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Verify(Verify),
+}
+
+/// Read back everything in each store, and check it against its hashes
+///
+/// It needs only read access and no running cluster, and changes nothing. It prints a line for each
+/// epoch, and exits with 0 if every store is intact, with 1 if not, and with 5 if one does not
+/// answer.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  mendlog archive verify --archive s3://ledger
+  mendlog archive verify --config /etc/mendlog/replica.toml --replay --scratch /var/tmp
+  mendlog archive verify --archive s3://ledger --from 2900000001")]
+struct Verify {
+    #[command(flatten)]
+    archive: ArchiveFlags,
+    /// Begin with the epoch that holds this position, such as to go on after an interruption
+    #[arg(long, value_name = "POSITION", default_value_t = 1)]
+    from: u64,
+    /// Check this incarnation and not the newest
+    #[arg(long, value_name = "N")]
+    incarnation: Option<u64>,
+    /// Also apply the log again, and compare every outcome and balance. It takes as much memory as
+    /// a replica
+    #[arg(long)]
+    replay: bool,
+    /// Where a replay keeps its checkpoints, which take as much room as a replica's [default:
+    /// TMPDIR]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub async fn run(
+    Args {
+        action: Action::Verify(args),
+    }: Args,
+) -> Result {
+    let stop = signals::stop()?;
+    let parent = args.scratch.clone().unwrap_or_else(std::env::temp_dir);
+    let scratch = args.replay.then(|| {
+        tempfile::Builder::new()
+            .prefix("mendlog-replay-")
+            .tempdir_in(&parent)
+    });
+    let scratch = scratch
+        .transpose()
+        .context(format!("cannot use {}", parent.display()))?;
+    let scratch_path = scratch.as_ref().map(|scratch| scratch.path().to_owned());
+    tokio::select! {
+        result = tokio::task::spawn_blocking(move || args.run(scratch_path.as_deref())) => result?,
+        () = stop => Err(Error::new("interrupted").help("to go on, give --from the position after the last one above")),
+    }
+}
+
+impl Verify {
+    fn run(&self, scratch: Option<&Path>) -> Result {
+        let buckets = self.archive.open_patiently()?;
+        if buckets.is_empty() {
+            return Err(Error::new("--archive is needed").exit(Exit::Usage));
+        }
+        let mut damaged = Vec::new();
+        for bucket in &buckets {
+            if !self
+                .check_store(bucket)
+                .map_err(|error| error.during(bucket.name()))?
+            {
+                damaged.push(bucket.name());
+            }
+        }
+        if let Some(scratch) = scratch {
+            self.replay(&buckets, scratch)?;
+        }
+        if damaged.is_empty() {
+            return Ok(());
+        }
+        Err(
+            Error::new(format!("there is damage in {}", damaged.join(" and ")))
+                .help("docs/archive.md says what to do, under \"Checking the archive\""),
+        )
+    }
+
+    /// Gives whether the store is intact.
+    fn check_store(&self, bucket: &Arc<dyn Bucket>) -> Result<bool> {
+        let check =
+            ArchiveCheck::open(std::slice::from_ref(bucket), self.incarnation).map_err(explain)?;
+        let (store, founding) = (bucket.name(), check.founding());
+        let heading = json!({"store": store, "ledger": founding.ledger.to_string(), "incarnation": founding.incarnation});
+        self.format.print_one(&heading, || {
+            format!(
+                "{store}: ledger {}, incarnation {}",
+                founding.ledger, founding.incarnation
+            )
+        })?;
+
+        let progress = Progress::default();
+        let mut is_intact = true;
+        for epoch in &check.epochs()[self.first_epoch(&check)..] {
+            let checked = check.check_epoch(epoch, &progress).map_err(explain)?;
+            progress.clear();
+            is_intact &= checked.missing.is_empty();
+            self.print_checked(store, Some(epoch.number), epoch.start, epoch.end, &checked)?;
+        }
+        let (checked, end) = check.check_newest(&progress).map_err(explain)?;
+        progress.clear();
+        let start = check
+            .epochs()
+            .last()
+            .map_or(Head::GENESIS, |epoch| epoch.end);
+        self.print_checked(store, None, start, end, &checked)?;
+        Ok(is_intact && checked.missing.is_empty())
+    }
+
+    fn first_epoch(&self, check: &ArchiveCheck) -> usize {
+        check
+            .epochs()
+            .partition_point(|epoch| epoch.end.position < Position(self.from))
+    }
+
+    /// `epoch` is `None` for the newest checkpoint and the log after it.
+    fn print_checked(
+        &self,
+        store: &str,
+        epoch: Option<u32>,
+        start: Head,
+        end: Head,
+        checked: &Checked,
+    ) -> Result {
+        let missing = checked
+            .missing
+            .iter()
+            .map(|it| format!("{} blocks from {}", it.count, it.first));
+        let missing: Vec<String> = missing.collect();
+        let time = output::time(end.time.0);
+        let line = json!({
+            "store": store,
+            "epoch": epoch,
+            "after_position": start.position.0,
+            "through_position": end.position.0,
+            "through_time": time,
+            "intact_blocks": checked.intact_blocks,
+            "missing": missing,
+        });
+        self.format.print_one(&line, || {
+            let what = epoch.map_or("newest checkpoint and log".to_owned(), |number| {
+                format!("epoch {number}")
+            });
+            let verdict = if missing.is_empty() {
+                "intact"
+            } else {
+                "DAMAGED"
+            };
+            let mut text = format!(
+                "  {what}, through position {} at {time}: {verdict}",
+                end.position
+            );
+            for blocks in missing.iter().take(MAX_LISTED) {
+                text += &format!("\n    no intact copy of {blocks}");
+            }
+            if missing.len() > MAX_LISTED {
+                text += &format!("\n    and of {} more stretches", missing.len() - MAX_LISTED);
+            }
+            text
+        })
+    }
+
+    fn replay(&self, buckets: &[Arc<dyn Bucket>], scratch: &Path) -> Result {
+        let check = ArchiveCheck::open(buckets, self.incarnation).map_err(explain)?;
+        let disk = FileDisk::open(scratch).map_err(|error| data::unusable(scratch, error))?;
+        let (first, progress) = (self.first_epoch(&check), Progress::default());
+        let mut replay = Replay::start(&check, first, Arc::new(disk), rand::random(), &progress)
+            .map_err(explain)?;
+        for epoch in &check.epochs()[first..] {
+            replay.replay_epoch(epoch, &progress).map_err(explain)?;
+            progress.clear();
+            let (number, position) = (epoch.number, epoch.end.position);
+            self.format.print_one(&json!({"replayed_epoch": number, "through_position": position.0}), || {
+                format!("replayed epoch {number}, through position {position}: the outcomes and balances agree")
+            })?;
+        }
+        let end = replay.finish(&progress).map_err(explain)?;
+        progress.clear();
+        let line =
+            json!({"replayed_position": end.position.0, "state_hash": end.state_hash.to_string()});
+        self.format.print_one(&line, || {
+            format!(
+                "replayed through position {}, where the state hash is {}",
+                end.position, end.state_hash
+            )
+        })
+    }
+}

@@ -1,0 +1,390 @@
+//! `mendlog restore`: makes a new cluster's directories from the archive and from surviving disks.
+//!
+//! `mendlog_replica::restore` decides everything. This module finds the plan, asks for
+//! confirmation and explains errors, and `report` words the plan.
+
+mod report;
+
+use std::io::{ErrorKind, IsTerminal};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use mendlog_base::{Position, ReplicaId, Timestamp};
+use mendlog_replica::restore::{
+    Destination, History, Plan, RestoreError, Settings, Sources, Target,
+};
+use mendlog_server::{DirectoryError, FileDisk};
+use mendlog_store::Disk;
+
+use crate::archive::{ArchiveFlags, Progress, explain};
+use crate::data;
+use crate::error::{Context, Error, Exit, Result};
+use crate::output::Format;
+
+/// Make a new cluster from the archive, and from any disks that survive
+///
+/// It shows a plan, and changes nothing until you confirm that. It then tells the old cluster to
+/// stop, and fills the directories of --data, which must be empty or absent. If it is interrupted,
+/// run it again. The new cluster is closed to writes until you run `mendlog open`.
+///
+/// With a machine for each replica, confirm the plan on one, and give the others the same
+/// --confirm. A majority of the replicas need a directory; the rest can start empty.
+/// docs/archive.md has the runbook.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  With all the directories on one machine:
+    mendlog restore --archive s3://ledger --data new/0 new/1 new/2 new/3 new/4 new/5
+
+  With a machine for each replica, and three of the old disks mounted on the first:
+    mendlog restore --config /etc/mendlog/replica.toml --salvage /old/0 /old/2 /old/5
+    mendlog restore --config /etc/mendlog/replica.toml --confirm INCARNATION   # on the others
+
+  A drill, which leaves the real cluster alone:
+    mendlog restore --archive s3://ledger --rehearsal --replicas 1 --data drill \\
+        --to-time 2027-03-01T09:00:00Z")]
+pub struct Args {
+    #[command(flatten)]
+    archive: ArchiveFlags,
+    /// The directories of stopped replicas of the old cluster, which are only read. With three of
+    /// six, nothing that was acknowledged is lost
+    #[arg(long, value_name = "DIR", num_args = 1.., required_unless_present = "archive")]
+    salvage: Vec<PathBuf>,
+    /// The new directories on this machine. Without any, the plan is only shown, or published if
+    /// you confirm it
+    #[arg(long, value_name = "DIR", env = "MENDLOG_DATA", num_args = 1..)]
+    data: Vec<PathBuf>,
+    /// Each directory's replica number, in order. Not needed if --data has a directory for every
+    /// replica
+    #[arg(
+        long,
+        value_name = "I,..",
+        env = "MENDLOG_REPLICA",
+        value_delimiter = ','
+    )]
+    replica: Vec<u8>,
+    /// The new cluster's name [default: the old one's]
+    #[arg(long, value_name = "NAME", env = "MENDLOG_CLUSTER", value_parser = data::cluster_name)]
+    cluster: Option<String>,
+    /// How many replicas the new cluster has [default: as many as the old one]
+    #[arg(long, value_name = "N", env = "MENDLOG_REPLICAS")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(ReplicaId::LIMIT)))]
+    replicas: Option<u8>,
+    /// Keep the log only up to this position. A request that goes past it is left out whole
+    #[arg(long, value_name = "POSITION", conflicts_with = "to_time")]
+    to_position: Option<u64>,
+    /// Keep the log only up to this time, in UTC, such as 2027-03-01T09:00:00.250Z
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    to_time: Option<Timestamp>,
+    /// Restore this incarnation and not the newest, such as to undo a restore that went back too
+    /// far
+    #[arg(long, value_name = "N")]
+    from_incarnation: Option<u64>,
+    /// Make a copy for a drill: write nothing to the archive, and leave the real cluster running
+    #[arg(long)]
+    rehearsal: bool,
+    /// How much history to copy to the disks [default: recent, or all for a rehearsal]
+    #[arg(long, value_name = "HOW_MUCH")]
+    history: Option<HistoryFlag>,
+    /// Carry out the plan that makes this incarnation, without a prompt
+    #[arg(long, value_name = "INCARNATION")]
+    confirm: Option<u64>,
+    /// Carry out the plan without a prompt, unless it needs a person's attention
+    #[arg(long, conflicts_with = "confirm")]
+    yes: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum HistoryFlag {
+    /// The last epochs. The cluster reads older history from the archive
+    Recent,
+    /// Everything, so that the cluster can run without the archive
+    All,
+}
+
+fn parse_time(text: &str) -> Result<Timestamp, String> {
+    let time = humantime::parse_rfc3339(text).map_err(|error| error.to_string())?;
+    let since_1970 = time.duration_since(UNIX_EPOCH).unwrap_or_default();
+    Ok(Timestamp(
+        u64::try_from(since_1970.as_nanos()).unwrap_or(u64::MAX),
+    ))
+}
+
+pub fn run(args: Args) -> Result {
+    let sources = Sources {
+        buckets: args.archive.open_patiently()?,
+        disks: args
+            .salvage
+            .iter()
+            .map(|path| open_salvage(path))
+            .collect::<Result<_>>()?,
+    };
+    if sources.buckets.is_empty() && sources.disks.is_empty() {
+        return Err(Error::new("there is nothing to restore from")
+            .help("give --archive or --salvage")
+            .exit(Exit::Usage));
+    }
+    let explain = |error| args.explain(error);
+    let progress = Progress::default();
+
+    let begun = find_begun_plan(&args.data)?;
+    let is_resumed = begun.is_some();
+    let published = || {
+        args.confirm
+            .map_or(Ok(None), |it| Plan::published(&sources, it))
+    };
+    let plan = match begun
+        .map_or_else(published, |plan| Ok(Some(plan)))
+        .map_err(explain)?
+    {
+        Some(plan) => args.check_matches(&plan).map(|()| plan)?,
+        None => Plan::new(&sources, &args.settings(), &progress).map_err(explain)?,
+    };
+    progress.clear();
+    let replicas = args.replica_numbers(&plan)?;
+    let concerns = report::concerns(&plan, &sources).map_err(explain)?;
+    args.format
+        .print_one(&report::to_json(&plan, &concerns), || {
+            report::describe(&plan, &concerns)
+        })?;
+    if !args.is_confirmed(&plan, is_resumed, &concerns)? {
+        return Ok(());
+    }
+
+    let mut destinations = Vec::new();
+    for (path, &replica) in args.data.iter().zip(&replicas) {
+        let disk = FileDisk::open(path).map_err(|error| data::unusable(path, error))?;
+        destinations.push(Destination {
+            disk: Arc::new(disk),
+            replica,
+            seed: rand::random(),
+        });
+    }
+    plan.claim(&sources, &destinations).map_err(explain)?;
+    plan.publish(&sources, &progress).map_err(explain)?;
+    let history = match (args.history, plan.is_rehearsal) {
+        (Some(HistoryFlag::All), _) | (None, true) => History::All,
+        (Some(HistoryFlag::Recent), _) | (None, false) => History::Recent,
+    };
+    let installed = plan
+        .install(&sources, &destinations, history, &progress)
+        .map_err(explain)?;
+    progress.clear();
+    let directories: Vec<_> = args
+        .data
+        .iter()
+        .map(PathBuf::as_path)
+        .zip(replicas)
+        .collect();
+    args.format.print_one(
+        &report::installed_json(&plan, &directories, &installed),
+        || report::describe_installed(&plan, &directories, &installed),
+    )
+}
+
+fn open_salvage(path: &Path) -> Result<Arc<dyn Disk>> {
+    match FileDisk::open_stopped(path).and_then(|disk| disk.refuse_foreign().map(|()| disk)) {
+        Ok(disk) => Ok(Arc::new(disk)),
+        Err(error) => {
+            let help = match error {
+                DirectoryError::InUse => "stop every replica of the old cluster first",
+                _ => "give --salvage the directories of the old replicas, with their disks mounted",
+            };
+            Err(Error::new(format!("cannot salvage from {}: {error}", path.display())).help(help))
+        }
+    }
+}
+
+/// The plan that an earlier run began in these directories. It fails if any holds something else.
+fn find_begun_plan(directories: &[PathBuf]) -> Result<Option<Plan>> {
+    let mut begun: Option<Plan> = None;
+    for path in directories {
+        let names: Vec<String> = match path.read_dir() {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            entries => {
+                let names = entries.and_then(|all| all.map(|it| Ok(it?.file_name())).collect());
+                let names: Vec<_> = names.map_err(|error| data::unusable(path, error.into()))?;
+                names
+                    .into_iter()
+                    .map(|name| name.to_string_lossy().into())
+                    .collect()
+            }
+        };
+        let disk = FileDisk::open_stopped(path).map_err(|error| data::unusable(path, error))?;
+        let plan = Plan::on_disk(&disk).context(format!("cannot read {}", path.display()))?;
+        // The core knows whether a lone file of that name is its own marker, cut short.
+        let is_in_the_way =
+            |name: &&String| *name != "lost+found" && !name.starts_with("recovery-");
+        match (plan, names.iter().find(is_in_the_way)) {
+            (Some(plan), _) => begun = begun.or(Some(plan)),
+            (None, Some(name)) => {
+                return Err(not_empty(format!("{} holds {name:?}", path.display())));
+            }
+            (None, None) => {}
+        }
+    }
+    Ok(begun)
+}
+
+fn not_empty(what: String) -> Error {
+    Error::new(format!("{what}, and a restore overwrites nothing"))
+        .help("give --data empty or absent directories; move the old ones aside, and keep them")
+        .help("if it is a replica's directory from the old cluster, give it to --salvage")
+}
+
+impl Args {
+    fn settings(&self) -> Settings {
+        let by_position = self
+            .to_position
+            .map(|position| Target::Position(Position(position)));
+        Settings {
+            target: by_position
+                .or(self.to_time.map(Target::Time))
+                .unwrap_or(Target::End),
+            from: self.from_incarnation,
+            name: self.cluster.clone(),
+            replicas: self.replicas,
+            is_rehearsal: self.rehearsal,
+        }
+    }
+
+    /// Refuses an existing plan if a flag asks for something else.
+    fn check_matches(&self, plan: &Plan) -> Result {
+        let Settings {
+            target,
+            from,
+            name,
+            replicas,
+            is_rehearsal,
+        } = self.settings();
+        let differences = [
+            (
+                "--confirm",
+                self.confirm
+                    .is_some_and(|it| it != plan.founding.incarnation),
+            ),
+            (
+                "--to-position or --to-time",
+                target != Target::End && target != plan.target,
+            ),
+            (
+                "--from-incarnation",
+                from.is_some_and(|it| it != plan.parent),
+            ),
+            ("--cluster", name.is_some_and(|it| it != plan.cluster.name)),
+            (
+                "--replicas",
+                replicas.is_some_and(|it| it != plan.cluster.replicas),
+            ),
+            ("--rehearsal", is_rehearsal != plan.is_rehearsal),
+            (
+                "--salvage",
+                !self.salvage.is_empty() && plan.target == Target::End && plan.salvage.is_none(),
+            ),
+            (
+                "--archive",
+                self.archive.urls()?.is_empty() == plan.has_archive,
+            ),
+        ];
+        let Some((flag, _)) = differences.into_iter().find(|&(_, differs)| differs) else {
+            return Ok(());
+        };
+        let incarnation = plan.founding.incarnation;
+        Err(Error::new(format!(
+            "the restore to incarnation {incarnation} has been begun already, with another {flag}"
+        ))
+        .help("to go on with it, give the flags that it was planned with")
+        .help("to make another plan, give empty directories and no --confirm"))
+    }
+
+    fn replica_numbers(&self, plan: &Plan) -> Result<Vec<ReplicaId>> {
+        let replicas = plan.cluster.replicas;
+        let numbers = match &self.replica[..] {
+            _ if self.data.is_empty() => Vec::new(),
+            [] => (0..replicas).collect(),
+            given => given.to_vec(),
+        };
+        let is_repeated = |(nth, number): (usize, &u8)| numbers[..nth].contains(number);
+        let why = if numbers.len() != self.data.len() && self.replica.is_empty() {
+            format!(
+                "--data has {} directories, for a cluster of {replicas}",
+                self.data.len()
+            )
+        } else if numbers.len() != self.data.len() {
+            format!(
+                "--replica has {} numbers, for {} directories",
+                numbers.len(),
+                self.data.len()
+            )
+        } else if numbers.iter().any(|&it| it >= replicas)
+            || numbers.iter().enumerate().any(is_repeated)
+        {
+            format!(
+                "--replica must have different numbers from 0 to {}",
+                replicas - 1
+            )
+        } else {
+            return Ok(numbers.into_iter().map(ReplicaId).collect());
+        };
+        Err(Error::new(why)
+            .help("give each directory's number with --replica, or the new cluster's size with --replicas")
+            .exit(Exit::Usage))
+    }
+
+    /// Says what to do next if it is not.
+    fn is_confirmed(&self, plan: &Plan, is_resumed: bool, concerns: &[String]) -> Result<bool> {
+        let incarnation = plan.founding.incarnation;
+        if let Some(given) = self.confirm.filter(|&given| given != incarnation) {
+            return Err(Error::new(format!(
+                "this plan makes incarnation {incarnation} and not {given}, so nothing was changed"
+            ))
+            .help("give the same flags as when the plan was shown")
+            .help("if the archive has grown since, the old cluster is still running: stop it"));
+        }
+        if is_resumed || self.confirm.is_some() || self.yes && concerns.is_empty() {
+            return Ok(true);
+        }
+        let again = format!("run this command again with --confirm {incarnation}");
+        if self.yes {
+            return Err(Error::new(
+                "this plan has warnings, so --yes is not enough, and nothing was changed",
+            )
+            .help(format!("read them; to go on, leave out --yes and {again}")));
+        }
+        if self.format.json || self.data.is_empty() || !std::io::stdin().is_terminal() {
+            eprintln!("\nNothing was changed. To carry out the plan, {again}");
+            return Ok(false);
+        }
+        eprint!(
+            "\nTo carry out this plan, type its new incarnation. Anything else changes nothing: "
+        );
+        let mut answer = String::new();
+        std::io::stdin()
+            .read_line(&mut answer)
+            .context("cannot read the answer")?;
+        if answer.trim() == incarnation.to_string() {
+            Ok(true)
+        } else {
+            Err(Error::new(
+                "that is not the incarnation, so nothing was changed",
+            ))
+        }
+    }
+
+    fn explain(&self, error: RestoreError) -> Error {
+        match error {
+            RestoreError::Salvage(Some(nth), cause) => Error::new(format!(
+                "cannot salvage from {}: {cause}",
+                self.salvage[nth].display()
+            ))
+            .help("check that disk, or leave it out"),
+            RestoreError::NotEmpty(replica) => not_empty(format!(
+                "the directory for replica {replica} holds something other than this restore"
+            )),
+            other => explain(other),
+        }
+    }
+}

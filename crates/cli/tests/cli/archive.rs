@@ -1,0 +1,479 @@
+//! The archive's real stores, `mendlog restore` and `mendlog archive verify`.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mendlog_client::api::StoreStatus;
+use mendlog_client::{AccountId, Client, Entry, Error, Options, Transfer};
+use parking_lot::Mutex;
+use serde_json::Value;
+
+use crate::cluster::{Cluster, Ran, eventually, host, ports};
+use crate::load::{Load, open_accounts};
+use crate::s3::{ACCESS_KEY, S3Server, SECRET_KEY, files_under};
+
+impl Cluster {
+    /// A running cluster with short epochs, which deletes history as soon as it has been archived.
+    async fn archiving(replicas: usize, url: &str) -> Self {
+        let mut cluster = Self::formatted_with(replicas, &["--geometry=tiny"]);
+        cluster.add_flags([format!("--archive={url}"), "--keep=0s".into()]);
+        cluster.start(0..replicas).settle().await;
+        cluster
+    }
+
+    /// Replica 0's view of the first store.
+    async fn store(&self) -> Result<StoreStatus, String> {
+        let status = self
+            .replica(0)
+            .status()
+            .await
+            .map_err(|error| error.to_string())?;
+        Ok(status.archive.stores[0].clone())
+    }
+
+    async fn until_archived(&self, position: u64) {
+        eventually(async || match self.store().await? {
+            store if store.uploaded_position >= position => Ok(()),
+            store => Err(format!("{store:?}")),
+        })
+        .await;
+    }
+
+    /// Pays in bulk until replica 0 has deleted the start of its log.
+    async fn until_pruned(&self) {
+        let client = self.client();
+        let status = async || self.replica(0).status().await.unwrap();
+        eventually(async || {
+            // Going on any faster than the archive would only make more for the test to read.
+            let status = status().await;
+            let is_waiting =
+                status.commit_position > 150_000 * u64::from(status.archive.archived_epochs + 2);
+            client
+                .submit(payments(if is_waiting { 200 } else { 10_000 }))
+                .await
+                .unwrap()
+                .all_accepted()
+                .unwrap();
+            match self.data(0).join("log-00000000").exists() {
+                true => Err(format!("{:?}", status.archive)),
+                false => Ok(()),
+            }
+        })
+        .await;
+    }
+
+    /// Kills every replica, and moves its directory from `N` to `old-N`.
+    fn destroy(&mut self) {
+        self.kill(self.all());
+        for replica in self.all() {
+            fs::rename(
+                self.data(replica),
+                self.root().join(format!("old-{replica}")),
+            )
+            .unwrap();
+        }
+    }
+
+    /// Runs a restore that must succeed, and gives its plan.
+    fn restore(&self, flags: &str) -> Value {
+        let said = self.run(&format!("restore --json {flags}")).assert_ok();
+        serde_json::from_str(said.lines().next().unwrap()).unwrap()
+    }
+
+    /// Starts the restored replicas, and opens the ledger.
+    async fn start_and_open(&mut self) {
+        self.start(self.all());
+        assert!(self.run("open").assert_ok().contains("Opened"));
+        self.settle().await;
+    }
+}
+
+fn payments(count: u64) -> Vec<Transfer> {
+    (1..=count)
+        .map(|amount| Transfer::new(AccountId(1), AccountId(2), amount))
+        .collect()
+}
+
+async fn read_log(client: &Client, after: u64) -> Result<Vec<Entry>, Error> {
+    let mut feed = client.read_log(after);
+    let mut entries = Vec::new();
+    while let Some(page) = feed.next().await? {
+        entries.extend(page);
+    }
+    Ok(entries)
+}
+
+#[tokio::test]
+async fn an_entry_destroyed_on_all_six_disks_is_repaired_from_s3() {
+    let s3 = S3Server::start();
+    let mut cluster = Cluster::archiving(6, &s3.url()).await;
+    let client = cluster.client();
+    open_accounts(&client).await;
+    let sent = payments(500);
+    let position = client.submit(sent.clone()).await.unwrap().first_position + 250;
+    cluster.until_archived(position + 249).await;
+    cluster.assert_converges().await;
+
+    cluster.stop(cluster.all());
+    for replica in cluster.all() {
+        let place = cluster.run(&format!(
+            "inspect --data {replica} --position {position} --json"
+        ));
+        let place: Value = serde_json::from_str(&place.assert_ok()).unwrap();
+        let path = cluster.data(replica).join(place["file"].as_str().unwrap());
+        let garbage = vec![0xA5; place["length"].as_u64().unwrap() as usize];
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&garbage, place["offset"].as_u64().unwrap())
+            .unwrap();
+    }
+    cluster.run("verify --data 0").assert_fails(1, "");
+
+    cluster.start(cluster.all()).assert_converges().await;
+    let found = client.transfers(&[sent[250].id]).await.unwrap();
+    assert_eq!(
+        (found[0].position, found[0].transfer()),
+        (position, Some(&sent[250]))
+    );
+    client
+        .submit(payments(1))
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
+    cluster.stop(cluster.all());
+    for replica in cluster.all() {
+        cluster.run(&format!("verify --data {replica}")).assert_ok();
+    }
+}
+
+/// How much is lost depends on the machine's speed, so the simulator holds that to two seconds.
+/// Here it must be only the end of the log, and none of what the status called archived.
+#[tokio::test]
+async fn six_disks_wiped_under_load_are_restored_from_s3() {
+    let s3 = S3Server::start();
+    let url = s3.url();
+    let mut cluster = Cluster::archiving(6, &url).await;
+    let client = cluster.client();
+    open_accounts(&client).await;
+    let first = payments(1);
+    client
+        .submit(first.clone())
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
+    cluster.until_pruned().await;
+
+    let paid = Arc::new(Mutex::new(Vec::new()));
+    let paying = tokio::spawn({
+        let (client, paid) = (cluster.client(), paid.clone());
+        async move {
+            for transfer in std::iter::repeat_with(|| payments(1).remove(0)) {
+                let position = client.pay(transfer.clone()).await.unwrap();
+                paid.lock().push((position, transfer, Instant::now()));
+            }
+        }
+    });
+    let goal = eventually(async || {
+        paid.lock()
+            .get(20)
+            .map(|it| it.0)
+            .ok_or("no payments".into())
+    })
+    .await;
+    cluster.until_archived(goal).await;
+    let promised = cluster.store().await.unwrap().uploaded_position;
+    paying.abort();
+    cluster.destroy();
+
+    let plan = cluster.restore(&format!("--archive {url} --yes --data 0 1 2 3 4 5"));
+    let kept = plan["kept_position"].as_u64().unwrap();
+    assert!(
+        kept >= promised && plan["checkpoint_position"].as_u64().unwrap() > 0,
+        "{plan}"
+    );
+    assert!(!cluster.data(0).join("log-00000000").exists());
+    cluster.start_and_open().await;
+
+    let paid = std::mem::take(&mut *paid.lock());
+    let ids: Vec<_> = paid.iter().map(|(_, transfer, _)| transfer.id).collect();
+    let found = client.transfers(&ids).await.unwrap();
+    let (survivors, lost) = paid.split_at(paid.partition_point(|&(position, ..)| position <= kept));
+    let found = found
+        .iter()
+        .map(|entry| (entry.position, entry.transfer().unwrap()));
+    assert!(
+        found.eq(survivors
+            .iter()
+            .map(|(position, transfer, _)| (*position, transfer)))
+    );
+    if let Some((first, last)) = lost.first().zip(lost.last()) {
+        println!(
+            "lost {} payments, made over {:?}",
+            lost.len(),
+            last.2 - first.2
+        );
+    }
+
+    // The parent's history is read from the archive, and a cursor from beyond the fork is refused.
+    let mut oldest = client.read_log(13).limit(1);
+    assert_eq!(
+        oldest.next().await.unwrap().unwrap()[0].transfer(),
+        Some(&first[0])
+    );
+    assert!(matches!(
+        read_log(&client, kept + 1).await,
+        Err(Error::StaleCursor(_))
+    ));
+    let last = client.submit(payments(1)).await.unwrap().first_position;
+    let mut resumed = client
+        .read_log(last - 1)
+        .in_incarnation(oldest.incarnation());
+    assert_eq!(resumed.next().await.unwrap().unwrap()[0].position, last);
+
+    cluster.until_archived(last).await;
+    cluster.assert_converges().await;
+    let said = cluster
+        .run(&format!("archive verify --archive {url} --replay"))
+        .assert_ok();
+    assert!(
+        said.contains("replayed epoch 0") && !said.contains("DAMAGED"),
+        "{said}"
+    );
+}
+
+#[tokio::test]
+async fn with_three_sound_disks_as_well_as_s3_nothing_is_lost() {
+    let s3 = S3Server::start();
+    let url = s3.url();
+    let mut cluster = Cluster::archiving(6, &url).await;
+    let load = Load::start(&cluster).await;
+    cluster.until_archived(100).await;
+    // The archive falls behind, so that the disks are certainly needed.
+    s3.set_secret_key("wrong");
+    load.assert_goes_on().await;
+    cluster.destroy();
+    s3.set_secret_key(SECRET_KEY);
+
+    // The first machine has the old disks, and the others only the archive.
+    let old = files_under(&cluster.root().join("old-2"));
+    let plan = cluster.restore(&format!(
+        "--archive {url} --salvage old-0 old-2 old-5 --yes --data 0 --replica 0"
+    ));
+    assert_eq!(plan["nothing_acknowledged_is_lost"], true, "{plan}");
+    assert!(old == files_under(&cluster.root().join("old-2")));
+    cluster
+        .run(&format!(
+            "restore --archive {url} --yes --data 1 --replica 1"
+        ))
+        .assert_fails(1, "warnings");
+    let confirm = &plan["incarnation"];
+    cluster.restore(&format!(
+        "--archive {url} --confirm {confirm} --data 1 2 3 --replica 1,2,3"
+    ));
+
+    // The payers have been retrying all along.
+    cluster.start_and_open().await;
+    load.assert_goes_on().await;
+    load.assert_nothing_lost(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn a_restore_to_a_position_is_closed_at_first_and_stops_the_old_cluster() {
+    let archive = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", archive.path().display());
+    let mut old = Cluster::archiving(1, &url).await;
+    let client = old.client();
+    open_accounts(&client).await;
+    let good = client.submit(payments(3)).await.unwrap().first_position + 2;
+    let end = client.submit(payments(300)).await.unwrap().first_position + 299;
+    old.until_archived(end).await;
+    let history = read_log(&client, 0).await.unwrap();
+
+    // Neither a plan that is not confirmed, nor a refused directory, nor a rehearsal changes
+    // anything.
+    let mut new = Cluster::unformatted(3, &["--geometry=tiny"]);
+    new.add_flags([format!("--archive={url}")]);
+    let objects = files_under(archive.path());
+    let flags = format!("--archive {url} --replicas 3 --to-position {}", good + 100);
+    let plan = new.restore(&format!("{flags} --data 0 1 2"));
+    assert!(
+        plan["kept_position"] == good && !new.data(0).exists(),
+        "{plan}"
+    );
+    fs::create_dir(new.data(2)).unwrap();
+    fs::write(new.data(2).join("notes.txt"), "mine").unwrap();
+    new.run(&format!("restore {flags} --yes --data 0 1 2"))
+        .assert_fails(1, "notes.txt");
+    fs::remove_file(new.data(2).join("notes.txt")).unwrap();
+    new.run(&format!("restore --archive {url} --to-position 999999"))
+        .assert_fails(1, &format!("ends at position {end}"));
+    let time = humantime::format_rfc3339_nanos(
+        std::time::UNIX_EPOCH + Duration::from_nanos(history[good as usize - 1].time),
+    );
+    let drill = new.restore(&format!(
+        "--archive {url} --rehearsal --to-time {time} --yes --data drill"
+    ));
+    assert_eq!(drill["kept_position"], good);
+    new.run("verify --data drill").assert_ok();
+    assert!(objects == files_under(archive.path()));
+
+    let confirmed = format!(
+        "restore {flags} --confirm {} --data 0 1 2",
+        plan["incarnation"]
+    );
+    new.run(&confirmed).assert_ok();
+    assert!(new.run(&confirmed).assert_ok().contains("left alone"));
+    assert_eq!(old.wait_for_exit(0).await.code(), Some(1));
+    assert!(old.log(0).contains("restore"), "{}", old.log(0));
+    new.run(&format!(
+        "restore {flags} --yes --data {} 4 5",
+        old.data(0).display()
+    ))
+    .assert_fails(1, "overwrites nothing");
+
+    new.start(new.all());
+    let client = new.client();
+    let restored = read_log(&client, 0).await.unwrap();
+    assert_eq!(restored[..restored.len() - 1], history[..good as usize]);
+    let hasty = Client::new(
+        new.addresses(),
+        Options {
+            deadline: Duration::from_millis(500),
+            ..Options::default()
+        },
+    );
+    let hasty = hasty.unwrap();
+    eventually(
+        async || match hasty.submit(payments(1)).await.unwrap_err().to_string() {
+            why if why.contains("closed to writes") => Ok(()),
+            why => Err(why),
+        },
+    )
+    .await;
+    assert!(new.run("status").stdout.contains("mendlog open"));
+    new.run(&format!("log --after {end}"))
+        .assert_fails(1, &format!("after position {good}"));
+
+    new.run("open").assert_ok();
+    assert!(new.run("open").assert_ok().contains("already open"));
+    let position = client
+        .submit(payments(1))
+        .await
+        .unwrap()
+        .all_accepted()
+        .unwrap();
+    new.until_archived(position).await;
+    let late = format!(
+        "restore --archive {url} --confirm {} --data late --replica 1",
+        plan["incarnation"]
+    );
+    new.run(&late).assert_fails(1, "already logged");
+}
+
+#[tokio::test]
+async fn verify_tells_which_of_two_stores_is_damaged_and_a_restore_uses_the_other() {
+    let root = tempfile::tempdir().unwrap();
+    let [first, second] = ["first", "second"].map(|name| root.path().join(name));
+    let urls = format!("file://{},file://{}", first.display(), second.display());
+    let mut cluster = Cluster::archiving(1, &urls).await;
+    let client = cluster.client();
+    open_accounts(&client).await;
+    let end = client.submit(payments(1000)).await.unwrap().first_position + 999;
+    eventually(
+        async || match cluster.replica(0).status().await.unwrap().archive {
+            archive if archive.uploaded_position >= end => Ok(()),
+            archive => Err(format!("{archive:?}")),
+        },
+    )
+    .await;
+    let hash = cluster.replica(0).state_hash().await.unwrap().hash;
+    cluster.destroy();
+    let verify = format!("archive verify --archive {urls} --replay");
+    assert!(cluster.run(&verify).assert_ok().contains(&hash));
+
+    for (path, mut bytes) in files_under(&first) {
+        if path.to_string_lossy().contains("/log/") {
+            *bytes.last_mut().unwrap() ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    let ran = cluster
+        .run(&verify)
+        .assert_fails(1, &format!("damage in file://{}\n", first.display()));
+    assert!(
+        ran.stdout.contains("DAMAGED") && ran.stdout.contains(&hash),
+        "{ran:?}"
+    );
+    let alone = format!(
+        "restore --archive file://{} --yes --data 0",
+        first.display()
+    );
+    assert!(
+        cluster
+            .run(&alone)
+            .assert_fails(1, "warnings")
+            .stdout
+            .contains("has a hole")
+    );
+    assert_eq!(
+        cluster.restore(&format!("--archive {urls} --yes --data 0"))["kept_position"],
+        end
+    );
+}
+
+#[tokio::test]
+async fn a_malformed_url_or_another_ledgers_store_stops_a_start_and_is_left_alone() {
+    let archive = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", archive.path().display());
+    let mut owner = Cluster::archiving(1, &url).await;
+    open_accounts(&owner.client()).await;
+    owner.until_archived(1).await;
+    owner.stop([0]);
+    let objects = files_under(archive.path());
+
+    let other = Cluster::formatted(1);
+    let start = |url: &str| Ran::of(other.start_command(0).env("MENDLOG_ARCHIVE", url));
+    let ran = start("s3://key:hunter2@ledger").assert_fails(2, "keys do not belong in a URL");
+    assert!(!ran.stderr.contains("hunter2"));
+    start("ftp://ledger").assert_fails(2, "s3:// or file://");
+    start(&url).assert_fails(2, "another ledger");
+    assert!(objects == files_under(archive.path()));
+}
+
+#[tokio::test]
+async fn a_store_that_hangs_or_refuses_our_key_costs_no_payment_and_shows_no_key() {
+    let s3 = S3Server::start();
+    s3.set_secret_key("hunter2");
+    // The kernel accepts its connections, and nothing ever reads them.
+    let hung = TcpListener::bind((host(), ports())).unwrap();
+    let keys = s3.own_url().split_once('&').unwrap().1.to_owned();
+    let urls = format!(
+        "{},s3://hung?endpoint=http://{}&{keys}",
+        s3.own_url(),
+        hung.local_addr().unwrap()
+    );
+    let mut cluster = Cluster::archiving(1, &urls).await;
+    let load = Load::start(&cluster).await;
+
+    let said = eventually(async || match cluster.run("status").assert_ok() {
+        said if said.contains("refused for replicas {0}: HTTP 403") => Ok(said),
+        said => Err(said),
+    })
+    .await;
+    let said = said + &cluster.run("status --json").assert_ok() + &cluster.log(0);
+    assert!(
+        !said.contains("hunter2") && !said.contains(ACCESS_KEY),
+        "{said}"
+    );
+    load.assert_goes_on().await;
+
+    // The key is put right with no restart, and the hung store does not hold the other up.
+    s3.set_secret_key(SECRET_KEY);
+    load.assert_nothing_lost(&mut cluster).await;
+    cluster.until_archived(100).await;
+    cluster.stop([0]);
+}

@@ -1,0 +1,206 @@
+//! The log after a base checkpoint: finding how far it goes, and where to cut it.
+//!
+//! No table vouches for these blocks, so they are followed from the checkpoint by their parents'
+//! hashes. The archive holds only committed blocks, so any chain in it is a committed log.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_archive::Archive;
+use mendlog_base::{Hash, Head, Position, Timestamp};
+use mendlog_store::{Batch, Block, LogBlock};
+
+use super::extent::parts;
+use super::source::{ATTEMPTS, Source};
+use super::{Host, PARTS_AT_ONCE, RestoreError, Stage, map_all};
+
+/// How much of the log to keep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Target {
+    /// All that can be had.
+    #[default]
+    End,
+    /// Every request whose entries are all at or before this position.
+    Position(Position),
+    /// Every entry that the cluster stamped with this time or an earlier one.
+    Time(Timestamp),
+}
+
+impl Target {
+    /// Whether all of a log with this head is to be kept.
+    pub(super) fn keeps(self, head: Head) -> bool {
+        match self {
+            Self::End => true,
+            Self::Position(position) => head.position <= position,
+            Self::Time(time) => head.time <= time,
+        }
+    }
+}
+
+/// A stretch of the log, as the hash at the end of each of its parts. Any part can then be fetched
+/// and verified without the others.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Chain {
+    start: Head,
+    /// In order. The blocks between one and the next lie in one part.
+    waypoints: Vec<Head>,
+}
+
+/// Consecutive blocks of a [`Chain`], within one part.
+#[derive(Clone, Copy)]
+pub(super) struct Run {
+    pub first: u64,
+    pub end: Head,
+}
+
+impl Run {
+    pub fn blocks(&self) -> u64 {
+        self.end.blocks - self.first
+    }
+
+    pub fn read(&self, source: &Source) -> Result<Vec<Block>, RestoreError> {
+        source.log_run(self.first, self.end)
+    }
+}
+
+/// The heads of some log blocks, by the length and hash of the log that each one continues.
+#[derive(Default)]
+struct Successors(BTreeMap<(u64, Hash), Head>);
+
+impl Successors {
+    fn add_part(&mut self, archive: &Archive, part: u64) -> Result<(), RestoreError> {
+        for block in archive
+            .log_part(part)?
+            .into_iter()
+            .filter_map(LogBlock::parse)
+        {
+            let rival = self
+                .0
+                .insert((block.index(), block.block().parent()), block.head());
+            if rival.is_some_and(|rival| rival != block.head()) {
+                return Err(RestoreError::Forked(block.stamp().first));
+            }
+        }
+        Ok(())
+    }
+
+    /// The longest log that continues `head`.
+    fn furthest(&self, mut head: Head) -> Head {
+        while let Some(&next) = self.0.get(&(head.blocks, head.hash)) {
+            head = next;
+        }
+        head
+    }
+}
+
+impl Chain {
+    /// A chain of no blocks.
+    pub fn at(start: Head) -> Self {
+        Self {
+            start,
+            waypoints: Vec::new(),
+        }
+    }
+
+    pub fn start(&self) -> Head {
+        self.start
+    }
+
+    /// Its last block, which need not end a batch.
+    pub fn end(&self) -> Head {
+        self.waypoints.last().copied().unwrap_or(self.start)
+    }
+
+    /// Adds the blocks up to `end`, which must continue the chain and lie in one part.
+    pub fn push(&mut self, end: Head) {
+        if end.blocks > self.end().blocks {
+            self.waypoints.push(end);
+        }
+    }
+
+    /// Its blocks from `from` on, a part at a time.
+    pub fn runs(&self, from: u64) -> Vec<Run> {
+        let starts = std::iter::once(&self.start).chain(&self.waypoints);
+        let runs = starts
+            .zip(&self.waypoints)
+            .filter(|(_, end)| end.blocks > from);
+        runs.map(|(start, &end)| Run {
+            first: start.blocks.max(from),
+            end,
+        })
+        .collect()
+    }
+
+    /// Follows the archive's log from `start` until it ends, has a hole, or passes the target. It
+    /// looks no further than the part that holds block `limit`. It also gives the end of the last
+    /// object that the stores list, which is beyond the chain's if there is a hole.
+    pub fn follow(
+        source: &Source,
+        host: &dyn Host,
+        start: Head,
+        target: Target,
+        limit: u64,
+    ) -> Result<(Self, u64), RestoreError> {
+        let mut listed_end = start.blocks;
+        for archive in source.archives() {
+            for _ in 0..ATTEMPTS {
+                listed_end = archive.last_listed(listed_end..limit)?;
+            }
+        }
+        let part_blocks = source.part_blocks();
+        let all: Vec<Range<u64>> = parts(start.blocks..listed_end, part_blocks).collect();
+        let mut chain = Self::at(start);
+        for wave in all.chunks(PARTS_AT_ONCE) {
+            let read_first_store = |part: &Range<u64>| {
+                let mut successors = Successors::default();
+                successors.add_part(&source.archives()[0], part.start / part_blocks)?;
+                Ok(successors)
+            };
+            for (part, mut successors) in wave.iter().zip(map_all(host, wave, read_first_store)?) {
+                for archive in (0..ATTEMPTS).flat_map(|_| source.archives().iter().rev()) {
+                    if successors.furthest(chain.end()).blocks < part.end {
+                        successors.add_part(archive, part.start / part_blocks)?;
+                    }
+                }
+                chain.push(successors.furthest(chain.end()));
+                if chain.end().blocks < part.end || !target.keeps(chain.end()) {
+                    return Ok((chain, listed_end));
+                }
+            }
+            let done = chain.end().blocks.min(listed_end) - start.blocks;
+            host.progress(Stage::FollowingLog, done, listed_end - start.blocks);
+        }
+        Ok((chain, listed_end))
+    }
+
+    /// Shortens the chain to its last whole batch that the target keeps. If the target is a
+    /// position inside the next batch, this also gives that batch's requests up to there, sealed as
+    /// a batch of their own. They keep their positions and their time, and so their outcomes.
+    pub fn cut(&mut self, source: &Source, target: Target) -> Result<Option<Batch>, RestoreError> {
+        let kept = self.waypoints.partition_point(|&end| target.keeps(end));
+        self.waypoints.truncate(kept + 1);
+        // The blocks after the cut, last first.
+        let mut dropped: Vec<LogBlock> = Vec::new();
+        while let Some(run) = self.runs(self.start.blocks).pop() {
+            self.waypoints.pop();
+            let mut blocks: Vec<_> = run
+                .read(source)?
+                .into_iter()
+                .filter_map(LogBlock::parse)
+                .collect();
+            let is_dropped =
+                |block: &mut LogBlock| !(block.ends_batch() && target.keeps(block.head()));
+            dropped.extend(std::iter::from_fn(|| blocks.pop_if(is_dropped)));
+            if let Some(last) = blocks.last() {
+                self.push(last.head());
+                break;
+            }
+        }
+        let Target::Position(through) = target else {
+            return Ok(None);
+        };
+        dropped.reverse();
+        Ok(mendlog_state::seal_prefix(self.end(), &dropped, through))
+    }
+}

@@ -1,0 +1,120 @@
+//! The blocks that a checkpoint vouches for, in pieces that can be read or copied independently.
+
+use std::ops::Range;
+
+use mendlog_state::{Epoch, Manifest, SegmentIndex};
+use mendlog_store::{Address, Block, BlockRef, Damage, Table};
+
+use super::RestoreError;
+use super::source::Source;
+
+/// Consecutive blocks of a table or of a segment's log, within one part.
+#[derive(Clone)]
+pub(super) struct Extent {
+    owner: Owner,
+    pub indexes: Range<u64>,
+}
+
+#[derive(Clone, Copy)]
+enum Owner {
+    Table(Table),
+    Log(SegmentIndex),
+}
+
+impl Extent {
+    /// The extents of some tables.
+    pub fn of_tables(source: &Source, tables: impl IntoIterator<Item = Table>) -> Vec<Self> {
+        let split = |table: Table| Self::split(source, Owner::Table(table), 0..table.blocks());
+        tables.into_iter().flat_map(split).collect()
+    }
+
+    /// The extents of some segments' log.
+    pub fn of_log(source: &Source, segments: &[SegmentIndex]) -> Vec<Self> {
+        let split = |it: &SegmentIndex| {
+            Self::split(source, Owner::Log(*it), it.start.blocks..it.end.blocks)
+        };
+        segments.iter().flat_map(split).collect()
+    }
+
+    fn split(
+        source: &Source,
+        owner: Owner,
+        indexes: Range<u64>,
+    ) -> impl Iterator<Item = Self> + use<> {
+        parts(indexes, source.part_blocks()).map(move |indexes| Self { owner, indexes })
+    }
+
+    pub fn blocks(&self) -> u64 {
+        self.indexes.end - self.indexes.start
+    }
+
+    /// The address of its first block.
+    pub fn start(&self) -> Address {
+        match self.owner {
+            Owner::Table(table) => Address::Table(table.name, self.indexes.start),
+            Owner::Log(_) => Address::Log(self.indexes.start),
+        }
+    }
+
+    /// The names of its blocks, which takes reading the blocks that hold their hashes.
+    pub fn names(&self, source: &Source) -> Result<Vec<BlockRef>, RestoreError> {
+        let names: Result<_, Damage> = match self.owner {
+            Owner::Table(table) => table.names(source.store(), self.indexes.clone()),
+            Owner::Log(segment) => segment.log_blocks(source.store(), self.indexes.clone()),
+        };
+        names.map_err(|damage| source.explain(damage))
+    }
+
+    /// Reads all its blocks.
+    pub fn read(&self, source: &Source) -> Result<Vec<Block>, RestoreError> {
+        source
+            .store()
+            .read_all(&self.names(source)?)
+            .map_err(|damage| source.explain(damage))
+    }
+}
+
+/// Divides some blocks at the multiples of `part_blocks`.
+pub(super) fn parts(indexes: Range<u64>, part_blocks: u64) -> impl Iterator<Item = Range<u64>> {
+    let numbers = indexes.start / part_blocks..indexes.end.div_ceil(part_blocks);
+    let part = move |number: u64| {
+        (number * part_blocks).max(indexes.start)..((number + 1) * part_blocks).min(indexes.end)
+    };
+    numbers.map(part).filter(|part| !part.is_empty())
+}
+
+/// What a disk must hold to start from a checkpoint, with its history from some epoch on.
+pub(super) struct Needed {
+    /// The checkpoint's own tables, and the indexes of that history.
+    pub tables: Vec<Table>,
+    /// The segments of that history.
+    pub segments: Vec<SegmentIndex>,
+}
+
+impl Needed {
+    /// `manifest` must have been read with [`Manifest::read_listing`].
+    pub fn of(
+        source: &Source,
+        manifest: &Manifest,
+        from_epoch: usize,
+    ) -> Result<Self, RestoreError> {
+        let epochs: &[Epoch] = &manifest.epochs[from_epoch..];
+        let mut segments = Vec::new();
+        for epoch in epochs {
+            segments.extend(
+                epoch
+                    .segments(source.store())
+                    .map_err(|damage| source.explain(damage))?,
+            );
+        }
+        segments.extend(&manifest.segments);
+        let indexes = epochs
+            .iter()
+            .map(|it| it.table)
+            .chain(segments.iter().map(|it| it.table));
+        Ok(Self {
+            tables: manifest.tables().chain(indexes).collect(),
+            segments,
+        })
+    }
+}

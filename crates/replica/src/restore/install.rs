@@ -1,0 +1,355 @@
+//! Carrying out a plan on new disks.
+//!
+//! The first file on a disk is its *marker*, which holds the plan and the replica's number. The
+//! blocks come next, the superblock after them, and last a flag in the marker. Until it has a
+//! superblock, a disk counts as empty if a replica is started on it, so a restore that is cut short
+//! can do no harm. Nothing is ever written to a disk that has other files and no such marker.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use mendlog_base::{Hash, ReplicaId};
+use mendlog_state::Manifest;
+use mendlog_store::superblock::{Change, DirectoryId, Writer};
+use mendlog_store::{
+    Address, BLOCK_SIZE, Block, BlockRef, Disk, FORMAT_VERSION, FileName, Floor, Store,
+};
+use mendlog_vsr::HardState;
+
+use super::chain::Run;
+use super::extent::{Extent, Needed};
+use super::source::{Source, Sources};
+use super::{Host, Plan, RestoreError, Stage, map_in_waves};
+use crate::cluster::founding::Membership;
+use crate::superblock::{State, Superblock, read_own_superblock};
+
+/// Begins a marker, and is its flag too.
+const MAGIC: &[u8] = b"mendlog restore\n";
+/// The marker's block that says that the restore is finished. The plan follows it.
+const FLAG_BLOCK: u64 = 0;
+/// More than any plan takes.
+const MAX_MARKER_BLOCKS: usize = 2048;
+
+/// A disk to restore to.
+#[derive(Clone)]
+pub struct Destination {
+    /// It must be empty, or hold this same restore for this same replica.
+    pub disk: Arc<dyn Disk>,
+    /// The replica that will run on it.
+    pub replica: ReplicaId,
+    /// Fresh randomness, which gives the directory its ID.
+    pub seed: u64,
+}
+
+/// How much of the history before the base checkpoint is copied to the disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum History {
+    /// Only what a running replica could not yet have deleted. The rest is read from the archive.
+    Recent,
+    /// All of it.
+    All,
+}
+
+impl History {
+    /// The first epoch to copy.
+    pub(super) fn first_epoch(self, manifest: &Manifest) -> usize {
+        match self {
+            Self::Recent => (manifest.archive.archived_epochs as usize).min(manifest.epochs.len()),
+            Self::All => 0,
+        }
+    }
+}
+
+/// What [`Plan::install`] did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Installed {
+    /// The replicas whose disks an earlier run had finished, and which were left alone.
+    pub already: Vec<ReplicaId>,
+    /// Log blocks before the base checkpoint of which no source has an intact copy. No balance
+    /// depends on them, so the restore goes on, and the cluster treats them as lost entries.
+    pub lost_blocks: Vec<u64>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Marker {
+    replica: ReplicaId,
+    plan: Plan,
+}
+
+impl Marker {
+    /// `None` if it is absent or damaged, or the file is a recovery's.
+    fn read(disk: &dyn Disk, file: FileName) -> io::Result<Option<Self>> {
+        disk.check_access(file)?;
+        let bytes = disk
+            .read(file, FLAG_BLOCK + 1, MAX_MARKER_BLOCKS)
+            .unwrap_or_default();
+        let parse = || {
+            let mut rest = bytes.strip_prefix(MAGIC)?.strip_prefix(&[FORMAT_VERSION])?;
+            let (hash, body) = <(Hash, Vec<u8>)>::deserialize(&mut rest).ok()?;
+            Self::try_from_slice(&body)
+                .ok()
+                .filter(|_| hash == Hash::of(&body))
+        };
+        Ok(parse())
+    }
+
+    fn write(&self, disk: &dyn Disk, file: FileName) -> io::Result<()> {
+        let body = borsh::to_vec(self)?;
+        let sealed = borsh::to_vec(&(Hash::of(&body), body))?;
+        write_padded(
+            disk,
+            file,
+            FLAG_BLOCK + 1,
+            &[MAGIC, &[FORMAT_VERSION], &sealed].concat(),
+        )
+    }
+}
+
+fn write_padded(disk: &dyn Disk, file: FileName, first_block: u64, bytes: &[u8]) -> io::Result<()> {
+    let pad = |chunk: &[u8]| Bytes::from([chunk, &vec![0; BLOCK_SIZE - chunk.len()]].concat());
+    disk.write(
+        file,
+        first_block,
+        &bytes.chunks(BLOCK_SIZE).map(pad).collect::<Vec<_>>(),
+    )?;
+    disk.flush(file)
+}
+
+/// How far a restore has got on one disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    /// It is empty, apart perhaps from a torn marker.
+    Empty,
+    Begun,
+    /// It has been finished, or a replica has run on it.
+    Finished,
+}
+
+impl Plan {
+    /// The plan that has been begun or finished on a disk, if any has.
+    pub fn on_disk(disk: &dyn Disk) -> Result<Option<Self>, RestoreError> {
+        for file in disk.list()? {
+            if matches!(file, FileName::Recovery(_))
+                && let Some(marker) = Marker::read(disk, file)?
+            {
+                return Ok(Some(marker.plan));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reserves the disks for this plan. If any holds something else, it writes to none.
+    pub fn claim(
+        &self,
+        sources: &Sources,
+        destinations: &[Destination],
+    ) -> Result<(), RestoreError> {
+        let mut unclaimed = Vec::new();
+        for destination in destinations {
+            if self.progress_on(destination)? == Progress::Empty {
+                unclaimed.push(destination);
+            }
+        }
+        // Such a disk would deny, as an old one does, whatever its replica has acknowledged since.
+        if !unclaimed.is_empty() && self.has_run(sources)? {
+            return Err(RestoreError::HasRun);
+        }
+        for &Destination {
+            ref disk, replica, ..
+        } in unclaimed
+        {
+            Marker {
+                replica,
+                plan: self.clone(),
+            }
+            .write(&**disk, self.marker_file())?;
+        }
+        Ok(())
+    }
+
+    /// Copies the checkpoint and the log to disks that have been [claimed](Self::claim), and makes
+    /// them members of the new cluster. Blocks that an interrupted run copied are not fetched
+    /// again.
+    pub fn install(
+        &self,
+        sources: &Sources,
+        destinations: &[Destination],
+        history: History,
+        host: &dyn Host,
+    ) -> Result<Installed, RestoreError> {
+        let mut installed = Installed::default();
+        let mut unfinished = Vec::new();
+        for destination in destinations {
+            match self.progress_on(destination)? {
+                Progress::Empty => {
+                    return Err(io::Error::other("the directory has been emptied").into());
+                }
+                Progress::Begun => unfinished.push(destination),
+                Progress::Finished => installed.already.push(destination.replica),
+            }
+        }
+        if unfinished.is_empty() {
+            return Ok(installed);
+        }
+        let disks: Vec<_> = unfinished.iter().map(|it| it.disk.clone()).collect();
+        let open = |disk| Store::new(disk, self.founding.ledger, self.cluster.geometry, 0);
+        let stores: Vec<Store> = disks.iter().cloned().map(open).collect();
+        let disks = disks
+            .into_iter()
+            .take(1)
+            .chain(sources.disks.iter().cloned())
+            .collect();
+        let source = self.source(&Sources {
+            disks,
+            ..sources.clone()
+        })?;
+
+        let mut floor = Floor::default();
+        if let Some(base) = self.base {
+            let manifest =
+                Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it))?;
+            let history = if self.has_archive {
+                history
+            } else {
+                History::All
+            };
+            let first_epoch = history.first_epoch(&manifest);
+            floor = manifest.epochs[..first_epoch]
+                .last()
+                .map_or(floor, |epoch| epoch.floor_after());
+            let needed = Needed::of(&source, &manifest, first_epoch)?;
+            installed.lost_blocks = copy_checkpoint(&source, host, &stores, needed)?;
+        }
+        map_in_waves(host, Stage::CopyingLog, &self.runs(0), Run::blocks, |run| {
+            Ok(write_missing(&stores, &run.read(&source)?)?)
+        })?;
+        let new_blocks: Vec<Block> = self.new_blocks().map(|it| it.block().clone()).collect();
+        write_missing(&stores, &new_blocks)?;
+
+        for destination in unfinished {
+            self.write_superblock(destination, floor)?;
+            write_padded(&*destination.disk, self.marker_file(), FLAG_BLOCK, MAGIC)?;
+        }
+        Ok(installed)
+    }
+
+    /// A recovery's file, so that a disk which later loses its superblock can still rejoin.
+    fn marker_file(&self) -> FileName {
+        FileName::Recovery(self.founding.incarnation)
+    }
+
+    fn progress_on(&self, destination: &Destination) -> Result<Progress, RestoreError> {
+        let Destination { disk, replica, .. } = destination;
+        let file = self.marker_file();
+        let marker = Marker::read(&**disk, file)?;
+        if marker.is_none() && disk.list()?.iter().all(|&other| other == file) {
+            return Ok(Progress::Empty);
+        }
+        if marker.is_none_or(|marker| marker.replica != *replica) {
+            return Err(RestoreError::NotEmpty(*replica));
+        }
+        let is_flagged = disk
+            .read(file, FLAG_BLOCK, 1)
+            .is_ok_and(|flag| flag.starts_with(MAGIC));
+        let reading = read_own_superblock(&**disk, Some((&self.cluster, *replica)))?;
+        let Ok((Superblock { state, .. }, _)) = Superblock::decode(&reading) else {
+            // A finished disk that has lost its superblock may have acknowledged anything since.
+            return if is_flagged {
+                Err(RestoreError::NotEmpty(*replica))
+            } else {
+                Ok(Progress::Begun)
+            };
+        };
+        if state.critical.membership != Membership::Member(self.founding) {
+            return Err(RestoreError::NotEmpty(*replica));
+        }
+        let is_unused =
+            state.critical.hard_state == self.first_state(Floor::default()).critical.hard_state;
+        Ok(if is_unused && !is_flagged {
+            Progress::Begun
+        } else {
+            Progress::Finished
+        })
+    }
+
+    /// The state of a replica in a view that started from the restored log, and committed it.
+    fn first_state(&self, floor: Floor) -> State {
+        let view = self.founding.first_view();
+        let mut state = State {
+            head: self.head(),
+            ..State::default()
+        };
+        state.hints.commit = self.head();
+        state.critical.hard_state = HardState {
+            view,
+            log_view: view,
+            empty: false,
+            ceiling: None,
+        };
+        state.critical.membership = Membership::Member(self.founding);
+        state.critical.checkpoint = self.base;
+        state.critical.floor = floor;
+        state
+    }
+
+    fn write_superblock(&self, destination: &Destination, floor: Floor) -> io::Result<()> {
+        let &Destination {
+            ref disk,
+            replica: me,
+            seed,
+        } = destination;
+        let superblock = Superblock {
+            cluster: self.cluster.clone(),
+            me,
+            state: self.first_state(floor),
+        };
+        let reading = read_own_superblock(&**disk, Some((&self.cluster, me)))?;
+        let mut writer = Writer::resume(&reading, DirectoryId(seed));
+        superblock.write(&**disk, &mut writer, Change::Other)?;
+        superblock.write(&**disk, &mut writer, Change::Growth)
+    }
+}
+
+/// Copies a checkpoint's tables and history, and gives the log blocks that could not be had.
+fn copy_checkpoint(
+    source: &Source,
+    host: &dyn Host,
+    stores: &[Store],
+    needed: Needed,
+) -> Result<Vec<u64>, RestoreError> {
+    let mut extents = Extent::of_tables(source, needed.tables);
+    extents.extend(Extent::of_log(source, &needed.segments));
+    let lost = map_in_waves(
+        host,
+        Stage::CopyingCheckpoint,
+        &extents,
+        Extent::blocks,
+        |extent| {
+            let mut blocks = Vec::new();
+            let mut lost = Vec::new();
+            for result in source.store().read_each(&extent.names(source)?) {
+                match result.map_err(|damage| source.explain(damage)) {
+                    Ok(block) => blocks.push(block),
+                    Err(RestoreError::Missing(Address::Log(index))) => lost.push(index),
+                    Err(error) => return Err(error),
+                }
+            }
+            write_missing(stores, &blocks)?;
+            Ok(lost)
+        },
+    )?;
+    Ok(lost.concat())
+}
+
+/// Makes the blocks durable on each disk, writing those that it does not have already.
+fn write_missing(stores: &[Store], blocks: &[Block]) -> io::Result<()> {
+    let names: Vec<BlockRef> = blocks.iter().map(Block::name).collect();
+    for store in stores {
+        let found = store.check_durable(&names);
+        let missing = blocks.iter().zip(found).filter(|(_, found)| found.is_err());
+        store.write(&missing.map(|(block, _)| block.clone()).collect::<Vec<_>>())?;
+    }
+    Ok(())
+}

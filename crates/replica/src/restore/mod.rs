@@ -1,0 +1,179 @@
+//! Making a new cluster from the archive and from surviving disks, and checking that the archive
+//! would allow it: the logic behind `mendlog restore` and `mendlog archive verify`.
+//!
+//! 1. [`Plan::new`] chooses a base checkpoint, follows the log from there by its hashes, and adds a
+//!    `Restored` entry. It writes nothing.
+//! 2. [`Plan::claim`] saves the plan on each new disk, so that an interrupted run can be resumed.
+//! 3. [`Plan::publish`] puts the plan and any salvaged blocks in the archive, where other machines
+//!    find them, and tells the old cluster to stop.
+//! 4. [`Plan::install`] copies the blocks to the disks, and writes their superblocks last.
+//!
+//! Every step can be repeated. The disks then look like those of a cluster that was stopped with
+//! everything committed, so the replicas need no special start.
+//!
+//! All calls block. A [`Host`] supplies threads and shows progress, and has no effect on any
+//! result. `docs/design/restore.md` has the argument.
+
+mod chain;
+mod extent;
+mod install;
+mod plan;
+mod publish;
+mod replay;
+mod salvage;
+mod source;
+mod verify;
+
+use std::io;
+
+use mendlog_archive::{MetadataError, Outage};
+use mendlog_base::{Position, ReplicaId};
+use mendlog_store::Address;
+use parking_lot::Mutex;
+
+pub use chain::Target;
+pub use install::{Destination, History, Installed};
+pub use plan::{Plan, Settings};
+pub use replay::{Replay, Replayed};
+pub use salvage::SalvageReport;
+pub use source::Sources;
+pub use verify::{ArchiveCheck, Checked, MissingBlocks};
+
+use crate::recovery::RecoveryError;
+
+/// How many parts of the log or of tables are in flight at once. That is 64 MiB, and enough to
+/// hide the latency of a distant store.
+const PARTS_AT_ONCE: usize = 16;
+
+/// What a restore needs from the world besides disks and buckets.
+pub trait Host: Sync {
+    /// Calls `task` with each number below `count`, on any threads, and waits for them all.
+    fn run_all(&self, count: usize, task: &(dyn Fn(usize) + Sync)) {
+        (0..count).for_each(task);
+    }
+
+    /// Reports how many of a stage's blocks have been dealt with.
+    fn progress(&self, _stage: Stage, _done: u64, _total: u64) {}
+}
+
+/// A [`Host`] with one thread and no display.
+pub struct Sequential;
+
+impl Host for Sequential {}
+
+/// A long-running part of a restore or a check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Reading a base checkpoint, to see that it is whole.
+    CheckingCheckpoint,
+    /// Following the log from there.
+    FollowingLog,
+    /// Following it back from the end of the surviving disks.
+    Salvaging,
+    /// Putting salvaged blocks in the archive.
+    Publishing,
+    /// Copying a checkpoint and the history before it.
+    CopyingCheckpoint,
+    /// Copying the log after the checkpoint.
+    CopyingLog,
+    /// Reading back all that a store holds.
+    Verifying,
+    /// Applying the log again.
+    Replaying,
+}
+
+/// Why a restore or a check could not go on.
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    /// A store gave no answer. That is never taken to mean that it lacks something.
+    #[error("cannot use the archive: {0}")]
+    Unavailable(#[from] Outage),
+    /// No store has an identity object.
+    #[error("the archive holds no ledger")]
+    EmptyArchive,
+    /// The stores, or the stores and the disks, are of different ledgers.
+    #[error("the stores and disks that were given do not all hold the same ledger")]
+    MixedLedgers,
+    /// The newest incarnations are rivals, and nothing says which is wanted.
+    #[error("the archive has several newest incarnations: {0:?}")]
+    Ambiguous(Vec<u64>),
+    /// The archive has no such incarnation, or no plan for it.
+    #[error("the archive has no incarnation {0}")]
+    UnknownIncarnation(u64),
+    /// The surviving disks are from before a later restore or recovery.
+    #[error("the salvaged disks are not of incarnation {0}, which is the one being restored")]
+    StaleDisks(u64),
+    /// A surviving disk could not be surveyed, or the disks disagree. The index is that of the
+    /// disk, if one alone is to blame.
+    #[error("{1}")]
+    Salvage(Option<usize>, RecoveryError),
+    /// Two different logs claim to be committed, which takes a copy of the cluster.
+    #[error("there are two different committed logs, at or before position {0}")]
+    Forked(Position),
+    /// The log ends before the position that was asked for.
+    #[error("the log that can be restored ends at position {0}")]
+    BeyondEnd(Position),
+    /// A block that is needed has no intact copy in any source.
+    #[error("no store or disk that was given has an intact copy of {0}")]
+    Missing(Address),
+    /// Another restore has replaced this one, or was made at the same time.
+    #[error("this restore has been overtaken by incarnation {0}")]
+    Overtaken(u64),
+    /// A directory is neither empty nor part of this restore.
+    #[error("it holds something other than this restore for replica {0}")]
+    NotEmpty(ReplicaId),
+    /// A new directory would be an old copy of a cluster that has moved on.
+    #[error("the restored cluster has already logged new entries")]
+    HasRun,
+    /// The log has an entry that only a newer version can apply.
+    #[error("the entry at position {0} is of a kind that this version of mendlog does not know")]
+    UnknownEntry(Position),
+    /// Replaying the log gave other outcomes, or another checkpoint, than the archive has.
+    #[error("replaying the log to position {0} does not give what the archive holds")]
+    Diverged(Position),
+    /// A local disk failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl From<MetadataError> for RestoreError {
+    fn from(error: MetadataError) -> Self {
+        Self::Unavailable(error.into())
+    }
+}
+
+/// Applies `work` to all the items at once, and gives the results in order, or the first error.
+fn map_all<T: Sync, R: Send>(
+    host: &dyn Host,
+    items: &[T],
+    work: impl Fn(&T) -> Result<R, RestoreError> + Sync,
+) -> Result<Vec<R>, RestoreError> {
+    let results: Vec<_> = items.iter().map(|_| Mutex::new(None)).collect();
+    host.run_all(items.len(), &|nth| {
+        *results[nth].lock() = Some(work(&items[nth]))
+    });
+    let results = results.into_iter().map(Mutex::into_inner);
+    results
+        .map(|result| result.expect("the host runs every task"))
+        .collect()
+}
+
+/// Applies `work` to the items, [`PARTS_AT_ONCE`] at a time, and reports progress by their
+/// `blocks`.
+fn map_in_waves<T: Sync, R: Send>(
+    host: &dyn Host,
+    stage: Stage,
+    items: &[T],
+    blocks: impl Fn(&T) -> u64,
+    work: impl Fn(&T) -> Result<R, RestoreError> + Sync,
+) -> Result<Vec<R>, RestoreError> {
+    let total = items.iter().map(&blocks).sum();
+    let mut done = 0;
+    let mut results = Vec::with_capacity(items.len());
+    for wave in items.chunks(PARTS_AT_ONCE) {
+        results.extend(map_all(host, wave, &work)?);
+        done += wave.iter().map(&blocks).sum::<u64>();
+        host.progress(stage, done, total);
+    }
+    Ok(results)
+}

@@ -1,0 +1,347 @@
+//! Deciding what a restored cluster will hold. A plan is made once, and then carried out on any
+//! number of machines, so that they agree even if the archive changes meanwhile.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Hash, Head};
+use mendlog_ledger::{Caller, ClientId, Control, Operation, Request, RequestId, Restored};
+use mendlog_state::{Checkpoint, Manifest};
+use mendlog_store::{Batch, LogBlock};
+
+use super::chain::{Chain, Run, Target};
+use super::extent::{Extent, Needed};
+use super::install::History;
+use super::salvage::{self, SalvageReport};
+use super::source::{Contents, Source, Sources};
+use super::{Host, RestoreError, Stage, map_in_waves};
+use crate::recovery::Report;
+use crate::{Cluster, Founding};
+
+/// The high half of the client ID under which a `Restored` entry is logged. The low half is the new
+/// incarnation, so the request has never run before.
+const RESTORE_CLIENT: u64 = u64::from_be_bytes(*b"restored");
+
+/// What the operator asks of a restore.
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// How much of the log to keep.
+    pub target: Target,
+    /// The incarnation to restore, if not the newest.
+    pub from: Option<u64>,
+    /// The new cluster's name, if not the old one's.
+    pub name: Option<String>,
+    /// How many replicas it has, if not as many as the old one.
+    pub replicas: Option<u8>,
+    /// Makes a copy for a drill. Nothing is written to the archive, and the real cluster goes on.
+    pub is_rehearsal: bool,
+}
+
+/// What a restored cluster will hold.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Plan {
+    /// The new cluster.
+    pub cluster: Cluster,
+    /// The same ledger, in a new incarnation. The incarnation also names the plan.
+    pub founding: Founding,
+    /// The incarnation that is restored.
+    pub parent: u64,
+    /// What was asked for.
+    pub target: Target,
+    /// Whether this is only a drill.
+    pub is_rehearsal: bool,
+    /// Whether it was planned with an archive. Otherwise it depends on the salvaged disks alone.
+    pub has_archive: bool,
+    /// The checkpoint that the replicas will load. `None` if they replay the log from its start.
+    pub base: Option<Checkpoint>,
+    /// The position and time of the last entry that is kept.
+    pub kept: Head,
+    /// How much of that the parent's objects in the archive hold. The rest is uploaded anew.
+    pub fork: Head,
+    /// How many blocks the archive lists beyond a hole in its log. They cannot be restored.
+    pub stranded_blocks: u64,
+    /// `None` if no disks were given, or the archive alone reaches the target.
+    pub salvage: Option<SalvageReport>,
+    /// The parent's whole batches after the base.
+    chain: Chain,
+    /// What follows them: perhaps the first requests of one more batch, and then `Restored`.
+    new_batches: Vec<Batch>,
+}
+
+/// The ledger and incarnation that a plan starts from.
+struct Parent {
+    founding: Founding,
+    cluster: Cluster,
+    /// The generation that the new incarnation gets.
+    next_generation: u64,
+    disks: Option<Report>,
+}
+
+impl Plan {
+    /// Plans a restore, reading all that it cannot do without. It writes nothing.
+    pub fn new(
+        sources: &Sources,
+        settings: &Settings,
+        host: &dyn Host,
+    ) -> Result<Self, RestoreError> {
+        let parent = Parent::find(sources, settings.from)?;
+        let Founding {
+            ledger,
+            incarnation,
+        } = parent.founding;
+        let geometry = parent.cluster.geometry;
+        let source = Source::new(sources, ledger, geometry, &[incarnation])?;
+        let target = settings.target;
+        let has_archive = !sources.buckets.is_empty();
+
+        let checkpoints = match &parent.disks {
+            Some(report) if !has_archive => salvage::checkpoints(&source, report)?,
+            _ => source.epochs()?.iter().map(|epoch| epoch.base).collect(),
+        };
+        let (earlier, later) =
+            checkpoints.split_at(checkpoints.partition_point(|it| target.keeps(it.head)));
+        // Other machines have only the archive, so that is where the checkpoint must be whole.
+        let shared = match has_archive {
+            true => Source::new(
+                &Sources {
+                    disks: Vec::new(),
+                    ..sources.clone()
+                },
+                ledger,
+                geometry,
+                &[incarnation],
+            )?,
+            false => source.clone(),
+        };
+        let base = newest_usable(&shared, host, earlier)?;
+
+        let start = base.map_or(Head::GENESIS, |base| base.head);
+        let limit = later.first().map_or(u64::MAX, |next| next.head.blocks);
+        let (mut chain, listed_end) = Chain::follow(&source, host, start, target, limit)?;
+        let archived = chain.end();
+        let salvage = match &parent.disks {
+            Some(report) if target.keeps(archived) => {
+                Some(salvage::extend(&mut chain, &source, host, report)?)
+            }
+            _ => None,
+        };
+        let end = chain.end();
+        let stranded_blocks = if target.keeps(end) {
+            listed_end.saturating_sub(end.blocks)
+        } else {
+            0
+        };
+        if matches!(target, Target::Position(position) if position > end.position) {
+            return Err(RestoreError::BeyondEnd(end.position));
+        }
+        let last_block_of = |kept: Head| parent_block(&source, &chain, kept);
+        let mut cut = chain.clone();
+        let partial = cut.cut(&source, target)?;
+        let kept = partial.as_ref().map_or(cut.end(), Batch::head);
+        let parent_hash = last_block_of(kept)?;
+
+        let cluster = Cluster {
+            name: settings.name.clone().unwrap_or(parent.cluster.name),
+            replicas: settings.replicas.unwrap_or(parent.cluster.replicas),
+            geometry,
+        };
+        let identity = (&cluster, parent.founding, parent.next_generation, kept);
+        let identity = Hash::of(&borsh::to_vec(&identity)?).short();
+        let is_copy = settings.is_rehearsal || parent.founding.is_rehearsal();
+        let founding = Founding::recovered(ledger, parent.next_generation, identity, is_copy);
+        let restored = Restored {
+            incarnation: founding.incarnation,
+            parent: incarnation,
+            parent_hash,
+        };
+        Ok(Self {
+            cluster,
+            founding,
+            parent: incarnation,
+            target,
+            is_rehearsal: settings.is_rehearsal,
+            has_archive,
+            base,
+            kept,
+            fork: archived.min(cut.end()),
+            stranded_blocks,
+            salvage,
+            chain: cut,
+            new_batches: partial
+                .into_iter()
+                .chain([seal_restored(founding, kept, restored)])
+                .collect(),
+        })
+    }
+
+    /// The end of the restored log, whose last entry is the `Restored` one.
+    pub fn head(&self) -> Head {
+        self.new_batches.last().map_or(self.kept, Batch::head)
+    }
+
+    /// The blocks that no earlier incarnation has.
+    pub(super) fn new_blocks(&self) -> impl Iterator<Item = &LogBlock> {
+        self.new_batches.iter().flat_map(Batch::blocks)
+    }
+
+    /// The parent's log from block `from`, or from the base if that is later.
+    pub(super) fn runs(&self, from: u64) -> Vec<Run> {
+        self.chain.runs(from.max(self.chain.start().blocks))
+    }
+
+    /// Reads the new incarnation's blocks, whether or not the plan has been published.
+    pub(super) fn source(&self, sources: &Sources) -> Result<Source, RestoreError> {
+        let incarnations = [self.founding.incarnation, self.parent];
+        Source::new(
+            sources,
+            self.founding.ledger,
+            self.cluster.geometry,
+            &incarnations,
+        )
+    }
+}
+
+impl Parent {
+    fn find(sources: &Sources, wanted: Option<u64>) -> Result<Self, RestoreError> {
+        if sources.buckets.is_empty() {
+            return Ok(Self::of_disks(salvage::survey(&sources.disks, None)?));
+        }
+        let contents = Contents::read(&sources.buckets)?;
+        let founding = contents.choose(wanted)?;
+        let identity = &contents.identity;
+        let first_cluster = Cluster {
+            name: identity.cluster.clone(),
+            replicas: identity.replicas,
+            geometry: identity.geometry,
+        };
+        // The identity describes the first cluster, and each restore may have changed that.
+        let mut cluster = first_cluster;
+        let earlier = contents
+            .foundings()
+            .map(|it| it.0)
+            .filter(|it| it.incarnation <= founding.incarnation);
+        for earlier in earlier.filter(|it| it.is_rehearsal() == founding.is_rehearsal()) {
+            if let Some(plan) = Plan::read(sources, earlier, identity.geometry)? {
+                cluster = plan.cluster;
+            }
+        }
+        let generations = contents.foundings().map(|(it, _)| it.generation());
+        let next_generation = generations.max().unwrap_or(0) + 1;
+        let archived = Self {
+            founding,
+            cluster,
+            next_generation,
+            disks: None,
+        };
+        if sources.disks.is_empty() {
+            return Ok(archived);
+        }
+
+        let report = salvage::survey(&sources.disks, Some(archived.cluster.clone()))?;
+        let had_superblock = report.previous.is_some();
+        let disks = Self::of_disks(report);
+        if disks.founding.ledger != founding.ledger {
+            return Err(RestoreError::MixedLedgers);
+        }
+        let next_generation = next_generation.max(disks.next_generation);
+        let is_same = match had_superblock {
+            true => disks.founding == founding,
+            false => disks.next_generation == founding.generation() + 1,
+        };
+        if is_same {
+            Ok(Self {
+                founding,
+                next_generation,
+                ..disks
+            })
+        } else if wanted.is_none() && disks.founding.generation() > founding.generation() {
+            // The cluster was recovered, and had yet to reach the archive.
+            Ok(Self {
+                next_generation,
+                ..disks
+            })
+        } else {
+            Err(RestoreError::StaleDisks(founding.incarnation))
+        }
+    }
+
+    fn of_disks(report: Report) -> Self {
+        Self {
+            founding: report.previous.unwrap_or(Founding {
+                incarnation: 0,
+                ..report.founding
+            }),
+            cluster: report.cluster.clone(),
+            next_generation: report.founding.generation(),
+            disks: Some(report),
+        }
+    }
+}
+
+/// The newest of these checkpoints whose tables can be read. Those are all derived from the log, so
+/// an older checkpoint, or none, costs only a longer replay.
+fn newest_usable(
+    source: &Source,
+    host: &dyn Host,
+    checkpoints: &[Checkpoint],
+) -> Result<Option<Checkpoint>, RestoreError> {
+    for &checkpoint in checkpoints.iter().rev() {
+        match check_tables(source, host, checkpoint) {
+            Err(RestoreError::Missing(_)) => {}
+            result => return result.map(|()| Some(checkpoint)),
+        }
+    }
+    Ok(None)
+}
+
+fn check_tables(
+    source: &Source,
+    host: &dyn Host,
+    checkpoint: Checkpoint,
+) -> Result<(), RestoreError> {
+    let manifest =
+        Manifest::read_listing(source.store(), checkpoint).map_err(|it| source.explain(it))?;
+    let history = if source.archives().is_empty() {
+        History::All
+    } else {
+        History::Recent
+    };
+    let needed = Needed::of(source, &manifest, history.first_epoch(&manifest))?;
+    let extents = Extent::of_tables(source, needed.tables);
+    map_in_waves(
+        host,
+        Stage::CheckingCheckpoint,
+        &extents,
+        Extent::blocks,
+        |extent| extent.read(source).map(drop),
+    )?;
+    Ok(())
+}
+
+/// The hash of the parent's own version of the block in which `kept` ends.
+fn parent_block(source: &Source, chain: &Chain, kept: Head) -> Result<Hash, RestoreError> {
+    if kept.blocks == chain.start().blocks {
+        return Ok(kept.hash);
+    }
+    let run = chain.runs(kept.blocks - 1)[0];
+    Ok(run.read(source)?[0].hash())
+}
+
+/// Seals the `Restored` entry. It takes the time of the entry before it, so that the same plan
+/// gives the same bytes, and no hold seems overdue because of it.
+fn seal_restored(founding: Founding, kept: Head, restored: Restored) -> Batch {
+    let client = ClientId(u128::from(RESTORE_CLIENT) << 64 | u128::from(founding.incarnation));
+    let id = RequestId {
+        caller: Caller::Operator,
+        client,
+        number: 1,
+    };
+    let request = Request::new(id, &[Operation::Control(Control::Restored(restored))]);
+    let request = request.expect("a new incarnation is not 0");
+    mendlog_state::seal(
+        founding.ledger,
+        kept,
+        founding.first_view(),
+        kept.time,
+        &[request],
+        &[],
+    )
+}

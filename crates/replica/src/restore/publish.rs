@@ -1,0 +1,167 @@
+//! Putting a plan in the archive, and finding it there again.
+//!
+//! The new incarnation's origin is written last, since that is what makes it exist. By then the
+//! store has all that another machine needs to carry the plan out, and the old cluster has been
+//! told to stop.
+
+use mendlog_archive::{Archive, BucketId, Fork, Identity, MetadataError, Origin};
+use mendlog_base::Hash;
+use mendlog_store::{Block, Geometry};
+
+use super::chain::Run;
+use super::source::{Contents, Sources};
+use super::{Host, Plan, RestoreError, Stage, map_in_waves};
+use crate::Founding;
+
+impl Plan {
+    /// Reads the published plan that made an incarnation, if there is one.
+    pub fn published(sources: &Sources, incarnation: u64) -> Result<Option<Self>, RestoreError> {
+        if sources.buckets.is_empty() {
+            return Ok(None);
+        }
+        let identity = Contents::read(&sources.buckets)?.identity;
+        Self::read(
+            sources,
+            Founding {
+                ledger: identity.ledger,
+                incarnation,
+            },
+            identity.geometry,
+        )
+    }
+
+    pub(super) fn read(
+        sources: &Sources,
+        founding: Founding,
+        geometry: Geometry,
+    ) -> Result<Option<Self>, RestoreError> {
+        for bucket in &sources.buckets {
+            let archive = Archive::new(
+                bucket.clone(),
+                founding.ledger,
+                founding.incarnation,
+                geometry,
+            );
+            match archive.plan::<Self>() {
+                Ok(plan) if plan.founding == founding => return Ok(Some(plan)),
+                Ok(_) | Err(MetadataError::Absent | MetadataError::Damaged) => {}
+                Err(other) => return Err(other.into()),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether the archive shows that the restored cluster has logged anything of its own.
+    pub fn has_run(&self, sources: &Sources) -> Result<bool, RestoreError> {
+        let end = self.head().blocks;
+        for archive in self.archives(sources, self.founding.incarnation) {
+            if archive.last_listed(end..end + 1)? > end {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Makes the new incarnation the ledger's newest in every store, and tells the earlier ones to
+    /// stop. For a rehearsal, or without an archive, it does nothing.
+    pub fn publish(&self, sources: &Sources, host: &dyn Host) -> Result<(), RestoreError> {
+        if self.is_rehearsal || !self.has_archive {
+            return Ok(());
+        }
+        let earlier = self.check_rivals(sources)?;
+        let mut unpublished = Vec::new();
+        for archive in self.archives(sources, self.founding.incarnation) {
+            self.identity(&archive).claim(archive.bucket())?;
+            match archive.origin() {
+                Ok(_) => {}
+                Err(MetadataError::Absent | MetadataError::Damaged) => unpublished.push(archive),
+                Err(other) => return Err(other.into()),
+            }
+        }
+        if !unpublished.is_empty() {
+            self.upload(sources, host, &unpublished)?;
+        }
+        for incarnation in earlier {
+            for archive in self.archives(sources, incarnation) {
+                archive.supersede(self.founding.incarnation)?;
+            }
+        }
+        let fork = Fork {
+            incarnation: self.parent,
+            head: self.fork,
+        };
+        for archive in &unpublished {
+            archive.put_origin(Origin { parent: Some(fork) })?;
+        }
+        // Of two restores that are published at once, at least one sees the other here.
+        self.check_rivals(sources).map(drop)
+    }
+
+    /// Fails if the archive has an incarnation that is as new as this one. Otherwise it gives those
+    /// that must be told to stop.
+    fn check_rivals(&self, sources: &Sources) -> Result<Vec<u64>, RestoreError> {
+        let contents = Contents::read(&sources.buckets)?;
+        if contents.identity.ledger != self.founding.ledger {
+            return Err(RestoreError::MixedLedgers);
+        }
+        let mut earlier = vec![self.parent];
+        for (other, _) in contents.foundings() {
+            if other == self.founding || other.is_rehearsal() != self.founding.is_rehearsal() {
+                continue;
+            }
+            if other.generation() >= self.founding.generation() {
+                return Err(RestoreError::Overtaken(other.incarnation));
+            }
+            earlier.extend(Some(other.incarnation).filter(|&it| it != self.parent));
+        }
+        Ok(earlier)
+    }
+
+    /// Uploads the log from the fork on, and then the plan.
+    fn upload(
+        &self,
+        sources: &Sources,
+        host: &dyn Host,
+        archives: &[Archive],
+    ) -> Result<(), RestoreError> {
+        let source = self.source(sources)?;
+        let put = |blocks: &[Block]| -> Result<(), RestoreError> {
+            Ok(archives
+                .iter()
+                .try_for_each(|archive| archive.put_and_verify(blocks))?)
+        };
+        let salvaged = self.runs(self.fork.blocks);
+        map_in_waves(host, Stage::Publishing, &salvaged, Run::blocks, |run| {
+            put(&run.read(&source)?)
+        })?;
+
+        let new_blocks: Vec<Block> = self.new_blocks().map(|it| it.block().clone()).collect();
+        let part_of = |block: &Block| block.address().index() / source.part_blocks();
+        new_blocks
+            .chunk_by(|a, b| part_of(a) == part_of(b))
+            .try_for_each(put)?;
+        Ok(archives
+            .iter()
+            .try_for_each(|archive| archive.put_plan(self))?)
+    }
+
+    fn archives(&self, sources: &Sources, incarnation: u64) -> Vec<Archive> {
+        let (ledger, geometry) = (self.founding.ledger, self.cluster.geometry);
+        let buckets = sources.buckets.iter().cloned();
+        buckets
+            .map(|bucket| Archive::new(bucket, ledger, incarnation, geometry))
+            .collect()
+    }
+
+    /// The identity that a store gets if it has none, such as one that replaces a lost store.
+    fn identity(&self, archive: &Archive) -> Identity {
+        let unique = format!("{} {}", self.founding, archive.bucket().name());
+        Identity {
+            ledger: self.founding.ledger,
+            bucket: BucketId(Hash::of(unique.as_bytes()).short()),
+            cluster: self.cluster.name.clone(),
+            replicas: self.cluster.replicas,
+            geometry: self.cluster.geometry,
+        }
+    }
+}

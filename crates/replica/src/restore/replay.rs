@@ -1,0 +1,192 @@
+//! Applying the archived log again, to show that it gives the archived outcomes.
+//!
+//! The state machine is deterministic, and writes the same tables as the replicas did. So the root
+//! hash of each segment index stands for all of that segment's outcomes, and the root hash of a
+//! base checkpoint for every balance, hold and client.
+
+use std::sync::Arc;
+
+use mendlog_base::{Hash, Head, Position};
+use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, StateMachine};
+use mendlog_store::{Batch, Block, Disk, Fault, FileName, Store, TableKind};
+
+use super::chain::Run;
+use super::extent::Extent;
+use super::source::Source;
+use super::{ArchiveCheck, Host, PARTS_AT_ONCE, RestoreError, Stage, map_all, map_in_waves};
+
+/// A replay that has reached the end of some epoch.
+pub struct Replay<'a> {
+    check: &'a ArchiveCheck,
+    /// On the scratch disk, reading through to the archive.
+    store: Store,
+    state: StateMachine,
+    applied: Head,
+    /// Blocks of a batch whose end has yet to be read.
+    unapplied: Vec<Block>,
+    /// The newest checkpoint that the replay has made.
+    checkpoint: Option<Checkpoint>,
+}
+
+/// Where a replay ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replayed {
+    /// The last entry that was applied.
+    pub position: Position,
+    /// The state hash there, as a replica would give it.
+    pub state_hash: Hash,
+}
+
+impl<'a> Replay<'a> {
+    /// Loads the state at the start of epoch `first`. `scratch` must be empty, and needs room for a
+    /// checkpoint or two. `seed` keys the tables in memory, and has no effect on any result.
+    pub fn start(
+        check: &'a ArchiveCheck,
+        first: usize,
+        scratch: Arc<dyn Disk>,
+        seed: u64,
+        host: &dyn Host,
+    ) -> Result<Self, RestoreError> {
+        let source = &check.source;
+        let store = source.behind(scratch);
+        let mut manifest = None;
+        if let Some(before) = check.epochs()[..first].last() {
+            store.set_floor(before.floor_after());
+            let base = Manifest::read(&store, before.base).map_err(|it| source.explain(it))?;
+            let extents = Extent::of_tables(source, base.tables());
+            map_in_waves(
+                host,
+                Stage::CopyingCheckpoint,
+                &extents,
+                Extent::blocks,
+                |extent| Ok(store.write(&extent.read(source)?)?),
+            )?;
+            manifest = Some(base);
+        }
+        let applied = manifest
+            .as_ref()
+            .map_or(Head::GENESIS, |it| it.checkpoint.head);
+        let state = StateMachine::open(&store, manifest, seed)
+            .finish()
+            .map_err(|it| explain(source, it))?;
+        Ok(Self {
+            check,
+            store,
+            state,
+            applied,
+            unapplied: Vec::new(),
+            checkpoint: None,
+        })
+    }
+
+    /// Replays the next epoch, and compares its outcomes and its base checkpoint with the
+    /// archive's.
+    pub fn replay_epoch(&mut self, epoch: &Epoch, host: &dyn Host) -> Result<(), RestoreError> {
+        assert_eq!(epoch.start, self.applied, "epochs are replayed in order");
+        let source = &self.check.source;
+        for segment in epoch
+            .segments(source.store())
+            .map_err(|it| source.explain(it))?
+        {
+            for wave in Extent::of_log(source, &[segment]).chunks(PARTS_AT_ONCE) {
+                self.apply(map_all(host, wave, |extent| extent.read(source))?.concat())?;
+                let done = self.applied.blocks - epoch.start.blocks;
+                host.progress(
+                    Stage::Replaying,
+                    done,
+                    epoch.end.blocks - epoch.start.blocks,
+                );
+            }
+            self.compare(segment)?;
+            self.remove_unneeded()?;
+        }
+        if self.checkpoint != Some(epoch.base) {
+            return Err(RestoreError::Diverged(epoch.end.position));
+        }
+        self.store.set_floor(epoch.floor_after());
+        Ok(())
+    }
+
+    /// Replays the log after the last epoch. The archive has no outcomes for that yet, so the
+    /// result is for comparing with a replica's state hash.
+    pub fn finish(mut self, host: &dyn Host) -> Result<Replayed, RestoreError> {
+        let source = &self.check.source;
+        let (chain, _) = self.check.follow_tail(host)?;
+        assert_eq!(chain.start(), self.applied, "every epoch is replayed first");
+        for wave in chain.runs(0).chunks(PARTS_AT_ONCE) {
+            self.apply(map_all(host, wave, |run: &Run| run.read(source))?.concat())?;
+            self.remove_unneeded()?;
+            let start = chain.start().blocks;
+            host.progress(
+                Stage::Replaying,
+                self.applied.blocks - start,
+                chain.end().blocks - start,
+            );
+        }
+        let (position, state_hash) = self
+            .state
+            .state_hash()
+            .finish()
+            .map_err(|it| explain(source, it))?;
+        Ok(Replayed {
+            position,
+            state_hash,
+        })
+    }
+
+    /// Applies the whole batches that these blocks complete, and does all the maintenance that is
+    /// due.
+    fn apply(&mut self, blocks: Vec<Block>) -> Result<(), RestoreError> {
+        let source = &self.check.source;
+        self.unapplied.extend(blocks);
+        let start = self.applied.blocks;
+        for batch in Batch::split(self.unapplied.iter().cloned()) {
+            if !batch.follows(self.applied) {
+                return Err(RestoreError::Diverged(batch.stamp().first));
+            }
+            let resolved = self.state.resolve(batch).map_err(|it| source.explain(it))?;
+            if let Some(position) = resolved.unknown_entry() {
+                return Err(RestoreError::UnknownEntry(position));
+            }
+            self.state
+                .apply(&resolved)
+                .map_err(|it| source.explain(it))?;
+            self.applied = resolved.batch().head();
+            while let Some(mut task) = self.state.next_maintenance_task() {
+                let manifest = task.work.finish().map_err(|it| explain(source, it))?;
+                self.checkpoint = manifest.map(|it| it.checkpoint).or(self.checkpoint);
+            }
+        }
+        self.unapplied
+            .drain(..(self.applied.blocks - start) as usize);
+        Ok(())
+    }
+
+    fn compare(&self, archived: SegmentIndex) -> Result<(), RestoreError> {
+        let (segments, _) = self.state.tables();
+        if segments.last() == Some(&archived) {
+            Ok(())
+        } else {
+            Err(RestoreError::Diverged(archived.end.position))
+        }
+    }
+
+    /// Keeps the scratch disk from growing with the log. Applying never reads a segment index.
+    fn remove_unneeded(&self) -> Result<(), RestoreError> {
+        for file in self.store.disk().list()? {
+            if let FileName::Table(name) = file
+                && (name.kind == TableKind::SegmentIndex || !self.state.needs(name))
+            {
+                self.store.disk().remove(file)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn explain(source: &Source, fault: Fault) -> RestoreError {
+    match fault {
+        Fault::Damage(damage) => source.explain(damage),
+        Fault::Write(error) => error.into(),
+    }
+}

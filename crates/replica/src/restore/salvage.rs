@@ -1,0 +1,133 @@
+//! Taking the end of the log from the disks that survive, since the archive is a moment behind.
+//!
+//! The choice of log and the proof that it is complete are those of [`recovery`](crate::recovery).
+//! The difference is that the disks are only read, and their blocks go to a new cluster.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Head, ReplicaId};
+use mendlog_state::Checkpoint;
+use mendlog_store::{Disk, LogBlock};
+
+use super::chain::Chain;
+use super::extent::parts;
+use super::source::Source;
+use super::{Host, RestoreError, Stage};
+use crate::Cluster;
+use crate::recovery::{
+    self, Assignment, RecoveryError, Report, Survey, Verdict, checkpoints_on_disk,
+};
+
+/// What the surviving disks added to a plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SalvageReport {
+    /// How many disks show that they acknowledged nothing beyond the log that was found.
+    pub witnesses: u8,
+    /// How many it takes for one of them to be in every majority.
+    pub witnesses_needed: u8,
+    /// Whether every acknowledged entry is in that log, provided that no witness is an old copy of
+    /// its disk. It is false if the archive shows that they are old.
+    pub is_complete: bool,
+}
+
+/// Surveys the disks, and chooses the log to keep. `cluster` is assumed for disks that have lost
+/// their superblocks, if no other disk says.
+pub(super) fn survey(
+    disks: &[Arc<dyn Disk>],
+    cluster: Option<Cluster>,
+) -> Result<Report, RestoreError> {
+    let blame = |nth| move |error| RestoreError::Salvage(Some(nth), error);
+    let mut surveys = Vec::new();
+    let mut unassigned = Vec::new();
+    for (nth, disk) in disks.iter().enumerate() {
+        match Survey::take(disk.clone(), None) {
+            Err(RecoveryError::Unassigned) => unassigned.push(nth),
+            survey => surveys.push((nth, survey.map_err(blame(nth))?)),
+        }
+    }
+    // Such a disk is never a witness, so it does not matter which number it gets.
+    if let Some(cluster) = surveys
+        .first()
+        .map(|(_, it)| it.cluster().clone())
+        .or(cluster)
+    {
+        let taken: Vec<ReplicaId> = surveys.iter().map(|(_, it)| it.replica()).collect();
+        let free = (0..ReplicaId::LIMIT)
+            .map(ReplicaId)
+            .filter(|it| !taken.contains(it));
+        for (nth, replica) in unassigned.into_iter().zip(free) {
+            let assignment = Assignment {
+                cluster: cluster.clone(),
+                replica,
+                label: 0,
+            };
+            let survey = Survey::take(disks[nth].clone(), Some(&assignment));
+            surveys.push((nth, survey.map_err(blame(nth))?));
+        }
+    }
+    let (places, surveys): (Vec<usize>, Vec<Survey>) = surveys.into_iter().unzip();
+    let plan = recovery::Plan::new(&surveys).map_err(|error| RestoreError::Salvage(None, error))?;
+    for (nth, survey) in places.into_iter().zip(&surveys) {
+        plan.compare_commits(disks[nth].clone(), survey.replica())
+            .map_err(blame(nth))?;
+    }
+    Ok(plan.report().clone())
+}
+
+/// The checkpoints on the disks, oldest first. Without an archive, a restore starts from one.
+pub(super) fn checkpoints(
+    source: &Source,
+    report: &Report,
+) -> Result<Vec<Checkpoint>, RestoreError> {
+    let mut found = Vec::new();
+    for disk in source.disks() {
+        found.extend(checkpoints_on_disk(disk, &disk.disk().list()?));
+    }
+    found.retain(|checkpoint| checkpoint.head.blocks <= report.kept.blocks);
+    found.sort_by_key(|checkpoint| checkpoint.head.blocks);
+    found.dedup();
+    Ok(found)
+}
+
+/// Extends the chain to the end of the disks' log, if that continues it.
+pub(super) fn extend(
+    chain: &mut Chain,
+    source: &Source,
+    host: &dyn Host,
+    report: &Report,
+) -> Result<SalvageReport, RestoreError> {
+    let start = chain.end();
+    let mut waypoints = Vec::new();
+    let mut end = report.kept;
+    let all: Vec<_> = parts(start.blocks..end.blocks, source.part_blocks()).collect();
+    for part in all.into_iter().rev() {
+        let blocks = source.log_run(part.start, end)?;
+        let last = blocks.last().cloned().and_then(LogBlock::parse);
+        waypoints.extend(last.map(|block| block.head()));
+        end = Head {
+            blocks: part.start,
+            hash: blocks[0].parent(),
+            ..end
+        };
+        host.progress(
+            Stage::Salvaging,
+            report.kept.blocks - end.blocks,
+            report.kept.blocks - start.blocks,
+        );
+    }
+    let continues = (end.blocks, end.hash) == (start.blocks, start.hash);
+    if continues {
+        waypoints
+            .into_iter()
+            .rev()
+            .for_each(|waypoint| chain.push(waypoint));
+    } else if report.committed.blocks >= start.blocks {
+        return Err(RestoreError::Forked(start.position));
+    }
+    Ok(SalvageReport {
+        witnesses: report.witnesses.len() as u8,
+        witnesses_needed: report.witnesses_needed as u8,
+        is_complete: continues && report.verdict != Verdict::NotProven,
+    })
+}

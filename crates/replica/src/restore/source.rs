@@ -1,0 +1,341 @@
+//! Where a restore gets its blocks: the archive's stores, and the disks of stopped replicas.
+//!
+//! None of them is trusted. A block is taken from whichever has it with the expected hash.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use mendlog_archive::{
+    Archive, Bucket, Identity, Incarnation, MetadataError, Miss, Outage, Reader, incarnations,
+    part_blocks,
+};
+use mendlog_base::Head;
+use mendlog_state::{Checkpoint, Epoch, Manifest};
+use mendlog_store::{
+    Address, Block, BlockRef, BlockSource, ChainSplicer, Damage, Disk, Flaw, Geometry, LedgerId,
+    MemoryDisk, RepairOverlay, Store,
+};
+use parking_lot::Mutex;
+
+use super::RestoreError;
+use crate::Founding;
+
+/// How often a store is asked before its "no" is believed, since one read or listing may be wrong.
+pub(super) const ATTEMPTS: usize = 3;
+
+/// Enough for the trees and directories of the tables that are being read.
+const CACHE_BLOCKS: usize = 6 * 1024;
+
+/// How many damaged blocks before a wanted one are spliced with it, in case their headers are gone.
+const SPLICE_REACH: u64 = 24;
+
+/// What the operator has given a restore to read from.
+#[derive(Clone, Default)]
+pub struct Sources {
+    /// The stores of the archive.
+    pub buckets: Vec<Arc<dyn Bucket>>,
+    /// The disks of stopped replicas of the old cluster. They are never written to.
+    pub disks: Vec<Arc<dyn Disk>>,
+}
+
+/// The ledger in the archive, and its incarnations.
+pub(super) struct Contents {
+    pub identity: Identity,
+    /// Oldest first.
+    pub incarnations: Vec<Incarnation>,
+}
+
+impl Contents {
+    /// Reads the stores' identities. One of two stores may be unused.
+    pub fn read(buckets: &[Arc<dyn Bucket>]) -> Result<Self, RestoreError> {
+        let mut identities = Vec::new();
+        let mut listed = BTreeMap::<_, Incarnation>::new();
+        for bucket in buckets {
+            match Identity::read(&**bucket) {
+                Ok(identity) => identities.push(identity),
+                Err(MetadataError::Absent | MetadataError::Damaged) => {}
+                Err(other) => return Err(other.into()),
+            }
+            for _ in 0..ATTEMPTS {
+                for found in incarnations(&**bucket)? {
+                    let known = listed
+                        .entry((found.ledger, found.incarnation))
+                        .or_insert(found);
+                    known.is_superseded |= found.is_superseded;
+                }
+            }
+        }
+        let identity = identities
+            .first()
+            .cloned()
+            .ok_or(RestoreError::EmptyArchive)?;
+        let mut ledgers = identities
+            .iter()
+            .map(|it| it.ledger)
+            .chain(listed.keys().map(|it| it.0));
+        if ledgers.any(|ledger| ledger != identity.ledger) {
+            return Err(RestoreError::MixedLedgers);
+        }
+        Ok(Self {
+            identity,
+            incarnations: listed.into_values().collect(),
+        })
+    }
+
+    /// The identity of each incarnation, and whether it has been superseded.
+    pub fn foundings(&self) -> impl Iterator<Item = (Founding, bool)> + Clone {
+        let founding = |it: &Incarnation| Founding {
+            ledger: it.ledger,
+            incarnation: it.incarnation,
+        };
+        self.incarnations
+            .iter()
+            .map(move |it| (founding(it), it.is_superseded))
+    }
+
+    /// The incarnation that was asked for, or else the newest. A rehearsal that was mistakenly
+    /// given the real archive is never taken for the ledger itself.
+    pub fn choose(&self, wanted: Option<u64>) -> Result<Founding, RestoreError> {
+        if let Some(wanted) = wanted {
+            let mut all = self.foundings().map(|(founding, _)| founding);
+            return all
+                .find(|it| it.incarnation == wanted)
+                .ok_or(RestoreError::UnknownIncarnation(wanted));
+        }
+        let rank = |&(founding, is_superseded): &(Founding, bool)| {
+            (
+                !founding.is_rehearsal(),
+                founding.generation(),
+                !is_superseded,
+            )
+        };
+        let best = self.foundings().map(|it| rank(&it)).max();
+        let newest: Vec<_> = self
+            .foundings()
+            .filter(|it| Some(rank(it)) == best)
+            .collect();
+        match newest[..] {
+            [] => Err(RestoreError::EmptyArchive),
+            [(only, _)] => Ok(only),
+            _ => Err(RestoreError::Ambiguous(
+                newest.iter().map(|it| it.0.incarnation).collect(),
+            )),
+        }
+    }
+}
+
+/// Reads one ledger's blocks from disks and stores.
+#[derive(Clone)]
+pub(super) struct Source {
+    fetcher: Arc<Fetcher>,
+    /// Reads through to the fetcher, so that manifests and tables can be read as a replica would.
+    store: Store,
+}
+
+/// For each name, its block or why there is none.
+type Fetched = Vec<Result<Block, Flaw>>;
+
+struct Fetcher {
+    disks: Vec<Store>,
+    reader: Reader,
+    /// A `Store` passes on only the kind of a failure, so its explanation is kept here.
+    last_outage: Mutex<Option<Outage>>,
+}
+
+impl Source {
+    /// A source that asks the disks, and then each of these incarnations in each store.
+    pub fn new(
+        sources: &Sources,
+        ledger: LedgerId,
+        geometry: Geometry,
+        incarnations: &[u64],
+    ) -> Result<Self, RestoreError> {
+        let mut disks = Vec::new();
+        for disk in &sources.disks {
+            disks.push(Store::new(
+                RepairOverlay::over(disk.clone(), ledger, geometry)?,
+                ledger,
+                geometry,
+                0,
+            ));
+        }
+        let archives = incarnations.iter().flat_map(|&incarnation| {
+            let open = move |bucket: &Arc<dyn Bucket>| {
+                Archive::new(bucket.clone(), ledger, incarnation, geometry)
+            };
+            sources.buckets.iter().map(open)
+        });
+        let reader = Reader::new(archives.collect());
+        let fetcher = Arc::new(Fetcher {
+            disks,
+            reader,
+            last_outage: Mutex::default(),
+        });
+        let nothing = Store::new(Arc::new(MemoryDisk::default()), ledger, geometry, 0);
+        Ok(Self {
+            store: nothing.read_through(fetcher.clone(), CACHE_BLOCKS),
+            fetcher,
+        })
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// A store on `disk` that asks this source for the blocks which that lacks.
+    pub fn behind(&self, disk: Arc<dyn Disk>) -> Store {
+        let local = Store::new(disk, self.store.ledger(), self.store.geometry(), 0);
+        local.read_through(self.fetcher.clone(), CACHE_BLOCKS)
+    }
+
+    pub fn archives(&self) -> &[Archive] {
+        self.fetcher.reader.archives()
+    }
+
+    pub fn disks(&self) -> &[Store] {
+        &self.fetcher.disks
+    }
+
+    pub fn part_blocks(&self) -> u64 {
+        part_blocks(self.store.geometry())
+    }
+
+    /// The error for a block that could not be read through [`store`](Self::store).
+    pub fn explain(&self, damage: Damage) -> RestoreError {
+        match self.fetcher.last_outage.lock().clone() {
+            Some(outage) if damage.flaw == Flaw::Unreachable => outage.into(),
+            _ => RestoreError::Missing(damage.block.address),
+        }
+    }
+
+    /// All the epochs that the newest readable base checkpoint in the archive lists.
+    pub fn epochs(&self) -> Result<Vec<Epoch>, RestoreError> {
+        let mut seals = Vec::new();
+        for archive in self.archives() {
+            seals.extend(archive.seals(0)?.into_iter().map(|seal| (seal, archive)));
+        }
+        seals.sort_by_key(|(seal, _)| seal.segments);
+        for (listed, archive) in seals.into_iter().rev() {
+            let checkpoint = match archive.read_seal(&listed) {
+                Ok(seal) => Checkpoint {
+                    head: seal.head,
+                    manifest: seal.manifest,
+                },
+                Err(MetadataError::Unavailable(outage)) => return Err(outage.into()),
+                Err(_) => continue,
+            };
+            match Manifest::read_listing(&self.store, checkpoint).map_err(|it| self.explain(it)) {
+                Err(RestoreError::Missing(_)) => {}
+                result => return result.map(|manifest| manifest.epochs),
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// Reads the log from block `first` to `end`, which must be in one part. The hash in `end`
+    /// vouches for them all, since each block holds its parent's.
+    pub fn log_run(&self, first: u64, end: Head) -> Result<Vec<Block>, RestoreError> {
+        let count = (end.blocks - first) as usize;
+        let from_disks = self.disks().iter().map(|disk| {
+            Ok(disk
+                .survey(Address::Log(first), count)
+                .into_iter()
+                .flatten()
+                .collect())
+        });
+        let from_archives = self
+            .archives()
+            .iter()
+            .map(|it| it.log_part(first / self.part_blocks()));
+        let mut guesses = from_disks.chain(from_archives);
+
+        let mut candidates = BTreeMap::<BlockRef, Block>::new();
+        let mut blocks = Vec::with_capacity(count);
+        let mut hash = end.hash;
+        for index in (first..end.blocks).rev() {
+            let name = BlockRef {
+                address: Address::Log(index),
+                hash,
+            };
+            while !candidates.contains_key(&name) {
+                // An outage is reported by the read by name, if the block is still wanted then.
+                let found = match guesses.next() {
+                    Some(found) => found.unwrap_or_default(),
+                    None => self
+                        .store
+                        .read_all(&[name])
+                        .map_err(|it| self.explain(it))?,
+                };
+                candidates.extend(found.into_iter().map(|block: Block| (block.name(), block)));
+            }
+            hash = candidates[&name].parent();
+            blocks.extend(candidates.remove(&name));
+        }
+        blocks.reverse();
+        Ok(blocks)
+    }
+}
+
+impl Fetcher {
+    /// Puts a log block together from the disks' damaged copies, as a running replica would.
+    fn splice(&self, name: BlockRef) -> Option<Block> {
+        let Address::Log(index) = name.address else {
+            return None;
+        };
+        let mut splicer = ChainSplicer::of(self.disks.first()?.ledger(), name);
+        for disk in &self.disks {
+            for (index, copy) in disk.damaged_copy_before(index, SPLICE_REACH, u64::MAX) {
+                splicer.add(index, copy);
+            }
+        }
+        splicer
+            .splice()
+            .into_iter()
+            .find(|block| block.name() == name)
+    }
+
+    fn read_archives(&self, names: &[BlockRef]) -> Fetched {
+        let flaw = |miss| match miss {
+            Miss::Missing => Flaw::Absent,
+            Miss::Unavailable(outage) => {
+                *self.last_outage.lock() = Some(outage);
+                Flaw::Unreachable
+            }
+        };
+        self.reader
+            .read(names)
+            .into_iter()
+            .map(|result| result.map_err(flaw))
+            .collect()
+    }
+}
+
+impl BlockSource for Fetcher {
+    fn fetch(&self, names: &[BlockRef]) -> Fetched {
+        let mut results = vec![Err(Flaw::Absent); names.len()];
+        let mut fill_from = |read: &dyn Fn(&[BlockRef]) -> Fetched| {
+            let open: Vec<usize> = (0..names.len())
+                .filter(|&nth| results[nth].is_err())
+                .collect();
+            let wanted: Vec<BlockRef> = open.iter().map(|&nth| names[nth]).collect();
+            for (nth, result) in open.into_iter().zip(read(&wanted)) {
+                results[nth] = result;
+            }
+        };
+        for disk in &self.disks {
+            fill_from(&|wanted| {
+                disk.check(wanted)
+                    .into_iter()
+                    .map(|it| it.map_err(|it| it.flaw))
+                    .collect()
+            });
+        }
+        fill_from(&|wanted| self.read_archives(wanted));
+        for (result, &name) in results.iter_mut().zip(names) {
+            if let Some(block) = result.is_err().then(|| self.splice(name)).flatten() {
+                *result = Ok(block);
+            }
+        }
+        results
+    }
+}

@@ -1,0 +1,181 @@
+//! Reading back all that an archive holds, with no more than read access.
+//!
+//! The newest base checkpoint vouches for every epoch before it, so each can be checked alone, and
+//! a check that is interrupted can go on from any of them. The log after that checkpoint is
+//! followed by its hashes, as a restore would.
+
+use std::sync::Arc;
+
+use mendlog_archive::Bucket;
+use mendlog_base::Head;
+use mendlog_state::{Epoch, Manifest};
+use mendlog_store::Address;
+
+use super::chain::{Chain, Target};
+use super::extent::Extent;
+use super::source::{Contents, Source, Sources};
+use super::{Host, RestoreError, Stage, map_in_waves};
+use crate::Founding;
+
+/// One incarnation's history in some stores, ready to be checked.
+pub struct ArchiveCheck {
+    pub(super) source: Source,
+    founding: Founding,
+    epochs: Vec<Epoch>,
+}
+
+/// The result of checking a part of the archive.
+#[derive(Clone, Debug, Default)]
+pub struct Checked {
+    /// How many blocks were read and had the right hashes.
+    pub intact_blocks: u64,
+    /// Those that are absent or damaged.
+    pub missing: Vec<MissingBlocks>,
+}
+
+/// Consecutive blocks of which the stores have no intact copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MissingBlocks {
+    /// The first of them.
+    pub first: Address,
+    /// How many there are.
+    pub count: u64,
+}
+
+impl Checked {
+    fn add_missing(&mut self, missing: MissingBlocks) {
+        match self.missing.last_mut() {
+            Some(last) if last.first.at(last.first.index() + last.count) == missing.first => {
+                last.count += missing.count
+            }
+            _ => self.missing.push(missing),
+        }
+    }
+
+    /// Gives the value, or notes the block for want of which there is none.
+    fn note<T>(&mut self, result: Result<T, RestoreError>) -> Result<Option<T>, RestoreError> {
+        if let Err(RestoreError::Missing(first)) = result {
+            self.add_missing(MissingBlocks { first, count: 1 });
+            return Ok(None);
+        }
+        result.map(Some)
+    }
+}
+
+impl ArchiveCheck {
+    /// Finds an incarnation, by default the newest, and its epochs. A block counts as intact if any
+    /// of the stores has it, so to judge one store, give it alone.
+    pub fn open(
+        buckets: &[Arc<dyn Bucket>],
+        incarnation: Option<u64>,
+    ) -> Result<Self, RestoreError> {
+        let contents = Contents::read(buckets)?;
+        let founding = contents.choose(incarnation)?;
+        let sources = Sources {
+            buckets: buckets.to_vec(),
+            disks: Vec::new(),
+        };
+        let geometry = contents.identity.geometry;
+        let source = Source::new(&sources, founding.ledger, geometry, &[founding.incarnation])?;
+        Ok(Self {
+            epochs: source.epochs()?,
+            source,
+            founding,
+        })
+    }
+
+    /// The ledger and incarnation that are being checked.
+    pub fn founding(&self) -> Founding {
+        self.founding
+    }
+
+    /// The epochs up to the newest base checkpoint.
+    pub fn epochs(&self) -> &[Epoch] {
+        &self.epochs
+    }
+
+    /// Reads an epoch's log, its outcomes and its index.
+    pub fn check_epoch(&self, epoch: &Epoch, host: &dyn Host) -> Result<Checked, RestoreError> {
+        let source = &self.source;
+        let mut checked = Checked::default();
+        let segments = epoch
+            .segments(source.store())
+            .map_err(|it| source.explain(it));
+        let segments = checked.note(segments)?.unwrap_or_default();
+        let tables = segments.iter().map(|it| it.table).chain(epoch.run);
+        let mut extents = Extent::of_tables(source, tables);
+        extents.extend(Extent::of_log(source, &segments));
+        self.read(&extents, host, &mut checked)?;
+        Ok(checked)
+    }
+
+    /// Reads the newest base checkpoint and the log after it, which are what a restore to the end
+    /// starts from. It also gives where that log ends.
+    pub fn check_newest(&self, host: &dyn Host) -> Result<(Checked, Head), RestoreError> {
+        let source = &self.source;
+        let mut checked = Checked::default();
+        if let Some(epoch) = self.epochs.last() {
+            let manifest =
+                Manifest::read_listing(source.store(), epoch.base).map_err(|it| source.explain(it));
+            let manifest = checked.note(manifest)?;
+            let extents = Extent::of_tables(source, manifest.iter().flat_map(Manifest::tables));
+            self.read(&extents, host, &mut checked)?;
+        }
+        let (chain, listed_end) = self.follow_tail(host)?;
+        let end = chain.end();
+        checked.intact_blocks += end.blocks - chain.start().blocks;
+        if listed_end > end.blocks {
+            let first = Address::Log(end.blocks);
+            checked.add_missing(MissingBlocks {
+                first,
+                count: listed_end - end.blocks,
+            });
+        }
+        Ok((checked, end))
+    }
+
+    /// Follows the log after the newest base checkpoint.
+    pub(super) fn follow_tail(&self, host: &dyn Host) -> Result<(Chain, u64), RestoreError> {
+        let start = self.epochs.last().map_or(Head::GENESIS, |epoch| epoch.end);
+        Chain::follow(&self.source, host, start, Target::End, u64::MAX)
+    }
+
+    fn read(
+        &self,
+        extents: &[Extent],
+        host: &dyn Host,
+        checked: &mut Checked,
+    ) -> Result<(), RestoreError> {
+        let results = map_in_waves(host, Stage::Verifying, extents, Extent::blocks, |it| {
+            self.read_extent(it)
+        })?;
+        for result in results {
+            checked.intact_blocks += result.intact_blocks;
+            result
+                .missing
+                .into_iter()
+                .for_each(|missing| checked.add_missing(missing));
+        }
+        Ok(())
+    }
+
+    fn read_extent(&self, extent: &Extent) -> Result<Checked, RestoreError> {
+        let mut checked = Checked::default();
+        let names = match extent.names(&self.source) {
+            // Nothing vouches for these blocks, so they are no use even if they are there.
+            Err(RestoreError::Missing(_)) => {
+                checked.add_missing(MissingBlocks {
+                    first: extent.start(),
+                    count: extent.blocks(),
+                });
+                return Ok(checked);
+            }
+            names => names?,
+        };
+        for result in self.source.store().check(&names) {
+            let block = checked.note(result.map_err(|it| self.source.explain(it)))?;
+            checked.intact_blocks += u64::from(block.is_some());
+        }
+        Ok(checked)
+    }
+}
