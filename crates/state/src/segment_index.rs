@@ -94,7 +94,8 @@ pub struct SegmentIndex {
 
 impl SegmentIndex {
     /// Returns the name of segment `number`'s table.
-    pub(crate) fn table_name(number: u32) -> TableName {
+    /// The name of the table of the segment with this number.
+    pub fn table_name(number: u32) -> TableName {
         TableName {
             kind: TableKind::SegmentIndex,
             first: number,

@@ -17,7 +17,7 @@
 //! mend from that one.
 
 use mendlog_base::{Head, Instant, ReplicaId, View};
-use mendlog_state::{Checkpoint, Epoch};
+use mendlog_state::Checkpoint;
 use mendlog_store::{Address, BlockRef, Floor, TableKind, TableName};
 
 use super::{Applier, CheckpointSet, Gap, lists, segments_in};
@@ -130,6 +130,9 @@ pub(crate) struct RecoveryActions {
     adopted_for: Option<(BlockRef, u32)>,
     /// The account table that was last written again, and when.
     rewrote: Option<(TableName, Instant)>,
+    /// The archived base checkpoints, from the first, once a table has been lost. If one turns out not to be in the
+    /// archive, no manifest is left to name the one before it.
+    bases: Vec<Checkpoint>,
 }
 
 /// What the choice of a remedy for a lost block depends on, apart from the block.
@@ -257,10 +260,14 @@ impl RecoveryActions {
         else {
             return None;
         };
+        let risk = ReplayRisk {
+            archive_may_have_it: !repairer.is_lost_everywhere(&block),
+            has_open_state_machine,
+        };
         if applier.is_recomputing() {
             // The others are waiting for us, and a newer checkpoint would only bring the first loss
             // back.
-            return Some(RecoveryAction::Recompute(before(checkpoints, name)));
+            return self.recompute(checkpoints, name, risk);
         }
         let tried = self
             .adopted_for
@@ -297,39 +304,62 @@ impl RecoveryActions {
             since + cx.tuning.max_wait_for_peer_recompute()
         };
         let at = self.peer_recomputed_at.clamp(since, longest) + cx.tuning.recompute_delay(turn);
-        (cx.now >= at).then(|| RecoveryAction::Recompute(before(checkpoints, name)))
+        if cx.now < at {
+            return None;
+        }
+        self.recompute(checkpoints, name, risk)
+    }
+
+    /// A replay that makes a lost table again, unless that must wait for the archive.
+    ///
+    /// It begins at one of our own checkpoints if it can, and otherwise at the start of the log. Once that is pruned,
+    /// it begins at an archived base checkpoint. A bucket that is not answering may well have the table, and such a
+    /// replay would wait for that bucket too, so it must not cost a working state machine or lower the floor.
+    fn recompute(
+        &mut self,
+        checkpoints: &CheckpointSet,
+        name: TableName,
+        risk: ReplayRisk,
+    ) -> Option<RecoveryAction> {
+        if let Some(later) = checkpoints.archived_epochs().get(self.bases.len()..) {
+            self.bases.extend(later.iter().map(|epoch| epoch.base));
+        }
+        let own = own_before(checkpoints, name);
+        if own.is_some() || checkpoints.floor == Floor::default() {
+            return Some(RecoveryAction::Recompute(own));
+        }
+        // An account table's name does not say when it was made, so each try goes back an epoch further.
+        let made_at = if name.kind == TableKind::AccountTable {
+            u32::MAX
+        } else {
+            name.end
+        };
+        let limit = made_at.min(segments_in(checkpoints.previous.or(checkpoints.current)));
+        let base = self
+            .bases
+            .iter()
+            .copied()
+            .rfind(|&base| segments_in(Some(base)) < limit);
+        let is_costly =
+            risk.has_open_state_machine || segments_in(base) < checkpoints.floor.segments;
+        (!risk.archive_may_have_it || !is_costly).then_some(RecoveryAction::Recompute(base))
     }
 }
 
-/// The checkpoint to replay from, to make a table again. `None` is the start of the log.
-fn before(checkpoints: &CheckpointSet, name: TableName) -> Option<Checkpoint> {
-    own_before(checkpoints, name).or_else(|| base_before(checkpoints, name))
-}
-
-/// Once history has been pruned, the newest base checkpoint in the archive that comes before a
-/// table. An account table's name does not say when it was made, so each try at one goes back an
-/// epoch further.
-fn base_before(checkpoints: &CheckpointSet, name: TableName) -> Option<Checkpoint> {
-    let made_at = if name.kind == TableKind::AccountTable {
-        u32::MAX
-    } else {
-        name.end
-    };
-    let mut epochs = checkpoints
-        .archived_epochs()
-        .iter()
-        .filter(|_| checkpoints.floor > Floor::default());
-    let is_own =
-        |epoch: &&Epoch| [checkpoints.current, checkpoints.previous].contains(&Some(epoch.base));
-    epochs
-        .rfind(|epoch| epoch.span().end < made_at && !is_own(epoch))
-        .map(|epoch| epoch.base)
+/// What decides whether a replay from the archive may begin.
+#[derive(Clone, Copy)]
+struct ReplayRisk {
+    archive_may_have_it: bool,
+    has_open_state_machine: bool,
 }
 
 /// Our newest checkpoint that does not include a table.
 fn own_before(checkpoints: &CheckpointSet, name: TableName) -> Option<Checkpoint> {
     let Some(manifests) = &checkpoints.manifests else {
-        return checkpoints.previous;
+        let is_history = matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch);
+        return checkpoints
+            .previous
+            .filter(|&previous| !is_history || segments_in(Some(previous)) < name.end);
     };
     let current = manifests
         .current

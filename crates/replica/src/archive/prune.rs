@@ -14,11 +14,11 @@
 //! `Room` does not wait for the checkpoints to say so, since a full disk makes no more of them.
 //! `Peers` lets an empty or far-behind replica finish catching up without the archive.
 
+use std::time::Duration;
+
 use mendlog_base::{Instant, Timestamp};
 use mendlog_state::Epoch;
 use mendlog_store::{BLOCK_SIZE, Floor};
-
-use std::time::Duration;
 
 use crate::apply::{Applier, CheckpointSet};
 use crate::cluster::gossip::Peers;
@@ -114,9 +114,8 @@ impl Pruner {
         checkpoints: &'a CheckpointSet,
         conditions: Conditions,
     ) -> Option<&'a Epoch> {
-        let safe = &checkpoints.epochs()[..checkpoints
-            .archived_in_both()
-            .min(conditions.verified_epochs) as usize];
+        let logged = checkpoints.archived_in_both();
+        let safe = &checkpoints.epochs()[..logged.min(conditions.verified_epochs) as usize];
         let is_old = |epoch: &Epoch| conditions.time - epoch.end.time >= self.keep;
         safe[..safe.partition_point(is_old)].last()
     }
@@ -154,10 +153,9 @@ fn safe_epochs(checkpoints: &CheckpointSet, verified_epochs: u32) -> &[Epoch] {
     let logged = checkpoints.state_machine().map_or(0, |state_machine| {
         state_machine.stats().archive.archived_epochs
     });
-    &checkpoints.epochs()[..checkpoints
-        .epochs()
-        .len()
-        .min(logged.min(verified_epochs) as usize)]
+    let safe = logged.min(verified_epochs) as usize;
+    let epochs = checkpoints.epochs();
+    &epochs[..safe.min(epochs.len())]
 }
 
 fn for_peers<'a>(cx: &Context, checkpoints: &'a CheckpointSet, peers: &Peers) -> Option<&'a Epoch> {
@@ -165,10 +163,10 @@ fn for_peers<'a>(cx: &Context, checkpoints: &'a CheckpointSet, peers: &Peers) ->
         .first_lacking()
         .filter(|_| peers.has_majority(cx))?;
     // A peer that is catching up too has no more to give than this replica has.
-    let repair_peers = peers
+    let sources = peers
         .gossip(cx)
         .filter(|(_, gossip)| gossip.checkpoints[0].is_some());
-    let pruned = repair_peers.map(|(_, gossip)| gossip.pruned_epochs).min()?;
+    let pruned = sources.map(|(_, gossip)| gossip.pruned_epochs).min()?;
     let archived = checkpoints.archived_epochs();
     archived[..archived.len().min(pruned as usize)]
         .last()

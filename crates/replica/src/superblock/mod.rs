@@ -82,6 +82,8 @@ pub struct RecordedLog {
     pub log_view: View,
     /// The end of the log.
     pub head: Head,
+    /// Where the replica's own copy of it begins.
+    pub floor: Floor,
 }
 
 impl RecordedLog {
@@ -93,6 +95,7 @@ impl RecordedLog {
             view: state.critical.hard_state.view,
             log_view: state.critical.hard_state.log_view,
             head: state.head,
+            floor: state.critical.floor,
         })
     }
 }

@@ -2,13 +2,13 @@
 //!
 //! The floor is recorded before any file is removed, so this matters only if the superblock has
 //! been lost or put back to an older copy. Without it the missing files would look like damage, and
-//! the log would seem to end where the old record says, because the blocks that lead on from there
+//! the log would seem to end where the old superblock says, because the blocks that lead on from there
 //! are gone.
 
 use std::io;
 
-use mendlog_state::{Checkpoint, Epoch, Manifest};
-use mendlog_store::{FileName, Floor, Store, TableKind, TableName};
+use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
+use mendlog_store::{FileName, Floor, Store, TableName};
 
 use super::State;
 use crate::apply::Gap;
@@ -20,16 +20,10 @@ pub(crate) fn floor_on_disk(store: &Store, files: &[FileName], checkpoint: Check
     let Ok(manifest) = Manifest::read_listing(store, checkpoint) else {
         return Floor::default();
     };
+    let is_absent = |name| files.binary_search(&FileName::Table(name)).is_err();
+    // A power cut can bring back some of the files that were removed just before it.
     let is_gone = |epoch: &&Epoch| {
-        let first = epoch.span().start;
-        let segment = TableName {
-            kind: TableKind::SegmentIndex,
-            first,
-            end: first + 1,
-        };
-        [epoch.table.name, segment]
-            .iter()
-            .all(|&name| files.binary_search(&FileName::Table(name)).is_err())
+        is_absent(epoch.table.name) && epoch.span().map(SegmentIndex::table_name).any(is_absent)
     };
     let mut archived = manifest
         .epochs
@@ -40,30 +34,40 @@ pub(crate) fn floor_on_disk(store: &Store, files: &[FileName], checkpoint: Check
         .map_or(Floor::default(), Epoch::floor_after)
 }
 
-/// Raises the floor of a recorded state to where the files show it to be. If that is past the
-/// recorded checkpoint, the state moves on to the newest checkpoint on the disk, as it would to a
-/// peer's.
+/// Raises the floor of a recorded state to where the files show it to be. If the recorded checkpoint has gone too, the
+/// state moves on to the newest checkpoint on the disk, as it would to a peer's. A replica with all its history can
+/// replay that instead, so nothing is changed for one that has never pruned.
 pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Result<()> {
     let critical = &mut state.critical;
     let files = store.disk().list()?;
-    let next_table = Epoch::table_name(critical.floor.epochs(store.geometry()), store.geometry());
-    let is_later = |file: &FileName| matches!(file, FileName::Table(it) if it.kind == TableKind::Manifest && it.end >= next_table.end);
-    if files.contains(&FileName::Table(next_table)) || !files.iter().any(is_later) {
+    let has = |name: TableName| files.binary_search(&FileName::Table(name)).is_ok();
+    let is_usable = |checkpoint: &Checkpoint, floor: Floor| {
+        checkpoint.head.blocks >= floor.blocks && has(checkpoint.manifest.name)
+    };
+    let geometry = store.geometry();
+    let is_all_here = |checkpoint: Checkpoint| {
+        let mut epochs = critical.floor.epochs(geometry)
+            ..checkpoint.manifest.name.end / geometry.epoch_segments();
+        is_usable(&checkpoint, critical.floor)
+            && epochs.all(|number| has(Epoch::table_name(number, geometry)))
+    };
+    if critical.checkpoint.is_some_and(is_all_here) {
         return Ok(());
     }
     let Some(newest) = checkpoints_on_disk(store, &files).next() else {
         return Ok(());
     };
-    let floor = floor_on_disk(store, &files, newest);
-    if floor <= critical.floor {
+    let floor = floor_on_disk(store, &files, newest).max(critical.floor);
+    if floor == Floor::default() {
         return Ok(());
     }
-    let is_usable = |checkpoint: &Checkpoint| checkpoint.head.blocks >= floor.blocks;
     // The tables of a checkpoint that was being fetched may simply not have arrived.
     let is_whole = critical.gap.is_none_or(|gap| !gap.checkpoint);
-    if is_whole && critical.checkpoint.as_ref().is_some_and(is_usable) {
+    if is_whole && critical.checkpoint.is_some_and(|it| is_usable(&it, floor)) {
         critical.floor = floor;
-        critical.previous = critical.previous.filter(is_usable);
+        critical
+            .previous
+            .take_if(|previous| previous.head.blocks < floor.blocks);
         critical.gap = critical.gap.map(|gap| gap.above(floor));
     } else if state.head.blocks < newest.head.blocks {
         critical.floor = floor;

@@ -129,6 +129,8 @@ pub struct Medium {
     pub(crate) struck: Vec<(Fault, FileName)>,
     /// The superblock that was last flushed, if the world has not collected it yet.
     pub(crate) flushed_superblock: Option<Bytes>,
+    /// The files that the replica has removed since then.
+    pub(crate) unchecked_removals: Vec<FileName>,
 }
 
 /// The operations behind [`Disk`](mendlog_store::Disk).
@@ -207,6 +209,7 @@ impl Medium {
         let Some(file) = self.files.remove(&name) else {
             return;
         };
+        self.unchecked_removals.push(name);
         if let FileName::Table(table) = name {
             self.recyclable.insert(table.kind, (name, file.clone()));
         }

@@ -21,7 +21,7 @@ pub(crate) struct ArchiveChecker {
     /// Committed blocks that have been searched for `Archived` entries.
     blocks: usize,
     /// The epochs that the last such entry covered.
-    archived: u32,
+    pub(super) archived: u32,
     /// For each bucket, how many of its puts have been checked.
     puts: Vec<usize>,
 }

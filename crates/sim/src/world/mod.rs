@@ -11,6 +11,7 @@ mod bucket;
 mod copies;
 mod machine;
 mod network;
+mod pruning_checker;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -28,6 +29,7 @@ use mendlog_replica::{
 };
 use mendlog_store::{ClusterId, FileName, TableKind};
 pub use network::{Link, MessageFaultRates, Messages, Network, Packet, RuleAction};
+use pruning_checker::PruningChecker;
 
 use crate::check::{Brief, GroundTruth, Guarantee, History, RealTimeChecker, ensure};
 use crate::trace::Tracer;
@@ -97,6 +99,7 @@ pub struct World {
     pub history: History,
     pub(crate) real_time: RealTimeChecker,
     archive_checker: ArchiveChecker,
+    pruning_checker: PruningChecker,
     /// Every event that any replica has reported, in order.
     pub replica_events: Vec<(ReplicaId, Event)>,
     /// Responses that nobody has collected yet.
@@ -142,6 +145,7 @@ impl World {
             history: History::default(),
             real_time: RealTimeChecker::default(),
             archive_checker: ArchiveChecker::default(),
+            pruning_checker: PruningChecker::default(),
             replica_events: Vec::new(),
             responses: BTreeMap::new(),
             cluster: cluster.id(),
@@ -461,6 +465,9 @@ impl World {
         let some_disk_is_old = !self
             .those(|machine| machine.is_up() && machine.condition.old)
             .is_empty();
+        if let Event::Pruned { epochs, .. } = event {
+            self.check_floor(me, epochs);
+        }
         let machine = &mut self.machines[me.index()];
         match event {
             Event::Confirmed(_) if machine.foreign => Guarantee::Wary.broken(format_args!(
@@ -651,9 +658,14 @@ impl World {
             .for_each(|bytes| self.truth.observe_durable(me, bytes));
         if let Some(block) = drive.medium.flushed_superblock.take() {
             self.truth.observe_flushed_superblock(me, &block);
+            self.pruning_checker.observe_flushed_superblock(me, &block);
         }
         let struck = std::mem::take(&mut drive.medium.struck);
+        let removed = std::mem::take(&mut drive.medium.unchecked_removals);
         drop(drive);
+        removed
+            .into_iter()
+            .for_each(|file| self.check_removal(me, file));
         struck
             .into_iter()
             .for_each(|(fault, file)| self.inject(fault, format_args!("r{me}, {file}")));

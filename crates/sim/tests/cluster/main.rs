@@ -23,6 +23,8 @@ mod leadership;
 mod limits;
 mod lost_entries;
 mod offline_tools;
+mod old_reads;
+mod pruning;
 mod recompute;
 mod recovery;
 mod relays;

@@ -1,0 +1,94 @@
+//! Checks each floor that a replica raises, and each file of history that it removes.
+//!
+//! A mistake here shows only if the other copies are lost as well, so it is caught when it is made.
+
+use std::collections::BTreeMap;
+
+use mendlog_base::ReplicaId;
+use mendlog_replica::RecordedLog;
+use mendlog_store::{FileName, Floor, TableKind};
+
+use super::World;
+use crate::check::{Guarantee, ensure};
+
+/// What the replicas have said about their floors.
+#[derive(Default)]
+pub(super) struct PruningChecker {
+    /// For each replica, the floor in the last superblock that it flushed.
+    flushed: BTreeMap<ReplicaId, Floor>,
+}
+
+impl PruningChecker {
+    pub fn observe_flushed_superblock(&mut self, replica: ReplicaId, block: &[u8]) {
+        self.flushed
+            .extend(RecordedLog::decode(block).map(|recorded| (replica, recorded.floor)));
+    }
+}
+
+impl World {
+    /// A floor may pass only epochs that the committed log calls archived.
+    pub(super) fn check_floor(&self, replica: ReplicaId, epochs: u32) {
+        let archived = self.archive_checker.archived;
+        ensure!(
+            epochs <= archived,
+            Guarantee::Durable,
+            "replica {replica} pruned {epochs} epochs, and the log calls only {archived} archived"
+        );
+    }
+
+    /// History may be removed only below a floor that has been flushed, and only if every bucket has it. A bucket that
+    /// was harmed after it had been read back is excused.
+    pub(super) fn check_removal(&self, replica: ReplicaId, file: FileName) {
+        let geometry = self.setup.geometry;
+        let is_history = match file {
+            FileName::LogFile(_) => true,
+            FileName::Table(name) => {
+                matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch)
+            }
+            _ => false,
+        };
+        if !is_history {
+            return;
+        }
+        let floor = self
+            .pruning_checker
+            .flushed
+            .get(&replica)
+            .copied()
+            .unwrap_or_default();
+        // A disk that lies may not have flushed what it was asked to.
+        ensure!(
+            floor.covers_file(file, geometry) || self.drive(replica).medium.tampered,
+            Guarantee::Durable,
+            "replica {replica} removed {file}, and its superblock has {floor:?}"
+        );
+        ensure!(
+            !self.buckets.is_empty(),
+            Guarantee::Durable,
+            "replica {replica} removed {file}, with no archive"
+        );
+        let FileName::LogFile(number) = file else {
+            return;
+        };
+        let blocks = self
+            .truth
+            .committed()
+            .chunks(geometry.log_file_blocks as usize)
+            .nth(number as usize);
+        let names: Vec<_> = blocks
+            .unwrap_or_default()
+            .iter()
+            .map(|block| block.block().name())
+            .collect();
+        for nth in (0..self.buckets.len()).filter(|&nth| !self.buckets[nth].service().is_harmed) {
+            let has_all = self
+                .archive(nth)
+                .is_some_and(|archive| archive.read(&names).iter().all(Result::is_ok));
+            ensure!(
+                has_all,
+                Guarantee::Durable,
+                "replica {replica} removed {file}, which bucket {nth} lacks"
+            );
+        }
+    }
+}

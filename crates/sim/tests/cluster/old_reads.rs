@@ -1,0 +1,185 @@
+//! Reads and retries whose answers are only in the archive.
+
+use std::time::Duration;
+
+use mendlog_archive::OutageCause;
+use mendlog_base::Position;
+use mendlog_ledger::{AccountId, BankId, Caller, Operation, Outcome, Request};
+use mendlog_replica::{Call, Rejection, Reply, Unavailability};
+use mendlog_sim::{Cluster, FollowerSpec, Setup, millis, replicas, seconds, transfer};
+use mendlog_state::{Found, Query, Receipt};
+
+use crate::fixtures::*;
+use crate::pruning::{archived, cut_off_from_archive, pass_epochs, prune};
+
+const NO_ARCHIVE: Rejection = Rejection::Unavailable(Unavailability::Archive);
+
+/// Three replicas that have pruned their first payment, with its request and its answer.
+fn after_pruning(setup: Setup) -> (Cluster, Request, Receipt) {
+    let mut cluster = Cluster::led_by(A, setup);
+    let request = cluster.request(transfer(1, 2, 100));
+    let receipt = cluster.write(&request);
+    prune(&mut cluster, [A, B, C], receipt.first + 40);
+    (cluster, request, receipt)
+}
+
+fn first_page() -> Call {
+    Call::Read(
+        Caller::Operator,
+        Query::Log {
+            after: Position(0),
+            limit: 10,
+        },
+    )
+}
+
+fn statement(
+    cluster: &mut Cluster,
+    account: u64,
+    before: Option<Position>,
+    limit: usize,
+) -> Vec<Position> {
+    let query = Query::Statement {
+        account: AccountId(account),
+        before,
+        limit,
+    };
+    let Found::Statement(_, lines) = cluster.read(query) else {
+        unreachable!()
+    };
+    lines.iter().map(|line| line.position).collect()
+}
+
+#[test]
+fn every_kind_of_read_reaches_pruned_history_and_writes_none_of_it_back() {
+    let (mut cluster, request, receipt) = after_pruning(archived(3, Duration::ZERO));
+    let files = cluster.run_for(seconds(5)).files(B);
+
+    assert_eq!(
+        cluster.ask(B, Call::Write(request)),
+        Ok(Reply::Written(receipt.clone()))
+    );
+    assert_eq!(statement(&mut cluster, 1, None, 10), [receipt.first]);
+    for feed in [Caller::Operator, Caller::Bank(BankId(1))] {
+        cluster.follow(FollowerSpec {
+            feed,
+            replica: B,
+            pause: millis(10),
+            limit: None,
+        });
+    }
+    cluster.assert_followers_catch_up();
+    cluster.assert_guarantees_hold();
+
+    let status = cluster.status(B);
+    assert!(status.counters.old_reads > 2 && status.counters.repair_bytes == 0);
+    assert_eq!(cluster.files(B), files);
+}
+
+#[test]
+fn a_late_retry_is_unavailable_while_the_archive_is_and_never_runs_again() {
+    let (mut cluster, request, receipt) = after_pruning(archived(3, Duration::ZERO));
+    let end = cluster.run_for(seconds(5)).status(A).commit;
+
+    // At first the calls hang. Once the replicas know that, they refuse at once.
+    cut_off_from_archive(&mut cluster, [A, B, C])
+        .assert_refused(replicas([A, B, C]), &Call::Write(request.clone()));
+    let began = cluster.run_for(seconds(15)).world.now();
+    assert_eq!(
+        cluster.ask(B, Call::Write(request.clone())),
+        Err(NO_ARCHIVE)
+    );
+    assert!(cluster.world.now() - began < millis(50));
+
+    cluster.reboot([A, B, C]).assert_converges();
+    cluster.assert_refused(replicas([A, B, C]), &Call::Write(request.clone()));
+    assert_eq!((cluster.status(A).commit, cluster.balance(2)), (end, 100));
+    assert_eq!(
+        cut_off_from_archive(&mut cluster, []).write(&request),
+        receipt
+    );
+}
+
+#[test]
+fn one_bucket_is_enough_to_read_from() {
+    for broken in 0..2 {
+        let (mut cluster, request, receipt) = after_pruning(archived(3, Duration::ZERO));
+        cluster.world.buckets[broken].service().outage = Some(OutageCause::Refused);
+        assert_eq!(
+            cluster.ask(B, Call::Write(request)),
+            Ok(Reply::Written(receipt))
+        );
+    }
+}
+
+#[test]
+fn old_reads_that_hang_delay_no_payment_and_no_other_read() {
+    let (mut cluster, request, _) = after_pruning(archived(3, Duration::ZERO));
+    let Some(Operation::Transfer(old)) = request.operations().next() else {
+        unreachable!()
+    };
+    cut_off_from_archive(&mut cluster, [A, B, C]);
+    for _ in 0..100 {
+        cluster.call(A, first_page());
+        cluster.call(A, Call::Write(request.clone()));
+    }
+
+    let began = cluster.run_for(millis(10)).world.now();
+    let paid = cluster.commit(transfer(1, 2, 1));
+    let recent = Query::Statement {
+        account: AccountId(1),
+        before: None,
+        limit: 1,
+    };
+    for query in [
+        Query::Accounts(vec![AccountId(1)]),
+        Query::Transfers(vec![paid.transfer.id]),
+        recent,
+    ] {
+        assert!(cluster.ask(A, Call::Read(Caller::Operator, query)).is_ok());
+    }
+    // The ID of a pruned payment is still taken, and the index alone says so.
+    let duplicate = Request::new(cluster.request(old).id(), &[Operation::Transfer(old)]).unwrap();
+    assert_eq!(*cluster.write(&duplicate).outcomes, [Outcome::DuplicateId]);
+    assert!(cluster.world.now() - began < millis(100));
+}
+
+#[test]
+fn a_statement_is_never_cut_short_where_the_pruned_history_begins() {
+    let (mut cluster, _, receipt) = after_pruning(archived(3, Duration::ZERO));
+    let recent = cluster.commit(transfer(1, 2, 1)).position;
+    cut_off_from_archive(&mut cluster, [A, B, C]).run_for(seconds(15));
+
+    assert_eq!(statement(&mut cluster, 1, None, 1), [recent]);
+    let longer = Query::Statement {
+        account: AccountId(1),
+        before: None,
+        limit: 2,
+    };
+    assert_eq!(
+        cluster.ask(B, Call::Read(Caller::Operator, longer)),
+        Err(NO_ARCHIVE)
+    );
+    assert_eq!(
+        statement(cut_off_from_archive(&mut cluster, []), 1, None, 2),
+        [recent, receipt.first]
+    );
+}
+
+#[test]
+fn a_long_statement_is_fetched_in_parallel() {
+    let mut cluster = Cluster::led_by(A, archived(1, Duration::ZERO));
+    let end = pass_epochs(&mut cluster, 14).status(A).commit;
+    prune(&mut cluster, [A], end)
+        .reboot([A])
+        .assert_converges()
+        .run_for(seconds(5));
+    let round_trip = cluster.world.buckets[0].service().latency;
+
+    // Its lines are in a hundred segments. One after another, they would take over 600 round trips.
+    let began = cluster.world.now();
+    assert_eq!(statement(&mut cluster, 3, Some(end), 200).len(), 200);
+    let round_trips = (cluster.world.now() - began).div_duration_f64(round_trip);
+    assert!(round_trips < 100.0, "{round_trips}");
+    cluster.assert_guarantees_hold();
+}

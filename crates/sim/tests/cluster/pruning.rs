@@ -1,0 +1,466 @@
+//! Deleting archived history from the replicas' own disks, and all that must still work afterwards.
+//!
+//! The world itself checks each removal against the superblock and the buckets, so the stories assert only the rest.
+
+use std::time::Duration;
+
+use mendlog_base::{Position, ReplicaId};
+use mendlog_replica::{Call, Event, Lane, PruneReason, Rejection};
+use mendlog_sim::{
+    Cluster, Corruption, Paid, Setup, is_superblock, millis, replicas, seconds, transfer,
+};
+use mendlog_store::{FileName, TableKind, TableName};
+
+use crate::fixtures::*;
+
+/// With the tiny geometry.
+const EPOCH_BLOCKS: usize = 16;
+const FIRST_LOG_FILE: FileName = FileName::LogFile(0);
+
+/// Two buckets, and epochs of a few payments.
+pub fn archived(count: u8, keep: Duration) -> Setup {
+    Setup {
+        buckets: 2,
+        keep,
+        ..Setup::of(count).tiny()
+    }
+}
+
+/// Lets so many epochs go by, slowly enough for the archive to keep up.
+#[track_caller]
+pub fn pass_epochs(cluster: &mut Cluster, epochs: usize) -> &mut Cluster {
+    for _ in 0..epochs * 4 {
+        cluster.commit_blocks(EPOCH_BLOCKS / 4).run_for(millis(500));
+    }
+    cluster
+}
+
+/// Pays until these replicas have pruned a position.
+#[track_caller]
+pub fn prune(
+    cluster: &mut Cluster,
+    whom: impl IntoIterator<Item = u8> + Clone,
+    position: Position,
+) -> &mut Cluster {
+    for _ in 0..20 {
+        if whom
+            .clone()
+            .into_iter()
+            .all(|replica| cluster.status(replica).pruned >= position)
+        {
+            return cluster.run_for(millis(500));
+        }
+        pass_epochs(cluster, 1);
+    }
+    panic!(
+        "position {position} was never pruned\n{}",
+        cluster.describe()
+    );
+}
+
+/// Six replicas, and a payment that they have all pruned.
+fn six_pruned() -> (Cluster, Paid) {
+    let mut cluster = Cluster::led_by(A, archived(6, Duration::ZERO));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    prune(&mut cluster, ALL, paid.position + 2 * EPOCH_BLOCKS as u64);
+    (cluster, paid)
+}
+
+/// From now on, every call of these replicas to the archive hangs.
+pub fn cut_off_from_archive(
+    cluster: &mut Cluster,
+    whom: impl IntoIterator<Item = u8>,
+) -> &mut Cluster {
+    let whom = replicas(whom);
+    cluster
+        .world
+        .buckets
+        .iter()
+        .for_each(|bucket| bucket.service().hangs_for = whom);
+    cluster
+}
+
+fn has_first_file(cluster: &Cluster, replica: u8) -> bool {
+    cluster.files(replica).contains(&FIRST_LOG_FILE)
+}
+
+fn has_pruned_for(cluster: &Cluster, replica: u8, wanted: PruneReason) -> bool {
+    let mut events = cluster.replica_events(replica);
+    events.any(|event| matches!(event, Event::Pruned { reason, .. } if *reason == wanted))
+}
+
+#[track_caller]
+fn assert_nothing_was_taken_for_damage(cluster: &Cluster) {
+    assert!(!cluster.has_event(|event| matches!(event, Event::Damaged(_) | Event::Lost(_))));
+}
+
+#[test]
+fn pruned_history_is_neither_damage_nor_a_gap_and_its_files_do_not_pile_up() {
+    let (mut cluster, paid) = six_pruned();
+    let history_files = |cluster: &Cluster| {
+        let is_history = |file: &FileName| match file {
+            FileName::Table(name) => !matches!(name.kind, TableKind::Run | TableKind::AccountTable),
+            _ => true,
+        };
+        cluster.files(B).into_iter().filter(is_history).count()
+    };
+    let before = history_files(&cluster);
+    pass_epochs(&mut cluster, 8);
+    assert!(
+        history_files(&cluster) < before * 2,
+        "{:?}",
+        cluster.files(B)
+    );
+
+    cluster.reboot(ALL).assert_holds(paid).assert_repairs();
+    assert!(
+        ALL.into_iter()
+            .all(|replica| !has_first_file(&cluster, replica))
+    );
+    assert_nothing_was_taken_for_damage(&cluster);
+
+    let last = cluster.commit(transfer(1, 2, 1)).position;
+    let verified = cluster.assert_converges().stop(ALL).verify(B);
+    assert!(verified.pruned_blocks > 0 && verified.missing_blocks == 0);
+    assert!(cluster.inspect(B, paid.position).is_none() && cluster.inspect(B, last).is_some());
+}
+
+#[test]
+fn nothing_is_pruned_without_an_archive_however_short_of_room_a_replica_is() {
+    let mut cluster = Cluster::with(Setup {
+        buckets: 0,
+        ..archived(3, Duration::ZERO)
+    });
+    pass_epochs(&mut cluster, 6)
+        .leave_room([A, B, C], 0)
+        .run_for(seconds(5));
+    assert!(
+        [A, B, C]
+            .into_iter()
+            .all(|replica| has_first_file(&cluster, replica))
+    );
+    assert!(!cluster.has_event(|event| matches!(event, Event::Pruned { .. })));
+}
+
+#[test]
+fn history_stays_for_as_long_as_keep_says() {
+    let mut cluster = Cluster::with(archived(3, seconds(60)));
+    pass_epochs(&mut cluster, 8);
+    assert!(cluster.status(A).archive.unwrap().archived_epochs > 0);
+    assert_eq!(cluster.run_for(seconds(30)).status(A).pruned, Position(0));
+
+    cluster.run_for(seconds(30));
+    assert!(has_pruned_for(&cluster, A, PruneReason::Age) && !has_first_file(&cluster, A));
+}
+
+#[test]
+fn a_replica_that_cannot_itself_read_the_archive_prunes_nothing() {
+    let mut cluster = Cluster::led_by(A, archived(3, seconds(60)));
+    pass_epochs(&mut cluster, 8);
+    // One bucket out of reach is enough.
+    cluster.world.buckets[1].service().hangs_for = replicas([C]);
+    cluster.run_for(seconds(90));
+    assert!(!has_first_file(&cluster, B) && has_first_file(&cluster, C));
+    assert_eq!(cluster.status(C).pruned, Position(0));
+
+    cut_off_from_archive(&mut cluster, []).run_until("C prunes", |it| !has_first_file(it, C));
+}
+
+#[test]
+fn nothing_is_pruned_until_the_log_calls_it_archived() {
+    // Only the backups are given the archive. They upload and verify everything, and nobody logs that.
+    let mut cluster = Cluster::led_by(
+        A,
+        Setup {
+            buckets: 0,
+            ..archived(6, Duration::ZERO)
+        },
+    );
+    cluster.add_bucket();
+    for backup in [B, C, D, E, F] {
+        cluster.reboot([backup]).assert_converges();
+    }
+    pass_epochs(&mut cluster, 8);
+    let status = cluster.status(B).archive.unwrap();
+    assert!(status.archived_epochs == 0 && status.buckets.iter().all(|it| it.verified_epochs > 2));
+
+    let reserve = cluster.world.setup.tuning.reserve_bytes;
+    cluster.leave_room([C], reserve).run_for(seconds(3));
+    assert!(!cluster.has_event(|event| matches!(event, Event::Pruned { .. })));
+}
+
+#[test]
+fn no_file_is_removed_until_the_superblock_has_the_new_floor() {
+    let mut cluster = Cluster::led_by(A, archived(3, seconds(60)));
+    pass_epochs(&mut cluster, 8)
+        .stall([C], Lane::Superblock)
+        .run_for(seconds(70));
+    assert!(cluster.status(C).pruned > Position(0) && has_first_file(&cluster, C));
+
+    assert!(!has_first_file(
+        cluster.unstall([C], Lane::Superblock).run_for(seconds(1)),
+        C
+    ));
+}
+
+#[test]
+fn the_power_may_fail_at_any_point_of_pruning() {
+    for calls in (0..).step_by(3) {
+        let mut cluster = Cluster::with(Setup {
+            seed: calls.into(),
+            ..archived(1, seconds(30))
+        });
+        let paid = cluster.commit(transfer(1, 2, 100));
+        pass_epochs(&mut cluster, 5)
+            .run_until_event(A, "prunes", |it| matches!(it, Event::Pruned { .. }));
+        cluster.crash_after([A], calls).run_for(millis(100));
+        if cluster.world.machine(ReplicaId(A)).is_up() {
+            return assert!(calls > 12 && !has_first_file(&cluster, A));
+        }
+        cluster
+            .assert_verifies(A)
+            .start([A])
+            .assert_holds(paid)
+            .assert_repairs();
+        assert_nothing_was_taken_for_damage(&cluster);
+    }
+}
+
+#[test]
+fn a_replica_that_is_short_of_room_prunes_early_but_no_more_than_it_must() {
+    let mut cluster = Cluster::led_by(A, archived(3, Duration::MAX));
+    let reserve = cluster.world.setup.tuning.reserve_bytes;
+    pass_epochs(&mut cluster, 12)
+        .leave_room([C], reserve + 4096)
+        .run_for(seconds(5));
+
+    let status = cluster.status(C);
+    assert!((1..=4).contains(&status.pruned_epochs) && status.archive.unwrap().archived_epochs > 6);
+    assert!(has_pruned_for(&cluster, C, PruneReason::Room) && has_first_file(&cluster, B));
+    pass_epochs(&mut cluster, 8).assert_converges();
+    assert!(!cluster.has_event(|event| matches!(event, Event::DiskFull)));
+}
+
+#[test]
+fn disks_that_filled_while_the_archive_was_down_make_room_when_it_returns() {
+    let mut cluster = Cluster::led_by(A, archived(3, Duration::MAX));
+    let reserve = cluster.world.setup.tuning.reserve_bytes;
+    let paid = cluster.commit(transfer(1, 2, 100));
+    pass_epochs(cut_off_from_archive(&mut cluster, [A, B, C]), 6);
+    cluster
+        .leave_room([A, B, C], reserve - 4096)
+        .run_for(seconds(2));
+    let request = cluster.request(transfer(1, 2, 1));
+    assert_eq!(
+        cluster.ask(A, Call::Write(request)),
+        Err(Rejection::DisksFull)
+    );
+
+    cut_off_from_archive(&mut cluster, [])
+        .run_for(seconds(30))
+        .assert_serves()
+        .assert_holds(paid);
+}
+
+#[test]
+fn an_empty_replica_catches_up_from_its_peers_floor_without_the_archive() {
+    let (mut cluster, paid) = six_pruned();
+    cut_off_from_archive(&mut cluster, ALL)
+        .wipe([F])
+        .start([F])
+        .assert_converges();
+    assert!(has_pruned_for(&cluster, F, PruneReason::Peers));
+
+    cluster.crash([A, B]).assert_serves();
+    cut_off_from_archive(&mut cluster, [])
+        .start([A, B])
+        .assert_holds(paid)
+        .assert_repairs();
+    assert_nothing_was_taken_for_damage(&cluster);
+}
+
+#[test]
+fn a_replica_that_was_away_while_its_peers_pruned_past_it_removes_nothing_on_their_word() {
+    let mut cluster = Cluster::led_by(A, archived(6, Duration::ZERO));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    let left_at = cluster.commit_blocks(8).assert_converges().status(F).commit;
+    prune(
+        cluster.crash([F]),
+        [A, B, C, D, E],
+        left_at + 2 * EPOCH_BLOCKS as u64,
+    );
+
+    cut_off_from_archive(&mut cluster, ALL)
+        .run_for(seconds(15))
+        .start([F])
+        .assert_converges();
+    assert!(cluster.status(F).pruned > left_at && has_first_file(&cluster, F));
+    assert_nothing_was_taken_for_damage(&cluster);
+
+    cut_off_from_archive(&mut cluster, [])
+        .run_until("F removes its old files", |it| !has_first_file(it, F));
+    cluster.assert_holds(paid).assert_repairs();
+}
+
+#[test]
+fn a_forked_copy_from_below_the_floor_is_found_out_through_the_archive() {
+    let start = || Cluster::led_by(A, archived(6, Duration::ZERO));
+    let (mut cluster, mut copy) = (start(), start());
+    copy.commit(transfer(2, 1, 7));
+    copy.assert_converges().run_for(millis(200)).crash(ALL);
+    let forked = ALL.map(|replica| copy.disk_image(replica));
+    prune(&mut cluster, ALL, Position(2 * EPOCH_BLOCKS as u64));
+
+    cluster.mount_foreign([E], &forked).start([E]);
+    cluster.run_until("the forked replica stops", |it| {
+        it.status(E).stopped.is_some()
+    });
+}
+
+#[test]
+fn a_superblock_that_is_put_back_from_before_the_pruning_loses_nothing() {
+    // A lone replica has no peer to learn the end of the log from.
+    for epochs_since in [0, 6] {
+        let mut cluster = Cluster::with(archived(1, seconds(40)));
+        let first = cluster.commit(transfer(1, 2, 100));
+        let old = pass_epochs(&mut cluster, 5).disk_image(A);
+        let last = pass_epochs(&mut cluster, epochs_since).commit(transfer(1, 2, 5));
+        let pruned = cluster.run_for(seconds(60)).status(A).pruned;
+        assert!(pruned > first.position);
+
+        cluster.crash([A]).tamper([A], |drive| {
+            drive.medium.roll_back(&old.medium, is_superblock)
+        });
+        cut_off_from_archive(&mut cluster, [A])
+            .start([A])
+            .assert_serves();
+        assert_eq!(cluster.position_of(last.transfer.id), Some(last.position));
+        // The power cut may have brought back the files of the last epochs.
+        assert!((first.position..=pruned).contains(&cluster.status(A).pruned));
+        cut_off_from_archive(&mut cluster, [])
+            .assert_holds(first)
+            .assert_repairs();
+    }
+}
+
+#[test]
+fn a_cluster_that_has_pruned_is_recovered_from_the_loss_of_every_superblock() {
+    let (mut cluster, paid) = six_pruned();
+    let report = cluster.crash(ALL).lose_superblocks(ALL).recover(ALL);
+    assert!(report.missing_blocks.is_empty(), "{report:?}");
+
+    cut_off_from_archive(&mut cluster, ALL)
+        .start(ALL)
+        .assert_serves()
+        .assert_converges();
+    cut_off_from_archive(&mut cluster, [])
+        .assert_holds(paid)
+        .assert_repairs();
+    // The new incarnation goes on archiving, though it cannot upload what has been pruned.
+    let now = cluster.status(A).commit;
+    prune(&mut cluster, ALL, now).assert_holds(paid);
+}
+
+#[test]
+fn a_table_that_is_lost_everywhere_is_made_again_from_a_base_checkpoint() {
+    let (mut cluster, paid) = six_pruned();
+    // It is older than both checkpoints, and its epoch has yet to end, so it is in no bucket either.
+    let newest_index = |cluster: &Cluster| {
+        let names = cluster.files(A).into_iter().filter_map(|file| match file {
+            FileName::Table(name) if name.kind == TableKind::SegmentIndex => Some(name),
+            _ => None,
+        });
+        names.max().unwrap()
+    };
+    while newest_index(&cluster).first % 8 != 5 {
+        cluster.commit_blocks(1).run_for(millis(200));
+    }
+    let newest = newest_index(&cluster);
+    let lost = FileName::Table(TableName {
+        first: newest.first - 4,
+        end: newest.end - 4,
+        ..newest
+    });
+    cluster
+        .crash(ALL)
+        .damage_block(ALL, (lost, 0), Corruption::Zero)
+        .start(ALL);
+
+    cluster.assert_repairs().assert_holds(paid);
+    assert!(
+        cluster
+            .has_event(|event| matches!(event, Event::Recomputing(from) if *from > paid.position))
+    );
+    assert!(!cluster.has_event(|event| matches!(event, Event::Recomputing(Position(0)))));
+}
+
+#[test]
+fn an_index_run_of_a_pruned_epoch_that_is_lost_in_the_archive_too_is_made_again_from_the_archived_log()
+ {
+    let (mut cluster, paid) = six_pruned();
+    let run = FileName::Table(TableName {
+        kind: TableKind::Run,
+        first: 8,
+        end: 16,
+    });
+    for bucket in &cluster.world.buckets {
+        assert!(!bucket.remove(&format!("{run}/")).is_empty());
+    }
+    cluster
+        .crash(ALL)
+        .damage_block(ALL, (run, 0), Corruption::Zero)
+        .start(ALL);
+
+    cluster.assert_repairs().assert_serves().assert_holds(paid);
+    assert!(cluster.has_event(|event| matches!(event, Event::Recomputing(_))));
+    let now = cluster.status(A).commit;
+    prune(&mut cluster, ALL, now);
+    assert!(
+        ALL.into_iter()
+            .all(|replica| !has_first_file(&cluster, replica))
+    );
+}
+
+#[test]
+fn a_table_that_only_an_unreachable_archive_has_is_waited_for_while_payments_go_on() {
+    let (mut cluster, paid) = six_pruned();
+    let run = FileName::Table(TableName {
+        kind: TableKind::Run,
+        first: 8,
+        end: 16,
+    });
+    cut_off_from_archive(&mut cluster, ALL).damage_block(ALL, (run, 0), Corruption::Zero);
+    let scrubs = ALL.map(|replica| cluster.call(replica, Call::Scrub));
+    cluster.run_for(seconds(20)).assert_serves();
+    assert!(cluster.status(A).damaged_blocks > 0 && cluster.status(A).pruned > paid.position);
+
+    cut_off_from_archive(&mut cluster, []);
+    assert!(
+        scrubs
+            .into_iter()
+            .all(|token| cluster.response(token).is_ok())
+    );
+    cluster.assert_repairs().assert_holds(paid);
+    assert!(!cluster.has_event(|event| matches!(event, Event::Recomputing(_))));
+}
+
+#[test]
+fn writes_are_refused_cleanly_before_positions_run_out() {
+    let mut setup = Setup::of(3);
+    setup.tuning.last_position = Position(10);
+    let mut cluster = Cluster::led_by(A, setup);
+    let request = cluster.request(transfer(1, 2, 100));
+    let receipt = cluster.write(&request);
+    cluster.commit_blocks(5).assert_refuses_writes();
+
+    let refused = cluster.request(transfer(1, 2, 1));
+    assert_eq!(
+        cluster.ask(B, Call::Write(refused)),
+        Err(Rejection::LogFull)
+    );
+    assert!(cluster.status(A).trouble.contains("all its positions"));
+    assert_eq!(
+        (cluster.write(&request), cluster.balance(2)),
+        (receipt, 100)
+    );
+}
